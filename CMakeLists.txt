@@ -1,0 +1,46 @@
+cmake_minimum_required(VERSION 3.25)
+project(keelkv VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(KEELKV_BUILD_TESTS "Build tests, test tools and microbenchmarks" ON)
+option(KEELKV_BUILD_FUZZERS "Build the libFuzzer targets (needs clang)" OFF)
+set(KEELKV_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+
+# -Wrestrict and -Wmaybe-uninitialized report false positives inside libstdc++ 12.
+add_compile_options(
+  -Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+add_link_options(-fuse-ld=mold -Wl,--gc-sections)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-march=x86-64-v2)
+endif()
+if(KEELKV_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${KEELKV_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${KEELKV_SANITIZERS})
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+if(KEELKV_BUILD_FUZZERS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+add_executable(keelkv src/main.cc)
+target_link_libraries(keelkv PRIVATE keelkv_cli)
+install(TARGETS keelkv)
+
+include(cmake/packaging.cmake OPTIONAL)
+if(KEELKV_BUILD_TESTS)
+  include(cmake/tests.cmake)
+endif()

@@ -1,0 +1,41 @@
+JOBS ?= $(shell nproc)
+PYTHON := /usr/bin/python3
+CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+
+.PHONY: all configure run build-tests test soak lint format sanitize clean
+
+all: configure
+	cmake --build build -j $(JOBS) --target keelkv
+
+configure:
+	scripts/install-packages
+	$(CMAKE_CONFIGURE) -B build
+
+run: all
+	build/keelkv local up --directory .local-cluster
+
+build-tests: configure
+	scripts/install-test-packages
+	cmake --build build -j $(JOBS)
+
+test: build-tests
+	ctest --test-dir build -j $(JOBS) --output-on-failure --progress --timeout 600
+	$(PYTEST) -m "not soak" tests
+
+soak: build-tests
+	$(PYTHON) -m pytest -m soak tests
+
+lint: configure
+	scripts/lint
+
+format:
+	scripts/lint --fix-format
+
+sanitize: configure
+	$(CMAKE_CONFIGURE) -B build/sanitize -DKEELKV_SANITIZERS=address,undefined
+	cmake --build build/sanitize -j $(JOBS)
+	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
+
+clean:
+	rm -rf build

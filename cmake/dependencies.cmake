@@ -1,0 +1,30 @@
+# Third-party libraries, linked statically so that the executable runs on a bare Debian 12 machine.
+find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+
+add_library(keelkv_dependencies INTERFACE)
+target_include_directories(keelkv_dependencies INTERFACE src)
+target_include_directories(keelkv_dependencies SYSTEM INTERFACE /usr/include/lua5.1)
+target_compile_definitions(keelkv_dependencies INTERFACE
+  KEELKV_VERSION="${PROJECT_VERSION}" FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL TOML_HEADER_ONLY=1)
+
+set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd lz4 ssl crypto uring)
+if(KEELKV_SANITIZERS)
+  # The sanitizers replace malloc.
+  target_compile_definitions(keelkv_dependencies INTERFACE KEELKV_USE_JEMALLOC=0)
+else()
+  target_compile_definitions(keelkv_dependencies INTERFACE KEELKV_USE_JEMALLOC=1)
+  list(APPEND static_library_names jemalloc_pic)
+endif()
+foreach(name IN LISTS static_library_names)
+  find_library(${name}_archive lib${name}.a REQUIRED)
+  list(APPEND archives ${${name}_archive})
+endforeach()
+
+# Debian's CMake package for Abseil describes only the shared libraries.
+find_library(abseil_base_archive libabsl_base.a REQUIRED)
+cmake_path(GET abseil_base_archive PARENT_PATH abseil_directory)
+file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
+
+target_link_libraries(keelkv_dependencies INTERFACE
+  ${archives} ${abseil_archives} Boost::headers Threads::Threads ${CMAKE_DL_LIBS})

@@ -1,0 +1,37 @@
+#include "base/logging.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <memory>
+
+namespace keelkv {
+namespace {
+
+// The logger is never destroyed, so that threads may log while the process exits.
+spdlog::logger& get_logger() {
+  static spdlog::logger* const logger = [] {
+    auto* created = new spdlog::logger("keelkv", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    created->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+    return created;
+  }();
+  return *logger;
+}
+
+spdlog::level::level_enum convert_level(LogLevel level) {
+  return static_cast<spdlog::level::level_enum>(spdlog::level::debug + static_cast<int>(level));
+}
+
+}  // namespace
+
+void set_log_level(LogLevel level) { get_logger().set_level(convert_level(level)); }
+
+bool is_log_level_enabled(LogLevel level) { return get_logger().should_log(convert_level(level)); }
+
+void write_log_message(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  if (is_log_level_enabled(level)) {
+    get_logger().log(convert_level(level), fmt::vformat(format, arguments));
+  }
+}
+
+}  // namespace keelkv

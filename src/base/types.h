@@ -1,0 +1,23 @@
+// Identifiers that every layer shares.
+#pragma once
+
+#include <cstdint>
+
+namespace keelkv {
+
+// Log sequence number: the 1-based index of a record in one shard's log. 0 precedes all records.
+using Lsn = std::uint64_t;
+
+// Term of one primary of a shard. 0 precedes the first election.
+using Epoch = std::uint64_t;
+
+using ShardId = std::uint32_t;
+
+// The hidden shard that stores the cluster map and the users.
+inline constexpr ShardId kSystemShardId = 0xFFFF'FFFF;
+
+inline constexpr std::uint64_t kKiB = 1024;
+inline constexpr std::uint64_t kMiB = 1024 * kKiB;
+inline constexpr std::uint64_t kGiB = 1024 * kMiB;
+
+}  // namespace keelkv

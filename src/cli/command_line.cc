@@ -1,0 +1,44 @@
+#include "cli/command_line.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/subcommands.h"
+
+namespace keelkv::cli {
+namespace {
+
+// Nodes and the benchmark hold thousands of sockets, and the default soft limit is 1,024.
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+void set_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    if (const Status status = action(); !status) {
+      fmt::print(stderr, "keelkv: {}\n", status.error().message);
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_open_file_limit();
+
+  CLI::App application("KeelKV: a durable in-memory database that speaks Redis Cluster", "keelkv");
+  application.set_version_flag("--version", "keelkv " KEELKV_VERSION);
+  application.require_subcommand(1);
+  application.failure_message(CLI::FailureMessage::help);
+  for (const AddCommand add_command : kSubcommands) add_command(application);
+  CLI11_PARSE(application, argument_count, arguments);
+  return 0;
+}
+
+}  // namespace keelkv::cli

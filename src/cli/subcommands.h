@@ -1,0 +1,21 @@
+// The subcommands of `keelkv`. Each is defined in its own <name>_command.cc.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <initializer_list>
+
+#include "base/result.h"
+
+namespace keelkv::cli {
+
+// Runs `action` when `command` is selected. An error is printed and gives exit status 1.
+void set_action(CLI::App& command, std::function<Status()> action);
+
+using AddCommand = void (*)(CLI::App& application);
+
+// Declarations and kSubcommands entries look like: void add_local_command(CLI::App& application);
+
+inline constexpr std::initializer_list<AddCommand> kSubcommands = {};
+
+}  // namespace keelkv::cli
