@@ -1,0 +1,248 @@
+"""A three-site KeelKV cluster on loopback, driven through `keelkv local`."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from harness.cluster_client import ClusterClient, find_key_in_slots
+from harness.paths import KEELKV
+from harness.ports import PortRange
+from harness.processes import is_process_running, run_keelkv
+from harness.resp import Connection, split_address
+from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
+
+SITES = ("a", "b", "c")
+
+JsonObject = dict[str, Any]
+
+
+class LocalCluster:
+    """Owns a port range and the processes under `directory`.
+
+    A `target` is a node name, such as data-a1 or log-b1, or a site. `environment` reaches the
+    processes that the call starts. `up_arguments` are appended to `keelkv local up`.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        shard_count: int = 1,
+        worker_count: int = 2,
+        site_delay_ms: float = 1,
+        executable: Path = KEELKV,
+        environment: Mapping[str, str] | None = None,
+        up_arguments: Sequence[object] = (),
+    ) -> None:
+        self.directory = directory
+        self.executable = executable
+        self._environment = dict(environment or {})
+        self._ports = PortRange()
+        self.base_port = self._ports.base_port
+        self.address = f"127.0.0.1:{self.base_port}"
+        # The first client port of each data node; it listens whatever copies the node holds.
+        self.seed_addresses = [self.address]
+        self._up_arguments = [
+            *("--shards", shard_count, "--workers", worker_count),
+            *("--base-port", self.base_port, "--site-delay-ms", site_delay_ms),
+            *up_arguments,
+        ]
+
+    def __enter__(self) -> "LocalCluster":
+        try:
+            self.start_cluster()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Stops every process and releases the ports. The directory stays."""
+        self.run_local("down", check=False)
+        self._ports.release()
+
+    # Commands.
+
+    def run_local(
+        self,
+        subcommand: str,
+        *arguments: object,
+        environment: Mapping[str, str] | None = None,
+        check: bool = True,
+    ) -> "subprocess.CompletedProcess[str]":
+        return run_keelkv(
+            *("local", subcommand, "--directory", self.directory, *arguments),
+            executable=self.executable,
+            environment={**self._environment, **(environment or {})},
+            check=check,
+        )
+
+    def run_cluster(
+        self,
+        subcommand: str,
+        *arguments: object,
+        address: str | None = None,
+        check: bool = True,
+    ) -> "subprocess.CompletedProcess[str]":
+        """Runs `keelkv cluster SUBCOMMAND` against `address`, by default a current primary."""
+        address = address or self.wait_for_primary()["address"]
+        return run_keelkv(
+            "cluster", subcommand, "--address", address, *arguments, check=check
+        )
+
+    def start_cluster(self) -> None:
+        """Starts or restarts the cluster, and returns once every shard serves."""
+        self.run_local("up", *self._up_arguments, "--detach")
+        status = wait_until(self._get_replicated_status, "every shard has two replicas")
+        addresses_by_node: dict[str, list[str]] = {}
+        for shard in status["shards"]:
+            for copy in [shard["primary"], *shard["replicas"]]:
+                addresses_by_node.setdefault(copy["node"], []).append(copy["address"])
+        self.seed_addresses = sorted(
+            min(addresses, key=split_address)
+            for addresses in addresses_by_node.values()
+        )
+
+    def stop_cluster(self) -> None:
+        self.run_local("down")
+
+    # Faults.
+
+    def kill_nodes(self, *targets: str) -> None:
+        self.run_local("kill", *targets)
+
+    def start_nodes(
+        self, *targets: str, environment: Mapping[str, str] | None = None
+    ) -> None:
+        self.run_local("start", *targets, environment=environment)
+
+    def pause_nodes(self, *targets: str) -> None:
+        self.run_local("pause", *targets)
+
+    def resume_nodes(self, *targets: str) -> None:
+        self.run_local("resume", *targets)
+
+    def wipe_nodes(self, *targets: str) -> None:
+        self.run_local("wipe", *targets)
+
+    def isolate_site(self, site: str) -> None:
+        self.run_local("isolate", site)
+
+    def heal_network(self) -> None:
+        self.run_local("heal")
+
+    def terminate_node(self, name: str) -> None:
+        """Sends SIGTERM and waits for the process to exit."""
+        pid = self.get_node(name)["pid"]
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(pid), f"{name} (pid {pid}) exits")
+
+    # Status.
+
+    def get_status(self) -> JsonObject:
+        status: JsonObject = json.loads(self.run_local("status", "--json").stdout)
+        return status
+
+    def get_node(self, name: str) -> JsonObject:
+        return next(node for node in self.get_status()["nodes"] if node["name"] == name)
+
+    def get_shard(self, shard_id: int = 0) -> JsonObject:
+        """Returns the shard's status; it has no primary and no replica if no node reports it."""
+        shards = (
+            shard for shard in self.get_status()["shards"] if shard["id"] == shard_id
+        )
+        return next(shards, {"id": shard_id, "primary": None, "replicas": []})
+
+    def get_site(self, node_name: str) -> str:
+        return str(self.get_node(node_name)["site"])
+
+    def wait_for_primary(
+        self,
+        shard_id: int = 0,
+        other_than: str | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> JsonObject:
+        """Returns {"node", "address"} of the primary, once it is not on node `other_than`."""
+
+        def find_primary() -> JsonObject | None:
+            primary: JsonObject | None = self.get_shard(shard_id)["primary"]
+            return primary if primary and primary["node"] != other_than else None
+
+        return wait_until(
+            find_primary,
+            f"shard {shard_id} has a primary other than {other_than}",
+            timeout_s,
+        )
+
+    def wait_until_replicated(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> JsonObject:
+        """Waits until two replicas of each shard have applied what is committed now."""
+        status = wait_until(
+            self._get_replicated_status, "every shard has two replicas", timeout_s
+        )
+        commit_lsns = {shard["id"]: shard["commit_lsn"] for shard in status["shards"]}
+
+        def get_applied_status() -> JsonObject | None:
+            current = self._get_replicated_status()
+            is_applied = current and all(
+                replica["applied_lsn"] >= commit_lsns.get(shard["id"], 0)
+                for shard in current["shards"]
+                for replica in shard["replicas"]
+            )
+            return current if is_applied else None
+
+        return wait_until(
+            get_applied_status, f"replicas reach LSNs {commit_lsns}", timeout_s
+        )
+
+    def _get_replicated_status(self) -> JsonObject | None:
+        status = self.get_status()
+        shards = status["shards"]
+        is_replicated = all(
+            shard["primary"] and len(shard["replicas"]) >= 2 for shard in shards
+        )
+        return status if shards and is_replicated else None
+
+    def read_process_logs(self, max_line_count: int = 40) -> str:
+        """Returns the end of each process's output, for a failure report."""
+        sections = []
+        for path in sorted(self.directory.rglob("*.log")):
+            lines = path.read_text(errors="replace").splitlines()[-max_line_count:]
+            sections.append(
+                "\n".join([f"==> {path.relative_to(self.directory)}", *lines])
+            )
+        return "\n".join(sections)
+
+    # Clients.
+
+    def create_client(self, timeout_s: float = 30) -> ClusterClient:
+        return ClusterClient(self.seed_addresses, timeout_s)
+
+    def connect_to_primary(
+        self, shard_id: int = 0, timeout_s: float = 30
+    ) -> Connection:
+        return Connection(self.wait_for_primary(shard_id)["address"], timeout_s)
+
+    def connect_to_replica(self, shard_id: int = 0, index: int = 0) -> Connection:
+        """Returns a READONLY connection."""
+        connection = Connection(self.get_shard(shard_id)["replicas"][index]["address"])
+        connection.execute("READONLY")
+        return connection
+
+    def find_key_in_shard(self, shard_id: int, prefix: str = "key") -> str:
+        """Returns a key that `shard_id` owns. It can also serve as a hash tag."""
+        with self.connect_to_primary(shard_id) as connection:
+            slots = {
+                slot
+                for first, last, primary, *_ in connection.execute("CLUSTER", "SLOTS")
+                if f"{primary[0]}:{primary[1]}" == connection.address
+                for slot in range(first, last + 1)
+            }
+        if not slots:
+            raise LookupError(f"CLUSTER SLOTS lists no slot for {connection.address}")
+        return find_key_in_slots(slots, prefix)
