@@ -1,0 +1,135 @@
+// The contents of the TOML configuration file, which all nodes of a cluster share.
+// docs/configuration.md describes each setting. To add one, add a field here and a row to the
+// section's list in configuration_parser.cc.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/logging.h"
+#include "base/result.h"
+#include "base/types.h"
+
+namespace keelkv::config {
+
+// Each log has one member in each site.
+inline constexpr std::size_t kSiteCount = 3;
+
+enum class NodeRole { kLog, kData };
+enum class ReadMode { kLease, kQuorum };
+enum class IoBackend { kAuto, kEpoll, kIoUring };
+
+// One [[nodes]] table.
+struct NodeConfiguration {
+  std::string name;
+  NodeRole role = NodeRole::kData;
+  std::string site;
+  std::string host;                // Advertised to peers. A host name or an IP address.
+  std::string bind_host;           // Listening address. Defaults to `host`.
+  std::uint16_t peer_port = 0;     // Node-to-node traffic.
+  std::uint16_t metrics_port = 0;  // HTTP metrics and health. 0 disables the endpoint.
+
+  // Log nodes only.
+  std::filesystem::path directory;
+  std::uint64_t max_disk_bytes = 0;  // 0: the size of the file system.
+
+  // Data nodes only. A shard copy listens on client_port + its port index < client_port_count.
+  std::string client_host;  // Advertised to clients. Defaults to `host`.
+  std::uint16_t client_port = 0;
+  std::uint16_t client_port_count = 512;
+  std::uint32_t worker_count = 0;      // 0: one per core.
+  std::uint64_t max_memory_bytes = 0;  // 0: 80% of physical memory.
+};
+
+// [cluster]
+struct ClusterSettings {
+  std::string name = "keelkv";
+  LogLevel log_level = LogLevel::kInfo;
+  IoBackend io_backend = IoBackend::kAuto;
+  // "HOST:PORT" of the delay relay that carries traffic between sites. Empty: connect directly.
+  std::string relay_address;
+};
+
+// [log]
+struct LogSettings {
+  ReadMode read_mode = ReadMode::kLease;
+  Duration lease_duration = 300ms;
+  Duration worker_stall_timeout = 5s;  // A worker that is stuck for longer loses its leases.
+  std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
+  std::uint64_t journal_bytes = 256 * kMiB;
+  std::uint64_t tail_cache_bytes = 256 * kMiB;
+};
+
+// [server]
+struct ServerSettings {
+  Duration write_timeout = 1500ms;  // After this, a write whose outcome is unknown gets UNCERTAIN.
+  Duration script_timeout = 1s;
+  std::uint64_t max_clients = 100'000;
+  std::uint64_t max_request_bytes = 512 * kMiB;
+  std::uint64_t max_output_bytes = 1 * kGiB;  // Unsent replies of one connection.
+};
+
+// [snapshots]
+struct SnapshotSettings {
+  // A shard takes a snapshot once its log exceeds both min_log_bytes and log_ratio x its data size.
+  std::uint64_t min_log_bytes = 64 * kMiB;
+  double log_ratio = 0.5;
+  std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
+};
+
+// [controller]
+struct ControllerSettings {
+  // The copies and log members of a node that is unreachable for this long move to other nodes.
+  Duration replace_node_after = 60s;
+  bool spread_primaries = true;
+  // A preferred copy takes its shard back once its node has been reachable for this long.
+  Duration spread_primaries_after = 10s;
+};
+
+// [security.client_tls] and [security.peer_tls]. The files are in PEM format.
+struct TlsSettings {
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  std::filesystem::path ca_file;  // Optional for client_tls, where it requires client certificates.
+};
+
+// [security]
+struct SecuritySettings {
+  std::filesystem::path password_file;  // Password of the user "default". Empty: none.
+  std::optional<TlsSettings> client_tls;
+  std::optional<TlsSettings> peer_tls;
+  // Allows listening beyond loopback without password_file and peer_tls.
+  bool allow_unauthenticated = false;
+};
+
+struct Configuration {
+  ClusterSettings cluster;
+  LogSettings log;
+  ServerSettings server;
+  SnapshotSettings snapshots;
+  ControllerSettings controller;
+  SecuritySettings security;
+  std::vector<NodeConfiguration> nodes;
+};
+
+// Parses and validates. Errors name the file, the line and the cause. Relative paths in the file
+// are resolved against the directory of `path`.
+Result<Configuration> load_configuration(const std::filesystem::path& path);
+Result<Configuration> parse_configuration(std::string_view text, const std::filesystem::path& path);
+
+// Fails if `configuration` has no node `name` with `role`.
+Result<NodeConfiguration> find_node(const Configuration& configuration, std::string_view name,
+                                    NodeRole role);
+
+// Returns the first line of `path`, without its line ending. Fails if that line is empty.
+Result<std::string> read_password_file(const std::filesystem::path& path);
+
+// Returns "log" or "data".
+std::string_view get_role_name(NodeRole role);
+
+}  // namespace keelkv::config

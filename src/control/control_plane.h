@@ -1,0 +1,88 @@
+// The control thread of a data node. It follows the system shard, exchanges status with the other
+// data nodes on the node's peer port, publishes the Topology, and runs the controller while it is
+// the system shard's primary. Reads, writes and failover never wait for it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "config/configuration.h"
+#include "control/copy_status.h"
+#include "control/topology.h"
+
+namespace keelkv::shard {
+class Shard;
+}
+
+namespace keelkv::control {
+
+// Implemented by the data node. Called on the control thread, so each method posts to the workers
+// and returns without blocking.
+class DataNodeHost {
+ public:
+  using CopyTask = std::function<void(shard::Shard* copy)>;
+
+  virtual ~DataNodeHost() = default;
+
+  virtual void apply_topology(std::shared_ptr<const Topology> topology) = 0;
+
+  // Runs `task` exactly once: on the worker that owns the copy, or with nullptr if there is none.
+  virtual void run_on_copy(ShardId shard_id, CopyTask task) = 0;
+
+  // Starts a snapshot of the local copy, unless one is in progress.
+  virtual void request_snapshot(ShardId shard_id) = 0;
+
+  // Receives a payload that another data node passed to ControlPlane::broadcast.
+  virtual void deliver_broadcast(std::string payload) = 0;
+};
+
+// A compare-and-set. std::nullopt stands for an absent entry.
+struct SharedEntryWrite {
+  SharedTableId table = SharedTableId::kUsers;
+  std::string key;
+  std::optional<std::string> expected_value;
+  std::optional<std::string> new_value;
+};
+
+// All methods are thread-safe and return without blocking. Callbacks run on the control thread,
+// exactly once unless the ControlPlane is destroyed first.
+class ControlPlane {
+ public:
+  using ReplyCallback = std::function<void(Result<std::string> json)>;
+  using StatusCallback = std::function<void(Status status)>;
+
+  // Binds the peer port and starts the thread, which publishes an uninitialized Topology first.
+  // `host` must outlive the result, whose destructor stops the thread.
+  static Result<std::unique_ptr<ControlPlane>> start(const config::Configuration& configuration,
+                                                     const config::NodeConfiguration& node,
+                                                     DataNodeHost& host);
+
+  virtual ~ControlPlane() = default;
+
+  // Replaces the status of these copies. Each worker reports all its copies every 250 ms, and a
+  // single copy at once when its role or epoch changes.
+  virtual void report_copies(std::vector<CopyStatus> copies) = 0;
+
+  // Executes `KEELKV <subcommand> ...`. `arguments` begins with the subcommand. The server sends
+  // the JSON as a bulk string, or the error as "-ERR <message>".
+  virtual void execute_command(std::vector<std::string> arguments, ReplyCallback callback) = 0;
+
+  // Changes an entry of Topology::users or Topology::settings on every node. Succeeds once the
+  // change is committed and this node has published a Topology that contains it. Fails with
+  // kAlreadyExists if the entry differs from `write.expected_value`. After kTimeout the change may
+  // still apply.
+  virtual void write_shared_entry(SharedEntryWrite write, StatusCallback callback) = 0;
+
+  // Sends `payload` to every other connected data node, in order and at most once.
+  virtual void broadcast(std::string payload) = 0;
+
+  // Call on SIGTERM, before handing the primaries over: gives up the controller role, and tells
+  // the other nodes not to hand shards to this one.
+  virtual void begin_shutdown() = 0;
+};
+
+}  // namespace keelkv::control

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/slot.h"
+#include "base/types.h"
+#include "control/cluster_map.h"
+
+namespace keelkv::control {
+
+enum class CopyRole : std::uint8_t {
+  kLoading,  // Loads a snapshot or replays the log, and serves nothing yet.
+  kReplica,
+  kPrimary,
+};
+
+// What a worker reports about one shard copy. Data nodes exchange these.
+struct CopyStatus {
+  ShardId shard_id = 0;
+  CopyRole role = CopyRole::kLoading;
+  Epoch epoch = 0;  // A primary's own epoch; otherwise the highest one that the copy knows.
+  Lsn applied_lsn = 0;
+  Lsn commit_lsn = 0;
+  Lsn snapshot_lsn = 0;
+  Lsn trim_lsn = 0;
+  UnixMilliseconds snapshot_time = 0;  // 0: unknown or no snapshot.
+  std::uint64_t log_bytes = 0;
+  std::uint64_t key_count = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t command_count = 0;  // Since the copy started.
+  Duration commit_latency_p99{};    // Of the last few seconds, on a primary.
+  std::uint32_t load_percent = 0;   // Progress while kLoading.
+  bool is_taking_snapshot = false;
+  std::vector<LogMember> log_members;  // Current membership; only a primary needs to report it.
+  std::string problem;                 // For `cluster status`, such as a digest mismatch.
+};
+
+}  // namespace keelkv::control

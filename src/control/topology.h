@@ -1,0 +1,86 @@
+// What the workers of a data node need to know about the cluster. The control thread builds a new
+// immutable Topology whenever the cluster map, a primary or the reachability of a node changes.
+//
+// A Topology is a routing hint and may be stale. Only a shard's own log says who its primary is
+// and which slots it owns.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/slot.h"
+#include "base/types.h"
+#include "control/cluster_map.h"
+
+namespace keelkv::control {
+
+// One shard copy, which Redis Cluster clients see as a node.
+struct Endpoint {
+  std::string node_name;
+  std::string site;
+  std::string host;
+  std::uint16_t port = 0;
+  std::string cluster_node_id;  // 40 hexadecimal digits, stable for (node, port).
+  bool is_reachable = false;    // Its data node reports status.
+  bool is_serving = false;      // It is reachable and has finished loading.
+
+  bool operator==(const Endpoint&) const = default;
+};
+
+struct ShardRoute {
+  ShardId id = 0;
+  Epoch epoch = 0;  // Highest epoch announced by a primary.
+  std::vector<SlotRange> slots;
+  std::vector<Endpoint> copies;  // Never empty.
+  // Index in `copies` of the primary of `epoch`. During a failover it is the previous primary, and
+  // before the first election the preferred one, so that the slot map never has a hole.
+  std::size_t primary_index = 0;
+  bool has_live_primary = false;
+
+  const Endpoint& get_primary() const { return copies[primary_index]; }
+  // Returns the copy on `node_name`, or nullptr. A node holds at most one copy of a shard.
+  const Endpoint* find_copy(std::string_view node_name) const;
+
+  bool operator==(const ShardRoute&) const = default;
+};
+
+// A copy that this data node must run. A copy that is no longer listed must stop.
+struct CopyAssignment {
+  ShardId shard_id = 0;
+  std::uint16_t port_index = 0;  // The copy listens on client_port + port_index.
+  // 0 for the preferred primary, which stands for election first. Spread those over the workers.
+  std::uint32_t election_rank = 0;
+  std::vector<LogMember> log_members;    // The last membership that the controller recorded.
+  std::vector<SlotRange> initial_slots;  // Owned by the shard at LSN 0.
+
+  bool operator==(const CopyAssignment&) const = default;
+};
+
+struct Topology {
+  static constexpr std::uint16_t kNoShard = 0xFFFF;
+
+  // False until this node has read the cluster map. All members below except `idle_endpoint` are
+  // then empty. In particular the users are unknown.
+  bool is_initialized = false;
+  std::string cluster_id;
+  std::vector<ShardRoute> shards;  // Sorted by id.
+  // Index in `shards` of the owner of each slot.
+  std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
+  std::vector<CopyAssignment> local_copies;
+  Endpoint idle_endpoint;  // Port index 0 of this node, which listens even if it has no copy.
+  SharedTable users;
+  SharedTable settings;
+
+  const ShardRoute* find_slot_owner(Slot slot) const {
+    const std::uint16_t index = shard_index_by_slot[slot];
+    return index == kNoShard ? nullptr : &shards[index];
+  }
+  const ShardRoute* find_shard(ShardId id) const;
+
+  bool operator==(const Topology&) const = default;
+};
+
+}  // namespace keelkv::control
