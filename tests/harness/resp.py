@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+from collections.abc import Callable
 from typing import Any
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -29,84 +30,34 @@ def split_address(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
-class Connection:
-    """One TCP connection to `address` (HOST:PORT).
+class ReplyParser:
+    """Parses replies from the bytes that `receive` returns.
 
-    Strings are returned as str, or as bytes with decode=False. A timeout raises TimeoutError and
-    consumes no input, so the reply can still be read later.
+    If `receive` raises, no input is consumed and `parse_reply` can be called again.
     """
 
-    def __init__(
-        self,
-        address: str,
-        timeout_s: float = DEFAULT_TIMEOUT_S,
-        decode: bool = True,
-        tls_context: ssl.SSLContext | None = None,
-    ) -> None:
-        self.address = address
-        host, port = split_address(address)
-        self.socket = socket.create_connection((host, port), timeout_s)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if tls_context is not None:
-            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
+    def __init__(self, receive: Callable[[], bytes], decode: bool = True) -> None:
+        self._receive = receive
         self._decode = decode
         self._input = bytearray()
         self._offset = 0
 
-    def execute(self, *arguments: object) -> Any:
-        """Sends one command and returns its reply. Raises an error reply as ReplyError."""
-        self.send_command(*arguments)
-        reply = self.read_reply()
-        if isinstance(reply, ReplyError):
-            raise reply
-        return reply
-
-    def execute_pipeline(self, commands: list[Any]) -> list[Any]:
-        """Sends `commands` at once. Error replies are returned in the list, not raised."""
-        self.socket.sendall(b"".join(encode_command(*command) for command in commands))
-        return [self.read_reply() for _ in commands]
-
-    def send_command(self, *arguments: object) -> None:
-        self.socket.sendall(encode_command(*arguments))
-
-    def read_reply(self) -> Any:
-        """Returns the next reply or push message. An error reply is returned, not raised."""
-        del self._input[: self._offset]
+    def parse_reply(self) -> Any:
         self._offset = 0
-        try:
-            return self._read_value()
-        except TimeoutError:
-            self._offset = 0
-            raise
-
-    def set_timeout(self, timeout_s: float) -> None:
-        self.socket.settimeout(timeout_s)
-
-    def close(self) -> None:
-        self.socket.close()
-
-    def __enter__(self) -> "Connection":
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
-
-    def _receive_bytes(self) -> None:
-        data = self.socket.recv(1 << 16)
-        if not data:
-            raise ConnectionError(f"{self.address} closed the connection")
-        self._input += data
+        reply = self._read_value()
+        del self._input[: self._offset]
+        return reply
 
     def _read_line(self) -> bytes:
         while (end := self._input.find(b"\r\n", self._offset)) < 0:
-            self._receive_bytes()
+            self._input += self._receive()
         line = bytes(self._input[self._offset : end])
         self._offset = end + 2
         return line
 
     def _read_bulk(self, length: int) -> bytes:
         while len(self._input) < self._offset + length + 2:
-            self._receive_bytes()
+            self._input += self._receive()
         data = bytes(self._input[self._offset : self._offset + length])
         self._offset += length + 2
         return data
@@ -137,7 +88,66 @@ class Connection:
             case b"*" | b"~" | b">":
                 return [self._read_value() for _ in range(int(text))]
             case b"%":
-                return dict(
-                    (self._read_value(), self._read_value()) for _ in range(int(text))
-                )
-        raise ValueError(f"{self.address} sent an invalid RESP line: {line[:80]!r}")
+                return dict((self._read_value(), self._read_value()) for _ in range(int(text)))
+        raise ValueError(f"invalid RESP line: {line[:80]!r}")
+
+
+class Connection:
+    """One TCP connection to `address` (HOST:PORT).
+
+    Strings are returned as str, or as bytes with decode=False. A timeout raises TimeoutError and
+    consumes no input, so the reply can still be read later.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        decode: bool = True,
+        tls_context: ssl.SSLContext | None = None,
+    ) -> None:
+        self.address = address
+        host, port = split_address(address)
+        self.socket = socket.create_connection((host, port), timeout_s)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context is not None:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
+        self._parser = ReplyParser(self._receive_bytes, decode)
+
+    def execute(self, *arguments: object) -> Any:
+        """Sends one command and returns its reply. Raises an error reply as ReplyError."""
+        self.send_command(*arguments)
+        reply = self.read_reply()
+        if isinstance(reply, ReplyError):
+            raise reply
+        return reply
+
+    def execute_pipeline(self, commands: list[Any]) -> list[Any]:
+        """Sends `commands` at once. Error replies are returned in the list, not raised."""
+        self.socket.sendall(b"".join(encode_command(*command) for command in commands))
+        return [self.read_reply() for _ in commands]
+
+    def send_command(self, *arguments: object) -> None:
+        self.socket.sendall(encode_command(*arguments))
+
+    def read_reply(self) -> Any:
+        """Returns the next reply or push message. An error reply is returned, not raised."""
+        return self._parser.parse_reply()
+
+    def set_timeout(self, timeout_s: float) -> None:
+        self.socket.settimeout(timeout_s)
+
+    def close(self) -> None:
+        self.socket.close()
+
+    def __enter__(self) -> "Connection":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _receive_bytes(self) -> bytes:
+        data = self.socket.recv(1 << 16)
+        if not data:
+            raise ConnectionError(f"{self.address} closed the connection")
+        return data

@@ -1,0 +1,308 @@
+"""Runs concurrent clients against a Redis Cluster and records every request and reply.
+
+Three kinds of client share a few contended keys:
+
+- Routed clients follow CLUSTER SLOTS and MOVED, and send short pipelines to the primary.
+- One probe per shard copy sends requests to it at a fixed rate, whatever its role and whether or
+  not it answers. A paused or isolated primary therefore has requests in its sockets that were sent
+  after its successor's writes.
+- One reader per shard copy keeps a READONLY connection through every change of role.
+"""
+
+import asyncio
+import itertools
+import random
+import secrets
+import threading
+import time
+from collections import Counter
+from collections.abc import Coroutine, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from harness.cluster_client import NOT_EXECUTED_CODES, compute_slot
+from harness.resp import ReplyError
+from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection
+from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
+from history.registers import REGISTER_TYPES, Command, Request
+
+REFUSAL_CODES = NOT_EXECUTED_CODES | {"EXECABORT", "OOM"}
+UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
+# A key is replaced after this many answered operations, which bounds the search per key.
+OPERATIONS_PER_KEY = 300
+REQUEST_TIMEOUT_S = 0.3
+RETRY_INTERVAL_S = 0.01
+TOPOLOGY_INTERVAL_S = 0.05
+PROBE_INTERVAL_S = 0.01
+REPLICA_READ_INTERVAL_S = 0.002
+MAX_PENDING_COMMANDS = 4000
+FINAL_READ_TIMEOUT_S = 120
+
+
+@dataclass
+class Register:
+    key: str
+    type_name: str
+    slot: int
+    answered_count: int = 0
+
+
+@dataclass
+class SlotRange:
+    """One row of CLUSTER SLOTS. `addresses` starts with the primary."""
+
+    slots: range
+    addresses: list[str]
+
+
+def find_addresses(topology: list[SlotRange], slot: int) -> list[str]:
+    return next((row.addresses for row in topology if slot in row.slots), [])
+
+
+def classify_reply(request: Request, reply: Any) -> tuple[Outcome, Any]:
+    if isinstance(reply, ReplyError):
+        if reply.code in REFUSAL_CODES:
+            return Outcome.REFUSED, reply.message
+        is_unknown = reply.code in UNKNOWN_OUTCOME_CODES
+        return Outcome.UNKNOWN if is_unknown else Outcome.INVALID, reply.message
+    try:
+        return Outcome.OK, request.decode(reply)
+    except (ValueError, TypeError, IndexError) as error:
+        return Outcome.INVALID, f"{reply!r}: {error}"
+
+
+class Recorder:
+    """Records on a background thread, from `start` until `finish` or `abort`."""
+
+    def __init__(
+        self,
+        seed_addresses: Sequence[str],
+        client_count: int = 12,
+        active_key_count: int = 18,
+        type_names: Sequence[str] = tuple(REGISTER_TYPES),
+        setup_commands: Sequence[Command] = (),
+    ) -> None:
+        self.operations: list[Operation] = []
+        # By server address. Other threads may read it to wait for progress.
+        self.acknowledged_write_counts: Counter[str] = Counter()
+        self._addresses = list(seed_addresses)
+        self._client_count = client_count
+        self._setup_commands = list(setup_commands)
+        self._key_prefix = f"history:{secrets.token_hex(4)}"
+        self._values = itertools.count(1)
+        self._all_registers: list[Register] = []
+        self._active_registers = [
+            self._create_register(type_names[index % len(type_names)])
+            for index in range(active_key_count)
+        ]
+        self._topology: list[SlotRange] = []
+        self._pools: list[ConnectionPool] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self._is_generating_load = True
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+
+    def start(self) -> None:
+        self._thread.start()
+        self._run_on_loop(self._start_clients())
+
+    def finish(self) -> list[Operation]:
+        """Stops the load, reads every key that was ever used, and returns the history."""
+        try:
+            self._run_on_loop(self._read_all_registers())
+        finally:
+            self.abort()
+        return self.operations
+
+    def abort(self) -> None:
+        if self._loop.is_closed():
+            return
+        try:
+            self._run_on_loop(self._stop_clients())
+        finally:
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    def _run_on_loop(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._tasks.append(asyncio.create_task(coroutine))
+
+    def _create_pool(self, *extra_setup_commands: Command) -> ConnectionPool:
+        self._pools.append(ConnectionPool([*self._setup_commands, *extra_setup_commands]))
+        return self._pools[-1]
+
+    async def _start_clients(self) -> None:
+        for address in self._addresses:
+            self._start_copy_clients(address)
+        for _ in range(self._client_count):
+            self._start_task(self._run_routed_client())
+
+    def _start_copy_clients(self, address: str) -> None:
+        self._start_task(self._poll_topology(address))
+        self._start_task(self._run_probe(address))
+        self._start_task(self._run_replica_reader(address))
+
+    async def _stop_clients(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        results = await asyncio.gather(*self._tasks, return_exceptions=True)
+        for pool in self._pools:
+            pool.close()
+        for result in results:
+            if isinstance(result, Exception):
+                raise result
+
+    # Keys and requests.
+
+    def _create_register(self, type_name: str) -> Register:
+        key = f"{self._key_prefix}:{type_name}:{len(self._all_registers)}"
+        self._all_registers.append(Register(key, type_name, compute_slot(key)))
+        return self._all_registers[-1]
+
+    def _choose_register(self) -> Register:
+        index = random.randrange(len(self._active_registers))
+        register = self._active_registers[index]
+        if register.answered_count >= OPERATIONS_PER_KEY:
+            register = self._active_registers[index] = self._create_register(register.type_name)
+        return register
+
+    def _choose_register_of_copy(self, address: str) -> Register:
+        register = self._choose_register()
+        for _ in self._active_registers:
+            if address in find_addresses(self._topology, register.slot):
+                break
+            register = self._choose_register()
+        return register
+
+    def _send_request(
+        self, connection: PipelinedConnection, register: Register, action: Action | None
+    ) -> "asyncio.Future[Operation]":
+        """Sends a read of kind `action`, or any write if it is None, and records the operation."""
+        value = next(self._values)
+        requests = REGISTER_TYPES[register.type_name](register.key, value)
+        is_read = action is not None
+        request = random.choice(
+            [item for item in requests if (item.action == Action.READ) == is_read]
+        )
+        operation = Operation(
+            key=register.key,
+            action=action or request.action,
+            argument=value if request.action in STORE_ACTIONS else None,
+            connection_id=connection.id,
+            start_ns=time.monotonic_ns(),
+            address=connection.address,
+        )
+        self.operations.append(operation)
+        if request.expires:
+            self.operations.append(replace(operation, action=Action.EXPIRE))
+        answered = self._loop.create_future()
+
+        def record_reply(reply: Any) -> None:
+            operation.end_ns = time.monotonic_ns()
+            operation.outcome, operation.result = classify_reply(request, reply)
+            register.answered_count += operation.outcome == Outcome.OK
+            self.acknowledged_write_counts[operation.address] += operation.is_acknowledged_write()
+            answered.set_result(operation)
+
+        connection.send_commands(request.commands, record_reply)
+        return answered
+
+    # Clients.
+
+    async def _poll_topology(self, address: str) -> None:
+        pool = self._create_pool()
+        while True:
+            connection = await pool.get_connection(address)
+            if connection and connection.get_pending_count() <= len(self._setup_commands):
+                rows = await connection.execute("CLUSTER", "SLOTS", timeout_s=REQUEST_TIMEOUT_S)
+                if isinstance(rows, list) and rows:
+                    self._update_topology(rows)
+            await asyncio.sleep(TOPOLOGY_INTERVAL_S * len(self._addresses) * random.random())
+
+    def _update_topology(self, rows: list[Any]) -> None:
+        self._topology = [
+            SlotRange(range(first, last + 1), [f"{copy[0]}:{copy[1]}" for copy in copies])
+            for first, last, *copies in rows
+        ]
+        addresses = {address for row in self._topology for address in row.addresses}
+        for address in addresses.difference(self._addresses):
+            self._addresses.append(address)
+            self._start_copy_clients(address)
+
+    async def _send_to_primary(
+        self,
+        pool: ConnectionPool,
+        primaries: dict[int, str],
+        register: Register,
+        actions: list[Action | None],
+    ) -> bool:
+        """Sends one pipeline, and returns whether its last operation succeeded in time.
+
+        `primaries` holds the address that last served each slot, so a client stays with a deposed
+        primary for as long as that primary answers.
+        """
+        known_addresses = find_addresses(self._topology, register.slot) or self._addresses
+        address = primaries.pop(register.slot, known_addresses[0])
+        connection = await pool.get_connection(address)
+        if connection and connection.get_pending_count() <= len(self._setup_commands):
+            answered = [self._send_request(connection, register, action) for action in actions][-1]
+            await asyncio.wait([answered], timeout=REQUEST_TIMEOUT_S)
+            operation = answered.result() if answered.done() else None
+            if operation and operation.outcome in (Outcome.OK, Outcome.INVALID):
+                primaries[register.slot] = address
+                return True
+            if operation and operation.result.startswith("MOVED "):
+                primaries[register.slot] = operation.result.split()[2]
+        await asyncio.sleep(RETRY_INTERVAL_S)
+        return False
+
+    async def _run_routed_client(self) -> None:
+        pool = self._create_pool()
+        primaries: dict[int, str] = {}
+        while self._is_generating_load:
+            actions = random.choices([Action.READ, None], k=random.choice([1, 1, 1, 2, 4]))
+            await self._send_to_primary(pool, primaries, self._choose_register(), actions)
+
+    async def _run_probe(self, address: str) -> None:
+        pool = self._create_pool()
+        while self._is_generating_load:
+            connection = await pool.get_connection(address)
+            if connection and connection.get_pending_count() < MAX_PENDING_COMMANDS:
+                # A write delays the replies behind it, so reads must be able to go first.
+                action = None if random.random() < 0.1 else Action.READ
+                self._send_request(connection, self._choose_register_of_copy(address), action)
+            await asyncio.sleep(PROBE_INTERVAL_S)
+
+    async def _run_replica_reader(self, address: str) -> None:
+        pool = self._create_pool(("READONLY",))
+        while self._is_generating_load:
+            if connection := await pool.get_connection(address):
+                register = self._choose_register_of_copy(address)
+                await asyncio.wait([self._send_request(connection, register, Action.REPLICA_READ)])
+            await asyncio.sleep(REPLICA_READ_INTERVAL_S if connection else RETRY_INTERVAL_S)
+
+    async def _read_all_registers(self) -> None:
+        self._is_generating_load = False
+        pool = self._create_pool()
+        primaries: dict[int, str] = {}
+        for register in list(self._all_registers):
+            deadline = time.monotonic() + FINAL_READ_TIMEOUT_S
+            while not await self._send_to_primary(pool, primaries, register, [Action.READ]):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(
+                        f"no primary answered a read of {register.key} (slot {register.slot}) "
+                        f"within {FINAL_READ_TIMEOUT_S} s"
+                    )
+
+
+def summarize_history(operations: list[Operation]) -> dict[str, int]:
+    """Counts the requests by kind and outcome."""
+    counts: Counter[str] = Counter()
+    for operation in operations:
+        if operation.action != Action.EXPIRE:
+            kind = operation.action if operation.action in READ_ACTIONS else "write"
+            counts[f"{kind}_{operation.outcome}"] += 1
+    return dict(sorted(counts.items()))

@@ -1,0 +1,151 @@
+"""Implements the register of `operations.py` on each data type and atomicity mechanism."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from history.operations import Action
+
+Command = tuple[object, ...]
+EXPIRY_MS = 20
+BLOCKING_TIMEOUT_S = 0.02
+
+
+def decode_integer(reply: Any) -> int | None:
+    return None if reply is None else int(reply)
+
+
+def decode_first(replies: list[Any]) -> int | None:
+    return decode_integer(replies[0])
+
+
+def decode_last(replies: list[Any] | None) -> int | None:
+    return int(replies[-1]) if replies else None
+
+
+def decode_equal_pair(replies: list[Any]) -> int | None:
+    """Both keys of a pair change in one transaction, so a difference breaks atomicity."""
+    if replies[0] != replies[1]:
+        raise ValueError(f"the keys of a pair differ: {replies[0]} and {replies[1]}")
+    return decode_integer(replies[0])
+
+
+def decode_incremented(reply: int) -> int | None:
+    return reply - 1 or None
+
+
+def decode_nothing(_reply: Any) -> None:
+    return None
+
+
+@dataclass(frozen=True)
+class Request:
+    """`decode` turns the reply to the last of `commands` into the operation's result."""
+
+    action: Action
+    commands: list[Command]
+    decode: Callable[[Any], int | None] = decode_integer
+    expires: bool = False
+
+
+def make_transaction(*commands: Command) -> list[Command]:
+    return [("MULTI",), *commands, ("EXEC",)]
+
+
+def make_string_requests(key: str, value: int) -> list[Request]:
+    # Leading zeros vary the size and the encoding.
+    text = str(value).zfill((0, 30, 2000)[value % 3])
+    return [
+        Request(Action.READ, [("GET", key)]),
+        Request(Action.WRITE, [("SET", key, text)], decode_nothing),
+        Request(Action.SWAP, [("SET", key, text, "GET")]),
+        Request(Action.SWAP, [("SET", key, text, "GET", "PX", EXPIRY_MS)], expires=True),
+        Request(Action.PUT_IF_ABSENT, [("SET", key, text, "NX", "GET")]),
+        Request(Action.TAKE, [("GETDEL", key)]),
+    ]
+
+
+def make_counter_requests(key: str, _value: int) -> list[Request]:
+    return [
+        Request(Action.READ, [("GET", key)]),
+        Request(Action.INCREMENT, [("INCR", key)], decode_incremented),
+    ]
+
+
+def make_hash_requests(key: str, value: int) -> list[Request]:
+    read = ("HGET", key, "item")
+    write = ("HSET", key, "item", value)
+    return [
+        Request(Action.READ, [read]),
+        Request(Action.READ, [("HGETALL", key)], decode_last),
+        Request(Action.WRITE, [write], decode_nothing),
+        Request(Action.SWAP, make_transaction(read, write), decode_first),
+        Request(Action.TAKE, make_transaction(read, ("HDEL", key, "item")), decode_first),
+    ]
+
+
+def make_sorted_set_requests(key: str, value: int) -> list[Request]:
+    read = ("ZSCORE", key, "player")
+    write = ("ZADD", key, value, "player")
+    return [
+        Request(Action.READ, [read]),
+        Request(Action.READ, [("ZREVRANGE", key, 0, 9, "WITHSCORES")], decode_last),
+        Request(Action.WRITE, [write], decode_nothing),
+        Request(Action.SWAP, make_transaction(read, write), decode_first),
+        Request(Action.TAKE, [("ZPOPMAX", key)], decode_last),
+    ]
+
+
+PUSH_IF_EMPTY_SCRIPT = """
+local previous = redis.call('LINDEX', KEYS[1], 0)
+if not previous then redis.call('RPUSH', KEYS[1], ARGV[1]) end
+return previous
+"""
+
+
+def make_list_requests(key: str, value: int) -> list[Request]:
+    return [
+        Request(Action.READ, [("LINDEX", key, 0)]),
+        Request(Action.PUT_IF_ABSENT, [("EVAL", PUSH_IF_EMPTY_SCRIPT, 1, key, value)]),
+        Request(Action.TAKE, [("LPOP", key)]),
+    ]
+
+
+def make_blocking_list_requests(key: str, value: int) -> list[Request]:
+    blocking_take = Request(Action.TAKE, [("BLPOP", key, BLOCKING_TIMEOUT_S)], decode_last)
+    return [*make_list_requests(key, value), blocking_take]
+
+
+SWAP_PAIR_SCRIPT = """
+local previous = {redis.call('GET', KEYS[1]), redis.call('GET', KEYS[2])}
+redis.call('SET', KEYS[1], ARGV[1])
+redis.call('SET', KEYS[2], ARGV[1])
+return previous
+"""
+
+
+def make_pair_requests(key: str, value: int) -> list[Request]:
+    keys = (f"{{{key}}}:first", f"{{{key}}}:second")
+    swaps = make_transaction(*(("SET", name, value, "GET") for name in keys))
+    takes = make_transaction(*(("GETDEL", name) for name in keys))
+    return [
+        Request(Action.READ, [("MGET", *keys)], decode_equal_pair),
+        Request(
+            Action.READ, make_transaction(*(("GET", name) for name in keys)), decode_equal_pair
+        ),
+        Request(Action.WRITE, [("MSET", keys[0], value, keys[1], value)], decode_nothing),
+        Request(Action.SWAP, swaps, decode_equal_pair),
+        Request(Action.SWAP, [("EVAL", SWAP_PAIR_SCRIPT, 2, *keys, value)], decode_equal_pair),
+        Request(Action.TAKE, takes, decode_equal_pair),
+    ]
+
+
+# Each function returns the requests that can be sent for (key, value never written before).
+REGISTER_TYPES: dict[str, Callable[[str, int], list[Request]]] = {
+    "string": make_string_requests,
+    "counter": make_counter_requests,
+    "hash": make_hash_requests,
+    "sorted_set": make_sorted_set_requests,
+    "list": make_blocking_list_requests,
+    "pair": make_pair_requests,
+}
