@@ -1,0 +1,67 @@
+#include "io/backend.h"
+
+#include <span>
+
+#include "base/check.h"
+#include "io/socket.h"
+#include "io/watcher.h"
+
+namespace keelkv::io {
+
+Backend::Backend() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  KEELKV_CHECK(epoll_.is_valid(), "epoll_create1 failed with errno {}", errno);
+}
+
+Backend::~Backend() = default;
+
+bool Backend::wait_for_watchers(Duration timeout) {
+  const timespec limit{timeout / 1s, (timeout % 1s).count()};
+  event_count_ = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr);
+  // A stopped process that continues gets EINTR, with input waiting.
+  if (event_count_ < 0 && errno == EINTR) return wait_for_watchers({});
+  KEELKV_CHECK(event_count_ >= 0, "epoll_pwait2 failed with errno {}", errno);
+  return event_count_ > 0;
+}
+
+void Backend::dispatch_events() {
+  for (const epoll_event& event : std::span(events_.data(), event_count_)) {
+    if (event.data.ptr != nullptr) static_cast<Watcher*>(event.data.ptr)->callback_(event.events);
+  }
+  event_count_ = 0;
+}
+
+void Backend::update_watcher(int operation, Watcher& watcher) {
+  epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
+  KEELKV_CHECK(epoll_ctl(epoll_.get(), operation, watcher.descriptor_, &event) == 0,
+               "epoll_ctl operation {} failed with errno {}", operation, errno);
+  if (operation != EPOLL_CTL_DEL) return;
+  for (epoll_event& pending : std::span(events_.data(), event_count_)) {
+    if (pending.data.ptr == &watcher) pending.data.ptr = nullptr;
+  }
+}
+
+void Backend::flush_sockets() {
+  for (Socket* socket : flush_queue_) {
+    if (socket->is_urgent()) socket->flush();
+  }
+  for (Socket* socket : flush_queue_) {
+    if (!socket->is_urgent()) socket->flush();
+  }
+  flush_queue_.clear();
+}
+
+void Backend::finish_iteration() {
+  flush_sockets();
+  notifying_sockets_.swap(notify_queue_);
+  for (Socket* socket : notifying_sockets_) socket->notify_handler();
+  notifying_sockets_.clear();
+  std::erase_if(retired_sockets_, [](const auto& socket) { return !socket->is_referenced(); });
+}
+
+void Backend::retire_socket(std::unique_ptr<Socket> socket) {
+  retired_sockets_.push_back(std::move(socket));
+}
+
+std::unique_ptr<Backend> make_backend(BackendKind /*kind*/) { return make_epoll_backend(); }
+
+}  // namespace keelkv::io

@@ -1,0 +1,38 @@
+#include "io/blocking_peer_channel.h"
+
+namespace keelkv::io {
+
+BlockingPeerChannel::BlockingPeerChannel(const PeerContext& context, const PeerAddress& peer,
+                                         std::string_view service, Duration timeout)
+    : node_(peer.node),
+      timeout_(timeout),
+      channel_(loop_, context, peer, service,
+               {.handle_frame = [this](std::string_view frame) { frames_.emplace_back(frame); },
+                .handle_close = [this](const Error& error) { error_ = error; }},
+               /*idle_timeout=*/{}) {}
+
+Status BlockingPeerChannel::send_frame(std::string_view payload) {
+  channel_.send_frame(payload);
+  return wait_until_sent();
+}
+
+Result<std::string> BlockingPeerChannel::receive_frame() {
+  KEELKV_RETURN_IF_ERROR(wait_until([this] { return !frames_.empty(); }));
+  std::string frame = std::move(frames_.front());
+  frames_.pop_front();
+  return frame;
+}
+
+Status BlockingPeerChannel::wait_until_sent() {
+  return wait_until([this] { return channel_.get_queued_bytes() == 0; });
+}
+
+Status BlockingPeerChannel::wait_until(const std::function<bool()>& condition) {
+  if (!loop_.run_until([&] { return error_ || condition(); }, MonotonicClock::now() + timeout_)) {
+    error_ = {ErrorCode::kTimeout, fmt::format("no response in {:g} s", to_seconds(timeout_))};
+  }
+  if (condition()) return {};
+  return make_error(error_->code, "node {:?}: {}", node_, error_->message);
+}
+
+}  // namespace keelkv::io

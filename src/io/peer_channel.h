@@ -1,0 +1,112 @@
+// Framed, ordered messages between nodes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "base/types.h"
+#include "io/peer_handshake.h"
+#include "io/stream.h"
+
+namespace keelkv::io {
+
+inline constexpr std::size_t kMaxFrameBytes = 2 * kGiB;
+
+// Who this process is, and how it reaches other nodes.
+struct PeerContext {
+  std::string cluster;
+  std::string node;
+  std::string site;               // Empty for a command-line tool, which bypasses the relay.
+  std::optional<Endpoint> relay;  // Carries the connections to other sites, if set.
+  std::shared_ptr<TlsContext> tls;
+};
+
+struct PeerAddress {
+  std::string node;
+  std::string site;
+  Endpoint endpoint;
+
+  auto operator<=>(const PeerAddress&) const = default;
+};
+
+class PeerChannel final : private StreamHandler {
+ public:
+  // Callbacks run from the event loop, and may destroy the channel.
+  struct Callbacks {
+    std::function<void(std::string_view frame)> handle_frame;  // `frame` is valid during the call.
+    std::function<void(const Error&)> handle_close;            // The last callback.
+    std::function<void()> handle_open;                         // Optional: the peer has accepted.
+    std::function<void()> handle_output_drained;               // Optional.
+  };
+
+  // Connects to `service` on `peer`. Frames may be sent at once. The channel closes when the peer
+  // has sent nothing for `idle_timeout` although it was pinged; zero disables this.
+  PeerChannel(EventLoop& loop, const PeerContext& context, const PeerAddress& peer,
+              std::string_view service, Callbacks callbacks, Duration idle_timeout = 1s);
+
+  // For PeerListener. The first frame is the PeerHello.
+  PeerChannel(EventLoop& loop, const PeerContext& context, FileDescriptor socket,
+              Callbacks callbacks);
+
+  ~PeerChannel() override;
+
+  // Replaces the callbacks, also from inside one.
+  void set_callbacks(Callbacks callbacks);
+
+  // Sends one frame, which `append_payload(std::string&)` appends to the output buffer.
+  template <typename AppendPayload>
+  void write_frame(AppendPayload&& append_payload) {
+    std::string& output = stream_.get_output();
+    const std::size_t start = begin_frame(output);
+    append_payload(output);
+    end_frame(output, start);
+  }
+
+  void send_frame(std::string_view payload) {
+    write_frame([payload](std::string& output) { output.append(payload); });
+  }
+
+  // Sends `message` as one frame, for decode<Message>().
+  template <typename Message>
+  void send_message(const Message& message) {
+    write_frame([&message](std::string& output) {
+      ByteWriter writer(output);
+      encode_value(writer, message);
+    });
+  }
+
+  // See Stream. The sender bounds get_queued_bytes().
+  std::size_t get_queued_bytes() const { return stream_.get_queued_bytes(); }
+  void request_drain_notification() { stream_.request_drain_notification(); }
+  void close_after_flush() { stream_.close_after_flush(); }
+  void pause_input();
+  void resume_input();
+
+ private:
+  friend class PeerListener;
+
+  static std::size_t begin_frame(std::string& output);
+  static void end_frame(std::string& output, std::size_t start);
+
+  std::size_t handle_input(std::string_view input) override;
+  void handle_close(const Error& error) override;
+  void handle_output_drained() override;
+  void handle_frame(std::string_view frame);
+  void check_idle_time();
+
+  // Shared with a running callback, which may replace the callbacks or destroy the channel.
+  std::shared_ptr<Callbacks> callbacks_;
+  std::shared_ptr<bool> is_active_ = std::make_shared<bool>(true);
+  Stream stream_;
+  Timer idle_timer_;
+  std::size_t max_frame_bytes_ = kMaxHandshakeBytes;
+  std::uint64_t sent_bytes_at_last_tick_ = 0;
+  int idle_tick_count_ = 0;
+  bool is_awaiting_hello_reply_ = false;
+  bool is_input_paused_ = false;
+};
+
+}  // namespace keelkv::io

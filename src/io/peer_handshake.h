@@ -1,0 +1,48 @@
+// The start of a connection between nodes. Each message is one frame: a 4-byte little-endian size,
+// then the message encoded by base/codec.h.
+//
+//   connecting side:  [RelayRequest, outside TLS]  PeerHello  service frames...
+//   accepting side:                                PeerHelloReply  service frames...
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "io/endpoint.h"
+
+namespace keelkv::io {
+
+using FrameSize = std::uint32_t;
+
+inline constexpr std::uint32_t kMaxHandshakeBytes = 4096;
+inline constexpr std::uint32_t kPeerMagic = 0x4C45454B;  // "KEEL"
+
+// The versions of the node-to-node messages and stored formats that this build reads and writes.
+inline constexpr std::uint32_t kOldestProtocolVersion = 1;
+inline constexpr std::uint32_t kNewestProtocolVersion = 1;
+
+// Asks the delay relay to forward the rest of the connection to `destination`.
+struct RelayRequest {
+  std::string source_site;
+  std::string destination_site;
+  Endpoint destination;
+};
+
+// The layouts of PeerHello and PeerHelloReply never change.
+struct PeerHello {
+  std::uint32_t magic = kPeerMagic;
+  std::uint32_t oldest_version = kOldestProtocolVersion;
+  std::uint32_t newest_version = kNewestProtocolVersion;
+  std::string cluster;
+  std::string source_node;
+  std::string source_site;
+  std::string destination_node;  // Empty accepts any node.
+  std::string service;
+};
+
+struct PeerHelloReply {
+  std::uint32_t version = 0;  // The newest version that both sides have.
+  std::string refusal;        // Empty if the connection is accepted.
+};
+
+}  // namespace keelkv::io

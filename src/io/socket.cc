@@ -1,0 +1,210 @@
+#include "io/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "base/types.h"
+#include "io/backend.h"
+#include "io/connector.h"
+#include "io/tls.h"
+
+namespace keelkv::io {
+namespace {
+
+// An emptied buffer above this capacity is freed, so that one large message is not paid for by an
+// idle connection. Urgent streams are few and keep more.
+constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
+constexpr std::size_t kMaxUrgentRetainedBytes = 4 * kMiB;
+
+void clear_buffer(std::string& buffer, bool is_urgent) {
+  buffer.clear();
+  if (buffer.capacity() > (is_urgent ? kMaxUrgentRetainedBytes : kMaxRetainedBytes)) {
+    buffer.shrink_to_fit();
+  }
+}
+
+void set_socket_options(int socket) {
+  const auto set_option = [socket](int level, int name, int value) {
+    setsockopt(socket, level, name, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Frees the connections of a peer that vanished, after about a minute.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+}  // namespace
+
+Socket::Socket(Backend& backend) : backend_(backend) {}
+Socket::~Socket() = default;
+
+void Socket::configure(StreamHandler& handler, const StreamOptions& options,
+                       const Endpoint* server) {
+  handler_ = &handler;
+  is_urgent_ = options.is_urgent;
+  sending_ = options.preamble;
+  if (options.tls) tls_ = std::make_unique<TlsSession>(*options.tls, server);
+}
+
+void Socket::connect(EventLoop& loop, const Endpoint& endpoint) {
+  connector_ = std::make_unique<Connector>(loop, endpoint, [this](Result<FileDescriptor> result) {
+    if (result) {
+      open(*std::move(result));
+    } else {
+      close(std::move(result).error());
+    }
+  });
+}
+
+void Socket::open(FileDescriptor descriptor) {
+  descriptor_ = std::move(descriptor);
+  set_socket_options(descriptor_.get());
+  update_receiving();
+  schedule_flush();
+}
+
+void Socket::detach() {
+  handler_ = nullptr;
+  connector_.reset();
+  close({});
+}
+
+void Socket::close(Error error) {
+  if (close_reason_) return;
+  close_reason_ = std::move(error);
+  if (is_open()) stop_io();
+  descriptor_.reset();
+  if (handler_ != nullptr) schedule_notification();
+}
+
+void Socket::fail(int error_number, std::string_view operation) {
+  close(make_system_error(error_number, operation).error());
+}
+
+std::string& Socket::get_output() {
+  schedule_flush();
+  return output_;
+}
+
+void Socket::request_drain_notification() {
+  should_report_drain_ = true;
+  schedule_flush();
+}
+
+void Socket::close_after_flush() {
+  should_close_after_flush_ = true;
+  schedule_flush();
+}
+
+void Socket::set_input_paused(bool is_paused) {
+  is_input_paused_ = is_paused;
+  if (is_paused) return;  // Receiving stops when more input arrives, which usually none does.
+  if (is_open()) update_receiving();
+  if (!input_.empty()) {
+    should_present_input_ = true;
+    schedule_notification();
+  }
+}
+
+void Socket::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) backend_.schedule_flush(*this);
+}
+
+void Socket::schedule_notification() {
+  if (!std::exchange(is_notification_scheduled_, true)) backend_.schedule_notification(*this);
+}
+
+void Socket::flush() {
+  is_flush_scheduled_ = false;
+  if (!is_open() || is_sending_) return;
+  if (tls_) {
+    if (Status status = tls_->encrypt(output_, sending_); !status) {
+      close(std::move(status).error());
+      return;
+    }
+    if (output_.empty()) clear_buffer(output_, is_urgent_);
+  } else if (sending_.empty()) {
+    sending_.swap(output_);
+  }
+  if (!sending_.empty()) {
+    is_sending_ = true;
+    start_sending();
+  } else if (should_report_drain_ || should_close_after_flush_) {
+    schedule_notification();
+  }
+}
+
+void Socket::handle_sent(std::size_t byte_count) {
+  sent_bytes_ += byte_count;
+  total_sent_bytes_ += byte_count;
+  if (sent_bytes_ < sending_.size()) return;
+  is_sending_ = false;
+  sent_bytes_ = 0;
+  clear_buffer(sending_, is_urgent_);
+  if (tls_ || !output_.empty() || should_report_drain_ || should_close_after_flush_) {
+    schedule_notification();
+  }
+}
+
+void Socket::handle_received(std::string_view bytes) {
+  if (should_close_after_flush_) return;
+  if (tls_) {
+    const std::size_t previous_size = input_.size();
+    if (Status status = tls_->decrypt(bytes, input_); !status) {
+      close(std::move(status).error());
+      return;
+    }
+    if (tls_->has_output() || !output_.empty()) schedule_flush();
+    if (input_.size() > previous_size) present_buffered_input();
+  } else if (input_.empty() && !is_input_paused_) [[likely]] {
+    input_.append(bytes.substr(handler_->handle_input(bytes)));
+  } else {
+    input_.append(bytes);
+    present_buffered_input();
+  }
+}
+
+void Socket::present_buffered_input() {
+  should_present_input_ = false;
+  if (is_input_paused_ || should_close_after_flush_ || input_.empty()) return;
+  input_offset_ += handler_->handle_input(std::string_view(input_).substr(input_offset_));
+  if (input_offset_ == input_.size()) {
+    input_offset_ = 0;
+    clear_buffer(input_, is_urgent_);
+  } else if (input_offset_ > input_.size() / 2) {
+    input_.erase(0, std::exchange(input_offset_, 0));
+  }
+}
+
+void Socket::handle_end_of_input() {
+  if (std::exchange(has_input_ended_, true)) return;
+  update_receiving();
+  should_report_end_of_input_ = true;
+  schedule_notification();
+}
+
+void Socket::notify_handler() {
+  is_notification_scheduled_ = false;
+  const auto is_active = [this] { return handler_ != nullptr && !close_reason_; };
+  if (is_active() && should_present_input_) present_buffered_input();
+  if (is_active() && std::exchange(should_report_end_of_input_, false) &&
+      !should_close_after_flush_ && !handler_->handle_end_of_input()) {
+    close({ErrorCode::kUnavailable, "connection closed by the peer"});
+  }
+  if (is_active() && !is_sending_) {
+    if (get_queued_bytes() > 0 || (tls_ && tls_->has_output())) {
+      if (!tls_ || tls_->is_established() || tls_->has_output()) schedule_flush();
+    } else if (should_close_after_flush_) {
+      close({ErrorCode::kCancelled, "connection closed"});
+    } else if (std::exchange(should_report_drain_, false)) {
+      handler_->handle_output_drained();
+    }
+  }
+  if (handler_ != nullptr && close_reason_) {
+    std::exchange(handler_, nullptr)->handle_close(*close_reason_);
+  }
+}
+
+}  // namespace keelkv::io

@@ -1,0 +1,90 @@
+// Internal to src/io: the state behind a Stream. It buffers, encrypts and calls the handler; a
+// backend's subclass moves the bytes. It outlives its Stream until nothing refers to it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/stream.h"
+
+namespace keelkv::io {
+
+class Backend;
+class Connector;
+class TlsSession;
+
+class Socket {
+ public:
+  explicit Socket(Backend& backend);
+  virtual ~Socket();
+
+  // For Stream. `server` is null for an accepted connection.
+  void configure(StreamHandler& handler, const StreamOptions& options, const Endpoint* server);
+  void connect(EventLoop& loop, const Endpoint& endpoint);
+  void open(FileDescriptor descriptor);
+  void detach();
+  std::string& get_output();
+  std::size_t get_queued_bytes() const { return output_.size() + get_unsent().size(); }
+  std::uint64_t get_total_sent_bytes() const { return total_sent_bytes_; }
+  void request_drain_notification();
+  void set_input_paused(bool is_paused);
+  void close_after_flush();
+  int get_descriptor() const { return descriptor_.get(); }
+
+  // For Backend.
+  bool is_urgent() const { return is_urgent_; }
+  void flush();
+  void notify_handler();
+  virtual bool is_referenced() const { return is_flush_scheduled_ || is_notification_scheduled_; }
+
+ protected:
+  // Starts or stops receiving, to match should_receive().
+  virtual void update_receiving() = 0;
+  // Sends get_unsent(), and calls handle_sent() or fail() for each result, now or later.
+  virtual void start_sending() = 0;
+  // Stops all I/O. The descriptor is closed afterwards.
+  virtual void stop_io() = 0;
+
+  bool is_open() const { return descriptor_.is_valid(); }
+  bool should_receive() const { return is_open() && !is_input_paused_ && !has_input_ended_; }
+  bool has_input_ended() const { return has_input_ended_; }
+  std::string_view get_unsent() const { return std::string_view(sending_).substr(sent_bytes_); }
+
+  void handle_received(std::string_view bytes);
+  void handle_end_of_input();
+  void handle_sent(std::size_t byte_count);
+  void fail(int error_number, std::string_view operation);
+
+  Backend& backend_;
+
+ private:
+  void close(Error error);
+  void present_buffered_input();
+  void schedule_flush();
+  void schedule_notification();
+
+  StreamHandler* handler_ = nullptr;
+  FileDescriptor descriptor_;
+  std::string input_;    // Unconsumed plaintext, from input_offset_ on.
+  std::string output_;   // Plaintext that the handler appends to.
+  std::string sending_;  // Not modified while part of it is unsent.
+  std::size_t input_offset_ = 0;
+  std::size_t sent_bytes_ = 0;
+  std::uint64_t total_sent_bytes_ = 0;
+  bool is_urgent_ = false;
+  bool is_sending_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_notification_scheduled_ = false;
+  bool is_input_paused_ = false;
+  bool should_present_input_ = false;
+  bool has_input_ended_ = false;
+  bool should_report_end_of_input_ = false;
+  bool should_report_drain_ = false;
+  bool should_close_after_flush_ = false;
+  std::unique_ptr<TlsSession> tls_;
+  std::unique_ptr<Connector> connector_;
+  std::optional<Error> close_reason_;
+};
+
+}  // namespace keelkv::io

@@ -1,0 +1,44 @@
+#include "io/stream.h"
+
+#include "io/backend.h"
+#include "io/connector.h"
+#include "io/socket.h"
+
+namespace keelkv::io {
+
+Stream::Stream(EventLoop& loop, FileDescriptor socket, StreamHandler& handler,
+               const StreamOptions& options)
+    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+  socket_->configure(handler, options, nullptr);
+  socket_->open(std::move(socket));
+}
+
+Stream::Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler,
+               const StreamOptions& options)
+    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+  socket_->configure(handler, options, &endpoint);
+  socket_->connect(loop, endpoint);
+}
+
+Stream::~Stream() {
+  socket_->detach();
+  loop_.get_backend().retire_socket(std::move(socket_));
+}
+
+std::string& Stream::get_output() { return socket_->get_output(); }
+std::size_t Stream::get_queued_bytes() const { return socket_->get_queued_bytes(); }
+std::uint64_t Stream::get_total_sent_bytes() const { return socket_->get_total_sent_bytes(); }
+void Stream::request_drain_notification() { socket_->request_drain_notification(); }
+void Stream::pause_input() { socket_->set_input_paused(true); }
+void Stream::resume_input() { socket_->set_input_paused(false); }
+void Stream::close_after_flush() { socket_->close_after_flush(); }
+
+Endpoint Stream::get_local_endpoint() const {
+  return io::get_local_endpoint(socket_->get_descriptor());
+}
+
+Endpoint Stream::get_remote_endpoint() const {
+  return io::get_remote_endpoint(socket_->get_descriptor());
+}
+
+}  // namespace keelkv::io

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "io/event_loop.h"
+
+namespace keelkv::io {
+
+// Names the calling thread for profilers and debuggers, truncated to 15 characters.
+void set_thread_name(std::string_view name);
+
+enum class ThreadPriority { kNormal, kBackground };
+
+// Runs blocking or long tasks away from the event loops, in submission order. The submitter bounds
+// the queue. The destructor runs the queued tasks first.
+class ThreadPool {
+ public:
+  ThreadPool(const std::string& name, std::size_t thread_count,
+             ThreadPriority priority = ThreadPriority::kNormal);
+  ~ThreadPool();
+
+  // Thread-safe.
+  void submit(Task task);
+
+ private:
+  void run_tasks();
+
+  std::mutex mutex_;
+  std::condition_variable task_available_;
+  std::deque<Task> tasks_;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace keelkv::io

@@ -1,0 +1,141 @@
+#include "io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+
+#include "base/types.h"
+
+namespace keelkv::io {
+namespace {
+
+// Plaintext is encrypted in pieces, which keeps OpenSSL's memory buffer small.
+constexpr std::size_t kRecordBytes = 16 * kKiB;
+
+std::unexpected<Error> make_openssl_error(ErrorCode code, std::string_view operation) {
+  std::array<char, 256> description{};
+  ERR_error_string_n(ERR_get_error(), description.data(), description.size());
+  ERR_clear_error();
+  return make_error(code, "{}: {}", operation, description.data());
+}
+
+Status check_file_loaded(int result, std::string_view kind, const std::string& path) {
+  if (result == 1) return {};
+  return make_openssl_error(ErrorCode::kInvalidArgument,
+                            fmt::format("cannot load TLS {} file {:?}", kind, path));
+}
+
+void move_ciphertext(SSL* ssl, std::string& ciphertext) {
+  std::array<char, kRecordBytes + 256> buffer;
+  int size = 0;
+  while ((size = BIO_read(SSL_get_wbio(ssl), buffer.data(), buffer.size())) > 0) {
+    ciphertext.append(buffer.data(), size);
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsOptions& options) {
+  auto context = std::make_shared<TlsContext>();
+  context->options_ = options;
+  KEELKV_RETURN_IF_ERROR(context->reload());
+  return context;
+}
+
+Status TlsContext::reload() {
+  // Threads may still use OpenSSL while the process exits.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  const auto& [certificate_file, key_file, ca_file, require_client_certificate] = options_;
+  if (!certificate_file.empty()) {
+    KEELKV_RETURN_IF_ERROR(
+        check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
+                          "certificate", certificate_file));
+    KEELKV_RETURN_IF_ERROR(check_file_loaded(
+        SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM), "key", key_file));
+    KEELKV_RETURN_IF_ERROR(check_file_loaded(SSL_CTX_check_private_key(context), "key", key_file));
+  }
+  if (ca_file.empty() && require_client_certificate) {
+    return make_error(ErrorCode::kInvalidArgument, "mutual TLS needs a CA file");
+  }
+  KEELKV_RETURN_IF_ERROR(check_file_loaded(ca_file.empty()
+                                               ? SSL_CTX_set_default_verify_paths(context)
+                                               : SSL_CTX_load_verify_file(context, ca_file.c_str()),
+                                           "CA", ca_file));
+  context_ = owner;
+  return {};
+}
+
+TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
+    : ssl_(SSL_new(context.context_.load().get()), SSL_free) {
+  SSL* ssl = ssl_.get();
+  SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  if (server == nullptr) {
+    SSL_set_accept_state(ssl);
+    if (context.options_.require_client_certificate) {
+      SSL_set_verify(ssl, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    }
+    return;
+  }
+  SSL_set_connect_state(ssl);
+  SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
+  if (is_numeric_host(server->host)) {
+    X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), server->host.c_str());
+  } else {
+    SSL_set1_host(ssl, server->host.c_str());
+    SSL_set_tlsext_host_name(ssl, server->host.c_str());
+  }
+}
+
+Status TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
+  BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+  std::array<char, kRecordBytes> record;
+  while (true) {
+    const int result = SSL_read(ssl_.get(), record.data(), record.size());
+    if (result <= 0) return check_result(result);
+    plaintext.append(record.data(), result);
+  }
+}
+
+Status TlsSession::encrypt(std::string& plaintext, std::string& ciphertext) {
+  if (!is_established()) KEELKV_RETURN_IF_ERROR(check_result(SSL_do_handshake(ssl_.get())));
+  move_ciphertext(ssl_.get(), ciphertext);
+  if (!is_established()) return {};
+  for (std::size_t offset = 0; offset < plaintext.size(); offset += kRecordBytes) {
+    const auto size = static_cast<int>(std::min(kRecordBytes, plaintext.size() - offset));
+    if (SSL_write(ssl_.get(), plaintext.data() + offset, size) != size) {
+      return make_openssl_error(ErrorCode::kUnavailable, "TLS write");
+    }
+    move_ciphertext(ssl_.get(), ciphertext);
+  }
+  plaintext.clear();
+  return {};
+}
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+bool TlsSession::has_output() const { return BIO_ctrl_pending(SSL_get_wbio(ssl_.get())) > 0; }
+
+Status TlsSession::check_result(int result) const {
+  const int error = SSL_get_error(ssl_.get(), result);
+  // After the peer's close_notify, the end of its TCP stream closes the connection.
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
+    return {};
+  }
+  const long verify_result = SSL_get_verify_result(ssl_.get());
+  return make_openssl_error(
+      ErrorCode::kPermissionDenied,
+      verify_result == X509_V_OK
+          ? "TLS"
+          : fmt::format("TLS certificate: {}", X509_verify_cert_error_string(verify_result)));
+}
+
+}  // namespace keelkv::io

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+
+#include "io/file_descriptor.h"
+
+namespace keelkv::io {
+
+class Backend;
+class EventLoop;
+
+// Calls `callback` with the ready epoll events of a descriptor, which must outlive the watcher.
+class Watcher {
+ public:
+  using Callback = std::function<void(std::uint32_t events)>;
+
+  Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback);
+  Watcher(const Watcher&) = delete;
+  Watcher& operator=(const Watcher&) = delete;
+  ~Watcher();
+
+  void set_events(std::uint32_t events);
+
+ private:
+  friend class Backend;
+
+  Backend& backend_;
+  const int descriptor_;
+  std::uint32_t events_;
+  Callback callback_;
+};
+
+// Blocks `signals` in this thread and the threads that it starts later. Call it first in main.
+void block_signals(std::initializer_list<int> signals);
+
+// Calls `callback` on the loop for each of `signals`, which block_signals() must have blocked.
+class SignalWatcher {
+ public:
+  SignalWatcher(EventLoop& loop, std::initializer_list<int> signals,
+                std::function<void(int signal)> callback);
+
+ private:
+  FileDescriptor descriptor_;
+  Watcher watcher_;
+};
+
+}  // namespace keelkv::io
