@@ -1,0 +1,94 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "commands/command_spec.h"
+
+namespace keelkv::commands {
+
+class CommandTable;
+class ScriptEngine;
+
+// Classes of keyspace events, with their letters in notify-keyspace-events.
+enum EventClass : std::uint32_t {
+  kGenericEvent = 1U << 0,    // g
+  kStringEvent = 1U << 1,     // $
+  kListEvent = 1U << 2,       // l
+  kSetEvent = 1U << 3,        // s
+  kHashEvent = 1U << 4,       // h
+  kSortedSetEvent = 1U << 5,  // z
+  kExpiredEvent = 1U << 6,    // x
+  kStreamEvent = 1U << 7,     // t
+};
+
+// Asks the session to execute the command again whenever one of `keys` changes.
+struct BlockingRequest {
+  // Points into the command's arguments.
+  std::vector<std::string_view> keys;
+  // 0 means no timeout. A repeated request keeps the deadline and queue position of the first.
+  std::int64_t timeout_ms = 0;
+  // If not empty, the arguments of later executions, as when XREAD resolves "$".
+  std::vector<std::string> replacement_arguments = {};
+};
+
+struct CommandSettings {
+  // A mask of EventClass.
+  std::uint32_t enabled_event_classes = 0;
+  // The largest string that APPEND, SETRANGE or SETBIT may produce (proto-max-bulk-len).
+  std::size_t max_string_bytes = std::size_t{512} << 20;
+  // A script that runs longer is stopped and undone (lua-time-limit).
+  std::chrono::milliseconds script_timeout{1000};
+};
+
+// The services of a client session that command handlers use.
+class Environment {
+ public:
+  // `settings` must outlive this object, and may change between commands.
+  explicit Environment(const CommandSettings& settings) : settings_(&settings) {}
+  Environment(const Environment&) = delete;
+  Environment& operator=(const Environment&) = delete;
+  virtual ~Environment() = default;
+
+  const CommandSettings& get_settings() const { return *settings_; }
+
+  virtual const CommandTable& get_command_table() const = 0;
+
+  // Returns the engine of the current thread.
+  virtual ScriptEngine& get_script_engine() = 0;
+
+  // Queues an event, to be published once the transaction commits. Called only for enabled classes.
+  virtual void publish_keyspace_event(EventClass event_class, std::string_view event,
+                                      std::string_view key) = 0;
+
+  // Returns false if the session cannot block, as inside MULTI. After true, the handler writes no
+  // reply, and the session writes a null array if the timeout expires.
+  virtual bool request_blocking(BlockingRequest request) = 0;
+
+  // Returns whether a blocked command is being executed again.
+  virtual bool is_blocking_retry() const = 0;
+
+  // Returns the error reply if a script may not run this command: an ACL denial, a key outside the
+  // script's slot, or a write on a replica.
+  virtual std::optional<std::string> check_script_command(const CommandSpec& spec,
+                                                          Arguments arguments) = 0;
+
+  // Returns the error reply if the session's user may not run this command.
+  virtual std::optional<std::string> check_permissions(const CommandSpec& spec,
+                                                       Arguments arguments) = 0;
+
+  // Returns whether commands flagged kDenyOom are refused.
+  virtual bool is_memory_limit_reached() const = 0;
+
+  // Drops the events and messages that a script queued, because it was undone.
+  virtual void discard_script_messages() {}
+
+ private:
+  const CommandSettings* settings_;
+};
+
+}  // namespace keelkv::commands
