@@ -126,6 +126,11 @@ Result<Configuration> parse_configuration(std::string_view text, const std::file
 Result<NodeConfiguration> find_node(const Configuration& configuration, std::string_view name,
                                     NodeRole role);
 
+inline constexpr std::size_t kMaxSmallFileBytes = 4 * kMiB;
+
+// Returns the contents of `path`. Fails above kMaxSmallFileBytes.
+Result<std::string> read_small_file(const std::filesystem::path& path);
+
 // Returns the first line of `path`, without its line ending. Fails if that line is empty.
 Result<std::string> read_password_file(const std::filesystem::path& path);
 

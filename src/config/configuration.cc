@@ -1,0 +1,54 @@
+#include "config/configuration.h"
+
+#include <fmt/ranges.h>
+
+#include <cerrno>
+#include <fstream>
+
+namespace keelkv::config {
+
+Result<std::string> read_small_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string contents(kMaxSmallFileBytes + 1, '\0');
+  if (file) file.read(contents.data(), static_cast<std::streamsize>(contents.size()));
+  if (!file && !file.eof()) return make_system_error(errno, "cannot read " + path.string());
+  contents.resize(file.gcount());
+  if (contents.size() > kMaxSmallFileBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is larger than {} bytes", path.string(),
+                      kMaxSmallFileBytes);
+  }
+  return contents;
+}
+
+Result<Configuration> load_configuration(const std::filesystem::path& path) {
+  KEELKV_ASSIGN_OR_RETURN(const std::string text, read_small_file(path));
+  return parse_configuration(text, path);
+}
+
+Result<NodeConfiguration> find_node(const Configuration& configuration, std::string_view name,
+                                    NodeRole role) {
+  std::vector<std::string_view> names;
+  for (const NodeConfiguration& node : configuration.nodes) {
+    if (node.role != role) continue;
+    if (node.name == name) return node;
+    names.push_back(node.name);
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "the configuration has no {0} node {1:?}; its {0} nodes are: {2}",
+                    get_role_name(role), name, fmt::join(names, ", "));
+}
+
+Result<std::string> read_password_file(const std::filesystem::path& path) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  KEELKV_ASSIGN_OR_RETURN(std::string password, read_small_file(path));
+  if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
+  password = password.substr(0, password.find_first_of("\r\n"));
+  if (password.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:1: the password is empty", path.string());
+  }
+  return password;
+}
+
+std::string_view get_role_name(NodeRole role) { return role == NodeRole::kLog ? "log" : "data"; }
+
+}  // namespace keelkv::config

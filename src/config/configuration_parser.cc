@@ -1,0 +1,245 @@
+// The settings of each section of the configuration file, and the checks between them.
+#include <arpa/inet.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/configuration.h"
+#include "config/table_reader.h"
+
+namespace keelkv::config {
+namespace {
+
+constexpr std::uint32_t kPortLimit = 65536;
+constexpr std::uint32_t kMaxWorkerCount = 1024;
+
+void read_cluster(TableReader& reader, ClusterSettings& settings) {
+  reader.read_identifier("name", settings.name);
+  reader.read_choice("log_level", settings.log_level,
+                     {{"debug", LogLevel::kDebug},
+                      {"info", LogLevel::kInfo},
+                      {"warning", LogLevel::kWarning},
+                      {"error", LogLevel::kError}});
+  reader.read_choice("io_backend", settings.io_backend,
+                     {{"auto", IoBackend::kAuto},
+                      {"epoll", IoBackend::kEpoll},
+                      {"io_uring", IoBackend::kIoUring}});
+  reader.read_string("relay_address", settings.relay_address);
+}
+
+void read_log(TableReader& reader, LogSettings& settings) {
+  reader.read_choice("read_mode", settings.read_mode,
+                     {{"lease", ReadMode::kLease}, {"quorum", ReadMode::kQuorum}});
+  reader.read_duration("lease_duration", settings.lease_duration, 50ms);
+  reader.read_duration("worker_stall_timeout", settings.worker_stall_timeout, 100ms);
+  reader.read_byte_count("max_backlog_size", settings.max_backlog_bytes, 64 * kKiB);
+  reader.read_byte_count("journal_size", settings.journal_bytes, 4 * kMiB);
+  reader.read_byte_count("tail_cache_size", settings.tail_cache_bytes, kMiB);
+}
+
+void read_server(TableReader& reader, ServerSettings& settings) {
+  reader.read_duration("write_timeout", settings.write_timeout, 10ms);
+  reader.read_duration("script_timeout", settings.script_timeout, 1ms);
+  reader.read_integer("max_clients", settings.max_clients, 1, 10'000'000);
+  reader.read_byte_count("max_request_size", settings.max_request_bytes, 64 * kKiB);
+  reader.read_byte_count("max_output_size", settings.max_output_bytes, 64 * kKiB);
+}
+
+void read_snapshots(TableReader& reader, SnapshotSettings& settings) {
+  reader.read_byte_count("min_log_size", settings.min_log_bytes, kKiB);
+  reader.read_number("log_ratio", settings.log_ratio, 0, 1000);
+  reader.read_byte_count("max_write_size_per_second", settings.max_write_bytes_per_second, kMiB);
+}
+
+void read_controller(TableReader& reader, ControllerSettings& settings) {
+  reader.read_duration("replace_node_after", settings.replace_node_after, 1s);
+  reader.read_boolean("spread_primaries", settings.spread_primaries);
+  reader.read_duration("spread_primaries_after", settings.spread_primaries_after, 0s);
+}
+
+void read_tls(TableReader& reader, TlsSettings& settings) {
+  reader.require_keys({"certificate_file", "key_file"});
+  reader.read_path("certificate_file", settings.certificate_file);
+  reader.read_path("key_file", settings.key_file);
+  reader.read_path("ca_file", settings.ca_file);
+}
+
+void read_security(TableReader& reader, SecuritySettings& settings) {
+  reader.read_path("password_file", settings.password_file);
+  reader.read_boolean("allow_unauthenticated", settings.allow_unauthenticated);
+  reader.read_table("client_tls", "[security.client_tls]",
+                    [&](TableReader& table) { read_tls(table, settings.client_tls.emplace()); });
+  reader.read_table("peer_tls", "[security.peer_tls]", [&](TableReader& table) {
+    table.require_keys({"ca_file"});
+    read_tls(table, settings.peer_tls.emplace());
+  });
+}
+
+void read_log_node(TableReader& reader, NodeConfiguration& node) {
+  reader.require_keys({"directory"});
+  reader.read_path("directory", node.directory);
+  reader.read_byte_count("max_disk_size", node.max_disk_bytes, 16 * kMiB);
+}
+
+void read_data_node(TableReader& reader, NodeConfiguration& node) {
+  reader.require_keys({"client_port"});
+  node.client_host = node.host;
+  reader.read_host("client_host", node.client_host);
+  reader.read_integer("client_port", node.client_port, 1);
+  reader.read_integer("client_port_count", node.client_port_count, 1);
+  reader.read_integer("workers", node.worker_count, 1, kMaxWorkerCount);
+  reader.read_byte_count("max_memory", node.max_memory_bytes, kMiB);
+  if (std::uint32_t{node.client_port} + node.client_port_count > kPortLimit) {
+    reader.reject("client_port", fmt::format("{} plus client_port_count {} exceeds {}",
+                                             node.client_port, node.client_port_count, kPortLimit));
+  }
+}
+
+NodeConfiguration read_node(TableReader& reader) {
+  NodeConfiguration node;
+  reader.require_keys({"name", "role", "site", "host", "peer_port"});
+  reader.read_identifier("name", node.name);
+  reader.read_choice("role", node.role, {{"log", NodeRole::kLog}, {"data", NodeRole::kData}});
+  reader.read_identifier("site", node.site);
+  reader.read_host("host", node.host);
+  node.bind_host = node.host;
+  reader.read_host("bind_host", node.bind_host);
+  reader.read_integer("peer_port", node.peer_port, 1);
+  reader.read_integer("metrics_port", node.metrics_port, 0);
+  if (node.role == NodeRole::kLog) {
+    read_log_node(reader, node);
+  } else {
+    read_data_node(reader, node);
+  }
+  return node;
+}
+
+bool is_loopback_host(const std::string& host) {
+  in_addr ipv4{};
+  in6_addr ipv6{};
+  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) {
+    return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  if (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
+  return host == "localhost";
+}
+
+void check_node_exposure(TableReader& reader, const NodeConfiguration& node,
+                         const SecuritySettings& security) {
+  if (node.host == "0.0.0.0" || node.host == "::") {
+    reader.reject("host",
+                  "must be an address that other nodes can connect to; set bind_host to "
+                  "listen on every interface");
+  }
+  const bool is_authenticated = !security.password_file.empty() && security.peer_tls;
+  if (is_authenticated || security.allow_unauthenticated || is_loopback_host(node.bind_host))
+    return;
+  reader.reject(node.bind_host == node.host ? "host" : "bind_host",
+                fmt::format("{} is not a loopback address, so [security] needs password_file and "
+                            "[security.peer_tls], or allow_unauthenticated = true",
+                            node.bind_host));
+}
+
+struct PortRange {
+  std::string_view key;
+  std::uint32_t first;
+  std::uint32_t count;
+};
+
+std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
+  std::vector<PortRange> ranges = {{"peer_port", node.peer_port, 1}};
+  if (node.metrics_port != 0) ranges.push_back({"metrics_port", node.metrics_port, 1});
+  if (node.role == NodeRole::kData) {
+    ranges.push_back({"client_port", node.client_port, node.client_port_count});
+  }
+  return ranges;
+}
+
+void check_ports(TableReader& reader, const NodeConfiguration& node,
+                 const NodeConfiguration& other) {
+  for (const PortRange& range : list_port_ranges(node)) {
+    for (const PortRange& taken : list_port_ranges(other)) {
+      if (&node == &other && range.key == taken.key) continue;
+      if (range.first >= taken.first + taken.count || taken.first >= range.first + range.count) {
+        continue;
+      }
+      reader.reject(range.key, fmt::format("ports {}-{} overlap {} {}-{} of node {}", range.first,
+                                           range.first + range.count - 1, taken.key, taken.first,
+                                           taken.first + taken.count - 1, other.name));
+    }
+  }
+}
+
+void check_node_conflicts(TableReader& reader, const NodeConfiguration& node,
+                          const std::vector<NodeConfiguration>& earlier_nodes) {
+  check_ports(reader, node, node);
+  for (const NodeConfiguration& other : earlier_nodes) {
+    if (other.name == node.name) reader.reject("name", fmt::format("{} is used twice", node.name));
+    if (other.host != node.host) continue;
+    check_ports(reader, node, other);
+    if (!node.directory.empty() && node.directory == other.directory) {
+      reader.reject("directory", fmt::format("node {} uses the same directory", other.name));
+    }
+  }
+}
+
+void check_sites(TableReader& reader, const std::vector<NodeConfiguration>& nodes) {
+  std::set<std::string> sites;
+  std::set<std::string> log_sites;
+  for (const NodeConfiguration& node : nodes) {
+    sites.insert(node.site);
+    if (node.role == NodeRole::kLog) log_sites.insert(node.site);
+  }
+  if (sites.size() != kSiteCount || log_sites != sites) {
+    reader.reject("nodes",
+                  fmt::format("expected {} sites, each with a log node; found sites [{}], "
+                              "with log nodes in [{}]",
+                              kSiteCount, fmt::join(sites, ", "), fmt::join(log_sites, ", ")));
+  }
+  if (std::ranges::count(nodes, NodeRole::kData, &NodeConfiguration::role) == 0) {
+    reader.reject("nodes", "expected at least one node with role = \"data\"");
+  }
+}
+
+void read_root(TableReader& reader, Configuration& configuration) {
+  const auto read_section = [&reader](std::string_view key, auto read, auto& settings) {
+    reader.read_table(key, fmt::format("[{}]", key),
+                      [&](TableReader& table) { read(table, settings); });
+  };
+  read_section("cluster", read_cluster, configuration.cluster);
+  read_section("log", read_log, configuration.log);
+  read_section("server", read_server, configuration.server);
+  read_section("snapshots", read_snapshots, configuration.snapshots);
+  read_section("controller", read_controller, configuration.controller);
+  read_section("security", read_security, configuration.security);
+
+  reader.require_keys({"nodes"});
+  reader.read_table_array("nodes", [&](TableReader& table) {
+    NodeConfiguration node = read_node(table);
+    check_node_exposure(table, node, configuration.security);
+    check_node_conflicts(table, node, configuration.nodes);
+    configuration.nodes.push_back(std::move(node));
+  });
+  check_sites(reader, configuration.nodes);
+}
+
+}  // namespace
+
+Result<Configuration> parse_configuration(std::string_view text,
+                                          const std::filesystem::path& path) {
+  toml::table root;
+  try {
+    root = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
+                      error.source().begin.line, error.description());
+  }
+  Configuration configuration;
+  TableReader reader(root, "the file", path);
+  read_root(reader, configuration);
+  KEELKV_RETURN_IF_ERROR(reader.finish());
+  return configuration;
+}
+
+}  // namespace keelkv::config
