@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/slot.h"
+#include "base/types.h"
+#include "store/transaction.h"
+
+namespace keelkv::store {
+
+// Receives changes of clients' keys synchronously, so it must not call the Database. Changes are
+// reported before they commit, and also when they are replayed. Undoing a change reports nothing.
+class KeyObserver {
+ public:
+  virtual ~KeyObserver() = default;
+
+  // May be called several times for one command.
+  virtual void on_key_changed(std::string_view name) = 0;
+  // After delete_all_keys() or delete_slots().
+  virtual void on_all_keys_changed() = 0;
+  // Only on a primary, after on_key_changed().
+  virtual void on_key_expired(std::string_view name) = 0;
+  virtual void on_hash_fields_expired(std::string_view name, bool is_key_deleted) = 0;
+};
+
+struct DatabaseOptions {
+  // Keep it secret from clients. SCAN cursors remain valid between copies with the same seed.
+  std::uint64_t hash_seed = 0;
+};
+
+// Includes uncommitted writes, so a reply built from it needs Transaction::depend_on_all_writes().
+struct DatabaseStatistics {
+  std::uint64_t key_count = 0;
+  std::uint64_t key_with_deadline_count = 0;
+  std::uint64_t expired_key_count = 0;
+  std::uint64_t expired_field_count = 0;
+  std::uint64_t pending_free_count = 0;
+};
+
+// The data of one shard copy. Performs no I/O and reads no clock. Not thread-safe, but it can be
+// built on one thread and then used on another. Only one transaction is open at a time, and the
+// methods that change state require that none is.
+class Database {
+ public:
+  explicit Database(const DatabaseOptions& options = {});
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  // Frees everything synchronously: destroy a large database on a background thread.
+  ~Database();
+
+  // `observer` may be null, which is faster.
+  void set_observer(KeyObserver* observer);
+
+  // The reference is the same for every transaction. End it with Transaction::finish().
+  Transaction& begin(const TransactionOptions& options);
+
+  // Drops the undo records of the transactions up to `lsn`.
+  void mark_committed(Lsn lsn);
+  // Undoes the transactions above `lsn`, none of which was marked as committed.
+  void roll_back_to(Lsn lsn);
+
+  // Applies the effects of committed transactions, in order. Precondition: no uncommitted write.
+  // After an error the state is undefined and the copy must be rebuilt.
+  Status apply_record(std::string_view effects);
+  // Faster, because it prefetches the keys.
+  Status apply_records(std::span<const std::string_view> records);
+
+  // Starts loading the table slots and entries of keys that are about to be opened. Best with 8 to
+  // 32 names.
+  void prefetch(std::span<const std::string_view> names) const;
+
+  // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
+  bool may_have_expired_keys(UnixMilliseconds now_ms) const;
+
+  // A step frees deleted values for at most about 100 microseconds.
+  bool has_background_work() const;
+  void run_background_step();
+
+  // Includes old versions that are kept for undo or are waiting to be freed. Constant time.
+  std::size_t get_memory_bytes() const;
+  DatabaseStatistics get_statistics() const;
+
+  // A checksum of all keys, values and deadlines, including uncommitted writes and the hidden
+  // keyspaces. Independent of insertion order, encodings and hash_seed. Constant time.
+  std::uint64_t get_digest() const;
+  // Covers the keys and tokens of `slots`.
+  std::uint64_t get_digest(const SlotSet& slots) const;
+
+  // For the snapshot code in this directory.
+  DatabaseState& get_state() { return *state_; }
+
+ private:
+  std::unique_ptr<DatabaseState> state_;
+  Transaction transaction_;
+};
+
+}  // namespace keelkv::store

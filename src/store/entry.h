@@ -1,0 +1,91 @@
+// One key with its deadline and value, in a single allocation.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+
+namespace keelkv::store {
+
+class Value;
+
+enum class ValueType : std::uint8_t { kNone, kString, kList, kSet, kSortedSet, kHash, kStream };
+
+// The deadline of a key or hash field that never expires. Real deadlines are positive.
+inline constexpr UnixMilliseconds kNoDeadline = 0;
+
+// Layout, without padding:
+//
+//   flags (1) | deadline (8, optional) | name size (varint) | name | payload
+//
+// The payload is a varint size and the bytes of a string, or a pointer to a Value. Only the
+// deadline changes in place, so the undo log keeps an old version by keeping its Entry.
+class Entry {
+ public:
+  static Entry* create_string(std::string_view name, std::string_view bytes,
+                              UnixMilliseconds deadline);
+  // Adds a reference to `value`.
+  static Entry* create_reference(std::string_view name, Value& value, UnixMilliseconds deadline);
+  // Frees `entry`. The caller releases the reference to get_value().
+  static void destroy(Entry* entry);
+
+  Entry() = delete;
+  Entry(const Entry&) = delete;
+  Entry& operator=(const Entry&) = delete;
+
+  ValueType get_type() const { return static_cast<ValueType>(get_flags() & kTypeMask); }
+  bool has_deadline() const { return (get_flags() & kDeadlineFlag) != 0; }
+  bool is_inline() const { return (get_flags() & kReferenceFlag) == 0; }
+
+  UnixMilliseconds get_deadline() const {
+    return has_deadline() ? load_unaligned<UnixMilliseconds>(get_bytes() + 1) : kNoDeadline;
+  }
+
+  // Precondition: has_deadline(), and `deadline` is not kNoDeadline.
+  void set_deadline(UnixMilliseconds deadline) {
+    store_unaligned(reinterpret_cast<char*>(this) + 1, deadline);
+  }
+
+  std::string_view get_name() const {
+    return load_string(get_bytes() + 1 + (get_flags() & kDeadlineFlag));
+  }
+
+  // Returns null for an inline string.
+  Value* get_value() const { return is_inline() ? nullptr : load_unaligned<Value*>(get_payload()); }
+
+  // Precondition: get_type() is kString.
+  std::string_view get_string() const {
+    return is_inline() ? load_string(get_payload()) : get_referenced_string();
+  }
+
+  // Returns the size of this allocation, without the Value.
+  std::size_t get_size_bytes() const {
+    const char* end =
+        is_inline() ? load_string(get_payload()).end() : get_payload() + sizeof(void*);
+    return static_cast<std::size_t>(end - get_bytes());
+  }
+
+ private:
+  static constexpr std::uint8_t kTypeMask = 7;
+  // Also the size of the deadline.
+  static constexpr std::uint8_t kDeadlineFlag = 8;
+  static constexpr std::uint8_t kReferenceFlag = 16;
+
+  static std::string_view load_string(const char* source) {
+    const std::size_t size = load_varint(source);
+    return {source, size};
+  }
+
+  static Entry* allocate(std::uint8_t flags, std::string_view name, UnixMilliseconds deadline,
+                         std::size_t payload_bytes, char*& payload);
+
+  const char* get_bytes() const { return reinterpret_cast<const char*>(this); }
+  std::uint8_t get_flags() const { return static_cast<std::uint8_t>(*get_bytes()); }
+  const char* get_payload() const { return get_name().end(); }
+  std::string_view get_referenced_string() const;
+};
+
+}  // namespace keelkv::store

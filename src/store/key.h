@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/slot.h"
+#include "store/entry.h"
+
+namespace keelkv::store {
+
+class Hash;
+class List;
+class Set;
+class SortedSet;
+class Stream;
+
+// Names one hash table: the clients' keys of a slot, the tokens of a slot, or the shard's metadata.
+using TableId = std::uint16_t;
+
+inline constexpr TableId kFirstTokenTable = kSlotCount;
+inline constexpr TableId kMetadataTable = 2 * kSlotCount;
+inline constexpr std::size_t kTableCount = kMetadataTable + 1;
+
+struct KeyLocation {
+  std::string_view name;
+  std::uint64_t hash = 0;
+  TableId table = 0;
+};
+
+// The result of one lookup, whether or not the key exists. Valid until its transaction finishes or
+// rolls back, and as long as the bytes of its name.
+//
+// A primitive updates the Key that it is given. Another Key for the same name is still safe to read
+// and to pass to primitives, but its getters may show the earlier type, deadline or string.
+class Key {
+ public:
+  std::string_view get_name() const { return location_.name; }
+  bool exists() const { return entry_ != nullptr; }
+  ValueType get_type() const { return exists() ? entry_->get_type() : ValueType::kNone; }
+
+  // Returns whether the key exists with a type other than `type`: the WRONGTYPE condition.
+  bool has_other_type(ValueType type) const { return exists() && entry_->get_type() != type; }
+
+  // Returns kNoDeadline for a missing or persistent key. On a replica it can be in the past.
+  UnixMilliseconds get_deadline() const { return exists() ? entry_->get_deadline() : kNoDeadline; }
+
+  // Returns an empty view unless the key holds a string. The view survives set_string() and
+  // delete_key(), but not write_string_range().
+  std::string_view get_string() const {
+    return get_type() == ValueType::kString ? entry_->get_string() : std::string_view();
+  }
+
+  // Each returns null unless the key has that type. The container stays allocated until the
+  // transaction finishes, but a primitive invalidates views and iterators into it.
+  const Hash* get_hash() const;
+  const List* get_list() const;
+  const Set* get_set() const;
+  const SortedSet* get_sorted_set() const;
+  const Stream* get_stream() const;
+
+  // Returns the bytes allocated for the key and its value, or 0 for a missing key.
+  std::size_t get_memory_bytes() const;
+
+ private:
+  friend class Transaction;
+
+  KeyLocation location_;
+  Entry* entry_ = nullptr;
+  // The keyspace's version when `entry_` was looked up.
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace keelkv::store

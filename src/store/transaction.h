@@ -1,0 +1,198 @@
+// The only way to read or change a Database.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/slot.h"
+#include "base/types.h"
+#include "store/key.h"
+#include "store/views.h"
+
+namespace keelkv::store {
+
+struct DatabaseState;
+
+enum class TransactionMode : std::uint8_t {
+  // On a primary: reads see uncommitted writes and depend on them. Lookups delete expired keys.
+  kLatest,
+  // On a primary, for a read-only command of a connection that has no reply waiting for a commit:
+  // views show the last committed version. Any other read of an uncommitted write switches the
+  // transaction to kLatest.
+  kCommitted,
+  // Read-only. Keys past their deadline stay visible until the log deletes them.
+  kReplica,
+};
+
+struct TransactionOptions {
+  TransactionMode mode = TransactionMode::kLatest;
+  UnixMilliseconds now_ms = 0;
+  // The LSN that the record will have if the transaction writes. Above all earlier ones.
+  Lsn lsn = 0;
+};
+
+struct TransactionResult {
+  // The record to append at TransactionOptions::lsn, or empty. Valid until the next transaction.
+  std::string_view effects;
+  // The reply must wait until this LSN commits. 0 if nothing uncommitted was read or written.
+  Lsn dependency_lsn = 0;
+  // Only in kCommitted: the command mixed committed and uncommitted versions. Nothing was written.
+  // Discard the reply and execute the command again in kLatest.
+  bool must_retry = false;
+};
+
+struct ScannedKey {
+  std::string_view name;
+  ValueType type = ValueType::kNone;
+};
+
+enum class ListEnd : std::uint8_t { kFront, kBack };
+
+// Executes one command, MULTI/EXEC block or script. Reads record the uncommitted state that they
+// observe. Each mutation primitive changes memory, encodes its effect and keeps an undo record.
+//
+// A primitive for one type requires a key that has that type or is missing, and aborts otherwise.
+// Adding to a missing key creates it. Removing the last element deletes the key, except for a
+// stream. A primitive that changes nothing logs nothing. Arguments may point into stored values.
+class Transaction {
+ public:
+  struct Savepoint {
+    std::size_t effects_bytes = 0;
+    std::uint64_t undo_sequence = 0;
+  };
+
+  explicit Transaction(DatabaseState& state) : state_(state) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+
+  // Constant for the whole transaction.
+  UnixMilliseconds get_now_ms() const { return options_.now_ms; }
+  bool is_read_only() const { return options_.mode == TransactionMode::kReplica; }
+
+  // --- Lookups ---
+
+  // Looks `name` up. On a primary, first deletes the key or its hash fields if they have expired.
+  Key open(std::string_view name);
+  // The hidden keyspaces. Tokens move with their slot. delete_all_keys() affects neither.
+  Key open_token(Slot slot, std::string_view name);
+  Key open_metadata(std::string_view name);
+
+  // Prefer these in read-only commands: they do not wait for uncommitted writes.
+  StringView open_string(std::string_view name);
+  HashView open_hash(std::string_view name);
+  SortedSetView open_sorted_set(std::string_view name);
+
+  // --- Reads of the whole keyspace, which depend on every uncommitted write ---
+
+  std::uint64_t count_keys();
+  std::uint64_t count_keys_with_deadline();
+  std::uint64_t count_keys_in_slot(Slot slot);
+
+  // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the
+  // end). Returns each key that exists throughout a scan exactly once. With `slot`, scans only that
+  // slot. The names stay valid until the transaction finishes.
+  std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
+                          std::optional<Slot> slot = std::nullopt);
+  std::optional<std::string_view> find_random_key();
+  std::vector<std::string_view> list_metadata_names(std::string_view prefix);
+
+  // Makes the reply wait for every write executed so far.
+  void depend_on_all_writes();
+
+  // --- Keys of any type ---
+
+  // Returns whether the key existed.
+  bool delete_key(Key& key);
+  // kNoDeadline makes the key persistent. Does nothing for a missing key.
+  void set_deadline(Key& key, UnixMilliseconds deadline);
+  // Both replace `destination` and carry the deadline over. `source` exists and has another name.
+  void rename_key(Key& source, Key& destination);
+  void copy_key(const Key& source, Key& destination);
+  // Memory is freed in the background.
+  void delete_all_keys();
+  // Deletes the keys and the tokens of `slots`.
+  void delete_slots(SlotRange slots);
+
+  // Each replaces a value of any type with a finished container. An empty one, except a stream,
+  // deletes the key.
+  void put_hash(Key& key, Hash&& hash, UnixMilliseconds deadline = kNoDeadline);
+  void put_list(Key& key, List&& list, UnixMilliseconds deadline = kNoDeadline);
+  void put_set(Key& key, Set&& set, UnixMilliseconds deadline = kNoDeadline);
+  void put_sorted_set(Key& key, SortedSet&& sorted_set, UnixMilliseconds deadline = kNoDeadline);
+  void put_stream(Key& key, Stream&& stream, UnixMilliseconds deadline = kNoDeadline);
+
+  // --- Strings ---
+
+  // Replaces a value of any type. Pass key.get_deadline() to keep the deadline.
+  void set_string(Key& key, std::string_view bytes, UnixMilliseconds deadline = kNoDeadline);
+  // Overwrites from `offset`, after extending the string with zero bytes if it is shorter. The cost
+  // is proportional to `bytes`, not to the string. To append, pass the size as `offset`.
+  void write_string_range(Key& key, std::size_t offset, std::string_view bytes);
+
+  // --- Hashes ---
+
+  // Sets the value and the field's deadline. Returns whether the field is new.
+  bool set_field(Key& key, std::string_view field, std::string_view value,
+                 UnixMilliseconds deadline = kNoDeadline);
+  // Each returns whether the field existed.
+  bool set_field_deadline(Key& key, std::string_view field, UnixMilliseconds deadline);
+  bool delete_field(Key& key, std::string_view field);
+
+  // --- Sets. Each returns whether the set changed. ---
+
+  bool add_member(Key& key, std::string_view member);
+  bool remove_member(Key& key, std::string_view member);
+
+  // --- Sorted sets ---
+
+  // Returns the previous score. `score` is not NaN.
+  std::optional<double> set_score(Key& key, std::string_view member, double score);
+  // Returns whether the member existed.
+  bool remove_score(Key& key, std::string_view member);
+  // Removes the members with ranks in [first_rank, first_rank + count), which must exist.
+  void remove_ranks(Key& key, std::size_t first_rank, std::size_t count);
+
+  // --- Lists. Indexes count from the front and must be in range. ---
+
+  void push_element(Key& key, ListEnd end, std::string_view element);
+  // The new element gets `index`, which may equal the size.
+  void insert_element(Key& key, std::size_t index, std::string_view element);
+  void set_element(Key& key, std::size_t index, std::string_view element);
+  // To pop, read the elements and then remove them.
+  void remove_elements(Key& key, std::size_t first_index, std::size_t count);
+
+  // --- For the shard ---
+
+  // Deletes a bounded number of expired keys, tokens and hash fields. Returns whether calling again
+  // at once is likely to find more.
+  bool expire_keys();
+
+  // Executes effects that another database produced (slot migration), as writes of this
+  // transaction.
+  Status apply_effects(std::string_view effects);
+
+  std::size_t get_effects_bytes() const;
+  Savepoint get_savepoint() const;
+  // Undoes the writes since `savepoint` and invalidates every Key. Dependencies remain.
+  void roll_back(const Savepoint& savepoint);
+  // Undoes all writes of this transaction.
+  void roll_back();
+
+  // Ends the transaction.
+  [[nodiscard]] TransactionResult finish();
+
+ private:
+  friend class Database;
+
+  DatabaseState& state_;
+  TransactionOptions options_;
+};
+
+}  // namespace keelkv::store
