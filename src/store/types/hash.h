@@ -1,0 +1,75 @@
+// A map from fields to values, with optional deadlines. README.md has the common container rules.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "store/types/packed_or_large.h"
+
+namespace keelkv::store {
+
+struct HashField {
+  std::string_view name;
+  std::string_view value;
+  std::int64_t deadline_ms = 0;  // Unix time, or 0 for none. The container never expires a field.
+};
+
+// Packed in insertion order, with common field names shared between hashes, up to 2,048 fields.
+// More fields, a long field or a deadline converts it to an IncrementalTable.
+class Hash {
+ public:
+  using Visitor = absl::FunctionRef<void(const HashField&)>;
+
+  Hash();
+  Hash(Hash&& other) noexcept;
+  Hash& operator=(Hash&& other) noexcept;
+  ~Hash();
+
+  std::size_t size() const;
+  bool empty() const { return size() == 0; }
+  bool is_packed() const { return !storage_.is_large(); }
+  std::size_t get_memory_bytes() const;
+
+  std::optional<HashField> find(std::string_view name) const;
+
+  // Replaces the value and the deadline. Returns whether the field is new. If it is not, calls
+  // `visit_previous` before the change.
+  bool set(const HashField& field, Visitor visit_previous);
+  bool set(const HashField& field) {
+    return set(field, [](const HashField&) {});
+  }
+
+  // Returns whether the field existed, and if so calls `visit_previous` before the change.
+  bool erase(std::string_view name, Visitor visit_previous);
+  bool erase(std::string_view name) {
+    return erase(name, [](const HashField&) {});
+  }
+
+  std::size_t get_deadline_count() const;
+  // Returns the field with the earliest deadline, if any field has one.
+  std::optional<HashField> find_earliest_deadline() const;
+  // Visits the fields that have a deadline, earliest first, while `visit` returns true.
+  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const;
+
+  void for_each(Visitor visit) const { scan(0, SIZE_MAX, visit); }
+  // Unless is_packed(), visits exactly the fields with compute_key_hash(name) in [cursor, result).
+  std::uint64_t scan(std::uint64_t cursor, std::size_t count, Visitor visit) const;
+  // Returns a field selected by `random`. Precondition: !empty().
+  HashField select_field(std::uint64_t random) const;
+
+  // Prepares an empty hash for a bulk load of `field_count` fields.
+  void reserve(std::size_t field_count);
+  void prefetch() const { storage_.prefetch(5 * kCacheLineBytes); }
+  bool release_memory(std::size_t& budget);
+
+ private:
+  class Table;
+  void convert_to_table();
+
+  PackedOrLarge<Table> storage_;
+};
+
+}  // namespace keelkv::store

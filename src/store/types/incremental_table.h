@@ -1,0 +1,150 @@
+// A hash table of pointers that grows and shrinks in steps of at most 1,024 entries, so it never
+// stalls and needs no background rehash. It costs about 10 bytes per entry.
+#pragma once
+
+#include <algorithm>
+#include <concepts>
+#include <cstdint>
+#include <string_view>
+
+#include "store/types/key_hash.h"
+#include "store/types/slot_table.h"
+
+namespace keelkv::store {
+
+// Entry needs `std::string_view get_key() const`. The table does not own its entries. Every `hash`
+// parameter is compute_key_hash() of the key. No visitor may modify the table.
+template <typename Entry>
+class IncrementalTable {
+  using Slots = SlotTable<16>;
+
+ public:
+  // Refers to one entry's slot until the next insert() or erase().
+  class Position {
+   public:
+    explicit operator bool() const { return slot_ != nullptr; }
+    Entry* get_entry() const { return to_entry(*slot_); }
+    // `entry` must have the same key.
+    void replace_entry(Entry* entry) const { Slots::set_payload(slot_, to_payload(entry)); }
+
+   private:
+    friend IncrementalTable;
+    explicit Position(Slots::Slot* slot) : slot_(slot) {}
+    Slots::Slot* slot_;
+  };
+
+  std::size_t size() const { return slots_.size(); }
+  bool empty() const { return size() == 0; }
+  // Excludes the entries and sizeof(*this).
+  std::size_t get_memory_bytes() const { return slots_.get_memory_bytes(); }
+
+  Position locate(std::string_view key, std::uint64_t hash) const {
+    return Position(slots_.find(
+        hash, [key](std::uint64_t payload) { return to_entry(payload)->get_key() == key; }));
+  }
+
+  // Finds the slot of `entry` without reading any entry.
+  Position locate_entry(const Entry* entry, std::uint64_t hash) const {
+    return Position(
+        slots_.find(hash, [entry](std::uint64_t payload) { return to_entry(payload) == entry; }));
+  }
+
+  Entry* find(std::string_view key, std::uint64_t hash) const {
+    const Position position = locate(key, hash);
+    return position ? position.get_entry() : nullptr;
+  }
+
+  // Precondition: no entry has the same key.
+  void insert(Entry* entry, std::uint64_t hash) {
+    slots_.insert(hash, to_payload(entry), compute_hashes);
+  }
+
+  void erase(Position position, std::uint64_t hash) { slots_.erase(hash, position.slot_); }
+
+  // Sizes an empty table. Call it before inserting many entries in scan order, which would
+  // otherwise form long probe sequences.
+  void reserve(std::size_t entry_count) { slots_.reserve(entry_count); }
+
+  // A batched lookup calls prefetch_slot() for all keys, then prefetches what find_candidate()
+  // returns (null, or almost always the key's entry) for all keys.
+  void prefetch_slot(std::uint64_t hash) const { slots_.prefetch(hash); }
+  Entry* find_candidate(std::uint64_t hash) const {
+    const Slots::Slot* slot = slots_.find(hash, [](std::uint64_t) { return true; });
+    return slot != nullptr ? to_entry(*slot) : nullptr;
+  }
+
+  // Visits about `entry_count` entries, exactly those whose hash is in [cursor, result). A result
+  // of 0 means the end. So a scan from 0 visits each surviving entry once, whatever changes between
+  // calls, and `hash < cursor` tells whether it has passed a key. Results are multiples of 2^22.
+  template <std::invocable<Entry*> Visitor>
+  std::uint64_t scan(std::uint64_t cursor, std::size_t entry_count, Visitor&& visit) const {
+    std::size_t visited_count = 0;
+    do {
+      const Slots::Run run = slots_.get_run(cursor, entry_count - visited_count);
+      visit_slots(run.begin, run.first_certain, [&](Entry* entry) {
+        if (compute_key_hash(entry->get_key()) >= cursor) visit(entry);
+      });
+      visited_count += 1 + visit_slots(run.first_certain, run.end, visit);
+      cursor = run.next_cursor;
+    } while (cursor != 0 && visited_count < entry_count);
+    return cursor;
+  }
+
+  template <std::invocable<Entry*> Visitor>
+  void for_each(Visitor&& visit) const {
+    scan(0, SIZE_MAX, visit);
+  }
+
+  // Returns an entry selected by `random`, approximately uniformly. Precondition: !empty().
+  Entry* select_entry(std::uint64_t random) const {
+    return to_entry(slots_.select_payload(random));
+  }
+
+  // Removes about `budget` entries, in steps of up to 1,024, passes them to `destroy` and subtracts
+  // their number from `budget`. Returns whether the table is empty. Until then only this function,
+  // size() and the destructor may be called.
+  template <std::invocable<Entry*> Destroyer>
+  bool release_entries(std::size_t& budget, Destroyer&& destroy) {
+    while (!empty() && budget > 0) {
+      slots_.release_segment([&](const Slots::Slot* begin, const Slots::Slot* end) {
+        budget -= std::min(budget, 1 + visit_slots(begin, end, destroy));
+      });
+    }
+    return empty();
+  }
+
+ private:
+  static constexpr std::ptrdiff_t kPrefetchDistance = 16;
+
+  static Entry* to_entry(Slots::Slot slot) {
+    return reinterpret_cast<Entry*>(slot & Slots::kPayloadMask);
+  }
+  // Linux returns addresses above 2^47 only to a process that asks for them.
+  static std::uint64_t to_payload(Entry* entry) { return reinterpret_cast<std::uint64_t>(entry); }
+
+  // Returns the number of entries visited.
+  template <typename Visitor>
+  static std::size_t visit_slots(const Slots::Slot* begin, const Slots::Slot* end,
+                                 Visitor&& visit) {
+    std::size_t count = 0;
+    const Slots::Slot* ahead = begin;
+    for (const Slots::Slot* slot = begin; slot < end; ++slot) {
+      for (; ahead < end && ahead - slot < kPrefetchDistance; ++ahead) {
+        if (*ahead != Slots::kEmptySlot) __builtin_prefetch(to_entry(*ahead));
+      }
+      if (*slot == Slots::kEmptySlot) continue;
+      visit(to_entry(*slot));
+      ++count;
+    }
+    return count;
+  }
+
+  static void compute_hashes(const Slots::Slot* slots, std::size_t count, std::uint64_t* hashes) {
+    visit_slots(slots, slots + count,
+                [&](const Entry* entry) { *hashes++ = compute_key_hash(entry->get_key()); });
+  }
+
+  Slots slots_;
+};
+
+}  // namespace keelkv::store

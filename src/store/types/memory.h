@@ -1,0 +1,34 @@
+// Allocation helpers for the containers, which account for their memory by allocator size class.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdlib>
+
+#include "base/check.h"
+
+namespace keelkv::store {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+// Returns the number of bytes that jemalloc reserves for a request of `size` bytes.
+constexpr std::size_t get_size_class(std::size_t size) {
+  if (size <= 8) return 8;
+  const std::size_t step = size <= 128 ? 16 : std::bit_floor(size - 1) / 4;
+  return (size + step - 1) & ~(step - 1);
+}
+
+// Aborts if the allocation fails. Release the result with std::free.
+inline char* allocate_bytes(std::size_t size) {
+  void* bytes = std::malloc(size);
+  KEELKV_CHECK(bytes != nullptr, "allocation of {} bytes failed", size);
+  return static_cast<char*>(bytes);
+}
+
+inline void prefetch_bytes(const void* address, std::size_t size) {
+  for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,313 @@
+#include "store/types/slot_table.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+#include "store/types/memory.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63;
+constexpr int kMaxDepth = 26;
+// A table that reserve() sized has segments of at most this many entries on average, so few split.
+constexpr std::size_t kReservedSegmentEntries = 900;
+
+// The maximum load factor is 7/8.
+constexpr std::size_t get_max_entry_count(std::size_t home_count) {
+  return home_count - home_count / 8;
+}
+
+// Slots after the last home index, for entries displaced beyond it and for the final empty slot.
+constexpr std::size_t get_overflow_slot_count(std::size_t capacity) {
+  return std::min<std::size_t>(1 + capacity / 8, 12);
+}
+
+// Insertion sort, because the slots are out of order only where their former tags were equal.
+void sort_nearly_sorted(std::uint64_t* slots, std::size_t count) {
+  for (std::size_t sorted_count = 1; sorted_count < count; ++sorted_count) {
+    for (std::size_t index = sorted_count; index > 0 && slots[index] < slots[index - 1]; --index) {
+      std::swap(slots[index], slots[index - 1]);
+    }
+  }
+}
+
+}  // namespace
+
+template <int kTagBits>
+void SlotTable<kTagBits>::swap(SlotTable& other) noexcept {
+  std::swap(directory_, other.directory_);
+  std::swap(depth_, other.depth_);
+  std::swap(released_index_count_, other.released_index_count_);
+  std::swap(root_, other.root_);
+  std::swap(size_, other.size_);
+  std::swap(memory_bytes_, other.memory_bytes_);
+  if (depth_ == 0) directory_ = &root_;
+  if (other.depth_ == 0) other.directory_ = &other.root_;
+}
+
+template <int kTagBits>
+std::size_t SlotTable<kTagBits>::get_first_index(std::uint64_t hash) const {
+  const std::size_t index = get_directory_index(hash);
+  return index & ~(get_span(directory_[index].depth) - 1);
+}
+
+// Installs a segment that holds the sorted `slots` and has room for `capacity` entries.
+template <int kTagBits>
+void SlotTable<kTagBits>::build_segment(std::size_t first_index, int depth, const Slot* slots,
+                                        std::size_t count, std::size_t capacity) {
+  Segment segment{.entry_count = static_cast<std::uint16_t>(count),
+                  .depth = static_cast<std::uint8_t>(depth)};
+  const std::size_t overflow_count = get_overflow_slot_count(capacity);
+  std::size_t slot_count =
+      get_size_class((capacity + capacity / 7 + 1 + overflow_count) * sizeof(Slot)) / sizeof(Slot);
+  segment.home_count = slot_count - overflow_count;
+
+  std::size_t end_index = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    end_index = std::max(end_index, segment.get_home(slots[index])) + 1;
+  }
+  // One insertion extends the last cluster by one slot at most, and the final slot stays empty.
+  slot_count = get_size_class(std::max(slot_count, end_index + 2) * sizeof(Slot)) / sizeof(Slot);
+  segment.slot_count = slot_count;
+  segment.slots = reinterpret_cast<Slot*>(allocate_bytes(slot_count * sizeof(Slot)));
+  memory_bytes_ += slot_count * sizeof(Slot);
+
+  std::fill_n(segment.slots, slot_count, kEmptySlot);
+  end_index = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    end_index = std::max(end_index, segment.get_home(slots[index]));
+    segment.slots[end_index++] = slots[index];
+  }
+  std::fill_n(directory_ + first_index, get_span(depth), segment);
+}
+
+// Copies a segment's entries to `output`, which needs one spare slot, and frees the segment.
+template <int kTagBits>
+std::size_t SlotTable<kTagBits>::drain_segment(std::size_t first_index, Slot* output) {
+  const Segment& segment = directory_[first_index];
+  if (segment.slot_count == 0) return 0;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < segment.slot_count; ++index) {
+    output[count] = segment.slots[index];
+    count += segment.slots[index] != kEmptySlot;
+  }
+  memory_bytes_ -= segment.slot_count * sizeof(Slot);
+  std::free(segment.slots);
+  return count;
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::resize_segment(std::size_t first_index) {
+  std::array<Slot, kMaxSegmentEntries + 1> slots;
+  const std::size_t count = drain_segment(first_index, slots.data());
+  build_segment(first_index, directory_[first_index].depth, slots.data(), count, count + 1);
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::resize_directory(int depth) {
+  KEELKV_CHECK(depth <= kMaxDepth, "hash table depth {} exceeds {}", depth, kMaxDepth);
+  const std::size_t old_count = std::size_t{1} << depth_;
+  const std::size_t repeat_count = std::size_t{1} << (depth - depth_);
+  const std::size_t bytes = old_count * repeat_count * sizeof(Segment);
+  auto* directory = reinterpret_cast<Segment*>(allocate_bytes(bytes));
+  for (std::size_t index = 0; index < old_count; ++index) {
+    std::fill_n(directory + index * repeat_count, repeat_count, directory_[index]);
+  }
+  if (depth_ > 0) {
+    std::free(directory_);
+    memory_bytes_ -= old_count * sizeof(Segment);
+  }
+  memory_bytes_ += bytes;
+  directory_ = directory;
+  depth_ = depth;
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::split_segment(std::size_t first_index, HashFunction compute_hashes) {
+  const int depth = directory_[first_index].depth + 1;
+  if (depth > depth_) {
+    resize_directory(depth);
+    first_index *= 2;
+  }
+  std::array<Slot, kMaxSegmentEntries + 1> slots;
+  const std::size_t count = drain_segment(first_index, slots.data());
+  const std::size_t low_count = std::partition_point(slots.data(), slots.data() + count,
+                                                     [](Slot slot) { return slot < kTopBit; }) -
+                                slots.data();
+  if constexpr (kTagBits == 32) {
+    for (std::size_t index = 0; index < count; ++index) {
+      slots[index] = ((slots[index] & ~kPayloadMask) << 1) | (slots[index] & kPayloadMask);
+    }
+  } else {
+    std::array<std::uint64_t, kMaxSegmentEntries> hashes;
+    compute_hashes(slots.data(), count, hashes.data());
+    for (std::size_t index = 0; index < count; ++index) {
+      slots[index] = ((hashes[index] << depth) & ~kPayloadMask) | (slots[index] & kPayloadMask);
+    }
+    sort_nearly_sorted(slots.data(), low_count);
+    sort_nearly_sorted(slots.data() + low_count, count - low_count);
+  }
+  build_segment(first_index, depth, slots.data(), low_count, low_count + 1);
+  build_segment(first_index + get_span(depth), depth, slots.data() + low_count, count - low_count,
+                count - low_count + 1);
+}
+
+// Merges a segment with its sibling if they have the same depth and few entries together.
+template <int kTagBits>
+bool SlotTable<kTagBits>::merge_segment(std::size_t first_index) {
+  const int depth = directory_[first_index].depth;
+  if (depth == 0) return false;
+  const std::size_t low_index = first_index & ~get_span(depth);
+  const std::size_t high_index = first_index | get_span(depth);
+  const Segment& low = directory_[low_index];
+  const Segment& high = directory_[high_index];
+  if (low.depth != high.depth || low.entry_count + high.entry_count > kMaxSegmentEntries / 4) {
+    return false;
+  }
+  std::array<Slot, kMaxSegmentEntries> slots;
+  const std::size_t low_count = drain_segment(low_index, slots.data());
+  const std::size_t count = low_count + drain_segment(high_index, slots.data() + low_count);
+  for (std::size_t index = 0; index < count; ++index) {
+    slots[index] = (index < low_count ? 0 : kTopBit) | ((slots[index] >> 1) & ~kPayloadMask) |
+                   (slots[index] & kPayloadMask);
+  }
+  build_segment(low_index, depth - 1, slots.data(), count, count + 1);
+  return true;
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::insert(std::uint64_t hash, std::uint64_t payload,
+                                 HashFunction compute_hashes) {
+  for (;;) {
+    const std::size_t first_index = get_first_index(hash);
+    Segment& segment = directory_[first_index];
+    if (segment.entry_count == kMaxSegmentEntries) [[unlikely]] {
+      split_segment(first_index, compute_hashes);
+      continue;
+    }
+    if (segment.entry_count < get_max_entry_count(segment.home_count)) [[likely]] {
+      const Slot tag = segment.get_tag(hash);
+      Slot* const target = segment.find_lower_bound(tag);
+      Slot* empty = target;
+      while (*empty != kEmptySlot) ++empty;
+      if (empty != segment.slots + segment.slot_count - 1) [[likely]] {
+        std::move_backward(target, empty, empty + 1);
+        *target = tag | payload;
+        ++segment.entry_count;
+        ++size_;
+        return;
+      }
+    }
+    resize_segment(first_index);
+  }
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::erase(std::uint64_t hash, Slot* slot) {
+  const std::size_t first_index = get_first_index(hash);
+  Segment& segment = directory_[first_index];
+  for (; slot[1] != kEmptySlot && segment.slots + segment.get_home(slot[1]) <= slot; ++slot) {
+    slot[0] = slot[1];
+  }
+  *slot = kEmptySlot;
+  --segment.entry_count;
+  if (--size_ == 0) return clear();
+  if (segment.entry_count <= kMaxSegmentEntries / 8 && merge_segment(first_index)) {
+    while (merge_segment(get_first_index(hash))) {
+    }
+  } else if (segment.entry_count + 4 < segment.home_count / 3) {
+    resize_segment(first_index);
+  }
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::reserve(std::size_t entry_count) {
+  if (size_ > 0 || entry_count == 0) return;
+  clear();
+  int depth = 0;
+  while ((entry_count >> depth) > kReservedSegmentEntries) ++depth;
+  if (depth > 0) resize_directory(depth);
+  for (std::size_t index = 0; index < get_span(0); ++index) {
+    build_segment(index, depth, nullptr, 0, (entry_count >> depth) + 1);
+  }
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::clear() {
+  const std::size_t end_index = get_span(0) - released_index_count_;
+  for (std::size_t index = 0; index < end_index; index += get_span(directory_[index].depth)) {
+    if (directory_[index].slot_count > 0) std::free(directory_[index].slots);
+  }
+  if (depth_ > 0) std::free(directory_);
+  directory_ = &root_;
+  root_ = Segment();
+  depth_ = 0;
+  released_index_count_ = 0;
+  size_ = 0;
+  memory_bytes_ = 0;
+}
+
+template <int kTagBits>
+auto SlotTable<kTagBits>::get_run(std::uint64_t cursor, std::size_t max_entry_count) const -> Run {
+  const Segment& segment = get_segment(cursor);
+  const Slot first_tag = segment.get_tag(cursor);
+  const std::uint64_t suffix_mask = kEmptySlot >> segment.depth;
+  const Slot* const last_slot = segment.slots + std::max<int>(segment.slot_count - 1, 0);
+
+  Run run{.begin = segment.find_lower_bound(first_tag), .next_cursor = (cursor | suffix_mask) + 1};
+  run.first_certain = run.begin;
+  if (((cursor << segment.depth) & kPayloadMask) != 0) {
+    while ((*run.first_certain ^ first_tag) < kPayloadMask) ++run.first_certain;
+  }
+  std::size_t entry_count = 0;
+  Slot previous = first_tag;
+  for (run.end = run.begin; run.end < last_slot; ++run.end) {
+    if (*run.end == kEmptySlot) continue;
+    if (entry_count >= max_entry_count && (*run.end ^ previous) > kPayloadMask) {
+      run.next_cursor = (cursor & ~suffix_mask) | ((*run.end & ~kPayloadMask) >> segment.depth);
+      break;
+    }
+    previous = *run.end;
+    ++entry_count;
+  }
+  return run;
+}
+
+template <int kTagBits>
+std::uint64_t SlotTable<kTagBits>::select_payload(std::uint64_t random) const {
+  // Rejection sampling, driven by the SplitMix64 generator.
+  for (;;) {
+    std::uint64_t sample = random += 0x9E3779B97F4A7C15;
+    sample = (sample ^ (sample >> 30)) * 0xBF58476D1CE4E5B9;
+    sample = (sample ^ (sample >> 27)) * 0x94D049BB133111EB;
+    sample ^= sample >> 31;
+    const Segment& segment = get_segment(sample);
+    const Slot slot = segment.slots[((sample & 0xFFFFFFFF) * segment.slot_count) >> 32];
+    if (slot != kEmptySlot) return slot & kPayloadMask;
+  }
+}
+
+template <int kTagBits>
+auto SlotTable<kTagBits>::get_last_unreleased_segment() const -> const Segment& {
+  const std::size_t end_index = get_span(0) - released_index_count_;
+  return directory_[end_index - get_span(directory_[end_index - 1].depth)];
+}
+
+template <int kTagBits>
+void SlotTable<kTagBits>::release_last_segment() {
+  const Segment& segment = get_last_unreleased_segment();
+  if (segment.slot_count > 0) std::free(segment.slots);
+  memory_bytes_ -= segment.slot_count * sizeof(Slot);
+  size_ -= segment.entry_count;
+  released_index_count_ += get_span(segment.depth);
+  if (size_ == 0) clear();
+}
+
+template class SlotTable<16>;
+template class SlotTable<32>;
+
+}  // namespace keelkv::store

@@ -1,0 +1,89 @@
+// Members ordered by (score, member). README.md has the common container rules.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "store/types/packed_or_large.h"
+
+namespace keelkv::store {
+
+// The default comparison is the order of the set. A score is never NaN.
+struct ScoredMember {
+  double score = 0;
+  std::string_view member;
+
+  friend auto operator<=>(const ScoredMember&, const ScoredMember&) = default;
+};
+
+struct RankedScore {
+  std::size_t rank = 0;
+  double score = 0;
+};
+
+class SortedSetTree;
+
+// One packed leaf, then a counted B+tree of leaves with an index from member hash to leaf. A rank
+// is a zero-based index in ascending order. Single-member operations take logarithmic time.
+class SortedSet {
+ public:
+  // Returns whether to continue.
+  using Visitor = absl::FunctionRef<bool(const ScoredMember&)>;
+  static constexpr int kPrefetchStepCount = 4;
+
+  SortedSet();
+  SortedSet(SortedSet&& other) noexcept;
+  SortedSet& operator=(SortedSet&& other) noexcept;
+  ~SortedSet();
+
+  std::size_t size() const;
+  bool empty() const { return size() == 0; }
+  bool is_packed() const { return !storage_.is_large(); }
+  std::size_t get_memory_bytes() const;
+
+  std::optional<double> find_score(std::string_view member) const;
+  std::optional<RankedScore> find_rank(std::string_view member) const;
+  // Precondition: `rank` < size().
+  ScoredMember get_at_rank(std::size_t rank) const;
+
+  // Return the number of members that order before `key` (which need not exist), or that have a
+  // score below `score`. `inclusive` also counts the equal ones.
+  std::size_t count_before(const ScoredMember& key, bool inclusive = false) const;
+  std::size_t count_below_score(double score, bool inclusive = false) const;
+
+  // These return the member's previous score.
+  std::optional<double> set(std::string_view member, double score);
+  std::optional<double> erase(std::string_view member);
+  // Precondition: `first_rank` + `count` <= size().
+  void erase_ranks(std::size_t first_rank, std::size_t count);
+
+  // Visit `first_rank` and the members after or before it; nothing if it is out of range. To resume
+  // after modifications, continue at count_before(last visited, true).
+  void visit_forward(std::size_t first_rank, Visitor visit) const;
+  void visit_backward(std::size_t first_rank, Visitor visit) const;
+
+  // Visits in hash order, so that a score change cannot hide a member. May repeat a member.
+  std::uint64_t scan(std::uint64_t cursor, std::size_t count,
+                     absl::FunctionRef<void(const ScoredMember&)> visit) const;
+
+  // Bulk load: reserve() on the empty set, then insert_missing() with batches of members. It skips
+  // members that exist and returns the number inserted. Ascending order is several times faster.
+  void reserve(std::size_t member_count);
+  std::size_t insert_missing(std::span<const ScoredMember> members);
+
+  // A batch of lookups runs step 0 for all its members, then step 1, and so on. `member_hash` is
+  // compute_key_hash(member).
+  void prefetch_member(std::uint64_t member_hash, int step) const;
+  bool release_memory(std::size_t& budget);
+
+ private:
+  void convert_to_tree();
+
+  PackedOrLarge<SortedSetTree> storage_;
+};
+
+}  // namespace keelkv::store
