@@ -1,0 +1,51 @@
+// Blocking transfer of snapshots to and from log nodes, for background threads and tools.
+// `members` holds the peer addresses of the log's members.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/peer_channel.h"
+#include "log/snapshot/snapshot_index.h"
+
+namespace keelkv::log {
+
+// Streams one snapshot to all members. A member that is down or stalls is left out and later
+// copies the snapshot from another. Destroying an unpublished upload discards it. Not thread-safe.
+class SnapshotUpload {
+ public:
+  SnapshotUpload(const io::PeerContext& context, const std::vector<io::PeerAddress>& members,
+                 ShardId shard);
+  ~SnapshotUpload();
+
+  // Blocks while the members pace the upload. Fails once fewer than two sites are left.
+  Status add_section(std::uint64_t tag, std::string_view bytes);
+
+  // Returns once members in two sites have stored and verified the snapshot, and trimmed their log
+  // up to description.lsn, which must be committed. Also succeeds if they hold a newer snapshot.
+  Status publish(const SnapshotDescription& description);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Reads one snapshot. The members keep it while the download exists, even if it is superseded.
+class SnapshotDownload {
+ public:
+  // Selects the snapshot of the first member that has one with lsn >= min_lsn, trying the members
+  // in context.site first. Fails with kNotFound if every member answered and none has one.
+  static Result<std::unique_ptr<SnapshotDownload>> open(const io::PeerContext& context,
+                                                        std::vector<io::PeerAddress> members,
+                                                        ShardId shard, Lsn min_lsn);
+
+  virtual ~SnapshotDownload() = default;
+
+  virtual const SnapshotIndex& get_index() const = 0;
+
+  // Returns a section whose checksum was verified, from another member if one fails. Thread-safe:
+  // concurrent calls use separate connections.
+  virtual Result<std::string> read_section(std::size_t section_index) = 0;
+};
+
+}  // namespace keelkv::log

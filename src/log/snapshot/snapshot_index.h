@@ -1,0 +1,35 @@
+// A snapshot, as log nodes see it: a sequence of opaque sections and an index that describes them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace keelkv::log {
+
+// Sections of 256 KiB to 4 MiB transfer best. The limit admits one value of the largest size.
+inline constexpr std::uint64_t kMaxSnapshotSectionBytes = kGiB;
+inline constexpr std::uint64_t kMaxSnapshotSectionCount = std::uint64_t{1} << 22;
+
+struct SnapshotDescription {
+  Lsn lsn = 0;                     // Committed, and the last record of a log entry.
+  Epoch epoch = 0;                 // Of the record at `lsn`.
+  UnixMilliseconds timestamp = 0;  // Wall-clock time of the cut.
+  std::string metadata;            // Opaque to log nodes, for example the state digest.
+};
+
+struct SnapshotSection {
+  std::uint64_t tag = 0;  // Opaque to log nodes, for example a partition number.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;
+};
+
+struct SnapshotIndex {
+  SnapshotDescription description;
+  std::vector<SnapshotSection> sections;  // In upload order.
+};
+
+}  // namespace keelkv::log
