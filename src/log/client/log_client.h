@@ -1,0 +1,53 @@
+// Multiplexes the log sessions of one thread onto one connection per log node. Performs no I/O.
+// Not thread-safe. NetworkLogClient runs it on an event loop.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "log/client/lease_table.h"
+#include "log/client/log_session.h"
+#include "log/protocol/environment.h"
+
+namespace keelkv::log {
+
+struct LogClientOptions {
+  std::string node_name;  // Of this data node.
+  std::string site;       // Followers prefer the member in this site.
+  // Each read waits for a quorum round, and correctness depends on no clock.
+  bool use_quorum_reads = false;
+  Duration lease_duration = 300ms;
+  // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
+  Duration worker_stall_timeout = 5s;
+  std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
+  // Committed entries that a leader keeps for a member that lags.
+  std::uint64_t max_retained_bytes = 8 * kMiB;
+};
+
+class LogClient : public Endpoint {
+ public:
+  using StatusCallback = std::function<void(Status status)>;
+
+  // `random_seed` must differ among all clients that ever exist. `environment` and `lease_table`
+  // must outlive the result, and the result must outlive its sessions.
+  static std::unique_ptr<LogClient> create(LogClientOptions options, Environment& environment,
+                                           LeaseTable& lease_table, std::uint64_t random_seed);
+
+  // Precondition: this client has no other session for options.shard_id.
+  virtual std::unique_ptr<LogSession> open_session(SessionOptions options,
+                                                   SessionListener& listener) = 0;
+
+  // Creates an empty log on `nodes`, one per site, which must all be reachable. Succeeds also if
+  // the log exists already, so it can be repeated after kTimeout. Must not be called again once the
+  // log is in use: it would recreate a log that all three nodes have lost.
+  virtual void create_log(ShardId shard_id, std::array<NodeAddress, kMemberCount> nodes,
+                          StatusCallback callback) = 0;
+
+  // Deletes the log of a removed shard from `node`. `shard_id` must never be used again.
+  virtual void delete_log(ShardId shard_id, NodeAddress node, StatusCallback callback) = 0;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,168 @@
+// One shard copy's view of its log. It follows the committed entries, stands for election when the
+// lease is vacant, and as leader replicates the copy's records. Performs no I/O. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "log/protocol/entry.h"
+#include "log/protocol/membership.h"
+
+namespace keelkv::log {
+
+// Called only from the LogClient's handle_message() and poll(), never from a LogSession method.
+// A callback may call any LogSession method, but must not destroy a session.
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+
+  // Applies the next committed entry, completely. Not called while this copy is the leader.
+  //
+  // `is_own` tells a deposed leader the outcome of its uncommitted records: those in an entry with
+  // `is_own` have committed, and at the first entry without it all remaining ones are lost.
+  virtual void apply_entry(const EntryView& entry, bool is_own) = 0;
+
+  // This copy has applied the whole log and committed its epoch record (I5). It may now append.
+  virtual void handle_leadership_started() = 0;
+
+  // The leader's records up to `commit_lsn` are durable in two sites (I1). Replicas learn that only
+  // after this call returns.
+  virtual void handle_commit(Lsn commit_lsn) = 0;
+
+  // A round that request_confirmation() started has advanced get_confirmed_until().
+  virtual void handle_confirmation() = 0;
+
+  // This copy is a follower again. It must undo its records after get_commit_lsn(). Those that
+  // commit nevertheless return through apply_entry.
+  virtual void handle_leadership_ended() = 0;
+
+  // The feed cannot continue from this copy's state, and stops until restart_from(). The copy loads
+  // the newest snapshot, or starts empty if get_status().snapshot.lsn is 0. If `has_diverged`, a
+  // forced recovery has discarded records that the copy applied, and its LSN may move backwards.
+  virtual void handle_snapshot_required(bool has_diverged) = 0;
+
+  // get_status() has changed.
+  virtual void handle_status_changed() {}
+};
+
+enum class MemberHealth : std::uint8_t {
+  kUnreachable,
+  kDamaged,     // Empty, corrupt or rolled back, and not caught up yet.
+  kRecovering,  // Cannot prove that its disk is current, and not caught up yet.
+  kVoting,
+};
+
+struct MemberStatus {
+  NodeAddress node;
+  MemberHealth health = MemberHealth::kUnreachable;
+  Position end;  // As last reported, up to a second ago.
+  Lsn snapshot_lsn = 0;
+
+  bool operator==(const MemberStatus&) const = default;
+};
+
+// For routing, scheduling and monitoring. Sizes and positions are up to a second old.
+struct SessionStatus {
+  Epoch leader_epoch = 0;   // The highest epoch known to have been won.
+  std::string leader_name;  // The data node that won it.
+  bool has_live_leader = false;
+  // The copy has reached a member's commit LSN since it was opened or restarted.
+  bool is_caught_up = false;
+  std::vector<MemberStatus> members;  // Empty until a log node has reported the membership.
+  Position snapshot;                  // The newest on any reachable member.
+  Lsn trim_lsn = 0;                   // The lowest among the reachable voting members.
+  Lsn known_commit_lsn = 0;           // The highest that a member has reported.
+  std::uint64_t log_bytes = 0;        // The largest among the reachable members.
+
+  bool operator==(const SessionStatus&) const = default;
+};
+
+struct SessionOptions {
+  ShardId shard_id = 0;
+  // Log nodes to ask for the membership. One current member is enough.
+  std::vector<NodeAddress> seeds;
+  bool is_eligible = true;
+  // A copy waits in proportion to its rank before it stands. 0 stands first.
+  std::uint32_t election_rank = 0;
+};
+
+// Created by LogClient::open_session, as a follower at LSN 0. Destroying a leader releases its
+// lease and calls no listener.
+class LogSession {
+ public:
+  virtual ~LogSession() = default;
+
+  // True from handle_leadership_started until handle_leadership_ended.
+  virtual bool is_leader() const = 0;
+
+  // The last committed record that this copy has applied or, as leader, written. Always the end of
+  // an entry, so it is a valid snapshot position.
+  virtual Position get_commit_position() const = 0;
+  Lsn get_commit_lsn() const { return get_commit_position().lsn; }
+
+  // The leader's last appended record; get_commit_lsn() on a follower. It also advances without an
+  // append when the leader raises its own epoch, so do not cache it across event loop callbacks.
+  virtual Lsn get_last_lsn() const = 0;
+
+  // The leader's current epoch, which can rise during one leadership. On a follower, the highest
+  // epoch known to have been won.
+  virtual Epoch get_epoch() const = 0;
+
+  virtual const SessionStatus& get_status() const = 0;
+
+  // Copies `record` into the open entry and returns its LSN, get_last_lsn() + 1. The entry is sent
+  // at the end of the event loop iteration.
+  // Preconditions: is_leader(), and record.size() <= kMaxRecordBytes.
+  virtual Lsn append(std::string_view record) = 0;
+
+  // Ends the open entry and returns the position of get_last_lsn(), for a snapshot on the leader.
+  virtual Position seal_entry() = 0;
+
+  // Size of the uncommitted records. While the backlog is full, the caller refuses new writes
+  // before it executes them. append() itself never refuses.
+  virtual std::uint64_t get_backlog_bytes() const = 0;
+  virtual bool is_backlog_full() const = 0;
+
+  // No other leader has served up to this time, so a command that finished executing by then may
+  // be answered (I3). In the future while a lease is held; MonotonicTime::min() on a follower.
+  virtual MonotonicTime get_confirmed_until() const = 0;
+
+  // Starts a quorum round that covers every command executed so far, and repeats it until it
+  // succeeds or leadership ends. Cheap: all requests of one iteration share a round.
+  virtual void request_confirmation() = 0;
+
+  // Starts a planned handover. The caller has stopped executing commands. Leadership ends once the
+  // appended records have committed, or after one lease. The copy on data node `successor_name`, if
+  // any, stands first.
+  virtual void release_leadership(std::string successor_name) = 0;
+
+  // Skips this copy's rank delay in the next election. Does not break a lease.
+  virtual void stand_now() = 0;
+  // An ineligible copy never stands. Does not end a leadership.
+  virtual void set_eligible(bool is_eligible) = 0;
+  virtual void set_election_rank(std::uint32_t election_rank) = 0;
+  virtual void set_seeds(std::vector<NodeAddress> seeds) = 0;
+
+  // A paused follower receives no entry and does not stand.
+  virtual void pause_feed() = 0;
+  virtual void resume_feed() = 0;
+
+  // Continues the feed, paused or not, after `position`: that of a loaded snapshot, or {0, 0}.
+  // Precondition: !is_leader().
+  virtual void restart_from(Position position) = 0;
+
+  // Moves the member in node.site to `node`: copies the log there, switches, and deletes the old
+  // copy. Only a leader acts, and forgets the request when its leadership ends. Idempotent; done
+  // once get_status() lists `node` as voting.
+  virtual void replace_member(NodeAddress node) = 0;
+
+  // Lets this copy win an election during the next few seconds with any two reachable members,
+  // whatever they have lost. Acknowledged writes may be discarded.
+  virtual void force_recover() = 0;
+};
+
+}  // namespace keelkv::log

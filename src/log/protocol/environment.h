@@ -1,0 +1,53 @@
+// The boundary between the protocol's state machines and the outside. PeerEnvironment implements it
+// with sockets and real clocks, and the simulator with a seeded model of both.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/clock.h"
+#include "log/protocol/membership.h"
+
+namespace keelkv::log {
+
+// Never 0, and never reused within one Environment.
+using ConnectionId = std::uint64_t;
+
+// No method calls back into the Endpoint before it returns.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Reads the clock. Leases are unsafe with a cached value.
+  virtual MonotonicTime get_time() const = 0;
+  virtual UnixMilliseconds get_unix_time() const = 0;
+
+  // Returns the outgoing connection to the log service of `node`, which is opened on first use and
+  // reopened under the same id whenever it breaks.
+  virtual ConnectionId connect(const NodeAddress& node) = 0;
+  // Closes an outgoing connection for good.
+  virtual void disconnect(ConnectionId connection) = 0;
+  // Replaces the socket of an outgoing connection that has gone silent.
+  virtual void reconnect(ConnectionId connection) = 0;
+
+  // Sends `head` and `payload` as one message. It may be lost, delayed or duplicated.
+  virtual void send(ConnectionId connection, std::string_view head, std::string_view payload) = 0;
+  virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
+};
+
+// A state machine that an Environment drives on one thread.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+
+  // An outgoing connection was established, for the first time or again.
+  virtual void handle_connected(ConnectionId connection) = 0;
+  virtual void handle_disconnected(ConnectionId connection) = 0;
+  virtual void handle_message(ConnectionId connection, std::string_view bytes) = 0;
+
+  // Runs expired timers and sends accumulated output. Must be called at the end of every event loop
+  // iteration, and no later than the time that it returns.
+  virtual MonotonicTime poll() = 0;
+};
+
+}  // namespace keelkv::log

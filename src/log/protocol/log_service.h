@@ -1,0 +1,54 @@
+// The acceptors of all logs of one log node. Performs no I/O. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/protocol/environment.h"
+#include "log/protocol/log_storage.h"
+#include "log/protocol/messages.h"
+
+namespace keelkv::log {
+
+struct LogServiceOptions {
+  std::string node_name;
+  Duration lease_duration = 300ms;
+  // Limits what this node reads from its peers to catch up, over all logs.
+  std::uint64_t max_catch_up_bytes_per_second = 800 * kMiB;
+  // Called repeatedly while a log cannot catch up because `peer` has trimmed the entries. The log
+  // resumes by itself once StoredLog::get_snapshot_position() is ahead of it.
+  std::function<void(ShardId shard_id, const NodeAddress& peer)> request_snapshot;
+};
+
+struct LogServiceCounters {
+  std::uint64_t appended_entry_count = 0;
+  std::uint64_t appended_bytes = 0;
+  std::uint64_t rejected_append_count = 0;
+  std::uint64_t promise_count = 0;
+  std::uint64_t feed_bytes = 0;
+  std::uint64_t catch_up_bytes = 0;
+  std::uint64_t malformed_message_count = 0;
+};
+
+// poll() notices that the storage's synced sequence has advanced, so it must also run after a sync
+// completes. It can mutate the storage, so the storage is flushed after it.
+class LogService : public Endpoint {
+ public:
+  // Fails if a stored state is unreadable. `storage` and `environment` must outlive the result.
+  static Result<std::unique_ptr<LogService>> create(LogServiceOptions options, LogStorage& storage,
+                                                    Environment& environment);
+
+  // Call after a snapshot was stored or the log was trimmed.
+  virtual void handle_snapshot_stored(ShardId shard_id) = 0;
+
+  // Returns nothing if the log does not exist on this node.
+  virtual std::optional<LogStatus> get_status(ShardId shard_id) const = 0;
+  // False while this node's copy of the log is recovering or absent.
+  virtual bool is_voting(ShardId shard_id) const = 0;
+  virtual const LogServiceCounters& get_counters() const = 0;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,60 @@
+// Which log nodes store a log. docs/log-protocol.md explains incarnations and generations.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace keelkv::log {
+
+// A log has one member in each site. A member's index in the Membership never changes.
+inline constexpr std::size_t kMemberCount = 3;
+inline constexpr std::size_t kQuorumSize = 2;
+
+// Identifies a log node for as long as it can prove that its disk is current. Random, and never 0.
+using Incarnation = std::uint64_t;
+
+// Identifies one LogSession. Random, and never 0.
+using ProposerId = std::uint64_t;
+
+struct NodeAddress {
+  std::string name;
+  std::string site;
+  std::string host;
+  std::uint16_t port = 0;  // The peer port.
+
+  auto operator<=>(const NodeAddress&) const = default;
+};
+
+struct Member {
+  NodeAddress node;
+  Incarnation incarnation = 0;
+  // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
+  Epoch generation = 0;
+  // Generation in which `node` took this index over from another node.
+  Epoch move_generation = 0;
+  // Epoch of the last forced recovery that the member missed. It discards all older data.
+  Epoch discard_epoch = 0;
+
+  bool operator==(const Member&) const = default;
+};
+
+using Membership = std::array<Member, kMemberCount>;
+
+// Returns true if `member` replaces `other`, which has the same index.
+bool supersedes(const Member& member, const Member& other);
+
+// Returns true if any member of `membership` supersedes its counterpart in `other`.
+bool has_newer_member(const Membership& membership, const Membership& other);
+
+// Replaces each member of `membership` that its counterpart in `other` supersedes.
+void merge_membership(Membership& membership, const Membership& other);
+
+std::optional<std::size_t> find_member_index(const Membership& membership,
+                                             std::string_view node_name);
+
+}  // namespace keelkv::log

@@ -1,0 +1,217 @@
+// The messages of the log protocol, encoded with base/codec.h. Append, FeedData and ReadResult are
+// followed by a payload of encoded entries. docs/log-protocol.md describes the exchanges.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "log/protocol/entry.h"
+#include "log/protocol/environment.h"
+#include "log/protocol/membership.h"
+
+namespace keelkv::log {
+
+// The service name in the peer handshake.
+inline constexpr std::string_view kLogServiceName = "log";
+
+// What an acceptor persists about a log, besides its entries.
+struct AcceptorState {
+  Epoch promised_epoch = 0;
+  ProposerId promised_proposer = 0;
+  Membership membership;
+  // Under which incarnation and generation this node last caught up. It votes while both match.
+  Incarnation voting_incarnation = 0;
+  Epoch voting_generation = 0;
+  Epoch discard_epoch = 0;  // The last Member::discard_epoch that this node has obeyed.
+  bool is_damaged = false;  // It has lost data, or never had it, and has not caught up since.
+
+  bool operator==(const AcceptorState&) const = default;
+};
+
+// One log as one log node sees it.
+struct LogStatus {
+  Incarnation incarnation = 0;
+  std::uint64_t sequence = 0;  // Orders the statuses sent on one connection.
+  bool exists = false;
+  AcceptorState state;
+  Position start;
+  Position end;
+  Position snapshot;
+  Lsn commit_lsn = 0;
+  std::uint64_t size_bytes = 0;
+  bool is_leased = false;  // It promises to no proposer but state.promised_proposer for now.
+  Epoch leader_epoch = 0;  // Of the last elected leader that it heard from since it started.
+  std::string leader_name;
+  std::string successor_name;  // Named by the leader when it released its lease.
+};
+
+// Asks for one LogStatus.
+struct StatusRequest {};
+
+// Asks for a LogStatus now and after every important change. Repeated periodically.
+struct Watch {
+  // Identifies a feed of the committed entries after `position`. 0 ends the feed.
+  std::uint64_t feed_id = 0;
+  Position position;
+  // The node stops sending once the feed's payloads add up to this.
+  std::uint64_t byte_limit = 0;
+};
+
+struct Unwatch {};
+
+struct FeedCredit {
+  std::uint64_t feed_id = 0;
+  std::uint64_t byte_limit = 0;
+};
+
+enum class FeedState : std::uint8_t {
+  kBehind,      // More committed entries follow.
+  kCurrent,     // The feed has reached the node's commit LSN.
+  kTrimmed,     // The next entry was trimmed.
+  kDiverged,    // The log does not contain Watch::position.
+  kUnreadable,  // The next entry could not be read from disk.
+};
+
+struct FeedData {
+  std::uint64_t feed_id = 0;
+  Lsn previous_lsn = 0;
+  FeedState state = FeedState::kBehind;
+};
+
+// Asks for a promise. Answered with PrepareResult.
+struct Prepare {
+  Epoch epoch = 0;
+  ProposerId proposer = 0;
+  Membership known_membership;  // Refused by an acceptor that knows a newer member.
+  Membership proposed_membership;
+};
+
+struct PrepareResult {
+  Epoch epoch = 0;
+  bool is_promised = false;
+  LogStatus status;  // A promise and the log that it describes are durable.
+};
+
+// Announces an elected leader, and starts or restarts its stream of appends.
+struct Lead {
+  Epoch epoch = 0;
+  ProposerId proposer = 0;
+  std::string leader_name;
+  Membership membership;
+  Incarnation learner = 0;  // A future member, which copies the log and does not vote.
+  Position base;            // The leader can send what follows. The rest comes from a peer.
+  Position commit;
+};
+
+// The conditional append. Without a payload it only announces `commit_lsn`.
+struct Append {
+  Epoch epoch = 0;
+  Position previous;
+  Lsn commit_lsn = 0;
+};
+
+enum class AppendOutcome : std::uint8_t {
+  kAcknowledged,  // `durable_lsn` or, during catch-up, `matched_lsn` has advanced.
+  kLeadAccepted,
+  kRejected,  // The append did not continue the log, or the disk is busy.
+};
+
+struct AppendResult {
+  Epoch epoch = 0;
+  Incarnation incarnation = 0;
+  AppendOutcome outcome = AppendOutcome::kAcknowledged;
+  Lsn matched_lsn = 0;  // The log is known to equal the leader's up to here.
+  Lsn durable_lsn = 0;  // The synced part of that.
+};
+
+// Gives up the lease of all of the proposer's epochs up to `epoch`.
+struct Release {
+  Epoch epoch = 0;
+  ProposerId proposer = 0;
+  std::string successor_name;
+};
+
+// Reads entries. An election's winner reads the log that it adopts, and a member that lags reads
+// committed entries from a peer. Answered only while `epoch` is the promised one.
+struct ReadRequest {
+  Epoch epoch = 0;
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  bool is_catch_up = false;
+};
+
+enum class ReadOutcome : std::uint8_t { kSucceeded, kTrimmed, kUnavailable };
+
+struct ReadResult {
+  Epoch epoch = 0;
+  Lsn first_lsn = 0;
+  ReadOutcome outcome = ReadOutcome::kUnavailable;
+};
+
+struct LeaseClaim {
+  ShardId shard_id = 0;
+  Epoch epoch = 0;
+  ProposerId proposer = 0;
+  // In a request: false only tests the connection, and extends nothing. In a result: the lease was
+  // extended by a voting member.
+  bool is_binding = false;
+};
+
+// Renews the leases of many shards. With no claims it is a ping.
+struct LeaseRequest {
+  MonotonicTime send_time;
+  std::vector<LeaseClaim> claims;
+};
+
+struct LeaseResult {
+  MonotonicTime send_time;
+  Incarnation incarnation = 0;
+  Duration lease_duration{};
+  std::vector<LeaseClaim> claims;  // Those whose proposer still holds the node's promise.
+};
+
+// Creates a log whose members vote at once. Answered with LogStatus.
+struct CreateLog {
+  Membership membership;
+};
+
+// Deletes the log. Answered with LogStatus.
+struct DeleteLog {
+  // If set, the node obeys only if this member, on another node of its site, supersedes it.
+  std::optional<Member> replacement;
+};
+
+// New alternatives go at the end.
+using MessageBody =
+    std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest, LeaseResult, Watch,
+                 Unwatch, StatusRequest, LogStatus, Prepare, PrepareResult, Lead, Release,
+                 ReadRequest, ReadResult, CreateLog, DeleteLog>;
+
+struct Message {
+  ShardId shard_id = 0;  // Unused by LeaseRequest and LeaseResult.
+  MessageBody body;
+  std::string_view payload;
+};
+
+// Returns nothing if `bytes` is malformed. The payload points into `bytes`.
+std::optional<Message> decode_message(std::string_view bytes);
+
+// Encodes messages into a reused buffer and sends them.
+class MessageSender {
+ public:
+  explicit MessageSender(Environment& environment) : environment_(environment) {}
+
+  void send(ConnectionId connection, ShardId shard_id, const MessageBody& body,
+            std::string_view payload = {});
+
+ private:
+  Environment& environment_;
+  std::string head_;
+};
+
+}  // namespace keelkv::log
