@@ -1,0 +1,120 @@
+// Decides whether a reply may leave: what this copy knows about the records that it proposed and
+// about the times at which it was the only primary. Not thread-safe.
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace keelkv::shard {
+
+// Numbers this copy's uninterrupted periods as primary, from 1. A term can span several epochs.
+using TermId = std::uint32_t;
+
+// What a reply was derived from.
+struct Dependency {
+  Lsn lsn = 0;                // The highest uncommitted record that it observed or wrote, or 0.
+  TermId term_id = 0;         // 0 if the reply depends on nothing.
+  bool wrote_record = false;  // The record at `lsn` is the command's own.
+};
+
+enum class Verdict : std::uint8_t {
+  kPending,
+  kRelease,
+  kNotExecuted,  // The command left nothing in the log, and never will.
+  kUncertain,    // The command's record may still commit, or may have.
+};
+
+class CommitTracker {
+ public:
+  // Waits for one condition at a time. wake() is called once per wait, possibly before the
+  // condition holds. It must not call the Shard or the tracker; it schedules that work instead.
+  class Waiter : public boost::intrusive::set_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    virtual ~Waiter() = default;
+    virtual void wake() = 0;
+
+    bool operator<(const Waiter& other) const { return threshold_ < other.threshold_; }
+
+   private:
+    friend class CommitTracker;
+
+    std::int64_t threshold_ = 0;
+    MonotonicTime deadline_;
+  };
+
+  struct Callbacks {
+    std::function<MonotonicTime()> read_clock;
+    std::function<void()> request_confirmation;
+  };
+
+  // A reply that is still pending `reply_timeout` after its execution fails.
+  CommitTracker(Duration reply_timeout, Callbacks callbacks)
+      : reply_timeout_(reply_timeout), callbacks_(std::move(callbacks)) {}
+
+  // --- Input from the shard ---
+
+  void begin_term(Lsn commit_lsn);
+  // The latest term's records up to `lsn` are committed. Also valid after the term has ended.
+  void advance_commit(Lsn lsn);
+  // No other primary can have served before `time` (a lease or a quorum round).
+  void advance_confirmation(MonotonicTime time);
+  void end_term();
+  // The latest term's records above its commit position will never commit.
+  void seal_term();
+  // While no primary is known, a refusal could not name one, so it is delayed until its timeout.
+  void set_primary_known(bool is_known);
+  // Wakes the waiters that have timed out. Call it several times per reply timeout.
+  void expire_waiters(MonotonicTime now);
+  void wake_state_waiters() { wake_all(state_waiters_); }
+  // The shard is gone: everything pending fails.
+  void close();
+
+  // --- Queries ---
+
+  MonotonicTime read_clock() const;
+  TermId get_active_term_id() const { return active_term_id_; }
+  bool is_committed(const Dependency& dependency) const;
+
+  // `executed_by` was read from the clock after the command executed.
+  Verdict judge(const Dependency& dependency, MonotonicTime executed_by, MonotonicTime now) const;
+
+  // Wakes `waiter` when the verdict, which is kPending, may have changed.
+  void wait_for_verdict(Waiter& waiter, const Dependency& dependency, MonotonicTime executed_by);
+  // Wakes `waiter` when the shard's role or capacity changes, and at each expire_waiters().
+  void wait_for_state_change(Waiter& waiter);
+
+ private:
+  struct Term {
+    TermId id = 0;
+    Lsn commit_lsn = 0;
+    MonotonicTime confirmed_until = MonotonicTime::min();
+    bool is_sealed = false;
+  };
+
+  using WaiterSet = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
+
+  const Term* find_term(TermId id) const;
+  void wake_everyone();
+  static void insert_waiter(WaiterSet& waiters, Waiter& waiter, std::int64_t threshold);
+  static void wake_up_to(WaiterSet& waiters, std::int64_t threshold);
+  static void wake_all(WaiterSet& waiters);
+
+  const Duration reply_timeout_;
+  Callbacks callbacks_;
+  Term latest_term_;
+  std::deque<Term> earlier_terms_;
+  TermId active_term_id_ = 0;
+  bool is_primary_known_ = false;
+  bool is_closed_ = false;
+  WaiterSet commit_waiters_;        // By LSN.
+  WaiterSet confirmation_waiters_;  // By execution time.
+  WaiterSet state_waiters_;
+};
+
+}  // namespace keelkv::shard

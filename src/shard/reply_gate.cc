@@ -1,0 +1,104 @@
+#include "shard/reply_gate.h"
+
+#include <span>
+
+#include "base/injection.h"
+
+namespace keelkv::shard {
+namespace {
+
+// No stock client resends a command after this error.
+constexpr std::string_view kUncertainReply =
+    "-UNCERTAIN write may or may not have been applied\r\n";
+
+// Above these capacities, an emptied gate frees its memory.
+constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
+constexpr std::size_t kMaxRetainedMarks = 512;
+
+}  // namespace
+
+void ReplyGate::hold_reply(const std::shared_ptr<CommitTracker>& tracker, std::size_t begin,
+                           const Dependency& dependency, std::optional<Slot> slot, bool is_write) {
+  if (tracker_ != tracker) [[unlikely]] {
+    tracker_ = tracker;
+  }
+  marks_.push_back({begin, buffer_.size(), dependency, {}, slot, is_write});
+  max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);
+}
+
+bool ReplyGate::holds_reply_of_ended_term(const CommitTracker& tracker) const {
+  return get_held_reply_count() > 0 &&
+         (tracker_.get() != &tracker ||
+          marks_.back().dependency.term_id != tracker.get_active_term_id());
+}
+
+bool ReplyGate::holds_uncommitted_reply() const {
+  return get_held_reply_count() > 0 &&
+         !tracker_->is_committed({max_dependency_lsn_, marks_.back().dependency.term_id});
+}
+
+void ReplyGate::release_replies(std::string& output) {
+  const MonotonicTime now = get_held_reply_count() > 0 ? tracker_->read_clock() : MonotonicTime();
+  for (Mark& mark : std::span(marks_).subspan(first_untimed_mark_index_)) mark.executed_by = now;
+  first_untimed_mark_index_ = marks_.size();
+
+  for (; first_mark_index_ < marks_.size(); ++first_mark_index_) {
+    const Mark& mark = marks_[first_mark_index_];
+    const Verdict verdict = tracker_->judge(mark.dependency, mark.executed_by, now);
+    if (verdict == Verdict::kRelease) [[likely]] {
+      continue;
+    }
+    move_bytes(mark.begin, output);
+    if (verdict == Verdict::kPending) {
+      tracker_->wait_for_verdict(verdict_waiter_, mark.dependency, mark.executed_by);
+      compact();
+      return;
+    }
+    replace_reply(mark, verdict, output);
+  }
+
+  if (released_bytes_ == 0 && output.empty() && buffer_.size() > output.capacity()) {
+    output.swap(buffer_);
+  } else {
+    move_bytes(buffer_.size(), output);
+  }
+  buffer_.clear();
+  marks_.clear();
+  if (buffer_.capacity() > kMaxRetainedBytes) buffer_.shrink_to_fit();
+  if (marks_.capacity() > kMaxRetainedMarks) marks_.shrink_to_fit();
+  released_bytes_ = first_mark_index_ = first_untimed_mark_index_ = max_dependency_lsn_ = 0;
+}
+
+void ReplyGate::replace_reply(const Mark& mark, Verdict verdict, std::string& output) {
+  released_bytes_ = mark.end;
+  if (mark.begin == mark.end) return;  // CLIENT REPLY OFF, or a command that blocked.
+  // The record of a read only deletes an expired key, so the read can be sent again.
+  if (verdict == Verdict::kUncertain && mark.is_write) {
+    reach_injection_point("shard_reply_uncertain");
+    output.append(kUncertainReply);
+  } else {
+    reach_injection_point("shard_reply_refused");
+    verdict_waiter_.owner.write_refusal(output, mark.slot);
+  }
+}
+
+void ReplyGate::move_bytes(std::size_t end, std::string& output) {
+  output.append(buffer_, released_bytes_, end - released_bytes_);
+  released_bytes_ = end;
+}
+
+// A pipelining client's gate may never be empty. Moving at most as much as was released keeps the
+// cost per byte constant.
+void ReplyGate::compact() {
+  if (first_mark_index_ < marks_.size() / 2 || released_bytes_ < buffer_.size() / 2) return;
+  marks_.erase(marks_.begin(), marks_.begin() + static_cast<std::ptrdiff_t>(first_mark_index_));
+  buffer_.erase(0, released_bytes_);
+  for (Mark& mark : marks_) {
+    mark.begin -= released_bytes_;
+    mark.end -= released_bytes_;
+  }
+  released_bytes_ = first_mark_index_ = 0;
+  first_untimed_mark_index_ = marks_.size();
+}
+
+}  // namespace keelkv::shard

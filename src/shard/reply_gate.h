@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/slot.h"
+#include "shard/commit_tracker.h"
+
+namespace keelkv::shard {
+
+// Holds one connection's replies, in order, until the records that they depend on are committed and
+// a lease or quorum round covers their execution. Performs no I/O. May outlive the Shard.
+//
+// Append every reply to get_buffer(). Those written inside Shard::execute() are gated; any other
+// only keeps its position in the order.
+class ReplyGate {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // Held replies may have become releasable, or a command that got Admission::kWait may be
+    // admitted. Called from inside the Shard: schedule the work, and call neither it nor the gate.
+    virtual void handle_gate_wakeup() = 0;
+
+    // Appends the error that replaces a reply whose command was not and never will be applied:
+    // MOVED if Shard::get_primary_node() names a node, otherwise CLUSTERDOWN.
+    virtual void write_refusal(std::string& output, std::optional<Slot> slot) = 0;
+  };
+
+  explicit ReplyGate(Owner& owner) : verdict_waiter_(owner), admission_waiter_(owner) {}
+
+  std::string& get_buffer() { return buffer_; }
+  std::size_t get_held_bytes() const { return buffer_.size() - released_bytes_; }
+  std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
+  bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
+
+  // Moves the replies that may leave to `output`. Call it after each batch of commands, which reads
+  // the clock once, and after each wakeup.
+  void release_replies(std::string& output);
+
+ private:
+  friend class Shard;
+
+  // One gated reply, at [begin, end) of the buffer.
+  struct Mark {
+    std::size_t begin = 0;
+    std::size_t end = 0;
+    Dependency dependency;
+    MonotonicTime executed_by;
+    std::optional<Slot> slot;
+    bool is_write = false;
+  };
+
+  struct OwnerWaiter final : CommitTracker::Waiter {
+    explicit OwnerWaiter(Owner& gate_owner) : owner(gate_owner) {}
+    void wake() override { owner.handle_gate_wakeup(); }
+
+    Owner& owner;
+  };
+
+  // Gates the bytes from `begin` to the end of the buffer.
+  void hold_reply(const std::shared_ptr<CommitTracker>& tracker, std::size_t begin,
+                  const Dependency& dependency, std::optional<Slot> slot, bool is_write);
+
+  // Whether a held reply comes from before `tracker`'s active term. Such a reply can still be
+  // released, and a command executed now might see an older state than it shows.
+  bool holds_reply_of_ended_term(const CommitTracker& tracker) const;
+
+  // Whether a held reply shows uncommitted state, which later reads must then see too.
+  bool holds_uncommitted_reply() const;
+
+  void replace_reply(const Mark& mark, Verdict verdict, std::string& output);
+  void move_bytes(std::size_t end, std::string& output);
+  void compact();
+
+  std::string buffer_;
+  std::size_t released_bytes_ = 0;
+  std::vector<Mark> marks_;
+  std::size_t first_mark_index_ = 0;
+  std::size_t first_untimed_mark_index_ = 0;
+  Lsn max_dependency_lsn_ = 0;  // Of the held replies.
+  std::shared_ptr<CommitTracker> tracker_;
+  OwnerWaiter verdict_waiter_;
+  OwnerWaiter admission_waiter_;
+};
+
+}  // namespace keelkv::shard
