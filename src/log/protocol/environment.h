@@ -23,16 +23,17 @@ class Environment {
   virtual UnixMilliseconds get_unix_time() const = 0;
 
   // Returns the outgoing connection to the log service of `node`, which is opened on first use and
-  // reopened under the same id whenever it breaks.
+  // reopened under the same id whenever it breaks or stays silent for a second.
   virtual ConnectionId connect(const NodeAddress& node) = 0;
   // Closes an outgoing connection for good.
   virtual void disconnect(ConnectionId connection) = 0;
-  // Replaces the socket of an outgoing connection that has gone silent.
-  virtual void reconnect(ConnectionId connection) = 0;
 
   // Sends `head` and `payload` as one message. It may be lost, delayed or duplicated.
   virtual void send(ConnectionId connection, std::string_view head, std::string_view payload) = 0;
   virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
+
+  // Calls Endpoint::poll() at the end of this event loop iteration.
+  virtual void request_poll() = 0;
 };
 
 // A state machine that an Environment drives on one thread.
@@ -45,8 +46,8 @@ class Endpoint {
   virtual void handle_disconnected(ConnectionId connection) = 0;
   virtual void handle_message(ConnectionId connection, std::string_view bytes) = 0;
 
-  // Runs expired timers and sends accumulated output. Must be called at the end of every event loop
-  // iteration, and no later than the time that it returns.
+  // Runs expired timers and sends accumulated output. Called at the end of each iteration in which
+  // one of the methods above or request_poll() was called, and at the time that it last returned.
   virtual MonotonicTime poll() = 0;
 };
 

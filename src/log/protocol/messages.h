@@ -23,7 +23,7 @@ inline constexpr std::string_view kLogServiceName = "log";
 struct AcceptorState {
   Epoch promised_epoch = 0;
   ProposerId promised_proposer = 0;
-  Membership membership;
+  Membership membership = Membership();  // g++ 12 crashes in Boost.PFR without this initializer.
   // Under which incarnation and generation this node last caught up. It votes while both match.
   Incarnation voting_incarnation = 0;
   Epoch voting_generation = 0;
@@ -87,8 +87,8 @@ struct FeedData {
 struct Prepare {
   Epoch epoch = 0;
   ProposerId proposer = 0;
-  Membership known_membership;  // Refused by an acceptor that knows a newer member.
-  Membership proposed_membership;
+  Membership known_membership = Membership();  // Refused by an acceptor that knows a newer member.
+  Membership proposed_membership = Membership();
 };
 
 struct PrepareResult {
@@ -102,7 +102,7 @@ struct Lead {
   Epoch epoch = 0;
   ProposerId proposer = 0;
   std::string leader_name;
-  Membership membership;
+  Membership membership = Membership();
   Incarnation learner = 0;  // A future member, which copies the log and does not vote.
   Position base;            // The leader can send what follows. The rest comes from a peer.
   Position commit;
@@ -177,7 +177,7 @@ struct LeaseResult {
 
 // Creates a log whose members vote at once. Answered with LogStatus.
 struct CreateLog {
-  Membership membership;
+  Membership membership = Membership();
 };
 
 // Deletes the log. Answered with LogStatus.

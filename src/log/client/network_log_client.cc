@@ -1,0 +1,29 @@
+#include "log/client/network_log_client.h"
+
+#include <pthread.h>
+
+#include "base/random.h"
+#include "log/client/lease_keeper.h"
+
+namespace keelkv::log {
+
+LeaseThread::LeaseThread(io::PeerContext context, Duration lease_duration)
+    : thread_([this, context = std::move(context), lease_duration] {
+        pthread_setname_np(pthread_self(), "lease-keeper");
+        PeerEnvironment environment(loop_, context);
+        LeaseKeeper keeper(lease_duration, environment, lease_table_);
+        environment.set_endpoint(keeper);
+        loop_.run();
+      }) {}
+
+LeaseThread::~LeaseThread() { loop_.stop(); }
+
+NetworkLogClient::NetworkLogClient(io::EventLoop& loop, io::PeerContext context,
+                                   LogClientOptions options, LeaseTable& lease_table)
+    : environment_(loop, std::move(context)),
+      client_(LogClient::create(std::move(options), environment_, lease_table,
+                                generate_random_integer())) {
+  environment_.set_endpoint(*client_);
+}
+
+}  // namespace keelkv::log
