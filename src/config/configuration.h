@@ -20,6 +20,9 @@ namespace keelkv::config {
 // Each log has one member in each site.
 inline constexpr std::size_t kSiteCount = 3;
 
+// A log node listens on peer_port, and on the next port for snapshot transfers.
+inline constexpr std::uint16_t kLogNodePortCount = 2;
+
 enum class NodeRole { kLog, kData };
 enum class ReadMode { kLease, kQuorum };
 enum class IoBackend { kAuto, kEpoll, kIoUring };

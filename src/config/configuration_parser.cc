@@ -1,5 +1,4 @@
 // The settings of each section of the configuration file, and the checks between them.
-#include <arpa/inet.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -7,6 +6,7 @@
 
 #include "config/configuration.h"
 #include "config/table_reader.h"
+#include "io/endpoint.h"
 
 namespace keelkv::config {
 namespace {
@@ -26,6 +26,10 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
                       {"epoll", IoBackend::kEpoll},
                       {"io_uring", IoBackend::kIoUring}});
   reader.read_string("relay_address", settings.relay_address);
+  if (const auto relay = io::parse_endpoint(settings.relay_address);
+      !relay && !settings.relay_address.empty()) {
+    reader.reject("relay_address", relay.error().message);
+  }
 }
 
 void read_log(TableReader& reader, LogSettings& settings) {
@@ -105,7 +109,7 @@ NodeConfiguration read_node(TableReader& reader) {
   reader.read_host("host", node.host);
   node.bind_host = node.host;
   reader.read_host("bind_host", node.bind_host);
-  reader.read_integer("peer_port", node.peer_port, 1);
+  reader.read_integer("peer_port", node.peer_port, 1, kPortLimit - kLogNodePortCount);
   reader.read_integer("metrics_port", node.metrics_port, 0);
   if (node.role == NodeRole::kLog) {
     read_log_node(reader, node);
@@ -113,16 +117,6 @@ NodeConfiguration read_node(TableReader& reader) {
     read_data_node(reader, node);
   }
   return node;
-}
-
-bool is_loopback_host(const std::string& host) {
-  in_addr ipv4{};
-  in6_addr ipv6{};
-  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) {
-    return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  if (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
-  return host == "localhost";
 }
 
 void check_node_exposure(TableReader& reader, const NodeConfiguration& node,
@@ -133,7 +127,7 @@ void check_node_exposure(TableReader& reader, const NodeConfiguration& node,
                   "listen on every interface");
   }
   const bool is_authenticated = !security.password_file.empty() && security.peer_tls;
-  if (is_authenticated || security.allow_unauthenticated || is_loopback_host(node.bind_host))
+  if (is_authenticated || security.allow_unauthenticated || io::is_loopback_host(node.bind_host))
     return;
   reader.reject(node.bind_host == node.host ? "host" : "bind_host",
                 fmt::format("{} is not a loopback address, so [security] needs password_file and "
@@ -148,7 +142,8 @@ struct PortRange {
 };
 
 std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
-  std::vector<PortRange> ranges = {{"peer_port", node.peer_port, 1}};
+  std::vector<PortRange> ranges = {
+{"peer_port", node.peer_port, node.role == NodeRole::kLog ? kLogNodePortCount : 1U}};
   if (node.metrics_port != 0) ranges.push_back({"metrics_port", node.metrics_port, 1});
   if (node.role == NodeRole::kData) {
     ranges.push_back({"client_port", node.client_port, node.client_port_count});

@@ -1,23 +1,146 @@
-// The state of the system shard: nodes, placement, slot owners and users.
+// The state of the system shard: nodes, placement, slot owners and users. Each record of the system
+// log is an encoded MapRecord. docs/formats/cluster-map.md describes the format.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
+#include <variant>
+#include <vector>
+
+#include "base/slot.h"
+#include "config/configuration.h"
+#include "log/protocol/membership.h"
 
 namespace keelkv::control {
 
-struct LogMember {
-  std::string node_name;
-  std::string site;
-  std::string address;  // "HOST:PORT"
-  std::uint64_t incarnation = 0;
-
-  bool operator==(const LogMember&) const = default;
-};
+inline constexpr std::uint32_t kMapFormatVersion = 1;
+inline constexpr std::uint32_t kMaxShardCount = 4096;
 
 // Cluster-wide entries whose values only the server interprets.
 using SharedTable = std::map<std::string, std::string, std::less<>>;
 enum class SharedTableId : std::uint8_t { kUsers, kSettings };
+
+struct NodeRecord {
+  std::string name;
+  config::NodeRole role = config::NodeRole::kData;
+  std::string site;
+  std::string host;
+  std::uint16_t peer_port = 0;
+  std::string client_host;
+  std::uint16_t client_port = 0;
+  std::uint16_t client_port_count = 0;
+  bool is_leaving = false;  // The record is erased once the node holds nothing.
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+struct CopyRecord {
+  std::string node;
+  std::uint16_t port_index = 0;
+  bool is_leaving = false;  // The record is erased once its replacement serves.
+
+  bool operator==(const CopyRecord&) const = default;
+};
+
+enum class ShardState : std::uint8_t {
+  kCreating,  // Its log may not exist yet, so no copy runs.
+  kActive,
+  kDeleting,  // It owns no slot, and no copy runs.
+};
+
+struct ShardRecord {
+  ShardId id = 0;  // Never reused.
+  ShardState state = ShardState::kCreating;
+  std::vector<SlotRange> initial_slots;
+  std::vector<SlotRange> slots;  // Follows the ownership records in the shards' own logs.
+  std::vector<CopyRecord> copies;
+  std::string preferred_node;  // Where the primary should be.
+
+  const CopyRecord* find_copy(std::string_view node) const;
+
+  bool operator==(const ShardRecord&) const = default;
+};
+
+// Where to find a log. It follows the membership that the log nodes persist.
+struct LogRecord {
+  ShardId id = 0;
+  std::vector<std::string> nodes;  // One per site.
+  std::string incoming_node;       // Takes over the member in its site. Empty if no move runs.
+
+  bool operator==(const LogRecord&) const = default;
+};
+
+struct SlotMove {
+  std::uint64_t id = 0;  // Increases with each move.
+  ShardId source = 0;
+  ShardId target = 0;
+  std::vector<SlotRange> slots;
+
+  bool operator==(const SlotMove&) const = default;
+};
+
+struct ClusterRecord {
+  std::string id;  // Empty until the cluster is initialized.
+  std::uint32_t target_shard_count = 0;
+  ShardId next_shard_id = 0;
+  std::uint64_t next_move_id = 1;
+  bool is_rebalancing = false;
+
+  bool operator==(const ClusterRecord&) const = default;
+};
+
+struct EraseNode {
+  std::string name;
+};
+
+// Erases the shard's LogRecord too.
+struct EraseShard {
+  ShardId id = 0;
+};
+
+struct EraseSlotMove {
+  std::uint64_t id = 0;
+};
+
+struct SharedEntry {
+  SharedTableId table = SharedTableId::kUsers;
+  std::string key;
+  std::optional<std::string> value;  // std::nullopt erases the entry.
+};
+
+// A record type inserts or replaces that record. New alternatives go at the end.
+using MapChange = std::variant<ClusterRecord, NodeRecord, ShardRecord, LogRecord, SlotMove,
+                               SharedEntry, EraseNode, EraseShard, EraseSlotMove>;
+
+struct ClusterMap {
+  ClusterRecord cluster;
+  std::map<std::string, NodeRecord, std::less<>> nodes;
+  std::map<ShardId, ShardRecord> shards;
+  std::map<ShardId, LogRecord> logs;  // Of every shard, and of the system shard.
+  std::map<std::uint64_t, SlotMove> slot_moves;
+  SharedTable users;
+  SharedTable settings;
+
+  bool is_initialized() const { return !cluster.id.empty(); }
+  const NodeRecord* find_node(std::string_view name) const;
+  const SharedTable& get_table(SharedTableId id) const;
+  void apply_change(const MapChange& change);
+
+  bool operator==(const ClusterMap&) const = default;
+};
+
+// The changes of one record apply atomically.
+std::string encode_map_record(const std::vector<MapChange>& changes);
+Result<std::vector<MapChange>> decode_map_record(std::string_view record);
+
+NodeRecord make_node_record(const config::NodeConfiguration& node);
+log::NodeAddress make_node_address(const NodeRecord& node);
+
+// Returns the addresses of `log.nodes`, followed by that of `log.incoming_node` if it is set.
+std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const LogRecord& log);
+
+std::size_t count_slots(const std::vector<SlotRange>& ranges);
 
 }  // namespace keelkv::control

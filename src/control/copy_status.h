@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/slot.h"
 #include "base/types.h"
-#include "control/cluster_map.h"
+#include "log/client/log_session.h"
 
 namespace keelkv::control {
 
@@ -34,8 +34,12 @@ struct CopyStatus {
   Duration commit_latency_p99{};    // Of the last few seconds, on a primary.
   std::uint32_t load_percent = 0;   // Progress while kLoading.
   bool is_taking_snapshot = false;
-  std::vector<LogMember> log_members;  // Current membership; only a primary needs to report it.
+  std::vector<log::MemberStatus> log_members;  // From log::SessionStatus.
+  std::vector<SlotRange> owned_slots;          // As committed in the shard's log.
+  std::uint64_t finished_move_id = 0;  // The last slot move from this shard whose outcome committed.
   std::string problem;                 // For `cluster status`, such as a digest mismatch.
+
+  bool operator==(const CopyStatus&) const = default;
 };
 
 }  // namespace keelkv::control

@@ -53,7 +53,7 @@ struct CopyAssignment {
   std::uint16_t port_index = 0;  // The copy listens on client_port + port_index.
   // 0 for the preferred primary, which stands for election first. Spread those over the workers.
   std::uint32_t election_rank = 0;
-  std::vector<LogMember> log_members;    // The last membership that the controller recorded.
+  std::vector<log::NodeAddress> log_seeds;  // For SessionOptions::seeds and set_seeds().
   std::vector<SlotRange> initial_slots;  // Owned by the shard at LSN 0.
 
   bool operator==(const CopyAssignment&) const = default;

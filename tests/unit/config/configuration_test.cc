@@ -36,7 +36,7 @@ name = "log-b1"
 role = "log"
 site = "b"
 host = "127.0.0.1"
-peer_port = 9002
+peer_port = 9003
 directory = "b"
 
 [[nodes]]
@@ -44,7 +44,7 @@ name = "log-c1"
 role = "log"
 site = "c"
 host = "localhost"
-peer_port = 9003
+peer_port = 9005
 directory = "/var/c"
 )";
 
@@ -103,10 +103,10 @@ TEST(Configuration, RejectsInvalidNodes) {
   EXPECT_THAT(get_error(replace_in_nodes("peer_port", "peerport")),
               HasSubstr(":7: unknown setting \"peerport\""));
   EXPECT_THAT(get_error(replace_in_nodes("site = \"a\"", "")), HasSubstr("lacks site"));
-  EXPECT_THAT(get_error(replace_in_nodes("9000", "70000")), HasSubstr("from 1 to 65535"));
+  EXPECT_THAT(get_error(replace_in_nodes("9000", "70000")), HasSubstr("from 1 to 65534"));
   EXPECT_THAT(get_error(replace_in_nodes("log-b1", "log-a1")), HasSubstr("used twice"));
   EXPECT_THAT(get_error(replace_in_nodes("log-b1", "../b")), HasSubstr("letters, digits"));
-  EXPECT_THAT(get_error(replace_in_nodes("9002", "7511")), HasSubstr("overlap client_port"));
+  EXPECT_THAT(get_error(replace_in_nodes("9003", "7511")), HasSubstr("overlap client_port"));
   EXPECT_THAT(get_error(replace_in_nodes("localhost", "localhost:1")), HasSubstr("without a port"));
   EXPECT_THAT(get_error(replace_in_nodes("site = \"c\"", "site = \"b\"")),
               HasSubstr("expected 3 sites"));
@@ -125,7 +125,7 @@ peer_tls = {certificate_file = "c", key_file = "k", ca_file = "a"})" +
 
 TEST(Configuration, FindNodeListsTheAlternatives) {
   const Configuration configuration = *parse_text(kNodes);
-  EXPECT_EQ(find_node(configuration, "log-b1", NodeRole::kLog)->peer_port, 9002);
+  EXPECT_EQ(find_node(configuration, "log-b1", NodeRole::kLog)->peer_port, 9003);
   EXPECT_THAT(find_node(configuration, "log-b1", NodeRole::kData).error().message,
               HasSubstr("its data nodes are: data-a1"));
 }

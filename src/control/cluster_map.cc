@@ -1,0 +1,91 @@
+#include "control/cluster_map.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace keelkv::control {
+
+const CopyRecord* ShardRecord::find_copy(std::string_view node) const {
+  const auto copy = std::ranges::find(copies, node, &CopyRecord::node);
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+const NodeRecord* ClusterMap::find_node(std::string_view name) const {
+  const auto node = nodes.find(name);
+  return node == nodes.end() ? nullptr : &node->second;
+}
+
+const SharedTable& ClusterMap::get_table(SharedTableId id) const {
+  return id == SharedTableId::kUsers ? users : settings;
+}
+
+void ClusterMap::apply_change(const MapChange& change) {
+  const auto write_entry = [this](const SharedEntry& entry) {
+    SharedTable& table = entry.table == SharedTableId::kUsers ? users : settings;
+    if (entry.value) {
+      table[entry.key] = *entry.value;
+    } else {
+      table.erase(entry.key);
+    }
+  };
+  std::visit(Overloaded{[this](const ClusterRecord& record) { cluster = record; },
+                        [this](const NodeRecord& record) { nodes[record.name] = record; },
+                        [this](const ShardRecord& record) { shards[record.id] = record; },
+                        [this](const LogRecord& record) { logs[record.id] = record; },
+                        [this](const SlotMove& move) { slot_moves[move.id] = move; }, write_entry,
+                        [this](const EraseNode& erase) { nodes.erase(erase.name); },
+                        [this](const EraseShard& erase) {
+                          shards.erase(erase.id);
+                          logs.erase(erase.id);
+                        },
+                        [this](const EraseSlotMove& erase) { slot_moves.erase(erase.id); }},
+             change);
+}
+
+std::string encode_map_record(const std::vector<MapChange>& changes) {
+  return encode(kMapFormatVersion) + encode(changes);
+}
+
+Result<std::vector<MapChange>> decode_map_record(std::string_view record) {
+  ByteReader reader(record);
+  if (const std::uint64_t version = reader.read_varint(); version != kMapFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the cluster map has format version {}, and this build reads version {}",
+                      version, kMapFormatVersion);
+  }
+  return decode<std::vector<MapChange>>(reader.get_remaining());
+}
+
+NodeRecord make_node_record(const config::NodeConfiguration& node) {
+  NodeRecord record{node.name, node.role, node.site, node.host, node.peer_port};
+  if (node.role == config::NodeRole::kData) {
+    record.client_host = node.client_host;
+    record.client_port = node.client_port;
+    record.client_port_count = node.client_port_count;
+  }
+  return record;
+}
+
+log::NodeAddress make_node_address(const NodeRecord& node) {
+  return {node.name, node.site, node.host, node.peer_port};
+}
+
+std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const LogRecord& log) {
+  std::vector<log::NodeAddress> addresses;
+  const auto add_address = [&](const std::string& name) {
+    if (const NodeRecord* node = map.find_node(name)) addresses.push_back(make_node_address(*node));
+  };
+  std::ranges::for_each(log.nodes, add_address);
+  add_address(log.incoming_node);
+  return addresses;
+}
+
+std::size_t count_slots(const std::vector<SlotRange>& ranges) {
+  std::size_t count = 0;
+  for (const SlotRange& range : ranges) count += range.last - range.first + 1;
+  return count;
+}
+
+}  // namespace keelkv::control
