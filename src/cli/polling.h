@@ -7,7 +7,8 @@
 
 namespace keelkv::cli {
 
-// Evaluates `condition` every `interval` until it holds or `timeout` passes. Returns its last value.
+// Evaluates `condition` every `interval` until it holds or `timeout` passes. Returns its last
+// value.
 inline bool poll_until(const std::function<bool()>& condition, Duration timeout,
                        Duration interval) {
   const MonotonicTime deadline = MonotonicClock::now() + timeout;

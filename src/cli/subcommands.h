@@ -14,8 +14,10 @@ void set_action(CLI::App& command, std::function<Status()> action);
 
 using AddCommand = void (*)(CLI::App& application);
 
-// Declarations and kSubcommands entries look like: void add_local_command(CLI::App& application);
+void add_relay_command(CLI::App& application);
 
-inline constexpr std::initializer_list<AddCommand> kSubcommands = {};
+inline constexpr std::initializer_list<AddCommand> kSubcommands = {
+    add_relay_command,
+};
 
 }  // namespace keelkv::cli

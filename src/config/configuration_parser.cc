@@ -143,7 +143,7 @@ struct PortRange {
 
 std::vector<PortRange> list_port_ranges(const NodeConfiguration& node) {
   std::vector<PortRange> ranges = {
-{"peer_port", node.peer_port, node.role == NodeRole::kLog ? kLogNodePortCount : 1U}};
+      {"peer_port", node.peer_port, node.role == NodeRole::kLog ? kLogNodePortCount : 1U}};
   if (node.metrics_port != 0) ranges.push_back({"metrics_port", node.metrics_port, 1});
   if (node.role == NodeRole::kData) {
     ranges.push_back({"client_port", node.client_port, node.client_port_count});

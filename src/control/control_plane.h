@@ -13,6 +13,7 @@
 #include "config/configuration.h"
 #include "control/copy_status.h"
 #include "control/topology.h"
+#include "io/peer_channel.h"
 
 namespace keelkv::shard {
 class Shard;
@@ -59,6 +60,7 @@ class ControlPlane {
   // `host` must outlive the result, whose destructor stops the thread.
   static Result<std::unique_ptr<ControlPlane>> start(const config::Configuration& configuration,
                                                      const config::NodeConfiguration& node,
+                                                     const io::PeerContext& peer_context,
                                                      DataNodeHost& host);
 
   virtual ~ControlPlane() = default;

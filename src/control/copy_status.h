@@ -36,8 +36,9 @@ struct CopyStatus {
   bool is_taking_snapshot = false;
   std::vector<log::MemberStatus> log_members;  // From log::SessionStatus.
   std::vector<SlotRange> owned_slots;          // As committed in the shard's log.
-  std::uint64_t finished_move_id = 0;  // The last slot move from this shard whose outcome committed.
-  std::string problem;                 // For `cluster status`, such as a digest mismatch.
+  std::uint64_t finished_move_id =
+      0;                // The last slot move from this shard whose outcome committed.
+  std::string problem;  // For `cluster status`, such as a digest mismatch.
 
   bool operator==(const CopyStatus&) const = default;
 };

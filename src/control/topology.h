@@ -54,7 +54,7 @@ struct CopyAssignment {
   // 0 for the preferred primary, which stands for election first. Spread those over the workers.
   std::uint32_t election_rank = 0;
   std::vector<log::NodeAddress> log_seeds;  // For SessionOptions::seeds and set_seeds().
-  std::vector<SlotRange> initial_slots;  // Owned by the shard at LSN 0.
+  std::vector<SlotRange> initial_slots;     // Owned by the shard at LSN 0.
 
   bool operator==(const CopyAssignment&) const = default;
 };

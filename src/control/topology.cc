@@ -1,0 +1,17 @@
+#include "control/topology.h"
+
+#include <algorithm>
+
+namespace keelkv::control {
+
+const Endpoint* ShardRoute::find_copy(std::string_view node_name) const {
+  const auto copy = std::ranges::find(copies, node_name, &Endpoint::node_name);
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+const ShardRoute* Topology::find_shard(ShardId id) const {
+  const auto shard = std::ranges::lower_bound(shards, id, {}, &ShardRoute::id);
+  return shard != shards.end() && shard->id == id ? &*shard : nullptr;
+}
+
+}  // namespace keelkv::control
