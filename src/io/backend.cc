@@ -62,6 +62,16 @@ void Backend::retire_socket(std::unique_ptr<Socket> socket) {
   retired_sockets_.push_back(std::move(socket));
 }
 
-std::unique_ptr<Backend> make_backend(BackendKind /*kind*/) { return make_epoll_backend(); }
+std::unique_ptr<Backend> make_backend(BackendKind kind) {
+  if (kind == BackendKind::kEpoll) return make_epoll_backend();
+  Result<std::unique_ptr<Backend>> backend = make_io_uring_backend();
+  KEELKV_CHECK(backend.has_value(), "{}", backend.error().message);
+  return *std::move(backend);
+}
+
+Status check_io_uring_support() {
+  KEELKV_RETURN_IF_ERROR(make_io_uring_backend());
+  return {};
+}
 
 }  // namespace keelkv::io

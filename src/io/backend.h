@@ -59,5 +59,6 @@ class Backend {
 
 std::unique_ptr<Backend> make_backend(BackendKind kind);
 std::unique_ptr<Backend> make_epoll_backend();
+Result<std::unique_ptr<Backend>> make_io_uring_backend();
 
 }  // namespace keelkv::io

@@ -107,7 +107,10 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
   busy_since_.store(MonotonicTime::max(), std::memory_order_relaxed);
   const bool has_events = backend_->wait_for_events(timeout);
   mailbox_->is_sleeping_.store(false, std::memory_order_relaxed);
-  if (timeout > Duration::zero()) now = MonotonicClock::now();
+  if (timeout > Duration::zero() || !has_events) {
+    const MonotonicTime wait_start = std::exchange(now, MonotonicClock::now());
+    idle_duration_ += now - wait_start;
+  }
   busy_since_.store(now, std::memory_order_relaxed);
   if (has_events) busy_poll_deadline_ = now + options_.busy_poll_duration;
 }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/result.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::io {
@@ -100,6 +101,9 @@ class IterationHook : public boost::intrusive::list_base_hook<
 
 enum class BackendKind { kEpoll, kIoUring };
 
+// BackendKind::kIoUring needs Linux 6.1, and Docker's default profile blocks it.
+Status check_io_uring_support();
+
 struct EventLoopOptions {
   BackendKind backend = BackendKind::kEpoll;
   // After an iteration that handled I/O, poll for this long before sleeping.
@@ -126,6 +130,9 @@ class EventLoop {
   // Thread-safe. Returns when the running iteration began, or MonotonicTime::max() while the loop
   // waits for events. A watchdog finds a stuck thread with it.
   MonotonicTime get_busy_since() const { return busy_since_.load(std::memory_order_relaxed); }
+
+  // Total time spent waiting for events, sleeping or polling in vain. For measuring utilization.
+  Duration get_idle_duration() const { return idle_duration_; }
 
   // Sends all stream output now instead of at the end of the iteration. Runs no callback.
   void flush_streams();
@@ -155,6 +162,7 @@ class EventLoop {
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
   MonotonicTime busy_poll_deadline_;
+  Duration idle_duration_{};
   bool is_stopped_ = false;
 };
 

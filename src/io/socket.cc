@@ -45,7 +45,7 @@ void Socket::configure(StreamHandler& handler, const StreamOptions& options,
   handler_ = &handler;
   is_urgent_ = options.is_urgent;
   sending_ = options.preamble;
-  if (options.tls) tls_ = std::make_unique<TlsSession>(*options.tls, server);
+  if (options.tls) tls_ = std::make_shared<TlsSession>(*options.tls, server);
 }
 
 void Socket::connect(EventLoop& loop, const Endpoint& endpoint) {
@@ -63,6 +63,29 @@ void Socket::open(FileDescriptor descriptor) {
   set_socket_options(descriptor_.get());
   update_receiving();
   schedule_flush();
+}
+
+void Socket::adopt(ReleasedStream released) {
+  tls_ = std::move(released.tls);
+  input_ = std::move(released.unconsumed_input);
+  output_ = std::move(released.unsent_output);
+  descriptor_ = std::move(released.socket);
+  set_input_paused(false);
+  schedule_flush();
+}
+
+void Socket::release(std::move_only_function<void(ReleasedStream)> callback) {
+  release_callback_ = std::move(callback);
+  is_input_paused_ = true;
+  if (is_open()) update_receiving();
+  schedule_notification();
+}
+
+void Socket::finish_release() {
+  stop_io();
+  handler_ = nullptr;
+  std::exchange(release_callback_, nullptr)(
+      {std::move(descriptor_), std::move(tls_), input_.substr(input_offset_), std::move(output_)});
 }
 
 void Socket::detach() {
@@ -143,7 +166,8 @@ void Socket::handle_sent(std::size_t byte_count) {
   is_sending_ = false;
   sent_bytes_ = 0;
   clear_buffer(sending_, is_urgent_);
-  if (tls_ || !output_.empty() || should_report_drain_ || should_close_after_flush_) {
+  if (tls_ || !output_.empty() || should_report_drain_ || should_close_after_flush_ ||
+      release_callback_) {
     schedule_notification();
   }
 }
@@ -193,7 +217,9 @@ void Socket::notify_handler() {
       !should_close_after_flush_ && !handler_->handle_end_of_input()) {
     close({ErrorCode::kUnavailable, "connection closed by the peer"});
   }
-  if (is_active() && !is_sending_) {
+  if (is_active() && release_callback_) {
+    if (!is_sending_ && !has_pending_operation()) finish_release();
+  } else if (is_active() && !is_sending_) {
     if (get_queued_bytes() > 0 || (tls_ && tls_->has_output())) {
       if (!tls_ || tls_->is_established() || tls_->has_output()) schedule_flush();
     } else if (should_close_after_flush_) {

@@ -12,7 +12,6 @@ namespace keelkv::io {
 
 class Backend;
 class Connector;
-class TlsSession;
 
 class Socket {
  public:
@@ -23,6 +22,8 @@ class Socket {
   void configure(StreamHandler& handler, const StreamOptions& options, const Endpoint* server);
   void connect(EventLoop& loop, const Endpoint& endpoint);
   void open(FileDescriptor descriptor);
+  void adopt(ReleasedStream released);
+  void release(std::move_only_function<void(ReleasedStream)> callback);
   void detach();
   std::string& get_output();
   std::size_t get_queued_bytes() const { return output_.size() + get_unsent().size(); }
@@ -36,7 +37,9 @@ class Socket {
   bool is_urgent() const { return is_urgent_; }
   void flush();
   void notify_handler();
-  virtual bool is_referenced() const { return is_flush_scheduled_ || is_notification_scheduled_; }
+  bool is_referenced() const {
+    return is_flush_scheduled_ || is_notification_scheduled_ || has_pending_operation();
+  }
 
  protected:
   // Starts or stops receiving, to match should_receive().
@@ -45,6 +48,8 @@ class Socket {
   virtual void start_sending() = 0;
   // Stops all I/O. The descriptor is closed afterwards.
   virtual void stop_io() = 0;
+  // Whether the kernel will still complete an operation of this socket.
+  virtual bool has_pending_operation() const { return false; }
 
   bool is_open() const { return descriptor_.is_valid(); }
   bool should_receive() const { return is_open() && !is_input_paused_ && !has_input_ended_; }
@@ -54,15 +59,16 @@ class Socket {
   void handle_received(std::string_view bytes);
   void handle_end_of_input();
   void handle_sent(std::size_t byte_count);
+  void schedule_notification();
   void fail(int error_number, std::string_view operation);
 
   Backend& backend_;
 
  private:
   void close(Error error);
+  void finish_release();
   void present_buffered_input();
   void schedule_flush();
-  void schedule_notification();
 
   StreamHandler* handler_ = nullptr;
   FileDescriptor descriptor_;
@@ -82,7 +88,8 @@ class Socket {
   bool should_report_end_of_input_ = false;
   bool should_report_drain_ = false;
   bool should_close_after_flush_ = false;
-  std::unique_ptr<TlsSession> tls_;
+  std::shared_ptr<TlsSession> tls_;
+  std::move_only_function<void(ReleasedStream)> release_callback_;
   std::unique_ptr<Connector> connector_;
   std::optional<Error> close_reason_;
 };

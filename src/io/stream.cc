@@ -20,6 +20,12 @@ Stream::Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler
   socket_->connect(loop, endpoint);
 }
 
+Stream::Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler)
+    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+  socket_->configure(handler, {}, nullptr);
+  socket_->adopt(std::move(released));
+}
+
 Stream::~Stream() {
   socket_->detach();
   loop_.get_backend().retire_socket(std::move(socket_));
@@ -32,6 +38,10 @@ void Stream::request_drain_notification() { socket_->request_drain_notification(
 void Stream::pause_input() { socket_->set_input_paused(true); }
 void Stream::resume_input() { socket_->set_input_paused(false); }
 void Stream::close_after_flush() { socket_->close_after_flush(); }
+
+void Stream::release(std::move_only_function<void(ReleasedStream)> callback) {
+  socket_->release(std::move(callback));
+}
 
 Endpoint Stream::get_local_endpoint() const {
   return io::get_local_endpoint(socket_->get_descriptor());

@@ -13,6 +13,7 @@ namespace keelkv::io {
 
 class Socket;
 class TlsContext;
+class TlsSession;
 
 // Callbacks run from the event loop, never from inside a Stream method.
 class StreamHandler {
@@ -39,6 +40,14 @@ struct StreamOptions {
   bool is_urgent = false;           // Flushed before the streams that are not.
 };
 
+// A connection on its way to another loop.
+struct ReleasedStream {
+  FileDescriptor socket;
+  std::shared_ptr<TlsSession> tls;
+  std::string unconsumed_input;
+  std::string unsent_output;
+};
+
 class Stream {
  public:
   // Takes over a socket from a Listener, which may belong to another loop.
@@ -49,6 +58,9 @@ class Stream {
   // once. A failure is reported through handle_close().
   Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler,
          const StreamOptions& options = {});
+
+  // Continues a released connection, and presents its unconsumed input.
+  Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler);
 
   // Closes the connection and discards unsent output. No callback follows.
   ~Stream();
@@ -66,13 +78,18 @@ class Stream {
   std::uint64_t get_total_sent_bytes() const;
   void request_drain_notification();
 
-  // While paused, the socket is not read and handle_input() is not called; a peer that closes is
-  // still reported. Resuming presents the unconsumed input again, also if none has arrived since.
+  // While paused, the socket is not read and handle_input() is not called; a peer that closes may
+  // be reported only later. Resuming presents the unconsumed input again, also if none has arrived
+  // since.
   void pause_input();
   void resume_input();
 
   // Discards further input, sends the queued output, then closes.
   void close_after_flush();
+
+  // Pauses input and, once no send is in progress, passes the connection to `callback`, which
+  // destroys this stream. If the connection closes first, handle_close() is called instead.
+  void release(std::move_only_function<void(ReleasedStream)> callback);
 
   Endpoint get_local_endpoint() const;
   Endpoint get_remote_endpoint() const;

@@ -1,0 +1,53 @@
+#include <thread>
+
+#include "io/thread_pool.h"
+#include "unit/io/loop_fixture.h"
+
+namespace keelkv::io {
+namespace {
+
+using EventLoopTest = LoopTest;
+
+TEST_P(EventLoopTest, RunsTimersInDeadlineOrderAndSkipsCancelledOnes) {
+  std::string order;
+  Timer cancelled(*loop_, [&] { order += 'x'; });
+  Timer second(*loop_, [&] { order += '2'; });
+  Timer first(*loop_, [&] {
+    order += '1';
+    cancelled.cancel();
+  });
+  const MonotonicTime start = MonotonicClock::now();
+  second.start_at(start + 3ms);
+  cancelled.start_at(start + 2ms);
+  first.start_at(start + 1ms);
+  ASSERT_TRUE(run_until([&] { return order.size() == 2; }));
+  EXPECT_EQ(order, "12");
+  EXPECT_GE(MonotonicClock::now(), start + 3ms);
+}
+
+TEST_P(EventLoopTest, RunsAHookOncePerIteration) {
+  int run_count = 0;
+  IterationHook hook(*loop_, [&] {
+    if (++run_count < 3) hook.schedule_next_iteration();
+  });
+  hook.schedule();
+  hook.schedule();
+  ASSERT_TRUE(run_until([&] { return run_count > 0; }));
+  EXPECT_EQ(run_count, 1);
+  EXPECT_TRUE(run_until([&] { return run_count == 3; }));
+}
+
+TEST_P(EventLoopTest, LosesNoWakeupBetweenThreads) {
+  ThreadPool pool("test", 2);
+  int remaining_count = 5000;
+  std::function<void()> send_task = [&] {
+    if (--remaining_count > 0) pool.submit([&] { loop_->post([&] { send_task(); }); });
+  };
+  send_task();
+  EXPECT_TRUE(run_until([&] { return remaining_count == 0; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, EventLoopTest, kBackends);
+
+}  // namespace
+}  // namespace keelkv::io

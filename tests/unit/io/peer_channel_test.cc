@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <future>
+
+#include "base/random.h"
+#include "io/blocking_peer_channel.h"
+#include "io/peer_link.h"
+#include "io/peer_listener.h"
+#include "io/tls.h"
+#include "unit/io/loop_fixture.h"
+
+namespace keelkv::io {
+namespace {
+
+using testing::HasSubstr;
+
+class PeerChannelTest : public LoopTest {
+ protected:
+  PeerChannelTest() { std::filesystem::create_directory(directory_); }
+  ~PeerChannelTest() override { std::filesystem::remove_all(directory_); }
+
+  // Returns the options for a new self-signed certificate.
+  TlsOptions create_certificate(const std::string& name, const std::string& host = "127.0.0.1") {
+    const std::string path = directory_ / name;
+    const std::string command = fmt::format(
+        "openssl req -x509 -newkey ed25519 -nodes -subj /CN={0} -addext subjectAltName=IP:{1} "
+        "-keyout {2}.key -out {2}.crt 2>/dev/null",
+        name, host, path);
+    EXPECT_EQ(std::system(command.c_str()), 0);
+    return {path + ".crt", path + ".key", path + ".crt", true};
+  }
+
+  void start_echo_server() {
+    listener_ = PeerListener::open(*loop_, server_context_, address_.endpoint).value();
+    address_.endpoint = listener_->get_endpoint();
+    listener_->add_service("echo", [this](const PeerHello&, std::unique_ptr<PeerChannel> channel) {
+      channel->set_callbacks(
+          {.handle_frame = [self =
+                                channel.get()](std::string_view frame) { self->send_frame(frame); },
+           .handle_close = [](const Error&) {}});
+      accepted_channels_.push_back(std::move(channel));
+    });
+  }
+
+  Result<std::string> request_echo(const std::string& payload, std::string_view service = "echo") {
+    bool is_done = false;
+    auto reply = std::async(std::launch::async, [&] {
+      BlockingPeerChannel channel(client_context_, address_, service, 30s);
+      const Status status = channel.send_frame(payload);
+      auto result = status ? channel.receive_frame() : std::unexpected(status.error());
+      loop_->post([&] { is_done = true; });
+      return result;
+    });
+    EXPECT_TRUE(run_until([&] { return is_done; }));
+    return reply.get();
+  }
+
+  const std::filesystem::path directory_ =
+      std::filesystem::temp_directory_path() / ("keelkv-tls-" + generate_random_hex(8));
+  PeerContext server_context_{"cluster", "server", "a"};
+  PeerContext client_context_{"cluster", "client", "b"};
+  PeerAddress address_{"server", "a", {"127.0.0.1", 0}};
+  std::unique_ptr<PeerListener> listener_;
+  std::vector<std::unique_ptr<PeerChannel>> accepted_channels_;
+};
+
+TEST_P(PeerChannelTest, EchoesSmallAndLargeFrames) {
+  start_echo_server();
+  EXPECT_EQ(request_echo("").value(), "");
+  const std::string payload = generate_random_hex(20 * kMiB);
+  EXPECT_TRUE(request_echo(payload).value() == payload);
+}
+
+TEST_P(PeerChannelTest, RefusesAnotherServiceNodeOrCluster) {
+  start_echo_server();
+  EXPECT_THAT(request_echo("x", "other").error().message, HasSubstr("no service \"other\""));
+  address_.node = "other";
+  EXPECT_THAT(request_echo("x").error().message, HasSubstr("is \"server\", not \"other\""));
+  client_context_.cluster = "other";
+  EXPECT_THAT(request_echo("x").error().message, HasSubstr("belongs to cluster"));
+  EXPECT_TRUE(accepted_channels_.empty());
+}
+
+TEST_P(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
+  const TlsOptions trusted = create_certificate("trusted");
+  server_context_.tls = TlsContext::load(trusted).value();
+  start_echo_server();
+  EXPECT_FALSE(request_echo("plaintext"));
+  client_context_.tls = TlsContext::load({.ca_file = trusted.ca_file}).value();
+  EXPECT_FALSE(request_echo("no certificate"));
+  TlsOptions untrusted = create_certificate("untrusted");
+  untrusted.ca_file = trusted.ca_file;
+  client_context_.tls = TlsContext::load(untrusted).value();
+  EXPECT_FALSE(request_echo("untrusted certificate"));
+  EXPECT_TRUE(accepted_channels_.empty());
+
+  client_context_.tls = server_context_.tls;
+  const std::string payload = generate_random_hex(3 * kMiB);
+  EXPECT_TRUE(request_echo(payload).value() == payload);
+}
+
+TEST_P(PeerChannelTest, TlsChecksTheHostAndReloadsCertificates) {
+  server_context_.tls = TlsContext::load(create_certificate("node", "127.0.0.2")).value();
+  client_context_.tls = server_context_.tls;
+  start_echo_server();
+  EXPECT_THAT(request_echo("x").error().message, HasSubstr("IP address mismatch"));
+  const TlsOptions options = create_certificate("node");
+  ASSERT_TRUE(server_context_.tls->reload());
+  std::filesystem::remove(options.key_file);
+  EXPECT_FALSE(server_context_.tls->reload());
+  EXPECT_EQ(request_echo("x").value(), "x");
+}
+
+TEST_P(PeerChannelTest, LinkReconnectsAfterItsPeerStopsResponding) {
+  start_echo_server();
+  int open_count = 0;
+  std::optional<Error> close_reason;
+  const PeerLink link(*loop_, client_context_, address_, "echo",
+                      {.handle_frame = [](std::string_view) {},
+                       .handle_close = [&](const Error& error) { close_reason = error; },
+                       .handle_open = [&] { ++open_count; }},
+                      200ms);
+  ASSERT_TRUE(run_until([&] { return open_count == 1; }));
+  run_for(600ms);
+  EXPECT_FALSE(close_reason);
+  accepted_channels_.back()->pause_input();
+  ASSERT_TRUE(run_until([&] { return open_count == 2; }));
+  EXPECT_EQ(close_reason->code, ErrorCode::kTimeout);
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, PeerChannelTest, kBackends);
+
+}  // namespace
+}  // namespace keelkv::io
