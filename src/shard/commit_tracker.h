@@ -20,6 +20,7 @@ struct Dependency {
   Lsn lsn = 0;                // The highest uncommitted record that it observed or wrote, or 0.
   TermId term_id = 0;         // 0 if the reply depends on nothing.
   bool wrote_record = false;  // The record at `lsn` is the command's own.
+  bool was_undone = false;    // The command was too large for a record, and had no effect.
 };
 
 enum class Verdict : std::uint8_t {

@@ -26,12 +26,6 @@ void ReplyGate::hold_reply(const std::shared_ptr<CommitTracker>& tracker, std::s
   max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);
 }
 
-bool ReplyGate::holds_reply_of_ended_term(const CommitTracker& tracker) const {
-  return get_held_reply_count() > 0 &&
-         (tracker_.get() != &tracker ||
-          marks_.back().dependency.term_id != tracker.get_active_term_id());
-}
-
 bool ReplyGate::holds_uncommitted_reply() const {
   return get_held_reply_count() > 0 &&
          !tracker_->is_committed({max_dependency_lsn_, marks_.back().dependency.term_id});

@@ -67,7 +67,11 @@ class ReplyGate {
 
   // Whether a held reply comes from before `tracker`'s active term. Such a reply can still be
   // released, and a command executed now might see an older state than it shows.
-  bool holds_reply_of_ended_term(const CommitTracker& tracker) const;
+  bool holds_reply_of_ended_term(const CommitTracker& tracker) const {
+    return get_held_reply_count() > 0 &&
+           (tracker_.get() != &tracker ||
+            marks_.back().dependency.term_id != tracker.get_active_term_id());
+  }
 
   // Whether a held reply shows uncommitted state, which later reads must then see too.
   bool holds_uncommitted_reply() const;

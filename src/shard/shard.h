@@ -16,8 +16,13 @@
 #include <string>
 #include <vector>
 
+#include "base/histogram.h"
 #include "base/slot.h"
+#include "log/client/log_client.h"
+#include "shard/divergence_monitor.h"
+#include "shard/gated_actions.h"
 #include "shard/reply_gate.h"
+#include "shard/slot_ownership.h"
 #include "store/database.h"
 
 namespace keelkv::shard {
@@ -43,7 +48,7 @@ enum class Admission : std::uint8_t {
   kExecute,
   kWait,         // Ask again after the gate's wakeup: an election, a handover or a full backlog.
   kNotPrimary,   // Reply MOVED to get_primary_node().
-  kSlotMoved,    // Another shard owns the slot.
+  kSlotMoved,    // Another shard owns the slot: SlotOwnership::find_new_owner(), or the map's.
   kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
 };
 
@@ -65,40 +70,69 @@ class ShardHost {
   // Call run_background_step() soon, between I/O, until it returns false.
   virtual void schedule_background_work() = 0;
 
+  // A background transaction has deleted expired keys. Events about them have `dependency`. This
+  // callback alone may call run_when_released().
+  virtual void handle_expiry(const Dependency& dependency) = 0;
+
+  // Loads the newest snapshot at or above `min_lsn`, retrying until it succeeds, and then passes it
+  // to install_database(). The log's members are in the session's status.
+  virtual void load_snapshot(Lsn min_lsn) = 0;
+
   // Takes a database that may be large, to destroy it on another thread.
   virtual void dispose_database(std::unique_ptr<store::Database> database) = 0;
 };
 
 struct ShardOptions {
-  ShardId id = 0;
+  std::string node_name;  // Of this data node, as in log::LogClientOptions.
+  log::SessionOptions session;
   std::vector<SlotRange> initial_slots;  // Owned at LSN 0.
   store::DatabaseOptions database;
   // Bounds both a command's wait for admission and a reply's wait in the gate.
   Duration reply_timeout = 1500ms;
 };
 
-class Shard {
+class Shard final : private log::SessionListener {
  public:
-  // TODO(lead): takes the log client and session options once their headers exist.
-  Shard(ShardOptions options, ShardHost& host);
-  ~Shard();
+  // `log_client` and `host` must outlive the shard.
+  Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host);
+  ~Shard() override;
 
   // --- Commands ---
 
   // Reads the clocks for the commands that follow. Call it after those commands were received.
   void refresh_time();
 
-  Admission admit(ReplyGate& gate, const Request& request);
+  Admission admit(ReplyGate& gate, const Request& request) {
+    if (is_accepting_commands_ && (!request.slot || slots_.is_served(*request.slot)) &&
+        !gate.holds_reply_of_ended_term(*tracker_) &&
+        (request.access != Access::kWrite || !session_->is_backlog_full())) [[likely]] {
+      return Admission::kExecute;
+    }
+    return admit_otherwise(gate, request);
+  }
 
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
   // writes as one record. Precondition: admit() has just returned kExecute.
   template <typename Command>
-  Dependency execute(ReplyGate& gate, const Request& request, Command&& command);
+  Dependency execute(ReplyGate& gate, const Request& request, Command&& command) {
+    const std::size_t reply_begin = gate.get_buffer().size();
+    store::TransactionMode mode = select_mode(gate, request);
+    while (true) {
+      store::Transaction& transaction = begin_transaction(mode);
+      command(transaction);
+      if (const auto dependency = finish_command(gate, request, reply_begin, transaction)) {
+        return *dependency;
+      }
+      mode = store::TransactionMode::kLatest;
+    }
+  }
 
   // Runs `action` once a reply with `dependency` could be released, in the order of the calls, or
   // drops it if that never happens. For notifications and messages published by a transaction.
   // It runs from run_background_step(), so it may call the Shard.
-  void run_when_released(const Dependency& dependency, std::move_only_function<void()> action);
+  void run_when_released(const Dependency& dependency, std::move_only_function<void()> action) {
+    gated_actions_.add(dependency, std::move(action));
+  }
 
   // --- Maintenance ---
 
@@ -111,22 +145,100 @@ class Shard {
   // The role is no longer kPrimary once that is done.
   void hand_over(std::string successor_node);
   // An ineligible copy never stands for election. For shutdown.
-  void set_eligible(bool is_eligible);
+  void set_eligible(bool is_eligible) { session_->set_eligible(is_eligible); }
+
+  // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
+  void install_database(std::unique_ptr<store::Database> database, log::Position position);
 
   // --- State ---
 
-  ShardId get_id() const;
-  Role get_role() const;
-  Epoch get_epoch() const;
-  Lsn get_applied_lsn() const;
-  Lsn get_commit_lsn() const;
+  ShardId get_id() const { return options_.session.shard_id; }
+  const ShardOptions& get_options() const { return options_; }
+  Role get_role() const { return role_; }
+  Epoch get_epoch() const { return session_->get_epoch(); }
+  Lsn get_applied_lsn() const { return session_->get_last_lsn(); }
+  Lsn get_commit_lsn() const { return session_->get_commit_lsn(); }
   // The data node of the primary, or an empty string while none is known.
-  const std::string& get_primary_node() const;
+  const std::string& get_primary_node() const { return primary_node_; }
+  const SlotOwnership& get_slot_ownership() const { return slots_; }
+  const DivergenceMonitor& get_divergence_monitor() const { return divergence_; }
+  // Nanoseconds from a sampled record's execution to its commit. The caller may reset it.
+  Histogram& get_commit_latency() { return commit_latency_; }
+
+  // For status, membership changes and snapshots. Only the shard appends and restarts.
+  log::LogSession& get_log_session() { return *session_; }
 
   // For prefetching, statistics and snapshots. Changes when the copy is rebuilt.
-  store::Database& get_database();
+  store::Database& get_database() { return *database_; }
   // Also applies to a database that replaces the present one.
   void set_key_observer(store::KeyObserver* observer);
+
+ private:
+  enum class RebuildState : std::uint8_t { kNone, kScheduled, kLoading };
+
+  struct LatencySample {
+    Lsn lsn = 0;
+    MonotonicTime executed_at;
+  };
+
+  // log::SessionListener
+  void apply_entry(const log::EntryView& entry, bool is_own) override;
+  void handle_leadership_started() override;
+  void handle_commit(Lsn commit_lsn) override;
+  void handle_confirmation() override;
+  void handle_leadership_ended() override;
+  void handle_snapshot_required(bool has_diverged) override;
+  void handle_status_changed() override { update_role(); }
+
+  Admission admit_otherwise(ReplyGate& gate, const Request& request);
+  Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
+  store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
+  store::Transaction& begin_transaction(store::TransactionMode mode);
+  // Returns nothing if the command must be executed again.
+  std::optional<Dependency> finish_command(ReplyGate& gate, const Request& request,
+                                           std::size_t reply_begin,
+                                           store::Transaction& transaction);
+  Dependency log_transaction(const store::TransactionResult& result);
+  bool expire_keys();
+
+  Status apply_records(const log::EntryView& entry);
+  void schedule_rebuild();
+  void start_rebuild();
+  void replace_database(std::unique_ptr<store::Database> database);
+  void reload_slots();
+  void handle_slot_change();
+  void update_role();
+  void schedule_database_work();
+
+  const ShardOptions options_;
+  ShardHost& host_;
+  std::unique_ptr<store::Database> database_;
+  store::KeyObserver* key_observer_ = nullptr;
+  std::shared_ptr<CommitTracker> tracker_;
+  GatedActions gated_actions_;
+  SlotOwnership slots_;
+  DivergenceMonitor divergence_;
+
+  Role role_ = Role::kLoading;
+  bool is_accepting_commands_ = false;  // A primary that is not handing over.
+  bool has_unresolved_term_ = false;    // The log has yet to show which of its records committed.
+  bool is_backlog_blocking_ = false;
+  bool is_expiry_due_ = false;
+  RebuildState rebuild_state_ = RebuildState::kNone;
+  Lsn applied_lsn_ = 0;      // Of the committed state.
+  Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt (I6).
+  Epoch announced_epoch_ = 0;
+  std::string primary_node_;
+  MonotonicTime now_;
+  UnixMilliseconds now_ms_ = 0;
+  MonotonicTime next_rebuild_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> unavailable_since_;
+  std::optional<MonotonicTime> frozen_since_;
+  std::optional<LatencySample> latency_sample_;
+  Histogram commit_latency_;
+  std::vector<std::string_view> record_batch_;
+
+  std::unique_ptr<log::LogSession> session_;
 };
 
 }  // namespace keelkv::shard

@@ -1,0 +1,44 @@
+#include "shard/divergence_monitor.h"
+
+#include "base/bytes.h"
+#include "base/injection.h"
+
+namespace keelkv::shard {
+
+std::string encode_digest_record(std::uint64_t digest) {
+  std::string record(1, kDigestRecordTag);
+  ByteWriter(record).write_fixed(digest);
+  return record;
+}
+
+bool DivergenceMonitor::take_digest_turn(Lsn last_lsn, MonotonicTime now) {
+  if (last_lsn == last_digest_lsn_ || now < next_digest_time_) return false;
+  last_digest_lsn_ = last_lsn + 1;
+  next_digest_time_ = now + kDigestInterval;
+  return true;
+}
+
+Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn lsn,
+                                       std::uint64_t digest) {
+  if (record == encode_digest_record(digest) || epoch <= diverged_epoch_) return {};
+  if (std::exchange(mismatch_lsn_, lsn) == lsn) {
+    reach_injection_point("shard_primary_diverged");
+    diverged_epoch_ = epoch;
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "state digest {:016x} differs from the primary's at LSN {}", digest, lsn);
+}
+
+void DivergenceMonitor::report_rebuild(const Error& cause) {
+  ++rebuild_count_;
+  rebuild_cause_ = cause.message;
+}
+
+std::string DivergenceMonitor::describe_problem(Epoch epoch) const {
+  if (!rebuild_cause_.empty()) return "the copy is being rebuilt: " + rebuild_cause_;
+  if (!has_primary_diverged(epoch)) return {};
+  return fmt::format("the primary's state differs from its log at LSN {}", mismatch_lsn_);
+}
+
+}  // namespace keelkv::shard

@@ -1,0 +1,59 @@
+// Finds a copy whose state differs from what the log produces. The primary logs its state digest,
+// and each replica compares its own at the same LSN.
+//
+// The log is the source of truth, so a replica that differs is rebuilt from it. If it then differs
+// at the same record again, the digest's author is the copy that diverged.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/types.h"
+
+namespace keelkv::shard {
+
+// Effects never begin with this byte.
+inline constexpr char kDigestRecordTag = '\0';
+
+inline bool is_digest_record(std::string_view record) {
+  return record.starts_with(kDigestRecordTag);
+}
+
+std::string encode_digest_record(std::uint64_t digest);
+
+class DivergenceMonitor {
+ public:
+  static constexpr Duration kDigestInterval = 1s;
+
+  // On the primary: returns whether to append a digest record after `last_lsn` now.
+  bool take_digest_turn(Lsn last_lsn, MonotonicTime now);
+
+  // On a replica whose state before `record` has `digest`. After an error the copy must be rebuilt.
+  Status check_digest(std::string_view record, Epoch epoch, Lsn lsn, std::uint64_t digest);
+
+  void report_rebuild(const Error& cause);
+  void report_recovery() { rebuild_cause_.clear(); }
+
+  // Whether the primary of `epoch` has logged a digest that its log does not produce. It must hand
+  // the shard over; as a replica it then finds the difference and is rebuilt.
+  bool has_primary_diverged(Epoch epoch) const { return epoch != 0 && epoch == diverged_epoch_; }
+
+  std::uint64_t get_rebuild_count() const { return rebuild_count_; }
+
+  // For operators. Empty if nothing is wrong in `epoch`.
+  std::string describe_problem(Epoch epoch) const;
+
+ private:
+  Lsn last_digest_lsn_ = 0;
+  MonotonicTime next_digest_time_ = MonotonicTime::min();
+  Lsn mismatch_lsn_ = 0;
+  Epoch diverged_epoch_ = 0;
+  std::uint64_t rebuild_count_ = 0;
+  std::string rebuild_cause_;
+};
+
+}  // namespace keelkv::shard

@@ -1,0 +1,168 @@
+// The command path and maintenance. shard_roles.cc follows the log.
+#include "shard/shard.h"
+
+#include "base/injection.h"
+
+namespace keelkv::shard {
+
+Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
+    : options_(std::move(options)),
+      host_(host),
+      database_(std::make_unique<store::Database>(options_.database)),
+      tracker_(std::make_shared<CommitTracker>(
+          options_.reply_timeout,
+          CommitTracker::Callbacks{
+              .read_clock =
+                  [this] {
+                    // A lease is extended without a callback.
+                    handle_confirmation();
+                    return host_.read_monotonic_clock();
+                  },
+              .request_confirmation = [this] { session_->request_confirmation(); }})),
+      gated_actions_(*tracker_, [this] { host_.schedule_background_work(); }),
+      slots_(options_.initial_slots),
+      session_(log_client.open_session(options_.session, *this)) {}
+
+Shard::~Shard() {
+  tracker_->close();
+  host_.dispose_database(std::move(database_));
+}
+
+void Shard::refresh_time() {
+  now_ = host_.read_monotonic_clock();
+  now_ms_ = host_.read_wall_clock();
+}
+
+Admission Shard::admit_otherwise(ReplyGate& gate, const Request& request) {
+  if (gate.holds_reply_of_ended_term(*tracker_)) {
+    tracker_->wait_for_state_change(gate.admission_waiter_);
+    return Admission::kWait;
+  }
+  const bool is_replica_read = role_ == Role::kReplica && request.access == Access::kReplicaRead;
+  if (role_ != Role::kPrimary && !is_replica_read) {
+    return primary_node_.empty() ? wait_for_admission(gate, unavailable_since_)
+                                 : Admission::kNotPrimary;
+  }
+  if (request.slot && !slots_.is_owned(*request.slot)) {
+    // A source redirects here as soon as the primary has committed ownership.
+    const bool may_be_behind =
+        is_replica_read && !primary_node_.empty() && !slots_.find_new_owner(*request.slot);
+    return may_be_behind ? Admission::kNotPrimary : Admission::kSlotMoved;
+  }
+  if (is_replica_read) return Admission::kExecute;
+  if (request.slot && !slots_.is_served(*request.slot)) {
+    return wait_for_admission(gate, frozen_since_);
+  }
+  is_backlog_blocking_ = is_accepting_commands_;
+  return wait_for_admission(gate, unavailable_since_);
+}
+
+// The timeout counts from the first command that had to wait, so that a connection's later commands
+// are refused at once instead of waiting one after another.
+Admission Shard::wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since) {
+  if (!waiting_since) waiting_since = now_;
+  if (now_ - *waiting_since >= options_.reply_timeout) return Admission::kUnavailable;
+  tracker_->wait_for_state_change(gate.admission_waiter_);
+  return Admission::kWait;
+}
+
+store::TransactionMode Shard::select_mode(const ReplyGate& gate, const Request& request) const {
+  if (role_ != Role::kPrimary) return store::TransactionMode::kReplica;
+  return request.may_read_committed && !gate.holds_uncommitted_reply()
+             ? store::TransactionMode::kCommitted
+             : store::TransactionMode::kLatest;
+}
+
+store::Transaction& Shard::begin_transaction(store::TransactionMode mode) {
+  return database_->begin({.mode = mode, .now_ms = now_ms_, .lsn = session_->get_last_lsn() + 1});
+}
+
+std::optional<Dependency> Shard::finish_command(ReplyGate& gate, const Request& request,
+                                                std::size_t reply_begin,
+                                                store::Transaction& transaction) {
+  const std::size_t effects_bytes = transaction.get_effects_bytes();
+  const bool is_too_large = effects_bytes > log::kMaxRecordBytes;
+  if (is_too_large) [[unlikely]] {
+    transaction.roll_back();
+    gate.get_buffer().resize(reply_begin);
+    gate.get_buffer() += fmt::format(
+        "-ERR the command would log {} bytes, above the limit of {}; nothing was changed\r\n",
+        effects_bytes, log::kMaxRecordBytes);
+  }
+  const store::TransactionResult result = transaction.finish();
+  if (result.must_retry) [[unlikely]] {
+    gate.get_buffer().resize(reply_begin);
+    return std::nullopt;
+  }
+  if (role_ != Role::kPrimary) return Dependency{};
+
+  Dependency dependency = log_transaction(result);
+  dependency.was_undone = is_too_large;
+  gate.hold_reply(tracker_, reply_begin, dependency, request.slot,
+                  request.access == Access::kWrite);
+  return dependency;
+}
+
+Dependency Shard::log_transaction(const store::TransactionResult& result) {
+  Dependency dependency{.lsn = result.dependency_lsn, .term_id = tracker_->get_active_term_id()};
+  if (!result.effects.empty()) {
+    dependency.lsn = session_->append(result.effects);
+    dependency.wrote_record = true;
+    if (!latency_sample_) latency_sample_ = {dependency.lsn, now_};
+  } else if (dependency.lsn != 0 && reach_injection_point("bug_skip_dirty_check")) {
+    dependency.lsn = 0;
+  }
+  return dependency;
+}
+
+void Shard::tick() {
+  refresh_time();
+  tracker_->expire_waiters(now_);
+  if (is_accepting_commands_ && !session_->is_backlog_full()) {
+    if (divergence_.take_digest_turn(session_->get_last_lsn(), now_)) {
+      session_->append(encode_digest_record(database_->get_digest()));
+    }
+    if (database_->may_have_expired_keys(now_ms_)) {
+      is_expiry_due_ = true;
+      host_.schedule_background_work();
+    }
+  }
+  if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
+  schedule_database_work();
+}
+
+bool Shard::run_background_step() {
+  gated_actions_.run_released();
+  if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
+  is_expiry_due_ = is_expiry_due_ && expire_keys();
+  if (database_->has_background_work()) database_->run_background_step();
+  return is_expiry_due_ || database_->has_background_work();
+}
+
+// Returns whether more keys are likely to have expired.
+bool Shard::expire_keys() {
+  if (!is_accepting_commands_ || session_->is_backlog_full()) return false;
+  refresh_time();
+  store::Transaction& transaction = begin_transaction(store::TransactionMode::kLatest);
+  const bool has_more = transaction.expire_keys();
+  const Dependency dependency = log_transaction(transaction.finish());
+  if (dependency.wrote_record) host_.handle_expiry(dependency);
+  return has_more;
+}
+
+void Shard::schedule_database_work() {
+  if (database_->has_background_work()) host_.schedule_background_work();
+}
+
+void Shard::hand_over(std::string successor_node) {
+  if (std::exchange(is_accepting_commands_, false)) {
+    session_->release_leadership(std::move(successor_node));
+  }
+}
+
+void Shard::set_key_observer(store::KeyObserver* observer) {
+  key_observer_ = observer;
+  database_->set_observer(observer);
+}
+
+}  // namespace keelkv::shard

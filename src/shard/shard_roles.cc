@@ -1,0 +1,182 @@
+// How a Shard follows its log: applying entries, changing roles and rebuilding.
+#include "base/check.h"
+#include "base/injection.h"
+#include "base/logging.h"
+#include "shard/shard.h"
+
+namespace keelkv::shard {
+namespace {
+
+// Keeps a log that this copy cannot apply from being replayed in a tight loop.
+constexpr Duration kMinRebuildInterval = 1s;
+
+}  // namespace
+
+void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
+  if (rebuild_state_ != RebuildState::kNone) return;
+  if (const Status status = apply_records(entry); !status) {
+    log_error("shard {}: rebuilding this copy: {}", get_id(), status.error().message);
+    divergence_.report_rebuild(status.error());
+    schedule_rebuild();
+    return;
+  }
+  applied_lsn_ = entry.get_last_lsn();
+  reload_slots();
+  if (has_unresolved_term_ && is_own) {
+    reach_injection_point("shard_own_entry_committed_after_demotion");
+    tracker_->advance_commit(applied_lsn_);
+  } else if (std::exchange(has_unresolved_term_, false)) {
+    tracker_->seal_term();
+  }
+  if (role_ == Role::kLoading) update_role();
+  schedule_database_work();
+}
+
+Status Shard::apply_records(const log::EntryView& entry) {
+  Status status;
+  const auto apply_batch = [&] {
+    if (status) status = database_->apply_records(record_batch_);
+    record_batch_.clear();
+  };
+  entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    if (is_digest_record(record)) [[unlikely]] {
+      apply_batch();
+      if (status) {
+        status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
+      }
+    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
+      record_batch_.push_back(record);
+    }
+  });
+  apply_batch();
+  return status;
+}
+
+void Shard::handle_leadership_started() {
+  if (std::exchange(has_unresolved_term_, false)) tracker_->seal_term();
+  applied_lsn_ = session_->get_commit_lsn();
+  is_accepting_commands_ = true;
+  latency_sample_.reset();
+  tracker_->begin_term(applied_lsn_);
+  update_role();
+  log_info("shard {}: primary in epoch {} at LSN {}", get_id(), get_epoch(), applied_lsn_);
+}
+
+void Shard::handle_commit(Lsn commit_lsn) {
+  applied_lsn_ = commit_lsn;
+  database_->mark_committed(commit_lsn);
+  if (slots_.commit(commit_lsn)) handle_slot_change();
+  tracker_->advance_commit(commit_lsn);
+  unavailable_since_.reset();
+  if (std::exchange(is_backlog_blocking_, false)) tracker_->wake_state_waiters();
+  if (latency_sample_ && latency_sample_->lsn <= commit_lsn) {
+    commit_latency_.record((host_.read_monotonic_clock() - latency_sample_->executed_at).count());
+    latency_sample_.reset();
+  }
+  schedule_database_work();
+}
+
+void Shard::handle_confirmation() {
+  if (role_ == Role::kPrimary) tracker_->advance_confirmation(session_->get_confirmed_until());
+}
+
+void Shard::handle_leadership_ended() {
+  is_accepting_commands_ = false;
+  has_unresolved_term_ = true;
+  database_->roll_back_to(applied_lsn_);
+  reload_slots();
+  tracker_->end_term();
+  update_role();
+  host_.handle_rollback();
+  log_info("shard {}: no longer primary, at LSN {}", get_id(), applied_lsn_);
+}
+
+void Shard::handle_snapshot_required(bool has_diverged) {
+  schedule_rebuild();
+  if (has_diverged) min_serving_lsn_ = 0;
+}
+
+void Shard::schedule_rebuild() {
+  session_->pause_feed();
+  min_serving_lsn_ = std::max(min_serving_lsn_, applied_lsn_);
+  // A snapshot does not say which of the last term's records it contains.
+  has_unresolved_term_ = false;
+  if (rebuild_state_ == RebuildState::kNone) rebuild_state_ = RebuildState::kScheduled;
+  update_role();
+  host_.schedule_background_work();
+}
+
+void Shard::start_rebuild() {
+  refresh_time();
+  if (now_ < next_rebuild_time_) return;
+  next_rebuild_time_ = now_ + kMinRebuildInterval;
+  rebuild_state_ = RebuildState::kLoading;
+  auto empty_database = std::make_unique<store::Database>(options_.database);
+  if (const Lsn snapshot_lsn = session_->get_status().snapshot.lsn; snapshot_lsn == 0) {
+    install_database(std::move(empty_database), {});
+  } else {
+    replace_database(std::move(empty_database));
+    host_.load_snapshot(snapshot_lsn);
+  }
+}
+
+void Shard::install_database(std::unique_ptr<store::Database> database, log::Position position) {
+  KEELKV_CHECK(rebuild_state_ == RebuildState::kLoading);
+  replace_database(std::move(database));
+  applied_lsn_ = position.lsn;
+  rebuild_state_ = RebuildState::kNone;
+  reload_slots();
+  session_->restart_from(position);
+  update_role();
+}
+
+void Shard::replace_database(std::unique_ptr<store::Database> database) {
+  database_->set_observer(nullptr);
+  host_.dispose_database(std::exchange(database_, std::move(database)));
+  database_->set_observer(key_observer_);
+  host_.handle_rollback();
+}
+
+void Shard::reload_slots() {
+  store::Transaction& transaction = database_->begin({.mode = store::TransactionMode::kReplica});
+  const bool has_changed = slots_.load(transaction);
+  std::ignore = transaction.finish();
+  if (has_changed) handle_slot_change();
+}
+
+void Shard::handle_slot_change() {
+  frozen_since_.reset();
+  tracker_->wake_state_waiters();
+  host_.handle_state_change();
+}
+
+void Shard::update_role() {
+  const log::SessionStatus& status = session_->get_status();
+  Role role = Role::kLoading;
+  std::string_view primary_node;
+  if (tracker_->get_active_term_id() != 0) {
+    role = Role::kPrimary;
+    primary_node = options_.node_name;
+  } else {
+    const bool was_serving = role_ != Role::kLoading;
+    if (rebuild_state_ == RebuildState::kNone &&
+        (was_serving || (status.is_caught_up && applied_lsn_ >= min_serving_lsn_))) {
+      role = Role::kReplica;
+    }
+    // This node's name is that of a term that has ended or has yet to begin.
+    if (status.has_live_leader && status.leader_name != options_.node_name) {
+      primary_node = status.leader_name;
+    }
+  }
+  if (role == role_ && primary_node == primary_node_ && get_epoch() == announced_epoch_) return;
+
+  role_ = role;
+  primary_node_ = primary_node;
+  announced_epoch_ = get_epoch();
+  if (role_ != Role::kLoading) divergence_.report_recovery();
+  if (!primary_node_.empty()) unavailable_since_.reset();
+  tracker_->set_primary_known(!primary_node_.empty());
+  host_.handle_state_change();
+}
+
+}  // namespace keelkv::shard

@@ -1,0 +1,82 @@
+// Which slots a shard serves. The state is a metadata entry of the shard's own database, so it is
+// logged, replicated, undone and snapshotted like any key. docs/resharding.md has the protocol.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/slot.h"
+#include "base/types.h"
+#include "store/transaction.h"
+
+namespace keelkv::shard {
+
+// Increases across the whole cluster.
+using MoveId = std::uint64_t;
+
+// Identifies one try of a move: a later one supersedes it. `epoch` is the source primary's.
+struct MoveAttempt {
+  MoveId move_id = 0;
+  Epoch epoch = 0;
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const MoveAttempt&) const = default;
+};
+
+struct SlotTransfer {
+  MoveAttempt attempt;
+  ShardId peer_shard = 0;
+  std::vector<SlotRange> slots;
+};
+
+struct SlotState {
+  std::vector<SlotRange> owned_slots;
+  // Owned but not served, until the target has committed either ownership or its refusal.
+  std::optional<SlotTransfer> frozen;
+  // Not owned, and being filled by a source.
+  std::optional<SlotTransfer> importing;
+  // The latest attempt that this shard, as the target, has started or refused.
+  MoveAttempt latest_import;
+  // The latest move that changed this shard's slots, as source or target.
+  SlotTransfer finished;
+};
+
+// The committed SlotState, and the slots that an uncommitted one has frozen.
+class SlotOwnership {
+ public:
+  explicit SlotOwnership(std::vector<SlotRange> initial_slots);
+
+  bool is_served(Slot slot) const { return served_slots_[slot]; }
+  bool is_owned(Slot slot) const { return owned_slots_[slot]; }
+  const SlotSet& get_served_slots() const { return served_slots_; }
+  const SlotState& get_state() const { return state_; }
+
+  // Returns the shard that took `slot` in this shard's latest move, which the map may not show yet.
+  std::optional<ShardId> find_new_owner(Slot slot) const;
+
+  // Reads the state from a database without uncommitted writes. Returns whether it changed.
+  bool load(store::Transaction& transaction);
+
+  // Writes `state`, whose frozen slots stop being served at once. The rest takes effect in
+  // commit(). Precondition: !has_uncommitted_state().
+  void write(store::Transaction& transaction, const SlotState& state, Lsn lsn);
+  bool has_uncommitted_state() const { return uncommitted_lsn_ != 0; }
+
+  // Returns whether the state changed.
+  bool commit(Lsn commit_lsn);
+
+ private:
+  void adopt(std::string encoded_state);
+  void stop_serving(const std::optional<SlotTransfer>& frozen);
+
+  const std::vector<SlotRange> initial_slots_;
+  std::string encoded_state_;  // Empty until the first move.
+  SlotState state_;
+  SlotSet owned_slots_;
+  SlotSet served_slots_;
+  std::string uncommitted_state_;
+  Lsn uncommitted_lsn_ = 0;
+};
+
+}  // namespace keelkv::shard
