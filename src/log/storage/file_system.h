@@ -70,6 +70,12 @@ class FileSystem {
   virtual Result<DiskSpace> get_space() = 0;
 };
 
+// For a file that the manifest lists.
+inline Error report_missing_file_as_corruption(Error error) {
+  if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kCorruption;
+  return error;
+}
+
 // Reads the range [offset, offset + size) of a buffered file, or up to its end.
 inline Result<std::string> read_range(File& file, std::uint64_t offset, std::size_t size) {
   std::string bytes(size, '\0');

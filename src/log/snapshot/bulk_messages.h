@@ -1,0 +1,110 @@
+// The bulk service of a log node transfers snapshots and stored log entries. It listens on the
+// port after the peer port and runs on its own threads, so that it never delays an append.
+//
+// A connection's requests are handled in order. A response is a bool that tells success, then the
+// request's Response or an Error. The first error is also the connection's last response.
+#pragma once
+
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "io/peer_channel.h"
+#include "log/protocol/entry.h"
+#include "log/snapshot/snapshot_index.h"
+
+namespace keelkv::log {
+
+inline constexpr std::string_view kBulkService = "log-bulk";
+
+inline io::Endpoint get_bulk_endpoint(io::Endpoint peer_endpoint) {
+  ++peer_endpoint.port;
+  return peer_endpoint;
+}
+
+inline io::PeerAddress get_bulk_address(io::PeerAddress peer) {
+  peer.endpoint = get_bulk_endpoint(peer.endpoint);
+  return peer;
+}
+
+// Starts the connection's upload. Like UploadSection, it has a response only if it fails.
+struct BeginUpload {
+  ShardId shard = 0;
+};
+
+struct UploadSection {
+  std::uint64_t tag = 0;
+  std::uint64_t checksum = 0;
+  std::string_view bytes;
+};
+
+// Syncs and verifies the upload, and makes it the log's snapshot unless that is newer.
+struct StoreUpload {
+  using Response = std::monostate;
+  SnapshotDescription description;
+};
+
+// The sender attests that two sites have stored a snapshot at or above `lsn`.
+struct TrimLog {
+  using Response = std::monostate;
+  ShardId shard = 0;
+  Lsn lsn = 0;
+};
+
+// Selects the log's snapshot for ReadSection, and keeps its file until the connection closes.
+struct OpenSnapshot {
+  using Response = SnapshotIndex;
+  ShardId shard = 0;
+  // If set, selects the snapshot with this index, also a superseded one that is still open.
+  std::optional<std::uint64_t> index_checksum;
+};
+
+struct ReadSection {
+  using Response = std::string;
+  std::uint64_t section_index = 0;
+};
+
+struct LogExtent {
+  ShardId shard = 0;
+  Lsn trim_lsn = 0;
+  Position snapshot;  // {0, 0} if the node has no intact snapshot.
+  Lsn commit_lsn = 0;
+};
+
+struct ListLogs {
+  using Response = std::vector<LogExtent>;
+};
+
+// Returns one or more encoded entries from `first_lsn`, none beyond `last_lsn`. Entries above the
+// commit LSN may be uncommitted. Fails with kNotFound if the log does not hold `first_lsn`.
+struct ReadEntries {
+  using Response = std::string;
+  ShardId shard = 0;
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+};
+
+using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
+                                 ReadSection, ListLogs, ReadEntries>;
+
+template <typename Response>
+std::string encode_response(const Result<Response>& response) {
+  std::string frame = encode(response.has_value());
+  ByteWriter writer(frame);
+  if (response) {
+    encode_value(writer, *response);
+  } else {
+    encode_value(writer, response.error());
+  }
+  return frame;
+}
+
+template <typename Response>
+Result<Response> decode_response(std::string_view frame) {
+  ByteReader reader(frame);
+  if (reader.read_byte() != 0) return decode<Response>(reader.get_remaining());
+  KEELKV_ASSIGN_OR_RETURN(Error error, decode<Error>(reader.get_remaining()));
+  return std::unexpected(std::move(error));
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,114 @@
+#include <algorithm>
+#include <mutex>
+
+#include "base/checksum.h"
+#include "log/snapshot/bulk_client.h"
+#include "log/snapshot/snapshot_client.h"
+
+namespace keelkv::log {
+namespace {
+
+class MemberDownload final : public SnapshotDownload {
+ public:
+  // `client` has opened `index` on members[member_index].
+  MemberDownload(io::PeerContext context, std::vector<io::PeerAddress> members, ShardId shard,
+                 SnapshotIndex index, std::size_t member_index, std::unique_ptr<BulkClient> client)
+      : context_(std::move(context)),
+        members_(std::move(members)),
+        shard_(shard),
+        index_(std::move(index)),
+        index_checksum_(compute_checksum(encode(index_))),
+        preferred_member_index_(member_index) {
+    idle_connections_.push_back({member_index, std::move(client)});
+  }
+
+  const SnapshotIndex& get_index() const override { return index_; }
+
+  Result<std::string> read_section(std::size_t section_index) override {
+    Connection connection = take_connection();
+    std::string failures;
+    for (std::size_t attempt = 0; attempt < members_.size(); ++attempt) {
+      Result<std::string> bytes = read_from_member(connection, section_index);
+      if (bytes) {
+        return_connection(std::move(connection));
+        return bytes;
+      }
+      failures += "; " + bytes.error().message;
+      connection = {.member_index = (connection.member_index + 1) % members_.size()};
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "no member serves section {} of the snapshot at lsn {}{}", section_index,
+                      index_.description.lsn, failures);
+  }
+
+ private:
+  struct Connection {
+    std::size_t member_index = 0;
+    std::unique_ptr<BulkClient> client;  // Null until connected.
+  };
+
+  Connection take_connection() {
+    const std::lock_guard lock(mutex_);
+    if (idle_connections_.empty()) return {.member_index = preferred_member_index_};
+    Connection connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+    return connection;
+  }
+
+  void return_connection(Connection connection) {
+    const std::lock_guard lock(mutex_);
+    preferred_member_index_ = connection.member_index;
+    idle_connections_.push_back(std::move(connection));
+  }
+
+  Result<std::string> read_from_member(Connection& connection, std::size_t section_index) {
+    const io::PeerAddress& member = members_[connection.member_index];
+    if (!connection.client) {
+      connection.client = std::make_unique<BulkClient>(context_, member);
+      KEELKV_RETURN_IF_ERROR(connection.client->call(OpenSnapshot{shard_, index_checksum_}));
+    }
+    Result<std::string> bytes =
+        connection.client->call(ReadSection{section_index}, BulkClient::kTransferTimeout);
+    if (bytes && compute_checksum(*bytes) != index_.sections.at(section_index).checksum) {
+      return make_error(ErrorCode::kCorruption, "checksum mismatch from node {:?}", member.node);
+    }
+    return bytes;
+  }
+
+  const io::PeerContext context_;
+  const std::vector<io::PeerAddress> members_;
+  const ShardId shard_;
+  const SnapshotIndex index_;
+  const std::uint64_t index_checksum_;
+
+  std::mutex mutex_;
+  std::size_t preferred_member_index_;
+  std::vector<Connection> idle_connections_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open(
+    const io::PeerContext& context, std::vector<io::PeerAddress> members, ShardId shard,
+    Lsn min_lsn) {
+  std::ranges::stable_partition(
+      members, [&](const io::PeerAddress& member) { return member.site == context.site; });
+  ErrorCode code = ErrorCode::kNotFound;
+  std::string failures;
+  for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
+    auto client = std::make_unique<BulkClient>(context, members[member_index]);
+    Result<SnapshotIndex> index = client->call(OpenSnapshot{shard});
+    if (index && index->description.lsn >= min_lsn) {
+      return std::make_unique<MemberDownload>(context, std::move(members), shard, *std::move(index),
+                                              member_index, std::move(client));
+    }
+    if (!index && index.error().code != ErrorCode::kNotFound) {
+      code = ErrorCode::kUnavailable;
+      failures += "; " + index.error().message;
+    }
+  }
+  return make_error(code, "no member has a snapshot of shard {} at or above lsn {}{}", shard,
+                    min_lsn, failures);
+}
+
+}  // namespace keelkv::log

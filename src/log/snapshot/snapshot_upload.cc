@@ -1,0 +1,155 @@
+#include <algorithm>
+#include <list>
+#include <set>
+
+#include "base/checksum.h"
+#include "base/injection.h"
+#include "base/logging.h"
+#include "log/snapshot/bulk_messages.h"
+#include "log/snapshot/snapshot_client.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::size_t kRequiredSiteCount = 2;
+constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;
+constexpr Duration kQuorumTimeout = 60s;
+
+// How long the upload waits for the last member once two sites are ready.
+constexpr Duration kStragglerTimeout = 3s;
+
+// A member reads the whole snapshot back before it answers StoreUpload.
+constexpr std::uint64_t kMinVerifiedBytesPerSecond = 10 * kMiB;
+
+}  // namespace
+
+class SnapshotUpload::Implementation {
+ public:
+  Implementation(const io::PeerContext& context, const std::vector<io::PeerAddress>& addresses,
+                 ShardId shard)
+      : shard_(shard) {
+    for (const io::PeerAddress& address : addresses) connect_member(context, address);
+    broadcast_request(BeginUpload{shard});
+  }
+
+  Status add_section(std::uint64_t tag, std::string_view bytes) {
+    broadcast_request(UploadSection{tag, compute_checksum(bytes), bytes});
+    uploaded_bytes_ += bytes.size();
+    loop_.flush_streams();
+    return wait_for_members(kQuorumTimeout, [](const Member& member) {
+      return member.channel->get_queued_bytes() <= kMaxQueuedBytes;
+    });
+  }
+
+  Status publish(const SnapshotDescription& description) {
+    broadcast_request(StoreUpload{description});
+    const Duration verify_timeout = 1s * (uploaded_bytes_ / kMinVerifiedBytesPerSecond);
+    KEELKV_RETURN_IF_ERROR(wait_for_responses(1, kQuorumTimeout + verify_timeout));
+    reach_injection_point("snapshot_stored_before_trim");
+    broadcast_request(TrimLog{shard_, description.lsn});
+    return wait_for_responses(2, kQuorumTimeout);
+  }
+
+ private:
+  struct Member {
+    io::PeerAddress address;
+    std::unique_ptr<io::PeerChannel> channel;  // Null once the member is left out.
+    bool has_connected = false;
+    int response_count = 0;
+  };
+
+  using Predicate = std::function<bool(const Member&)>;
+
+  void connect_member(const io::PeerContext& context, const io::PeerAddress& address) {
+    Member& member = members_.emplace_back(Member{.address = address});
+    io::PeerChannel::Callbacks callbacks{
+        .handle_frame = [this, &member](std::string_view frame) { handle_response(member, frame); },
+        .handle_close = [this, &member](const Error& error) { remove_member(member, error); },
+        .handle_open = [&member] { member.has_connected = true; }};
+    member.channel = std::make_unique<io::PeerChannel>(loop_, context, get_bulk_address(address),
+                                                       kBulkService, std::move(callbacks),
+                                                       /*idle_timeout=*/Duration::zero());
+  }
+
+  void handle_response(Member& member, std::string_view frame) {
+    if (const auto response = decode_response<std::monostate>(frame)) {
+      ++member.response_count;
+    } else {
+      remove_member(member, response.error());
+    }
+  }
+
+  void remove_member(Member& member, const Error& error) {
+    failures_ += fmt::format("; {:?}: {}", member.address.node, error.message);
+    log_debug("shard {}: snapshot upload continues without {:?}: {}", shard_, member.address.node,
+              error.message);
+    member.channel.reset();
+  }
+
+  void broadcast_request(const BulkRequest& request) {
+    for (Member& member : members_) {
+      if (member.channel) member.channel->send_message(request);
+    }
+  }
+
+  bool has_quorum(const Predicate& is_ready) const {
+    std::set<std::string_view> sites;
+    for (const Member& member : members_) {
+      if (member.channel && is_ready(member)) sites.insert(member.address.site);
+    }
+    return sites.size() >= kRequiredSiteCount;
+  }
+
+  // Waits until two sites are ready, then briefly for the rest. Leaves out those that are not.
+  Status wait_for_members(Duration timeout, const Predicate& is_ready) {
+    const Predicate accept_any = [](const Member&) { return true; };
+    const auto is_awaited = [&](const Member& member) {
+      return member.channel && member.has_connected && !is_ready(member);
+    };
+    loop_.run_until([&] { return has_quorum(is_ready) || !has_quorum(accept_any); },
+                    MonotonicClock::now() + timeout);
+    if (has_quorum(is_ready)) {
+      loop_.run_until([&] { return std::ranges::none_of(members_, is_awaited); },
+                      MonotonicClock::now() + kStragglerTimeout);
+    }
+    for (Member& member : members_) {
+      if (member.channel && !is_ready(member)) {
+        remove_member(member, {ErrorCode::kTimeout, "no progress"});
+      }
+    }
+    if (has_quorum(accept_any)) return {};
+    return make_error(ErrorCode::kUnavailable, "fewer than {} sites accept the snapshot{}",
+                      kRequiredSiteCount, failures_);
+  }
+
+  Status wait_for_responses(int count, Duration timeout) {
+    return wait_for_members(
+        timeout, [count](const Member& member) { return member.response_count >= count; });
+  }
+
+  ShardId shard_;
+  std::uint64_t uploaded_bytes_ = 0;
+  std::string failures_;
+  io::EventLoop loop_;
+  std::list<Member> members_;
+};
+
+SnapshotUpload::SnapshotUpload(const io::PeerContext& context,
+                               const std::vector<io::PeerAddress>& members, ShardId shard)
+    : implementation_(std::make_unique<Implementation>(context, members, shard)) {}
+
+SnapshotUpload::~SnapshotUpload() = default;
+
+Status SnapshotUpload::add_section(std::uint64_t tag, std::string_view bytes) {
+  if (bytes.size() > kMaxSnapshotSectionBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "section size {} exceeds the limit of {} bytes",
+                      bytes.size(), kMaxSnapshotSectionBytes);
+  }
+  return implementation_->add_section(tag, bytes);
+}
+
+Status SnapshotUpload::publish(const SnapshotDescription& description) {
+  return implementation_->publish(description);
+}
+
+}  // namespace keelkv::log

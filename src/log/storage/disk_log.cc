@@ -1,0 +1,132 @@
+#include "log/storage/disk_log.h"
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "log/storage/disk_storage.h"
+
+namespace keelkv::log {
+
+struct DiskLog::SegmentRead {
+  std::string file_name;
+  SegmentLocation location;  // Afterwards, its cursor follows the last entry read.
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  std::size_t max_bytes = 0;
+
+  Result<std::string> read_entries(FileSystem& file_system) {
+    KEELKV_ASSIGN_OR_RETURN(SegmentReader reader,
+                            SegmentReader::open(file_system, file_name, location.cursor));
+    std::string entries;
+    do {
+      KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
+      if (entry.get_last_lsn() >= first_lsn) entries.append(entry.bytes);
+    } while (entries.empty() ||
+             (entries.size() < max_bytes && reader.get_cursor().lsn <= last_lsn));
+    location.cursor = reader.get_cursor();
+    return entries;
+  }
+};
+
+Position DiskLog::get_snapshot_position() const {
+  return contents_.get_snapshot() ? contents_.get_snapshot()->position : Position();
+}
+
+void DiskLog::write_mutation(const decltype(Mutation::change)& change, std::string_view body) {
+  storage_.write_mutation({contents_.get_manifest().shard, change}, body);
+}
+
+void DiskLog::write_state(std::string_view state) { write_mutation(WriteState{}, state); }
+
+void DiskLog::append(const EntryView& entry) {
+  write_mutation(AppendEntry{get_commit_hint()}, entry.bytes);
+}
+
+void DiskLog::truncate_after(Lsn lsn) {
+  KEELKV_CHECK(lsn >= get_commit_hint(), "truncation at lsn {} would cut committed lsn {}", lsn,
+               get_commit_hint());
+  history_token_ = std::make_shared<std::monostate>();
+  write_mutation(TruncateEntries{lsn});
+}
+
+void DiskLog::reset(Position start) {
+  history_token_ = std::make_shared<std::monostate>();
+  write_mutation(ResetEntries{start});
+}
+
+std::string_view DiskLog::read_cached(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes) {
+  KEELKV_CHECK(get_start().lsn < first_lsn && first_lsn <= last_lsn && last_lsn <= get_end().lsn,
+               "read of [{}, {}] from a log of ({}, {}]", first_lsn, last_lsn, get_start().lsn,
+               get_end().lsn);
+  return contents_.get_tail().read(first_lsn, last_lsn, max_bytes);
+}
+
+void DiskLog::read(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes, ReadCallback callback) {
+  std::string cached(read_cached(first_lsn, last_lsn, max_bytes));
+  SegmentRead request{.first_lsn = first_lsn, .max_bytes = max_bytes};
+  if (cached.empty()) {
+    reach_injection_point("segment_read");
+    request.location = contents_.locate_entry(first_lsn);
+    request.file_name =
+        get_segment_file_name(contents_.get_manifest().shard, request.location.file_id);
+    request.last_lsn = std::min(last_lsn, request.location.last_lsn);
+  }
+  storage_.executor_.submit(
+      DiskQueue::kRead, [this, &file_system = storage_.file_system_,
+                         token = std::weak_ptr(history_token_), request = std::move(request),
+                         cached = std::move(cached), callback = std::move(callback)]() mutable {
+        auto entries = cached.empty() ? request.read_entries(file_system) : std::move(cached);
+        return [this, token, request = std::move(request), entries = std::move(entries),
+                callback = std::move(callback)]() mutable {
+          callback(token.expired() ? make_error(ErrorCode::kCancelled, "the log was truncated")
+                                   : complete_read(request, std::move(entries)));
+        };
+      });
+}
+
+Result<std::string> DiskLog::complete_read(const SegmentRead& request,
+                                           Result<std::string> entries) {
+  if (entries) {
+    contents_.add_cursor(request.location.file_id, request.location.cursor);
+  } else if (request.first_lsn <= get_start().lsn) {
+    return make_error(ErrorCode::kCancelled, "lsn {} was trimmed", request.first_lsn);
+  } else {
+    storage_.options_->handle_corruption(contents_.get_manifest().shard);
+  }
+  return entries;
+}
+
+Status DiskLog::store_snapshot(const SnapshotDescriptor& snapshot) {
+  const Lsn lsn = snapshot.position.lsn;
+  if (lsn < get_snapshot_position().lsn || lsn < get_start().lsn) {
+    return make_error(ErrorCode::kAlreadyExists, "the snapshot at lsn {} is newer than lsn {}",
+                      get_snapshot_position().lsn, lsn);
+  }
+  if (lsn <= std::min(get_commit_hint(), get_end().lsn) && !contents_.contains(snapshot.position)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the snapshot has epoch {} at lsn {}, but the log has epoch {}",
+                      snapshot.position.epoch, lsn, get_epoch_at(lsn));
+  }
+  write_mutation(ReplaceSnapshot{snapshot});
+  return {};
+}
+
+bool DiskLog::trim_to_snapshot() {
+  const Position position = get_snapshot_position();
+  if (position.lsn <= get_start().lsn) return true;
+  if (!has_intact_snapshot() || position.lsn > get_commit_hint() || !contents_.contains(position)) {
+    return false;
+  }
+  write_mutation(TrimEntries{position});
+  return true;
+}
+
+bool DiskLog::has_intact_snapshot() const {
+  return contents_.get_snapshot() && contents_.get_snapshot()->file_id != corrupt_snapshot_file_id_;
+}
+
+bool DiskLog::replace_segment(std::uint64_t file_id, const SegmentDescriptor& replacement) {
+  // No journal record is needed: the old file stays until a checkpoint lists the new one.
+  return contents_.replace_segment(file_id, replacement);
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,109 @@
+#include "log/storage/disk_storage.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace keelkv::log {
+
+Result<std::unique_ptr<DiskStorage>> DiskStorage::open(FileSystem& file_system,
+                                                       DiskExecutor& executor, RestartProof& proof,
+                                                       StorageOptions options) {
+  KEELKV_CHECK(options.journal_bytes > 0 && options.journal_bytes % kBlockBytes == 0);
+  auto owned_options = std::make_unique<StorageOptions>(std::move(options));
+  KEELKV_ASSIGN_OR_RETURN(RecoveredStorage recovered,
+                          recover_storage(file_system, proof, *owned_options));
+  return std::unique_ptr<DiskStorage>(new DiskStorage(
+      file_system, executor, proof, std::move(owned_options), std::move(recovered)));
+}
+
+DiskStorage::DiskStorage(FileSystem& file_system, DiskExecutor& executor, RestartProof& proof,
+                         std::unique_ptr<StorageOptions> options, RecoveredStorage recovered)
+    : file_system_(file_system),
+      executor_(executor),
+      proof_(proof),
+      options_(std::move(options)),
+      start_kind_(recovered.start_kind),
+      journal_(recovered.journal_file, executor,
+               {.layout = recovered.journal_layout,
+                .last_sequence = recovered.sequence,
+                .max_concurrent_syncs = options_->max_concurrent_syncs},
+               [this](const Status& status) { handle_disk_result(status); }),
+      writeback_(recovered, journal_, executor,
+                 [this](const Status& status) { handle_disk_result(status); }),
+      state_(std::move(recovered.state)),
+      synced_sequence_(recovered.sequence) {
+  for (const auto& [shard, contents] : state_->get_logs()) {
+    logs_[shard] = std::make_unique<DiskLog>(*this, *contents);
+  }
+}
+
+void DiskStorage::flush() {
+  if (has_failed_) return;
+  journal_.flush();
+  writeback_.poll();
+}
+
+void DiskStorage::tick() {
+  if (!has_failed_) writeback_.tick();
+}
+
+std::vector<ShardId> DiskStorage::list_logs() const {
+  std::vector<ShardId> shards;
+  shards.reserve(logs_.size());
+  for (const auto& [shard, log] : logs_) shards.push_back(shard);
+  return shards;
+}
+
+DiskLog* DiskStorage::find_log(ShardId shard_id) {
+  const auto found = logs_.find(shard_id);
+  return found == logs_.end() ? nullptr : found->second.get();
+}
+
+DiskLog& DiskStorage::create_log(ShardId shard_id, std::string_view state) {
+  KEELKV_CHECK(!logs_.contains(shard_id), "shard {} already has a log", shard_id);
+  write_mutation({shard_id, WriteState{}}, state);
+  return *(logs_[shard_id] = std::make_unique<DiskLog>(*this, *state_->get_logs().at(shard_id)));
+}
+
+void DiskStorage::delete_log(ShardId shard_id) {
+  if (logs_.erase(shard_id) != 0) write_mutation({shard_id, RemoveLog{}});
+}
+
+bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
+  // The rest of the journal is for promises. An entry that overflows it waits for a checkpoint.
+  const std::uint64_t max_used_bytes = options_->journal_bytes / 8 * 7;
+  return !writeback_.is_disk_full() && journal_.get_used_bytes() < max_used_bytes;
+}
+
+StorageStatistics DiskStorage::get_statistics() const {
+  return {.space = writeback_.get_space(),
+          .headroom_bytes = writeback_.get_headroom_bytes(),
+          .is_disk_full = writeback_.is_disk_full(),
+          .cached_bytes = state_->get_cached_bytes(),
+          .journal_used_bytes = journal_.get_used_bytes(),
+          .journal_written_bytes = journal_.get_written_bytes(),
+          .checkpoint_count = writeback_.get_checkpoint_count()};
+}
+
+void DiskStorage::write_mutation(const Mutation& mutation, std::string_view body) {
+  encoded_mutation_.clear();
+  ByteWriter writer(encoded_mutation_);
+  encode_value(writer, mutation);
+  journal_.append_record(encoded_mutation_, body);
+  state_->apply_mutation(mutation, body);
+}
+
+void DiskStorage::handle_disk_result(const Status& status) {
+  if (has_failed_) return;
+  if (!status) {
+    has_failed_ = true;
+    return options_->handle_failure(status.error());
+  }
+  flush();
+  if (journal_.get_synced_sequence() == synced_sequence_) return;
+  proof_.synced_sequence.store(journal_.get_synced_sequence(), std::memory_order_release);
+  synced_sequence_ = journal_.get_synced_sequence();
+  options_->handle_sync();
+}
+
+}  // namespace keelkv::log

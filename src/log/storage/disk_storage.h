@@ -1,0 +1,88 @@
+// The LogStorage of a log node. Every mutation is appended to one journal, so one sync serves all
+// logs. Entries are copied to per-log segment files behind it, and a checkpoint frees the journal.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "log/storage/disk_executor.h"
+#include "log/storage/disk_log.h"
+#include "log/storage/journal_writer.h"
+#include "log/storage/recovery.h"
+#include "log/storage/writeback_scheduler.h"
+
+namespace keelkv::log {
+
+struct StorageStatistics {
+  DiskSpace space;
+  std::uint64_t headroom_bytes = 0;  // Appends are refused once the free space falls to this.
+  bool is_disk_full = false;
+  std::uint64_t cached_bytes = 0;
+  std::uint64_t journal_used_bytes = 0;
+  std::uint64_t journal_written_bytes = 0;
+  std::uint64_t checkpoint_count = 0;
+};
+
+// Not thread-safe, and never blocks after open(). Destroying it is a crash; the executor must not
+// run its completions afterwards.
+class DiskStorage final : public LogStorage {
+ public:
+  static constexpr Duration kTickInterval = 100ms;
+
+  // Recovers from the files, see recover_storage(). The references must outlive the result.
+  static Result<std::unique_ptr<DiskStorage>> open(FileSystem& file_system, DiskExecutor& executor,
+                                                   RestartProof& proof, StorageOptions options);
+
+  // Starts writing the mutations so far. Call it at the end of every event loop iteration.
+  void flush();
+
+  // Deletes obsolete files and notices free space. Call it every kTickInterval.
+  void tick();
+
+  Incarnation get_incarnation() const override { return state_->get_identity().incarnation; }
+  bool is_damaged() const override { return state_->get_identity().is_damaged; }
+  void clear_damaged() override { write_mutation({.change = ClearDamage{}}); }
+
+  std::vector<ShardId> list_logs() const override;
+  DiskLog* find_log(ShardId shard_id) override;
+  DiskLog& create_log(ShardId shard_id, std::string_view state) override;
+  void delete_log(ShardId shard_id) override;
+
+  bool can_append(std::size_t byte_count) const override;
+
+  std::uint64_t get_write_sequence() const override { return journal_.get_last_sequence(); }
+  std::uint64_t get_synced_sequence() const override { return synced_sequence_; }
+
+  // Returns a superseded snapshot that still has a handle, or null.
+  SnapshotHandle find_open_snapshot(std::uint64_t index_checksum) const {
+    return writeback_.find_open_snapshot(index_checksum);
+  }
+
+  StartKind get_start_kind() const { return start_kind_; }
+  StorageStatistics get_statistics() const;
+
+ private:
+  friend class DiskLog;
+
+  DiskStorage(FileSystem& file_system, DiskExecutor& executor, RestartProof& proof,
+              std::unique_ptr<StorageOptions> options, RecoveredStorage recovered);
+
+  void write_mutation(const Mutation& mutation, std::string_view body = {});
+  void handle_disk_result(const Status& status);
+
+  FileSystem& file_system_;
+  DiskExecutor& executor_;
+  RestartProof& proof_;
+  std::unique_ptr<StorageOptions> options_;
+  StartKind start_kind_;
+  JournalWriter journal_;
+  WritebackScheduler writeback_;
+  std::unique_ptr<StorageState> state_;
+  absl::btree_map<ShardId, std::unique_ptr<DiskLog>> logs_;
+  std::string encoded_mutation_;
+  std::uint64_t synced_sequence_;
+  bool has_failed_ = false;
+};
+
+}  // namespace keelkv::log

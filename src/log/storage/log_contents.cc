@@ -1,0 +1,155 @@
+#include "log/storage/log_contents.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace keelkv::log {
+
+LogContents::LogContents(LogContext& context, LogManifest manifest)
+    : context_(context), manifest_(std::move(manifest)), tail_(context.options.chunk_bytes) {
+  if (manifest_.snapshot) snapshot_ = std::make_shared<SnapshotDescriptor>(*manifest_.snapshot);
+  for (const SegmentDescriptor& segment : manifest_.segments) size_bytes_ += segment.size_bytes;
+  // The last segment may end with truncated entries, which appended ones must not follow.
+  is_last_segment_sealed_ = true;
+}
+
+Epoch LogContents::get_epoch_at(Lsn lsn) const {
+  KEELKV_CHECK(lsn >= manifest_.start.lsn && lsn <= manifest_.end.lsn, "lsn {} is not in [{}, {}]",
+               lsn, manifest_.start.lsn, manifest_.end.lsn);
+  const auto& starts = manifest_.epoch_starts;
+  const auto next = std::ranges::upper_bound(starts, lsn, {}, &EpochStart::first_lsn);
+  return next == starts.begin() ? manifest_.start.epoch : next[-1].epoch;
+}
+
+bool LogContents::contains(Position position) const {
+  return position.lsn >= manifest_.start.lsn && position.lsn <= manifest_.end.lsn &&
+         get_epoch_at(position.lsn) == position.epoch;
+}
+
+SegmentLocation LogContents::locate_entry(Lsn lsn) const {
+  const SegmentDescriptor& segment =
+      *std::ranges::lower_bound(manifest_.segments, lsn, {}, &SegmentDescriptor::last_lsn);
+  const Lsn first_cached_lsn = tail_.get_first_lsn().value_or(manifest_.end.lsn + 1);
+  SegmentLocation location{.file_id = segment.file_id,
+                           .cursor = {segment.first_lsn, 0},
+                           .last_lsn = std::min(segment.last_lsn, first_cached_lsn - 1)};
+  if (const auto found = cursors_.find(segment.file_id); found != cursors_.end()) {
+    const auto next = std::ranges::upper_bound(found->second, lsn, {}, &SegmentCursor::lsn);
+    if (next != found->second.begin()) location.cursor = next[-1];
+  }
+  return location;
+}
+
+void LogContents::add_cursor(std::uint64_t file_id, SegmentCursor cursor) {
+  const auto& segments = manifest_.segments;
+  const auto segment =
+      std::ranges::lower_bound(segments, cursor.lsn, {}, &SegmentDescriptor::last_lsn);
+  if (segment == segments.end() || segment->file_id != file_id) return;
+  std::vector<SegmentCursor>& cursors = cursors_[file_id];
+  const auto next = std::ranges::upper_bound(cursors, cursor.lsn, {}, &SegmentCursor::lsn);
+  const std::uint64_t previous_offset = next == cursors.begin() ? 0 : next[-1].offset;
+  if (cursor.offset - previous_offset >= context_.options.chunk_bytes) cursors.insert(next, cursor);
+}
+
+void LogContents::raise_commit_hint(Lsn lsn) {
+  manifest_.commit_hint = std::max(manifest_.commit_hint, lsn);
+}
+
+void LogContents::append(const EntryView& entry) {
+  const EntryHeader& header = entry.header;
+  KEELKV_CHECK(header.first_lsn == manifest_.end.lsn + 1, "entry at lsn {} follows lsn {}",
+               header.first_lsn, manifest_.end.lsn);
+  if (header.epoch != manifest_.end.epoch) {
+    manifest_.epoch_starts.push_back({header.epoch, header.first_lsn});
+  }
+  if (std::exchange(is_last_segment_sealed_, false)) {
+    manifest_.segments.push_back({.file_id = context_.random(), .first_lsn = header.first_lsn});
+  }
+  SegmentDescriptor& segment = manifest_.segments.back();
+  const std::uint64_t offset = segment.size_bytes;
+  tail_.append(entry, segment.file_id, offset);
+  manifest_.end = entry.get_end();
+  segment.last_lsn = manifest_.end.lsn;
+  segment.size_bytes += entry.bytes.size();
+  size_bytes_ += entry.bytes.size();
+
+  const std::uint64_t spacing = context_.options.chunk_bytes;
+  if (offset / spacing != segment.size_bytes / spacing) {
+    add_cursor(segment.file_id, {header.first_lsn, offset});
+  }
+  is_last_segment_sealed_ = segment.size_bytes >= context_.options.segment_bytes;
+}
+
+void LogContents::truncate_after(Lsn lsn) {
+  manifest_.end = {get_epoch_at(lsn), lsn};
+  std::erase_if(manifest_.epoch_starts,
+                [lsn](const EpochStart& start) { return start.first_lsn > lsn; });
+  std::vector<SegmentDescriptor>& segments = manifest_.segments;
+  while (!segments.empty() && segments.back().first_lsn > lsn) {
+    retire_segment(segments.back());
+    segments.pop_back();
+  }
+  if (!segments.empty()) segments.back().last_lsn = lsn;
+  tail_.truncate_after(lsn);
+  seal_last_segment();
+}
+
+void LogContents::trim(Position start) {
+  manifest_.start = start;
+  raise_commit_hint(start.lsn);
+  std::erase_if(manifest_.epoch_starts,
+                [start](const EpochStart& other) { return other.first_lsn <= start.lsn; });
+  remove_segments_through(start.lsn);
+  // Lets the next trim delete the segment that this one trims in part.
+  seal_last_segment();
+}
+
+void LogContents::reset(Position start) {
+  remove_segments_through(manifest_.end.lsn);
+  manifest_.epoch_starts.clear();
+  manifest_.start = start;
+  manifest_.end = start;
+  manifest_.commit_hint = start.lsn;
+  seal_last_segment();
+}
+
+void LogContents::replace_snapshot(const std::optional<SnapshotDescriptor>& snapshot) {
+  if (snapshot_) {
+    context_.obsolete_files.push_back(
+        {get_snapshot_file_name(manifest_.shard, snapshot_->file_id), snapshot_});
+  }
+  manifest_.snapshot = snapshot;
+  snapshot_ = snapshot ? std::make_shared<SnapshotDescriptor>(*snapshot) : nullptr;
+}
+
+bool LogContents::replace_segment(std::uint64_t file_id, const SegmentDescriptor& replacement) {
+  const auto segment = std::ranges::find(manifest_.segments, file_id, &SegmentDescriptor::file_id);
+  if (segment == manifest_.segments.end() || segment->last_lsn != replacement.last_lsn ||
+      replacement.first_lsn > std::max(segment->first_lsn, manifest_.start.lsn + 1)) {
+    return false;
+  }
+  retire_segment(*segment);
+  *segment = replacement;
+  size_bytes_ += replacement.size_bytes;
+  seal_last_segment();
+  return true;
+}
+
+void LogContents::retire_segment(const SegmentDescriptor& segment) {
+  size_bytes_ -= segment.size_bytes;
+  cursors_.erase(segment.file_id);
+  context_.obsolete_files.push_back({get_segment_file_name(manifest_.shard, segment.file_id)});
+}
+
+void LogContents::remove_segments_through(Lsn lsn) {
+  std::vector<SegmentDescriptor>& segments = manifest_.segments;
+  const auto end = std::ranges::upper_bound(segments, lsn, {}, &SegmentDescriptor::last_lsn);
+  if (end == segments.begin()) return;
+  // A segment that stays keeps its trimmed entries: readers scan it from its first byte.
+  tail_.remove_through(end[-1].last_lsn);
+  std::for_each(segments.begin(), end, [this](const auto& segment) { retire_segment(segment); });
+  segments.erase(segments.begin(), end);
+}
+
+}  // namespace keelkv::log

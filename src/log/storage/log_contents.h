@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "log/storage/manifest.h"
+#include "log/storage/segment_reader.h"
+#include "log/storage/storage_options.h"
+#include "log/storage/tail_cache.h"
+
+namespace keelkv::log {
+
+// The snapshot's file is not deleted while a handle exists.
+using SnapshotHandle = std::shared_ptr<const SnapshotDescriptor>;
+
+// A file that no log refers to any more. The last checkpoint may still do so.
+struct ObsoleteFile {
+  std::string name;
+  std::weak_ptr<const SnapshotDescriptor> snapshot;
+};
+
+// What the logs of one node share.
+struct LogContext {
+  const StorageOptions& options;
+  std::mt19937_64 random;
+  std::vector<ObsoleteFile> obsolete_files;  // Since the last checkpoint began.
+};
+
+// Where to start reading the segment that holds an LSN.
+struct SegmentLocation {
+  std::uint64_t file_id = 0;
+  SegmentCursor cursor;
+  Lsn last_lsn = 0;  // The segment's last entry that is not cached.
+};
+
+// The in-memory state of one log. Live mutations and journal replay both go through it. Performs
+// no I/O.
+//
+// Bytes that a checkpoint refers to are never overwritten: after a truncation, appends go to a new
+// segment.
+class LogContents {
+ public:
+  LogContents(LogContext& context, LogManifest manifest);
+
+  const LogManifest& get_manifest() const { return manifest_; }
+  const SnapshotHandle& get_snapshot() const { return snapshot_; }
+  std::uint64_t get_size_bytes() const { return size_bytes_; }
+  TailCache& get_tail() { return tail_; }
+  const TailCache& get_tail() const { return tail_; }
+
+  // Precondition: start.lsn <= `lsn` <= end.lsn.
+  Epoch get_epoch_at(Lsn lsn) const;
+  bool contains(Position position) const;
+
+  // Precondition: `lsn` is stored and not cached.
+  SegmentLocation locate_entry(Lsn lsn) const;
+  void add_cursor(std::uint64_t file_id, SegmentCursor cursor);
+
+  void set_state(std::string_view state) { manifest_.state = state; }
+  void raise_commit_hint(Lsn lsn);
+  void append(const EntryView& entry);
+  void truncate_after(Lsn lsn);
+  void trim(Position start);
+  void reset(Position start);
+  void replace_snapshot(const std::optional<SnapshotDescriptor>& snapshot);
+
+  // Makes later appends go to a new segment.
+  void seal_last_segment() { is_last_segment_sealed_ = true; }
+
+  // Returns false unless segment `file_id` exists and `replacement` has all its untrimmed entries.
+  bool replace_segment(std::uint64_t file_id, const SegmentDescriptor& replacement);
+
+ private:
+  void retire_segment(const SegmentDescriptor& segment);
+  void remove_segments_through(Lsn lsn);
+
+  LogContext& context_;
+  LogManifest manifest_;
+  SnapshotHandle snapshot_;
+  TailCache tail_;
+  // A sparse index for each segment's file_id. It is not stored: appends and reads fill it.
+  std::map<std::uint64_t, std::vector<SegmentCursor>> cursors_;
+  std::uint64_t size_bytes_ = 0;
+  bool is_last_segment_sealed_ = false;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,104 @@
+#include "log/storage/manifest.h"
+
+#include <tuple>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/injection.h"
+#include "base/logging.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::string_view kMagic = "KEELMNFT";
+constexpr std::array kCopyNames = {"manifest-0", "manifest-1"};
+constexpr std::string_view kSegmentPrefix = "segment-";
+constexpr std::string_view kSnapshotPrefix = "snapshot-";
+
+// The framing is the same in every format version.
+std::string encode_copy(const Manifest& manifest) {
+  const std::string payload = encode(manifest);
+  std::string bytes(kMagic);
+  ByteWriter writer(bytes);
+  writer.write_fixed(kStorageFormatVersion);
+  writer.write_fixed(compute_checksum(payload, kStorageFormatVersion));
+  writer.write_string(payload);
+  return bytes;
+}
+
+Result<Manifest> decode_copy(std::string_view name, std::string_view bytes) {
+  if (bytes.empty()) return make_error(ErrorCode::kNotFound, "{} is empty", name);
+  ByteReader reader(bytes);
+  const std::string_view magic = reader.read_bytes(kMagic.size());
+  const auto version = reader.read_fixed<std::uint32_t>();
+  const auto checksum = reader.read_fixed<std::uint64_t>();
+  const std::string_view payload = reader.read_string();
+  if (magic != kMagic || checksum != compute_checksum(payload, version)) {
+    return make_error(ErrorCode::kCorruption, "checksum mismatch in {}", name);
+  }
+  if (version != kStorageFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}, and this build reads version {}", name, version,
+                      kStorageFormatVersion);
+  }
+  return decode<Manifest>(payload);
+}
+
+Result<Manifest> load_copy(std::string_view name, File& file) {
+  // The previous process may have died before its sync.
+  KEELKV_RETURN_IF_ERROR(make_fatal(file.sync()));
+  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  KEELKV_ASSIGN_OR_RETURN(const std::string bytes, read_range(file, 0, size));
+  return decode_copy(name, bytes);
+}
+
+bool is_newer(const Manifest& manifest, const Manifest& other) {
+  return std::tie(manifest.identity.run_number, manifest.checkpoint_number) >
+         std::tie(other.identity.run_number, other.checkpoint_number);
+}
+
+}  // namespace
+
+Result<Manifest> ManifestFiles::load() {
+  Result<Manifest> newest = make_error(ErrorCode::kNotFound, "there is no manifest");
+  for (const char* name : kCopyNames) {
+    KEELKV_ASSIGN_OR_RETURN(auto file, file_system_.open_file(name, {.create = true}));
+    Result<Manifest> copy = load_copy(name, *file);
+    const bool is_chosen = copy && (!newest || is_newer(*copy, *newest));
+    copies_.insert(is_chosen ? copies_.end() : copies_.begin(), std::move(file));
+    if (is_chosen) {
+      newest = std::move(copy);
+    } else if (!copy && copy.error().code == ErrorCode::kCorruption) {
+      log_warning("{}", copy.error().message);
+      if (!newest) newest = std::move(copy);
+    } else if (!copy && copy.error().code != ErrorCode::kNotFound) {
+      return copy;
+    }
+  }
+  return newest;
+}
+
+Status ManifestFiles::store(const Manifest& manifest) {
+  const std::string bytes = encode_copy(manifest);
+  for (std::size_t count = 0; count < copies_.size(); ++count) {
+    KEELKV_RETURN_IF_ERROR(copies_.front()->write(0, bytes));
+    KEELKV_RETURN_IF_ERROR(make_fatal(copies_.front()->sync()));
+    std::swap(copies_.front(), copies_.back());
+    reach_injection_point("checkpoint_manifest_copy_written");
+  }
+  return {};
+}
+
+std::string get_segment_file_name(ShardId shard, std::uint64_t file_id) {
+  return fmt::format("{}{}-{:016x}", kSegmentPrefix, shard, file_id);
+}
+
+std::string get_snapshot_file_name(ShardId shard, std::uint64_t file_id) {
+  return fmt::format("{}{}-{:016x}", kSnapshotPrefix, shard, file_id);
+}
+
+bool is_segment_or_snapshot_file_name(std::string_view name) {
+  return name.starts_with(kSegmentPrefix) || name.starts_with(kSnapshotPrefix);
+}
+
+}  // namespace keelkv::log

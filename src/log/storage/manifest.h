@@ -1,0 +1,100 @@
+// The manifest describes everything that a log node stores, as of one checkpoint. The journal holds
+// the later changes. See docs/formats/log-node.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "log/protocol/entry.h"
+#include "log/storage/file_system.h"
+#include "log/storage/journal_file.h"
+
+namespace keelkv::log {
+
+// Covers the manifest, the journal, segments and snapshot files.
+inline constexpr std::uint32_t kStorageFormatVersion = 1;
+
+// A file of consecutive entries. After a truncation, it also has entries above `last_lsn`.
+struct SegmentDescriptor {
+  std::uint64_t file_id = 0;
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+// A file of sections, followed by the encoded SnapshotIndex.
+struct SnapshotDescriptor {
+  std::uint64_t file_id = 0;
+  Position position;
+  std::uint64_t section_bytes = 0;
+  std::uint64_t index_bytes = 0;
+  std::uint64_t index_checksum = 0;
+};
+
+struct EpochStart {
+  Epoch epoch = 0;
+  Lsn first_lsn = 0;
+};
+
+struct LogManifest {
+  ShardId shard = 0;
+  std::string state;
+  Position start;
+  Position end;
+  Lsn commit_hint = 0;
+  std::vector<EpochStart> epoch_starts;  // Of the epochs after start.epoch.
+  std::vector<SegmentDescriptor> segments;
+  std::optional<SnapshotDescriptor> snapshot;
+};
+
+struct NodeIdentity {
+  std::string owner;  // The cluster's and the node's name.
+  std::uint64_t incarnation = 0;
+  std::uint64_t run_number = 0;
+  // What the restart proof held at the start of this run. It still does after a crash during
+  // recovery, which is no sign of a rolled-back disk.
+  std::uint64_t proof_incarnation = 0;
+  bool is_damaged = false;
+};
+
+struct Manifest {
+  NodeIdentity identity;
+  std::uint64_t checkpoint_number = 0;  // Within the run.
+  std::uint64_t sequence = 0;           // Of the last journal record that it reflects.
+  JournalLayout journal_layout;
+  std::uint64_t journal_offset = 0;  // Where replay starts.
+  std::vector<LogManifest> logs;
+};
+
+// Keeps two copies of the manifest and rewrites one after the other, so that one is always intact
+// and a bit flip in either loses nothing. All calls block.
+class ManifestFiles {
+ public:
+  explicit ManifestFiles(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Returns the newest valid copy. Fails with kNotFound if both are empty, kCorruption if neither
+  // is valid, and kUnsupportedVersion if one has another format version.
+  Result<Manifest> load();
+
+  // Precondition: load() was called.
+  Status store(const Manifest& manifest);
+
+ private:
+  FileSystem& file_system_;
+  // The last is the newest intact copy, so it is overwritten only after the first is durable.
+  std::vector<std::unique_ptr<File>> copies_;
+};
+
+// After a failed sync, the kernel may have dropped the data, so the error is never retried.
+inline Status make_fatal(Status status) {
+  if (!status) status.error().code = ErrorCode::kIo;
+  return status;
+}
+
+std::string get_segment_file_name(ShardId shard, std::uint64_t file_id);
+std::string get_snapshot_file_name(ShardId shard, std::uint64_t file_id);
+bool is_segment_or_snapshot_file_name(std::string_view name);
+
+}  // namespace keelkv::log

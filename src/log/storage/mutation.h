@@ -1,0 +1,46 @@
+// The journal's records: an encoded Mutation, followed by a body where noted.
+#pragma once
+
+#include <variant>
+
+#include "log/storage/manifest.h"
+
+namespace keelkv::log {
+
+// The body is the entry.
+struct AppendEntry {
+  Lsn commit_hint = 0;
+};
+
+// Creates the log if it does not exist. The body is the state.
+struct WriteState {};
+
+struct TruncateEntries {
+  Lsn last_lsn = 0;
+};
+
+struct TrimEntries {
+  Position start;
+};
+
+struct ResetEntries {
+  Position start;
+};
+
+struct ReplaceSnapshot {
+  SnapshotDescriptor snapshot;
+};
+
+struct RemoveLog {};
+
+// Applies to the node, not to a log.
+struct ClearDamage {};
+
+struct Mutation {
+  ShardId shard = 0;
+  std::variant<AppendEntry, WriteState, TruncateEntries, TrimEntries, ResetEntries, ReplaceSnapshot,
+               RemoveLog, ClearDamage>
+      change;
+};
+
+}  // namespace keelkv::log

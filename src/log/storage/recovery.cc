@@ -1,0 +1,204 @@
+#include "log/storage/recovery.h"
+
+#include <set>
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "base/logging.h"
+
+namespace keelkv::log {
+namespace {
+
+// Applies the records of one frame that follow `sequence`, and advances it.
+Status replay_frame(std::uint64_t record_sequence, std::string_view payload, StorageState& state,
+                    std::uint64_t& sequence) {
+  for (ByteReader records(payload); !records.is_at_end(); ++record_sequence) {
+    ByteReader record(records.read_string());
+    if (record_sequence <= sequence) continue;
+    Mutation mutation;
+    decode_value(record, mutation);
+    if (record.has_failed() || record_sequence != sequence + 1) {
+      return make_error(ErrorCode::kCorruption, "journal record {} after record {} is malformed",
+                        record_sequence, sequence);
+    }
+    state.apply_mutation(mutation, record.get_remaining());
+    ++sequence;
+  }
+  return {};
+}
+
+class Recovery {
+ public:
+  Recovery(FileSystem& file_system, RestartProof& proof, const StorageOptions& options)
+      : file_system_(file_system), proof_(proof), options_(options), manifest_files_(file_system) {}
+
+  Result<RecoveredStorage> run() {
+    KEELKV_RETURN_IF_ERROR(load_manifest());
+    KEELKV_ASSIGN_OR_RETURN(result_.journal_file, JournalFile::open(file_system_));
+    KEELKV_RETURN_IF_ERROR(replay_journal());
+    KEELKV_ASSIGN_OR_RETURN(result_.start_kind, classify_start());
+    begin_run();
+    KEELKV_RETURN_IF_ERROR(remove_unreferenced_files());
+    KEELKV_RETURN_IF_ERROR(write_first_checkpoint());
+    reach_injection_point("recovery_checkpoint_written");
+    update_proof();
+    return std::move(result_);
+  }
+
+ private:
+  NodeIdentity& get_identity() { return result_.state->get_identity(); }
+
+  // Notes a kCorruption error as damage, and returns any other.
+  Status note_damage(Error error) {
+    if (error.code != ErrorCode::kCorruption) return std::unexpected(std::move(error));
+    damage_ = std::move(error.message);
+    return {};
+  }
+
+  Status load_manifest() {
+    Result<Manifest> manifest = manifest_files_.load();
+    has_manifest_ = manifest.has_value();
+    if (!manifest) {
+      if (manifest.error().code != ErrorCode::kNotFound) {
+        KEELKV_RETURN_IF_ERROR(note_damage(std::move(manifest).error()));
+      }
+      manifest = Manifest{.identity = {.owner = options_.owner}};
+    }
+    if (manifest->identity.owner != options_.owner) {
+      return make_error(ErrorCode::kInvalidArgument, "the directory belongs to {:?}, not to {:?}",
+                        manifest->identity.owner, options_.owner);
+    }
+    result_.sequence = manifest->sequence;
+    old_layout_ = manifest->journal_layout;
+    journal_offset_ = manifest->journal_offset;
+    result_.state = std::make_unique<StorageState>(options_, *std::move(manifest));
+    return {};
+  }
+
+  Status replay_journal() {
+    if (!has_manifest_) return {};
+    Result<std::uint64_t> end_offset = result_.journal_file->replay(
+        old_layout_, journal_offset_, [this](std::uint64_t sequence, std::string_view payload) {
+          return replay_frame(sequence, payload, *result_.state, result_.sequence);
+        });
+    if (!end_offset) return note_damage(std::move(end_offset).error());
+    journal_offset_ = *end_offset;
+    return {};
+  }
+
+  // Returns why the disk is older than the proof says, or nothing.
+  std::optional<std::string> check_against_proof() {
+    const NodeIdentity& identity = get_identity();
+    if (!has_manifest_) return "the directory is empty, but the node has run since the last boot";
+    if (proof_.incarnation != identity.incarnation) {
+      if (proof_.incarnation == identity.proof_incarnation) return std::nullopt;
+      return "the disk is from another incarnation";
+    }
+    if (identity.run_number >= proof_.run_number && result_.sequence >= proof_.synced_sequence) {
+      return std::nullopt;
+    }
+    return fmt::format("the disk ends at record {} of run {}, but record {} of run {} was synced",
+                       result_.sequence, identity.run_number, proof_.synced_sequence.load(),
+                       proof_.run_number.load());
+  }
+
+  Result<StartKind> classify_start() {
+    if (!damage_ && proof_.incarnation != 0) damage_ = check_against_proof();
+    if (!damage_ && !has_manifest_) return StartKind::kFirst;
+    if (!damage_ && proof_.incarnation == get_identity().incarnation) return StartKind::kProven;
+    if (!damage_) {
+      KEELKV_ASSIGN_OR_RETURN(const bool was_synced, result_.journal_file->find_sync_evidence(
+                                                         old_layout_, journal_offset_));
+      if (!was_synced) return StartKind::kUnproven;
+      damage_ = fmt::format("the journal is corrupt at offset {}",
+                            journal_offset_ % old_layout_.size_bytes);
+    }
+    log_warning("the disk has lost data and will be repaired from the other sites: {}", *damage_);
+    return StartKind::kDamaged;
+  }
+
+  void begin_run() {
+    NodeIdentity& identity = get_identity();
+    if (result_.start_kind != StartKind::kProven) {
+      identity.incarnation = result_.state->generate_identifier();
+    }
+    identity.is_damaged |= result_.start_kind == StartKind::kDamaged;
+    identity.run_number = std::max(identity.run_number, proof_.run_number.load()) + 1;
+    identity.proof_incarnation = proof_.incarnation;
+    result_.journal_layout = {options_.journal_bytes, result_.state->generate_identifier()};
+  }
+
+  // Deletes what the last run wrote after its last checkpoint, or did not finish deleting.
+  Status remove_unreferenced_files() {
+    std::set<std::string> referenced_names;
+    for (const ObsoleteFile& file : result_.state->get_obsolete_files()) {
+      referenced_names.insert(file.name);
+    }
+    for (const auto& [shard, log] : result_.state->get_logs()) {
+      for (const SegmentDescriptor& segment : log->get_manifest().segments) {
+        referenced_names.insert(get_segment_file_name(shard, segment.file_id));
+      }
+      if (log->get_snapshot()) {
+        referenced_names.insert(get_snapshot_file_name(shard, log->get_snapshot()->file_id));
+      }
+    }
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_files());
+    for (const std::string& name : names) {
+      if (is_segment_or_snapshot_file_name(name) && !referenced_names.contains(name)) {
+        KEELKV_RETURN_IF_ERROR(file_system_.remove_file(name));
+      }
+    }
+    return {};
+  }
+
+  Status write_first_checkpoint() {
+    StorageState& state = *result_.state;
+    WritebackJob job{.writes = state.list_segment_writes(/*is_checkpoint=*/true),
+                     .manifest = Manifest{.identity = get_identity(),
+                                          .sequence = result_.sequence,
+                                          .journal_layout = result_.journal_layout,
+                                          .logs = state.copy_log_manifests()}};
+    result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
+                                                       options_.journal_bytes);
+    KEELKV_RETURN_IF_ERROR(result_.journal_file->extend(options_.journal_bytes));
+    KEELKV_ASSIGN_OR_RETURN(result_.first_checkpoint, result_.worker->run_job(job));
+    if (!result_.first_checkpoint.is_written) {
+      return make_error(ErrorCode::kNoSpace, "the disk is too full to finish crash recovery");
+    }
+    state.complete_segment_writes(job.writes);
+    return result_.journal_file->shrink(options_.journal_bytes);
+  }
+
+  void update_proof() {
+    const NodeIdentity& identity = get_identity();
+    // The process can die between two stores, so the old incarnation must not see new positions.
+    if (proof_.incarnation != identity.incarnation) proof_.incarnation = 0;
+    proof_.run_number = identity.run_number;
+    proof_.synced_sequence = result_.sequence;
+    proof_.incarnation = identity.incarnation;
+  }
+
+  FileSystem& file_system_;
+  RestartProof& proof_;
+  const StorageOptions& options_;
+  ManifestFiles manifest_files_;
+  RecoveredStorage result_;
+  bool has_manifest_ = false;
+  JournalLayout old_layout_;
+  std::uint64_t journal_offset_ = 0;
+  std::optional<std::string> damage_;
+};
+
+}  // namespace
+
+std::string_view get_start_kind_name(StartKind kind) {
+  constexpr std::array kNames = {"first", "proven", "unproven", "damaged"};
+  return kNames.at(std::to_underlying(kind));
+}
+
+Result<RecoveredStorage> recover_storage(FileSystem& file_system, RestartProof& proof,
+                                         const StorageOptions& options) {
+  return Recovery(file_system, proof, options).run();
+}
+
+}  // namespace keelkv::log

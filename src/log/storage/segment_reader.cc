@@ -1,0 +1,46 @@
+#include "log/storage/segment_reader.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::uint64_t kReadAheadBytes = 256 * kKiB;
+
+}  // namespace
+
+Result<SegmentReader> SegmentReader::open(FileSystem& file_system, const std::string& name,
+                                          SegmentCursor cursor, OpenOptions options) {
+  auto file = file_system.open_file(name, options);
+  if (!file) return std::unexpected(report_missing_file_as_corruption(std::move(file).error()));
+  return SegmentReader(*std::move(file), name, cursor);
+}
+
+Result<EntryView> SegmentReader::read_entry() {
+  KEELKV_ASSIGN_OR_RETURN(std::string_view bytes, peek_bytes(kEntryHeaderBytes));
+  if (bytes.size() == kEntryHeaderBytes) {
+    const auto header = load_unaligned<EntryHeader>(bytes.data());
+    KEELKV_ASSIGN_OR_RETURN(bytes, peek_bytes(header.size <= kMaxEntryBytes ? header.size : 0));
+  }
+  const std::optional<EntryView> entry = take_verified_entry(bytes);
+  if (!entry || entry->header.first_lsn != cursor_.lsn) {
+    return make_error(ErrorCode::kCorruption, "{} has no valid entry for lsn {} at offset {}",
+                      name_, cursor_.lsn, cursor_.offset);
+  }
+  cursor_ = {entry->get_last_lsn() + 1, cursor_.offset + entry->bytes.size()};
+  return *entry;
+}
+
+Result<std::string_view> SegmentReader::peek_bytes(std::uint64_t size) {
+  if (cursor_.offset + size > buffer_offset_ + buffer_.get_size()) {
+    const std::uint64_t lead_bytes = cursor_.offset % kBlockBytes;
+    buffer_offset_ = cursor_.offset - lead_bytes;
+    buffer_.resize(0);
+    buffer_.resize(round_up_to_block(std::max(lead_bytes + size, kReadAheadBytes)));
+    KEELKV_ASSIGN_OR_RETURN(const std::size_t read_bytes,
+                            file_->read(buffer_offset_, buffer_.get_span()));
+    buffer_.resize(read_bytes);
+    if (read_bytes < lead_bytes) return std::string_view();
+  }
+  return buffer_.get_view().substr(cursor_.offset - buffer_offset_, size);
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "log/protocol/entry.h"
+#include "log/storage/aligned_buffer.h"
+
+namespace keelkv::log {
+
+// Where an entry starts in a segment file.
+struct SegmentCursor {
+  Lsn lsn = 0;
+  std::uint64_t offset = 0;
+};
+
+// Reads a segment's entries in order and verifies them. Blocks. Reports a missing, short or damaged
+// file as kCorruption.
+class SegmentReader {
+ public:
+  static Result<SegmentReader> open(FileSystem& file_system, const std::string& name,
+                                    SegmentCursor cursor, OpenOptions options = {});
+
+  SegmentCursor get_cursor() const { return cursor_; }
+
+  // Returns the entry at the cursor, valid until the next call, and advances the cursor.
+  Result<EntryView> read_entry();
+
+ private:
+  SegmentReader(std::unique_ptr<File> file, std::string name, SegmentCursor cursor)
+      : file_(std::move(file)), name_(std::move(name)), cursor_(cursor) {}
+
+  // Returns the next `size` bytes, or fewer at the end of the file.
+  Result<std::string_view> peek_bytes(std::uint64_t size);
+
+  std::unique_ptr<File> file_;
+  std::string name_;
+  SegmentCursor cursor_;
+  AlignedBuffer buffer_;
+  std::uint64_t buffer_offset_ = 0;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,64 @@
+// Snapshot files. All calls block and use direct I/O: writeback of a large buffered file would
+// stall the journal's syncs.
+#pragma once
+
+#include <memory>
+
+#include "log/snapshot/snapshot_index.h"
+#include "log/storage/aligned_buffer.h"
+#include "log/storage/manifest.h"
+
+namespace keelkv::log {
+
+class SnapshotFileWriter {
+ public:
+  static Result<SnapshotFileWriter> create(FileSystem& file_system, ShardId shard,
+                                           std::uint64_t file_id);
+
+  // Fails with kCorruption unless `checksum` is that of `bytes`.
+  Status add_section(std::uint64_t tag, std::uint64_t checksum, std::string_view bytes);
+
+  // Writes the index, and makes the file and its directory entry durable.
+  Result<SnapshotDescriptor> finish(const SnapshotDescription& description);
+
+ private:
+  SnapshotFileWriter(FileSystem& file_system, std::unique_ptr<File> file, std::uint64_t file_id)
+      : file_system_(&file_system), file_(std::move(file)), descriptor_{.file_id = file_id} {}
+
+  Status append_bytes(std::string_view bytes);
+  Status write_buffer();
+
+  FileSystem* file_system_;
+  std::unique_ptr<File> file_;
+  SnapshotDescriptor descriptor_;
+  SnapshotIndex index_;
+  AlignedBuffer buffer_;
+  std::uint64_t written_bytes_ = 0;
+};
+
+// Reports a missing, short or damaged file as kCorruption.
+class SnapshotFileReader {
+ public:
+  static Result<SnapshotFileReader> open(FileSystem& file_system, ShardId shard,
+                                         const SnapshotDescriptor& descriptor);
+
+  const SnapshotIndex& get_index() const { return index_; }
+
+  // The result is valid until the next call.
+  Result<std::string_view> read_section(std::size_t section_index);
+
+ private:
+  SnapshotFileReader(std::unique_ptr<File> file, std::string name)
+      : file_(std::move(file)), name_(std::move(name)) {}
+
+  Result<std::string_view> read_verified(std::uint64_t offset, std::uint64_t size,
+                                         std::uint64_t checksum);
+
+  std::unique_ptr<File> file_;
+  std::string name_;
+  SnapshotIndex index_;
+  std::vector<std::uint64_t> section_offsets_;
+  AlignedBuffer buffer_;
+};
+
+}  // namespace keelkv::log

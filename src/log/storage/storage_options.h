@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace keelkv::log {
+
+struct StorageOptions {
+  // Stored in the manifest. A directory that has another owner is refused.
+  std::string owner;
+
+  // For incarnations, salts and file names. Must differ on every start.
+  std::uint64_t seed = 0;
+
+  // A multiple of kBlockBytes. Also bounds the entries that are not in segment files yet.
+  std::uint64_t journal_bytes = 256 * kMiB;
+  std::uint64_t tail_cache_bytes = 256 * kMiB;
+  std::uint64_t segment_bytes = 16 * kMiB;
+  std::size_t chunk_bytes = 128 * kKiB;
+  std::size_t max_concurrent_syncs = 1;
+
+  // Called after the synced sequence has advanced.
+  std::function<void()> handle_sync = [] {};
+
+  // Called when a read finds a damaged segment of the shard.
+  std::function<void(ShardId)> handle_corruption = [](ShardId) {};
+
+  // Called after a failed write or sync. Nothing becomes durable afterwards, so the node must stop.
+  std::function<void(const Error&)> handle_failure = [](const Error&) {};
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,116 @@
+#include "log/storage/storage_state.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+
+namespace keelkv::log {
+
+StorageState::StorageState(const StorageOptions& options, Manifest manifest)
+    : context_{.options = options, .random = std::mt19937_64(options.seed)},
+      identity_(std::move(manifest.identity)) {
+  for (LogManifest& log : manifest.logs) {
+    const ShardId shard = log.shard;
+    logs_[shard] = std::make_unique<LogContents>(context_, std::move(log));
+  }
+}
+
+void StorageState::apply_mutation(const Mutation& mutation, std::string_view body) {
+  const auto get_log = [&]() -> LogContents& {
+    const auto found = logs_.find(mutation.shard);
+    KEELKV_CHECK(found != logs_.end(), "shard {} has no log", mutation.shard);
+    return *found->second;
+  };
+  std::visit(
+      Overloaded{
+          [&](const AppendEntry& change) {
+            LogContents& log = get_log();
+            log.raise_commit_hint(change.commit_hint);
+            log.append(parse_entry(body).value());
+          },
+          [&](const WriteState&) {
+            std::unique_ptr<LogContents>& log = logs_[mutation.shard];
+            if (!log) {
+              log = std::make_unique<LogContents>(context_, LogManifest{mutation.shard});
+            }
+            log->set_state(body);
+          },
+          [&](const TruncateEntries& change) { get_log().truncate_after(change.last_lsn); },
+          [&](const TrimEntries& change) { get_log().trim(change.start); },
+          [&](const ResetEntries& change) { get_log().reset(change.start); },
+          [&](const ReplaceSnapshot& change) { get_log().replace_snapshot(change.snapshot); },
+          [&](const RemoveLog&) {
+            get_log().reset({});
+            get_log().replace_snapshot(std::nullopt);
+            logs_.erase(mutation.shard);
+          },
+          [&](const ClearDamage&) { identity_.is_damaged = false; },
+      },
+      mutation.change);
+}
+
+std::vector<SegmentWrite> StorageState::list_segment_writes(bool is_checkpoint) const {
+  std::vector<SegmentWrite> writes;
+  for (const auto& [shard, log] : logs_) {
+    for (const std::shared_ptr<Chunk>& chunk : log->get_tail().list_unwritten_chunks()) {
+      if (!is_checkpoint && !chunk->is_sealed) continue;
+      const std::string_view bytes(chunk->data.get(), chunk->size);
+      writes.push_back({.file_name = get_segment_file_name(shard, chunk->file_id),
+                        .file_offset = chunk->file_offset + chunk->written_bytes,
+                        .bytes = bytes.substr(chunk->written_bytes),
+                        .chunk = chunk});
+    }
+  }
+  return writes;
+}
+
+std::vector<LogManifest> StorageState::copy_log_manifests() const {
+  std::vector<LogManifest> manifests;
+  manifests.reserve(logs_.size());
+  for (const auto& [shard, log] : logs_) manifests.push_back(log->get_manifest());
+  return manifests;
+}
+
+void StorageState::complete_segment_writes(const std::vector<SegmentWrite>& writes) {
+  for (const SegmentWrite& write : writes) write.chunk->written_bytes += write.bytes.size();
+
+  // Evicting from the largest cache keeps one busy log from displacing the others' tails.
+  std::uint64_t cached_bytes = get_cached_bytes();
+  if (cached_bytes <= context_.options.tail_cache_bytes) return;
+  std::vector<TailCache*> heap;
+  heap.reserve(logs_.size());
+  for (const auto& [shard, log] : logs_) heap.push_back(&log->get_tail());
+  std::ranges::make_heap(heap, {}, &TailCache::get_memory_bytes);
+  while (cached_bytes > context_.options.tail_cache_bytes && !heap.empty()) {
+    std::ranges::pop_heap(heap, {}, &TailCache::get_memory_bytes);
+    TailCache& tail = *heap.back();
+    if (!tail.can_evict()) {
+      heap.pop_back();
+      continue;
+    }
+    cached_bytes -= tail.get_memory_bytes();
+    tail.evict_oldest_chunk();
+    cached_bytes += tail.get_memory_bytes();
+    std::ranges::push_heap(heap, {}, &TailCache::get_memory_bytes);
+  }
+}
+
+std::uint64_t StorageState::get_cached_bytes() const {
+  std::uint64_t total = 0;
+  for (const auto& [shard, log] : logs_) total += log->get_tail().get_memory_bytes();
+  return total;
+}
+
+std::uint64_t StorageState::estimate_snapshot_headroom(std::uint64_t disk_bytes) const {
+  // A snapshot grows by at most the log's size, and a long log mostly overwrites itself.
+  const std::uint64_t max_growth_bytes = disk_bytes / 10;
+  std::uint64_t headroom = 0;
+  for (const auto& [shard, log] : logs_) {
+    const std::uint64_t old_bytes = log->get_snapshot() ? log->get_snapshot()->section_bytes : 0;
+    headroom = std::max(headroom, old_bytes + std::min(log->get_size_bytes(), max_growth_bytes));
+  }
+  return headroom;
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "log/storage/log_contents.h"
+#include "log/storage/mutation.h"
+#include "log/storage/writeback_worker.h"
+
+namespace keelkv::log {
+
+// The in-memory state of all logs of a node: a manifest with the later mutations applied. Performs
+// no I/O.
+class StorageState {
+ public:
+  using LogMap = absl::btree_map<ShardId, std::unique_ptr<LogContents>>;
+
+  // `options` must outlive the state.
+  StorageState(const StorageOptions& options, Manifest manifest);
+
+  NodeIdentity& get_identity() { return identity_; }
+  const NodeIdentity& get_identity() const { return identity_; }
+  const LogMap& get_logs() const { return logs_; }
+  std::vector<ObsoleteFile>& get_obsolete_files() { return context_.obsolete_files; }
+
+  // Never returns 0.
+  std::uint64_t generate_identifier() { return context_.random() | 1; }
+
+  void apply_mutation(const Mutation& mutation, std::string_view body);
+
+  // Returns the writes of the unwritten chunks. A chunk that still grows is included only for a
+  // checkpoint, so that most writes are large.
+  std::vector<SegmentWrite> list_segment_writes(bool is_checkpoint) const;
+  std::vector<LogManifest> copy_log_manifests() const;
+
+  // Marks `writes` as done, and evicts written chunks until the tail cache is within its limit.
+  void complete_segment_writes(const std::vector<SegmentWrite>& writes);
+
+  std::uint64_t get_cached_bytes() const;
+
+  // Returns the free space that the next snapshot of any log is expected to need.
+  std::uint64_t estimate_snapshot_headroom(std::uint64_t disk_bytes) const;
+
+ private:
+  LogContext context_;
+  NodeIdentity identity_;
+  LogMap logs_;
+};
+
+}  // namespace keelkv::log

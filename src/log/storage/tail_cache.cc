@@ -1,0 +1,104 @@
+#include "log/storage/tail_cache.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace keelkv::log {
+
+std::size_t Chunk::find_entry(Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(entry_starts, lsn, {}, &EntryStart::first_lsn);
+  return next - entry_starts.begin() - 1;
+}
+
+void TailCache::append(const EntryView& entry, std::uint64_t file_id, std::uint64_t file_offset) {
+  const Chunk* last = chunks_.empty() ? nullptr : chunks_.back().get();
+  if (last == nullptr || last->is_sealed || last->file_id != file_id ||
+      last->size + entry.bytes.size() > last->capacity) {
+    add_chunk(entry.bytes.size(), file_id, file_offset);
+  }
+  Chunk& chunk = *chunks_.back();
+  chunk.entry_starts.push_back({entry.header.first_lsn, chunk.size});
+  std::ranges::copy(entry.bytes, chunk.data.get() + chunk.size);
+  chunk.size += entry.bytes.size();
+  chunk.last_lsn = entry.get_last_lsn();
+  chunk.is_sealed = chunk.size == chunk.capacity;
+}
+
+void TailCache::add_chunk(std::size_t min_bytes, std::uint64_t file_id, std::uint64_t file_offset) {
+  if (!chunks_.empty()) chunks_.back()->is_sealed = true;
+  const std::size_t capacity = std::max(min_bytes, chunk_bytes_);
+  chunks_.push_back(
+      std::make_shared<Chunk>(Chunk{.file_id = file_id,
+                                    .file_offset = file_offset,
+                                    .data = std::make_unique_for_overwrite<char[]>(capacity),
+                                    .capacity = capacity}));
+  memory_bytes_ += capacity;
+}
+
+void TailCache::truncate_after(Lsn lsn) {
+  while (!chunks_.empty() && chunks_.back()->entry_starts.front().first_lsn > lsn) {
+    memory_bytes_ -= chunks_.back()->capacity;
+    chunks_.pop_back();
+  }
+  if (chunks_.empty()) return;
+  Chunk& chunk = *chunks_.back();
+  const std::size_t entry_count = chunk.find_entry(lsn) + 1;
+  chunk.size = chunk.get_entry_offset(entry_count);
+  chunk.entry_starts.resize(entry_count);
+  chunk.last_lsn = lsn;
+  chunk.is_sealed = true;
+}
+
+void TailCache::remove_through(Lsn lsn) {
+  while (!chunks_.empty() && chunks_.front()->last_lsn <= lsn) evict_oldest_chunk();
+}
+
+bool TailCache::can_evict() const {
+  return !chunks_.empty() && chunks_.front()->is_sealed &&
+         chunks_.front()->written_bytes >= chunks_.front()->size;
+}
+
+void TailCache::evict_oldest_chunk() {
+  memory_bytes_ -= chunks_.front()->capacity;
+  chunks_.pop_front();
+}
+
+std::string_view TailCache::read(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes) const {
+  if (chunks_.empty()) return {};
+  const auto get_last_lsn = [](const std::shared_ptr<Chunk>& chunk) { return chunk->last_lsn; };
+  const bool is_in_last_chunk = first_lsn >= chunks_.back()->entry_starts.front().first_lsn;
+  const Chunk& chunk = is_in_last_chunk
+                           ? *chunks_.back()
+                           : **std::ranges::lower_bound(chunks_, first_lsn, {}, get_last_lsn);
+  if (first_lsn < chunk.entry_starts.front().first_lsn) return {};
+
+  std::size_t index = chunk.find_entry(first_lsn);
+  const std::size_t start_offset = chunk.get_entry_offset(index);
+  do {
+    ++index;
+  } while (index < chunk.entry_starts.size() && chunk.entry_starts[index].first_lsn <= last_lsn &&
+           chunk.get_entry_offset(index) - start_offset < max_bytes);
+  return {chunk.data.get() + start_offset, chunk.get_entry_offset(index) - start_offset};
+}
+
+std::optional<Lsn> TailCache::get_first_lsn() const {
+  if (chunks_.empty()) return std::nullopt;
+  return chunks_.front()->entry_starts.front().first_lsn;
+}
+
+std::optional<Lsn> TailCache::get_first_unwritten_lsn() const {
+  const std::vector<std::shared_ptr<Chunk>> chunks = list_unwritten_chunks();
+  if (chunks.empty()) return std::nullopt;
+  const Chunk& chunk = *chunks.front();
+  return std::ranges::lower_bound(chunk.entry_starts, chunk.written_bytes, {},
+                                  &Chunk::EntryStart::offset)
+      ->first_lsn;
+}
+
+std::vector<std::shared_ptr<Chunk>> TailCache::list_unwritten_chunks() const {
+  auto first = chunks_.end();
+  while (first != chunks_.begin() && first[-1]->written_bytes < first[-1]->size) --first;
+  return {first, chunks_.end()};
+}
+
+}  // namespace keelkv::log

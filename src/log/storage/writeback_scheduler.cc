@@ -1,0 +1,124 @@
+#include "log/storage/writeback_scheduler.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace keelkv::log {
+namespace {
+
+// Segments are written in small, steady steps, so that a checkpoint has little left to sync.
+constexpr std::uint64_t kWritebackIntervalBytes = 4 * kMiB;
+
+}  // namespace
+
+WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal,
+                                       DiskExecutor& executor, JobCallback callback)
+    : state_(*recovered.state),
+      journal_(journal),
+      journal_layout_(recovered.journal_layout),
+      executor_(executor),
+      worker_(std::move(recovered.worker)),
+      callback_(std::move(callback)),
+      deletable_file_count_(state_.get_obsolete_files().size()) {
+  update_space(recovered.first_checkpoint);
+}
+
+void WritebackScheduler::poll() {
+  if (is_job_running_ || (is_waiting_for_space_ && !is_tick_pending_)) return;
+  const bool has_garbage = state_.get_obsolete_files().size() > deletable_file_count_;
+  const bool is_checkpoint = journal_.get_used_bytes() >= journal_layout_.size_bytes / 2 ||
+                             (is_tick_pending_ && (is_checkpoint_requested_ || has_garbage));
+  const std::uint64_t interval = std::min(kWritebackIntervalBytes, journal_layout_.size_bytes / 8);
+  if (is_checkpoint || is_tick_pending_ ||
+      journal_.get_position().offset - last_job_offset_ >= interval) {
+    start_job(is_checkpoint);
+  }
+}
+
+void WritebackScheduler::tick() {
+  is_tick_pending_ = true;
+  poll();
+}
+
+SnapshotHandle WritebackScheduler::find_open_snapshot(std::uint64_t index_checksum) const {
+  for (const ObsoleteFile& file : state_.get_obsolete_files()) {
+    SnapshotHandle snapshot = file.snapshot.lock();
+    if (snapshot && snapshot->index_checksum == index_checksum) return snapshot;
+  }
+  return nullptr;
+}
+
+void WritebackScheduler::start_job(bool is_checkpoint) {
+  const JournalWriter::Position position = journal_.get_position();
+  WritebackJob job{.writes = state_.list_segment_writes(is_checkpoint),
+                   .headroom_bytes = headroom_bytes_};
+  if (std::exchange(is_tick_pending_, false)) job.deletions = take_deletable_files();
+  if (is_checkpoint) {
+    job.manifest = Manifest{.identity = state_.get_identity(),
+                            .checkpoint_number = ++checkpoint_number_,
+                            .sequence = position.sequence,
+                            .journal_layout = journal_layout_,
+                            .journal_offset = position.offset,
+                            .logs = state_.copy_log_manifests()};
+    checkpointed_file_count_ = state_.get_obsolete_files().size();
+    is_checkpoint_requested_ = false;
+  }
+  last_job_offset_ = position.offset;
+  is_job_running_ = true;
+  executor_.submit(DiskQueue::kWriteback,
+                   [this, worker = worker_, position, job = std::move(job)]() mutable {
+                     Result<WritebackOutcome> outcome = worker->run_job(job);
+                     return [this, position, job = std::move(job), outcome = std::move(outcome)] {
+                       if (!outcome) return callback_(std::unexpected(outcome.error()));
+                       complete_job(job, position, *outcome);
+                       callback_({});
+                     };
+                   });
+}
+
+std::vector<std::string> WritebackScheduler::take_deletable_files() {
+  std::vector<ObsoleteFile>& files = state_.get_obsolete_files();
+  const auto deletable_end = files.begin() + static_cast<std::ptrdiff_t>(deletable_file_count_);
+  const auto closed_begin = std::stable_partition(
+      files.begin(), deletable_end, [](const auto& file) { return !file.snapshot.expired(); });
+  std::vector<std::string> names = std::exchange(pending_deletions_, {});
+  std::transform(closed_begin, deletable_end, std::back_inserter(names),
+                 [](ObsoleteFile& file) { return std::move(file.name); });
+  deletable_file_count_ = closed_begin - files.begin();
+  files.erase(closed_begin, deletable_end);
+  return names;
+}
+
+void WritebackScheduler::complete_job(const WritebackJob& job,
+                                      const JournalWriter::Position& position,
+                                      const WritebackOutcome& outcome) {
+  is_job_running_ = false;
+  is_waiting_for_space_ = !outcome.is_written;
+  pending_deletions_.insert(pending_deletions_.end(), job.deletions.begin(), job.deletions.end());
+  if (outcome.is_written) state_.complete_segment_writes(job.writes);
+  if (job.manifest && outcome.is_written) {
+    journal_.release(position);
+    deletable_file_count_ = checkpointed_file_count_;
+  } else if (job.manifest) {
+    request_checkpoint();
+  }
+  update_space(outcome);
+}
+
+void WritebackScheduler::update_space(const WritebackOutcome& outcome) {
+  space_ = outcome.space;
+  headroom_bytes_ = state_.estimate_snapshot_headroom(space_.total_bytes);
+  const bool is_full =
+      !outcome.is_written || !outcome.has_reserve || space_.free_bytes <= headroom_bytes_;
+  if (is_full == std::exchange(is_disk_full_, is_full)) return;
+  if (is_full) {
+    log_warning("the disk is full, refusing appends: {} bytes are free and {} are reserved",
+                space_.free_bytes,
+                headroom_bytes_ + (outcome.has_reserve ? 0 : journal_layout_.size_bytes));
+  } else {
+    log_info("the disk has {} free bytes, accepting appends again", space_.free_bytes);
+  }
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "log/storage/journal_writer.h"
+#include "log/storage/recovery.h"
+
+namespace keelkv::log {
+
+// Decides when to write segments, take a checkpoint and delete files, and keeps track of the free
+// space. Runs on the event loop, with one job on DiskQueue::kWriteback at a time.
+class WritebackScheduler {
+ public:
+  // Receives the result of each job.
+  using JobCallback = std::function<void(Status)>;
+
+  // Takes over recovered.worker. `recovered.state` and `journal` must outlive the scheduler.
+  WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal, DiskExecutor& executor,
+                     JobCallback callback);
+
+  // Starts a job if the journal's use calls for one.
+  void poll();
+
+  // Also retries after a full disk, deletes obsolete files and measures the free space.
+  void tick();
+
+  // The checkpoint starts at the next tick.
+  void request_checkpoint() { is_checkpoint_requested_ = true; }
+
+  // True while appends would use the space of the reserve file or of the next snapshot.
+  bool is_disk_full() const { return is_disk_full_; }
+
+  // Returns a superseded snapshot that still has a handle, or null.
+  SnapshotHandle find_open_snapshot(std::uint64_t index_checksum) const;
+
+  DiskSpace get_space() const { return space_; }
+  std::uint64_t get_headroom_bytes() const { return headroom_bytes_; }
+  std::uint64_t get_checkpoint_count() const { return checkpoint_number_; }
+
+ private:
+  void start_job(bool is_checkpoint);
+  std::vector<std::string> take_deletable_files();
+  void complete_job(const WritebackJob& job, const JournalWriter::Position& position,
+                    const WritebackOutcome& outcome);
+  void update_space(const WritebackOutcome& outcome);
+
+  StorageState& state_;
+  JournalWriter& journal_;
+  const JournalLayout journal_layout_;
+  DiskExecutor& executor_;
+  std::shared_ptr<WritebackWorker> worker_;
+  JobCallback callback_;
+
+  bool is_job_running_ = false;
+  bool is_tick_pending_ = false;
+  bool is_checkpoint_requested_ = false;
+  bool is_waiting_for_space_ = false;
+  std::uint64_t checkpoint_number_ = 0;
+  std::uint64_t last_job_offset_ = 0;  // The journal's offset when the last job began.
+  // This prefix of the state's obsolete files is in neither manifest copy.
+  std::size_t deletable_file_count_ = 0;
+  std::size_t checkpointed_file_count_ = 0;  // The same, once the running checkpoint is durable.
+  std::vector<std::string> pending_deletions_;
+
+  DiskSpace space_;
+  std::uint64_t headroom_bytes_ = 0;
+  bool is_disk_full_ = false;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,96 @@
+#include "log/storage/writeback_worker.h"
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr const char* kReserveName = "reserve";
+
+// Freeing many extents at once stalls the journal's syncs.
+constexpr std::uint64_t kMaxDeletedBytesPerJob = 128 * kMiB;
+
+bool is_disk_full(const Status& status) {
+  return !status && status.error().code == ErrorCode::kNoSpace;
+}
+
+}  // namespace
+
+Result<WritebackOutcome> WritebackWorker::run_job(WritebackJob& job) {
+  KEELKV_RETURN_IF_ERROR(delete_files(job.deletions));
+  Status status = write_job(job);
+  if (is_disk_full(status)) {
+    reach_injection_point("reserve_file_released");
+    KEELKV_RETURN_IF_ERROR(file_system_.remove_file(kReserveName));
+    has_reserve_ = false;
+    status = write_job(job);
+  } else if (status && !has_reserve_) {
+    KEELKV_RETURN_IF_ERROR(create_reserve(job.headroom_bytes));
+  }
+  if (!is_disk_full(status)) KEELKV_RETURN_IF_ERROR(status);
+  KEELKV_ASSIGN_OR_RETURN(const DiskSpace space, file_system_.get_space());
+  return WritebackOutcome{
+      .is_written = status.has_value(), .has_reserve = has_reserve_, .space = space};
+}
+
+Status WritebackWorker::write_job(const WritebackJob& job) {
+  KEELKV_RETURN_IF_ERROR(write_segments(job.writes));
+  return job.manifest ? write_checkpoint(*job.manifest) : Status();
+}
+
+Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) {
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    const SegmentWrite& write = writes[index];
+    auto file = unsynced_files_.find(write.file_name);
+    if (file == unsynced_files_.end()) {
+      KEELKV_ASSIGN_OR_RETURN(auto opened,
+                              file_system_.open_file(write.file_name, {.create = true}));
+      file = unsynced_files_.emplace(write.file_name, std::move(opened)).first;
+    }
+    KEELKV_RETURN_IF_ERROR(file->second->write(write.file_offset, write.bytes));
+    if (index + 1 == writes.size() || writes[index + 1].file_name != write.file_name) {
+      KEELKV_RETURN_IF_ERROR(make_fatal(file->second->start_writeback()));
+    }
+  }
+  return {};
+}
+
+Status WritebackWorker::write_checkpoint(const Manifest& manifest) {
+  for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(make_fatal(file->sync()));
+  unsynced_files_.clear();
+  KEELKV_RETURN_IF_ERROR(make_fatal(file_system_.sync_directory()));
+  reach_injection_point("checkpoint_segments_synced");
+  return manifest_files_.store(manifest);
+}
+
+Status WritebackWorker::delete_files(std::vector<std::string>& names) {
+  for (std::uint64_t budget = kMaxDeletedBytesPerJob; !names.empty(); names.pop_back()) {
+    const auto file = file_system_.open_file(names.back(), {});
+    if (!file && file.error().code == ErrorCode::kNotFound) continue;
+    if (!file) return std::unexpected(file.error());
+    KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->get_size());
+    if (size > budget) return (*file)->truncate(size - budget);
+    budget -= size;
+    KEELKV_RETURN_IF_ERROR(file_system_.remove_file(names.back()));
+    reach_injection_point("obsolete_file_deleted");
+  }
+  return {};
+}
+
+Status WritebackWorker::create_reserve(std::uint64_t headroom_bytes) {
+  const auto allocate = [&]() -> Status {
+    KEELKV_ASSIGN_OR_RETURN(const auto file,
+                            file_system_.open_file(kReserveName, {.create = true}));
+    KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
+    KEELKV_ASSIGN_OR_RETURN(const DiskSpace space, file_system_.get_space());
+    if (size < reserve_bytes_ && size + space.free_bytes < reserve_bytes_ + headroom_bytes)
+      return {};
+    KEELKV_RETURN_IF_ERROR(file->allocate(reserve_bytes_));
+    has_reserve_ = true;
+    return {};
+  };
+  Status status = allocate();
+  return is_disk_full(status) ? Status() : status;
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/storage/manifest.h"
+#include "log/storage/tail_cache.h"
+
+namespace keelkv::log {
+
+struct SegmentWrite {
+  std::string file_name;
+  std::uint64_t file_offset = 0;
+  std::string_view bytes;
+  std::shared_ptr<Chunk> chunk;  // Owns `bytes`. Only the event loop accesses its fields.
+};
+
+struct WritebackJob {
+  std::vector<SegmentWrite> writes;
+  std::optional<Manifest> manifest;    // Set for a checkpoint.
+  std::vector<std::string> deletions;  // Afterwards, the files that are not deleted yet.
+  std::uint64_t headroom_bytes = 0;    // Free space that the reserve file must leave.
+};
+
+struct WritebackOutcome {
+  bool is_written = false;  // False if the disk is full: the writes and manifest must be retried.
+  bool has_reserve = false;
+  DiskSpace space;
+};
+
+// The blocking half of writeback: segment writes, checkpoints and file deletion.
+//
+// A reserve file holds as much space as the journal can make it write. It is deleted when the disk
+// fills, so that the journal can still be recycled for promises and trimmed files can be deleted.
+class WritebackWorker {
+ public:
+  WritebackWorker(FileSystem& file_system, ManifestFiles manifest_files,
+                  std::uint64_t reserve_bytes)
+      : file_system_(file_system),
+        manifest_files_(std::move(manifest_files)),
+        reserve_bytes_(reserve_bytes) {}
+
+  // Any error is fatal.
+  Result<WritebackOutcome> run_job(WritebackJob& job);
+
+ private:
+  Status write_job(const WritebackJob& job);
+  Status write_segments(const std::vector<SegmentWrite>& writes);
+  Status write_checkpoint(const Manifest& manifest);
+  Status delete_files(std::vector<std::string>& names);
+  Status create_reserve(std::uint64_t headroom_bytes);
+
+  FileSystem& file_system_;
+  ManifestFiles manifest_files_;
+  std::uint64_t reserve_bytes_;
+  bool has_reserve_ = false;
+  // Kept open until they are synced: Linux may forget the writeback error of a closed file.
+  std::map<std::string, std::unique_ptr<File>> unsynced_files_;
+};
+
+}  // namespace keelkv::log
