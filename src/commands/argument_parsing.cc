@@ -55,6 +55,11 @@ IndexRange resolve_index_range(std::int64_t start, std::int64_t stop, std::size_
   return {.begin = static_cast<std::size_t>(start), .end = static_cast<std::size_t>(stop + 1)};
 }
 
+IndexRange resolve_string_range(std::int64_t start, std::int64_t stop, std::size_t size) {
+  if (size == 0 || (start < 0 && stop < start)) return {};
+  return resolve_index_range(start, std::max(stop, -static_cast<std::int64_t>(size)), size);
+}
+
 MultiPopArguments parse_multi_pop_arguments(Arguments arguments, std::string_view first_side,
                                             std::string_view second_side) {
   const auto key_count = static_cast<std::size_t>(

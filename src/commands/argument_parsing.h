@@ -61,6 +61,9 @@ struct IndexRange {
 // indexes count from the end.
 IndexRange resolve_index_range(std::int64_t start, std::int64_t stop, std::size_t size);
 
+// The variant of GETRANGE and BITCOUNT, in which a `stop` before the first element selects it.
+IndexRange resolve_string_range(std::int64_t start, std::int64_t stop, std::size_t size);
+
 // The arguments of LMPOP and ZMPOP: numkeys key... side [COUNT count].
 struct MultiPopArguments {
   Arguments keys;

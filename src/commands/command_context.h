@@ -35,7 +35,8 @@ struct CommandContext {
 };
 
 // Runs `spec.handler`, or `spec.session_handler` if that is the one set. Replaces the partial reply
-// of a handler that throws CommandError with the error.
+// of a handler that throws CommandError with the error. Undoes a command whose reply exceeds
+// CommandSettings::max_reply_bytes.
 void execute_command(const CommandSpec& spec, CommandContext& context);
 
 // Runs `spec.session_handler`, with the same error handling.

@@ -132,6 +132,17 @@ struct CommandSpec {
   }
 };
 
+// Builds the rows of one family: `constexpr RowFactory make_row{kStringCategory};`.
+struct RowFactory {
+  std::uint32_t categories = 0;
+
+  constexpr CommandSpec operator()(std::string_view name, int arity, std::uint32_t flags,
+                                   KeySpec keys, CommandHandler handler,
+                                   std::string_view syntax = {}) const {
+    return {name, arity, flags, keys, categories, handler, nullptr, syntax};
+  }
+};
+
 // Returns the indexes of the keys in `arguments`, which satisfy the arity of `spec`. An invalid
 // "numkeys" contributes none; the handler reports it.
 KeyIndexes get_key_indexes(const CommandSpec& spec, Arguments arguments);

@@ -23,6 +23,18 @@ constexpr std::size_t kMaxQuotedBytes = 128;
 std::vector<CommandSpec> collect_family_commands() {
   std::vector<CommandSpec> commands;
   for (const std::span<const CommandSpec> family : {
+           get_bitfield_commands(),
+           get_bitmap_commands(),
+           get_expiry_commands(),
+           get_hash_commands(),
+           get_hash_expiry_commands(),
+           get_hyperloglog_commands(),
+           get_key_commands(),
+           get_lcs_commands(),
+           get_list_commands(),
+           get_set_commands(),
+           get_sort_commands(),
+           get_string_commands(),
            get_introspection_commands(),
        }) {
     commands.insert(commands.end(), family.begin(), family.end());

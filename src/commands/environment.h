@@ -41,6 +41,8 @@ struct CommandSettings {
   std::uint32_t enabled_event_classes = 0;
   // The largest string that APPEND, SETRANGE or SETBIT may produce (proto-max-bulk-len).
   std::size_t max_string_bytes = std::size_t{512} << 20;
+  // A command whose reply would be larger is undone and gets an error.
+  std::size_t max_reply_bytes = std::size_t{1} << 30;
   // A script that runs longer is stopped and undone (lua-time-limit).
   std::chrono::milliseconds script_timeout{1000};
 };

@@ -8,6 +8,18 @@
 
 namespace keelkv::commands {
 
+std::span<const CommandSpec> get_bitfield_commands();
+std::span<const CommandSpec> get_bitmap_commands();
+std::span<const CommandSpec> get_expiry_commands();
+std::span<const CommandSpec> get_hash_commands();
+std::span<const CommandSpec> get_hash_expiry_commands();
+std::span<const CommandSpec> get_hyperloglog_commands();
+std::span<const CommandSpec> get_key_commands();
+std::span<const CommandSpec> get_lcs_commands();
+std::span<const CommandSpec> get_list_commands();
+std::span<const CommandSpec> get_set_commands();
+std::span<const CommandSpec> get_sort_commands();
+std::span<const CommandSpec> get_string_commands();
 std::span<const CommandSpec> get_introspection_commands();
 
 }  // namespace keelkv::commands

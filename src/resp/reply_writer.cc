@@ -51,6 +51,8 @@ void ReplyWriter::insert_map_header(std::size_t position, std::size_t pair_count
   insert_header(position, is_resp3() ? '%' : '*', is_resp3() ? pair_count : 2 * pair_count);
 }
 
+void ReplyWriter::throw_limit_error() { throw ReplyLimitError(); }
+
 void ReplyWriter::write_line(char type, std::string_view text) {
   append_with(1 + text.size() + 2, [=](char* output) {
     *output++ = type;
@@ -62,7 +64,7 @@ void ReplyWriter::write_line(char type, std::string_view text) {
 void ReplyWriter::insert_header(std::size_t position, char type, std::size_t count) {
   std::array<char, kMaxHeaderBytes> header;
   char* const end = encode_header(header.data(), type, static_cast<std::int64_t>(count));
-  buffer_->insert(position, std::string_view(header.data(), end));
+  insert_raw(position, std::string_view(header.data(), end));
 }
 
 }  // namespace keelkv::resp

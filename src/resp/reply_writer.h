@@ -4,13 +4,18 @@
 #include <concepts>
 #include <cstdint>
 #include <cstring>
+#include <exception>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace keelkv::resp {
 
 enum class Protocol : std::uint8_t { kResp2 = 2, kResp3 = 3 };
+
+// Thrown by a ReplyWriter instead of growing its buffer past set_position_limit().
+struct ReplyLimitError : std::exception {};
 
 // Appends RESP values to a buffer that the caller owns. With Protocol::kResp2, each RESP3 type is
 // written as its RESP2 equivalent. An aggregate is a header followed by its elements.
@@ -78,6 +83,9 @@ class ReplyWriter {
   void insert_array_header(std::size_t position, std::size_t element_count);
   void insert_set_header(std::size_t position, std::size_t element_count);
   void insert_map_header(std::size_t position, std::size_t pair_count);
+  void insert_raw(std::size_t position, std::string_view bytes) {
+    buffer_->insert(position, bytes);
+  }
 
   // `bytes` must be valid RESP.
   void write_raw(std::string_view bytes) {
@@ -88,6 +96,10 @@ class ReplyWriter {
   }
 
   std::size_t get_position() const { return buffer_->size(); }
+  // Returns the previous limit. Initially there is none.
+  std::size_t set_position_limit(std::size_t limit) {
+    return std::exchange(position_limit_, limit);
+  }
   // Discards the bytes after `position`.
   void truncate(std::size_t position) { buffer_->resize(position); }
   // Returns the bytes after `position`. Valid until the next write.
@@ -118,6 +130,8 @@ class ReplyWriter {
   template <typename Encoder>
   void append_with(std::size_t max_bytes, Encoder encode) {
     const std::size_t old_size = buffer_->size();
+    if (old_size + max_bytes > position_limit_) [[unlikely]]
+      throw_limit_error();
     buffer_->resize_and_overwrite(old_size + max_bytes, [&](char* data, std::size_t /*size*/) {
       return static_cast<std::size_t>(encode(data + old_size) - data);
     });
@@ -129,11 +143,13 @@ class ReplyWriter {
   void write_count(char type, std::size_t count) {
     write_header(type, static_cast<std::int64_t>(count));
   }
+  [[noreturn, gnu::cold]] static void throw_limit_error();
   void write_line(char type, std::string_view text);
   void insert_header(std::size_t position, char type, std::size_t count);
 
   std::string* buffer_;
   Protocol protocol_;
+  std::size_t position_limit_ = SIZE_MAX;
 };
 
 }  // namespace keelkv::resp

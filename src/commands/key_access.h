@@ -1,0 +1,66 @@
+// Type-checked lookups. Each throws WRONGTYPE if the key exists with another type.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "commands/command_context.h"
+#include "commands/command_error.h"
+#include "store/transaction.h"
+#include "store/types/hash.h"
+
+namespace keelkv::commands {
+
+using store::Key;
+using store::kNoDeadline;
+using store::ValueType;
+
+inline Key open_key(CommandContext& context, std::string_view name, ValueType type) {
+  Key key = context.transaction.open(name);
+  if (key.has_other_type(type)) throw_wrong_type_error();
+  return key;
+}
+
+// Opens the key at argument index 1.
+inline Key open_first_key(CommandContext& context, ValueType type) {
+  return open_key(context, context.arguments[1], type);
+}
+
+// Returns the first of `names` that holds a value of `type`, for commands that pop from several
+// keys. A blocked command ignores keys that were given another type while it waited.
+inline std::optional<Key> find_first_existing_key(CommandContext& context, Arguments names,
+                                                  ValueType type) {
+  for (const std::string_view name : names) {
+    Key key = context.transaction.open(name);
+    if (key.get_type() == type) return key;
+    if (key.exists() && !context.environment.is_blocking_retry()) throw_wrong_type_error();
+  }
+  return std::nullopt;
+}
+
+// `key` is a hash or is missing.
+inline std::optional<store::HashField> find_field(const Key& key, std::string_view name) {
+  return key.exists() ? key.get_hash()->find(name) : std::nullopt;
+}
+
+template <typename View>
+View check_view_type(View view) {
+  if (view.has_wrong_type()) throw_wrong_type_error();
+  return view;
+}
+
+// Reports `event`, and then "del" if it removed the key's last element.
+inline void notify_removal(CommandContext& context, EventClass event_class, std::string_view event,
+                           const Key& key) {
+  context.notify_event(event_class, event, key.get_name());
+  if (!key.exists()) context.notify_event(kGenericEvent, "del", key.get_name());
+}
+
+// Deletes `key` and reports "del". Returns whether it existed.
+inline bool delete_key_and_notify(CommandContext& context, Key& key) {
+  if (!context.transaction.delete_key(key)) return false;
+  context.notify_event(kGenericEvent, "del", key.get_name());
+  return true;
+}
+
+}  // namespace keelkv::commands

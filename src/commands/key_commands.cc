@@ -1,0 +1,240 @@
+// Commands for keys of any type and for the whole keyspace.
+#include <limits>
+#include <vector>
+
+#include "commands/argument_parsing.h"
+#include "commands/families.h"
+#include "commands/help.h"
+#include "commands/key_access.h"
+#include "commands/scan.h"
+#include "store/types/hash.h"
+#include "store/types/list.h"
+#include "store/types/set.h"
+#include "store/types/sorted_set.h"
+
+namespace keelkv::commands {
+namespace {
+
+constexpr std::size_t kKeysBatchSize = 1024;
+
+void execute_del(CommandContext& context) {
+  std::size_t deleted_count = 0;
+  for (const std::string_view name : context.arguments.subspan(1)) {
+    Key key = context.transaction.open(name);
+    if (delete_key_and_notify(context, key)) ++deleted_count;
+  }
+  context.reply.write_integer(deleted_count);
+}
+
+void execute_exists(CommandContext& context) {
+  std::size_t existing_count = 0;
+  for (const std::string_view name : context.arguments.subspan(1)) {
+    // A view reports existence for every type, without waiting for an uncommitted write.
+    if (context.transaction.open_string(name).exists()) ++existing_count;
+  }
+  context.reply.write_integer(existing_count);
+}
+
+void execute_type(CommandContext& context) {
+  context.reply.write_simple_string(
+      get_type_name(context.transaction.open(context.arguments[1]).get_type()));
+}
+
+// Returns whether the key was renamed.
+bool rename_first_key(CommandContext& context, bool replaces_destination) {
+  Key source = context.transaction.open(context.arguments[1]);
+  if (!source.exists()) throw_no_such_key_error();
+  if (context.arguments[1] == context.arguments[2]) return false;
+  Key destination = context.transaction.open(context.arguments[2]);
+  if (destination.exists() && !replaces_destination) return false;
+  context.transaction.rename_key(source, destination);
+  context.notify_event(kGenericEvent, "rename_from", context.arguments[1]);
+  context.notify_event(kGenericEvent, "rename_to", context.arguments[2]);
+  return true;
+}
+
+void execute_rename(CommandContext& context) {
+  rename_first_key(context, true);
+  context.reply.write_ok();
+}
+
+void execute_renamenx(CommandContext& context) {
+  context.reply.write_integer(rename_first_key(context, false));
+}
+
+// Only database 0 exists.
+void check_database_index(std::string_view argument) {
+  using Limits = std::numeric_limits<int>;
+  if (parse_integer_in_range(argument, Limits::min(), Limits::max()) != 0) {
+    throw_error("ERR DB index is out of range");
+  }
+}
+
+[[noreturn]] void throw_same_object_error() {
+  throw_error("ERR source and destination objects are the same");
+}
+
+void execute_copy(CommandContext& context) {
+  bool replaces_destination = false;
+  for (ArgumentReader reader(context.arguments, 3); reader.has_next();) {
+    if (reader.accept_keyword("replace")) {
+      replaces_destination = true;
+    } else if (reader.accept_keyword("db", 1)) {
+      check_database_index(reader.read_next());
+    } else {
+      throw_syntax_error();
+    }
+  }
+  if (context.arguments[1] == context.arguments[2]) throw_same_object_error();
+  const Key source = context.transaction.open(context.arguments[1]);
+  Key destination = context.transaction.open(context.arguments[2]);
+  const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());
+  if (is_allowed) {
+    context.transaction.copy_key(source, destination);
+    context.notify_event(kGenericEvent, "copy_to", destination.get_name());
+  }
+  context.reply.write_integer(is_allowed);
+}
+
+void execute_move(CommandContext& context) {
+  check_database_index(context.arguments[2]);
+  throw_same_object_error();
+}
+
+void execute_swapdb(CommandContext& /*context*/) {
+  throw_error("ERR SWAPDB is not allowed in cluster mode");
+}
+
+// Writes the matching keys of one scan step, adds their number to `key_count` and returns the next
+// cursor.
+std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
+                                 const ScanOptions& options, std::size_t& key_count) {
+  std::vector<store::ScannedKey> keys;
+  cursor = context.transaction.scan_keys(
+      cursor, options.count, keys,
+      options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
+  for (const store::ScannedKey& key : keys) {
+    if (options.type.value_or(key.type) == key.type && options.matches_pattern(key.name)) {
+      context.reply.write_bulk_string(key.name);
+      ++key_count;
+    }
+  }
+  return cursor;
+}
+
+void execute_scan(CommandContext& context) {
+  const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
+  const ScanOptions options = parse_scan_options(context.arguments.subspan(2), ValueType::kNone);
+  const std::size_t position = context.reply.get_position();
+  std::size_t key_count = 0;
+  const std::uint64_t next_cursor = write_scanned_keys(context, cursor, options, key_count);
+  insert_scan_header(context.reply, position, next_cursor, key_count);
+}
+
+void execute_keys(CommandContext& context) {
+  const ScanOptions options{.count = kKeysBatchSize, .pattern = context.arguments[1]};
+  const std::size_t position = context.reply.get_position();
+  std::size_t key_count = 0;
+  std::uint64_t cursor = 0;
+  do {
+    cursor = write_scanned_keys(context, cursor, options, key_count);
+  } while (cursor != 0);
+  context.reply.insert_array_header(position, key_count);
+}
+
+void execute_randomkey(CommandContext& context) {
+  context.reply.write_bulk_string_or_null(context.transaction.find_random_key());
+}
+
+void execute_dbsize(CommandContext& context) {
+  context.reply.write_integer(context.transaction.count_keys());
+}
+
+void execute_flushall(CommandContext& context) {
+  ArgumentReader reader(context.arguments, 1);
+  if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
+  reader.expect_end();
+  context.transaction.delete_all_keys();
+  context.reply.write_ok();
+}
+
+// Returns the name of the closest Valkey encoding.
+std::string_view get_encoding_name(const Key& key) {
+  constexpr std::size_t kMaxEmbeddedBytes = 44;
+  switch (key.get_type()) {
+    case ValueType::kString:
+      if (resp::parse_int64(key.get_string())) return "int";
+      return key.get_string().size() <= kMaxEmbeddedBytes ? "embstr" : "raw";
+    case ValueType::kList:
+      return key.get_list()->is_packed() ? "listpack" : "quicklist";
+    case ValueType::kSet:
+      return key.get_set()->is_packed() ? "listpack" : "hashtable";
+    case ValueType::kSortedSet:
+      return key.get_sorted_set()->is_packed() ? "listpack" : "skiplist";
+    case ValueType::kHash:
+      return key.get_hash()->is_packed() ? "listpack" : "hashtable";
+    default:
+      return "stream";
+  }
+}
+
+void execute_object_encoding(CommandContext& context) {
+  const Key key = context.transaction.open(context.arguments[2]);
+  key.exists() ? context.reply.write_bulk_string(get_encoding_name(key))
+               : context.reply.write_null();
+}
+
+// Keys are never evicted or shared, so access times, frequencies and references are not tracked.
+template <int kValue>
+void execute_object_constant(CommandContext& context) {
+  const Key key = context.transaction.open(context.arguments[2]);
+  key.exists() ? context.reply.write_integer(kValue) : context.reply.write_null();
+}
+
+void execute_memory_usage(CommandContext& context) {
+  ArgumentReader reader(context.arguments, 3);
+  while (reader.accept_keyword("samples", 1)) {
+    if (reader.read_integer() < 0) throw_syntax_error();
+  }
+  reader.expect_end();
+  const Key key = context.transaction.open(context.arguments[2]);
+  key.exists() ? context.reply.write_integer(key.get_memory_bytes()) : context.reply.write_null();
+}
+
+constexpr RowFactory make_row{kKeyspaceCategory};
+constexpr RowFactory make_dangerous_row{kKeyspaceCategory | kDangerousCategory};
+
+constexpr CommandSpec kCommands[] = {
+    make_row("copy", -3, kWrite | kDenyOom, kTwoKeys, execute_copy,
+             "source destination [DB 0] [REPLACE]"),
+    make_row("dbsize", 1, kReadOnly | kFast, kNoKeys, execute_dbsize),
+    make_row("del", -2, kWrite, kAllKeys, execute_del, "key ..."),
+    make_row("exists", -2, kReadOnly | kFast, kAllKeys, execute_exists, "key ..."),
+    make_dangerous_row("flushall", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]"),
+    make_dangerous_row("flushdb", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]"),
+    make_dangerous_row("keys", 2, kReadOnly, kNoKeys, execute_keys, "pattern"),
+    make_row("memory|usage", -3, kReadOnly, kSubcommandKey, execute_memory_usage,
+             "key [SAMPLES count]"),
+    make_help_command("memory|help", kKeyspaceCategory),
+    make_row("move", 3, kWrite | kFast, kOneKey, execute_move, "key db"),
+    make_row("object|encoding", 3, kReadOnly, kSubcommandKey, execute_object_encoding, "key"),
+    make_row("object|freq", 3, kReadOnly, kSubcommandKey, execute_object_constant<0>, "key"),
+    make_row("object|idletime", 3, kReadOnly, kSubcommandKey, execute_object_constant<0>, "key"),
+    make_row("object|refcount", 3, kReadOnly, kSubcommandKey, execute_object_constant<1>, "key"),
+    make_help_command("object|help", kKeyspaceCategory),
+    make_row("randomkey", 1, kReadOnly, kNoKeys, execute_randomkey),
+    make_row("rename", 3, kWrite, kTwoKeys, execute_rename, "key newkey"),
+    make_row("renamenx", 3, kWrite | kFast, kTwoKeys, execute_renamenx, "key newkey"),
+    make_row("scan", -2, kReadOnly, kNoKeys, execute_scan,
+             "cursor [MATCH pattern] [COUNT count] [TYPE type]"),
+    make_dangerous_row("swapdb", 3, kWrite | kFast, kNoKeys, execute_swapdb, "index1 index2"),
+    make_row("touch", -2, kReadOnly | kFast, kAllKeys, execute_exists, "key ..."),
+    make_row("type", 2, kReadOnly | kFast, kOneKey, execute_type, "key"),
+    make_row("unlink", -2, kWrite | kFast, kAllKeys, execute_del, "key ..."),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_key_commands() { return kCommands; }
+
+}  // namespace keelkv::commands

@@ -1,0 +1,56 @@
+// The arguments and reply shared by SCAN, HSCAN, SSCAN and ZSCAN.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/glob.h"
+#include "base/slot.h"
+#include "commands/key_access.h"
+
+namespace keelkv::commands {
+
+struct ScanOptions {
+  std::size_t count = 10;
+  std::optional<std::string_view> pattern;
+  // TYPE, for SCAN.
+  std::optional<ValueType> type;
+  // NOVALUES for HSCAN, NOSCORES for ZSCAN.
+  bool omits_values = false;
+
+  bool matches_pattern(std::string_view name) const {
+    return !pattern || match_glob(*pattern, name);
+  }
+};
+
+std::uint64_t parse_scan_cursor(std::string_view argument);
+
+// `options` are the arguments after the cursor. `scanned_type` is kNone for the keyspace.
+ScanOptions parse_scan_options(Arguments options, ValueType scanned_type);
+
+// Completes a reply whose `element_count` elements were written since `position`.
+void insert_scan_header(resp::ReplyWriter& reply, std::size_t position, std::uint64_t next_cursor,
+                        std::size_t element_count);
+
+// Executes HSCAN, SSCAN or ZSCAN. `scan(key, cursor, options, element_count)` writes the elements
+// of an existing key, adds their number to `element_count` and returns the next cursor.
+template <typename Scanner>
+void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
+  std::uint64_t cursor = parse_scan_cursor(context.arguments[2]);
+  const Key key = open_first_key(context, type);
+  const std::size_t position = context.reply.get_position();
+  std::size_t element_count = 0;
+  cursor = key.exists() ? scan(key, cursor, parse_scan_options(context.arguments.subspan(3), type),
+                               element_count)
+                        : 0;
+  insert_scan_header(context.reply, position, cursor, element_count);
+}
+
+// Returns the slot of every key that matches the glob `pattern`, if a literal hash tag fixes it.
+std::optional<Slot> find_pattern_slot(std::string_view pattern);
+
+// The name that TYPE returns.
+std::string_view get_type_name(ValueType type);
+
+}  // namespace keelkv::commands
