@@ -28,11 +28,6 @@ class KeyObserver {
   virtual void on_hash_fields_expired(std::string_view name, bool is_key_deleted) = 0;
 };
 
-struct DatabaseOptions {
-  // Keep it secret from clients. SCAN cursors remain valid between copies with the same seed.
-  std::uint64_t hash_seed = 0;
-};
-
 // Includes uncommitted writes, so a reply built from it needs Transaction::depend_on_all_writes().
 struct DatabaseStatistics {
   std::uint64_t key_count = 0;
@@ -47,7 +42,7 @@ struct DatabaseStatistics {
 // methods that change state require that none is.
 class Database {
  public:
-  explicit Database(const DatabaseOptions& options = {});
+  Database();
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   // Frees everything synchronously: destroy a large database on a background thread.
@@ -70,12 +65,20 @@ class Database {
   // Faster, because it prefetches the keys.
   Status apply_records(std::span<const std::string_view> records);
 
+  // Applies one section of a SnapshotWriter. The sections of a lane must be loaded in order.
+  Status load_snapshot_section(std::string_view effects);
+  // Moves all data of `other` here. No slot may have keys in both, as with the lanes of a snapshot.
+  void absorb(Database& other);
+
   // Starts loading the table slots and entries of keys that are about to be opened. Best with 8 to
   // 32 names.
   void prefetch(std::span<const std::string_view> names) const;
 
   // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;
+
+  // Keeps expire_keys() away from `slots`, whose contents must stay equal to another shard's.
+  void set_frozen_slots(const SlotSet& slots);
 
   // A step frees deleted values for at most about 100 microseconds.
   bool has_background_work() const;
@@ -86,7 +89,7 @@ class Database {
   DatabaseStatistics get_statistics() const;
 
   // A checksum of all keys, values and deadlines, including uncommitted writes and the hidden
-  // keyspaces. Independent of insertion order, encodings and hash_seed. Constant time.
+  // keyspaces. Independent of insertion order, encodings and hash seed. Constant time.
   std::uint64_t get_digest() const;
   // Covers the keys and tokens of `slots`.
   std::uint64_t get_digest(const SlotSet& slots) const;

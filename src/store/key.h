@@ -12,7 +12,6 @@ class Hash;
 class List;
 class Set;
 class SortedSet;
-class Stream;
 
 // Names one hash table: the clients' keys of a slot, the tokens of a slot, or the shard's metadata.
 using TableId = std::uint16_t;
@@ -56,7 +55,8 @@ class Key {
   const List* get_list() const;
   const Set* get_set() const;
   const SortedSet* get_sorted_set() const;
-  const Stream* get_stream() const;
+  // The encoded records of a stream; see types/stream.h.
+  const SortedSet* get_stream() const;
 
   // Returns the bytes allocated for the key and its value, or 0 for a missing key.
   std::size_t get_memory_bytes() const;

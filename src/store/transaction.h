@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,7 +19,11 @@
 
 namespace keelkv::store {
 
+class EffectReader;
+class Value;
 struct DatabaseState;
+struct KeyedEffect;
+struct UndoRecord;
 
 enum class TransactionMode : std::uint8_t {
   // On a primary: reads see uncommitted writes and depend on them. Lookups delete expired keys.
@@ -126,7 +131,7 @@ class Transaction {
   void put_list(Key& key, List&& list, UnixMilliseconds deadline = kNoDeadline);
   void put_set(Key& key, Set&& set, UnixMilliseconds deadline = kNoDeadline);
   void put_sorted_set(Key& key, SortedSet&& sorted_set, UnixMilliseconds deadline = kNoDeadline);
-  void put_stream(Key& key, Stream&& stream, UnixMilliseconds deadline = kNoDeadline);
+  void put_stream(Key& key, SortedSet&& records, UnixMilliseconds deadline = kNoDeadline);
 
   // --- Strings ---
 
@@ -150,9 +155,11 @@ class Transaction {
   bool add_member(Key& key, std::string_view member);
   bool remove_member(Key& key, std::string_view member);
 
-  // --- Sorted sets ---
+  // --- Sorted sets, and the records of streams ---
 
-  // Returns the previous score. `score` is not NaN.
+  // Replaces a value of any type with a stream that has no records.
+  void create_stream(Key& key);
+  // Returns the previous score. `score` is not NaN; -0 is stored as 0.
   std::optional<double> set_score(Key& key, std::string_view member, double score);
   // Returns whether the member existed.
   bool remove_score(Key& key, std::string_view member);
@@ -191,8 +198,45 @@ class Transaction {
  private:
   friend class Database;
 
+  void reset(const TransactionOptions& options);
+
+  Key find(const KeyLocation& location) const;
+  Key open(const KeyLocation& location);
+  void add_dependency(Lsn lsn);
+  void switch_to_latest();
+  void delete_if_expired(Key& key, std::size_t max_field_count);
+  void delete_expired_fields(Key& key, std::size_t max_field_count);
+
+  const Entry* open_view(std::string_view name, ValueType type, ViewBase& view);
+  std::optional<const Entry*> find_committed(const UndoRecord& newest, std::string_view name);
+  bool collect_field_changes(const Entry& entry);
+
+  void prepare_write(Key& key);
+  template <typename AnyEffect>
+  void log_effect(const Key& key, AnyEffect& effect);
+  void notify_change(const Key& key) const;
+  void replace_entry(Key& key, Entry* new_entry);
+  void create_value(Key& key, ValueType type, std::size_t expected_size);
+  void put_value(Key& key, std::unique_ptr<Value> value, UnixMilliseconds deadline);
+  void clear_tables(TableId first, TableId last);
+  template <typename AnyChange>
+  auto change_value(Key& key, ValueType type, AnyChange change);
+
+  Status replay(std::string_view effects, bool is_snapshot);
+  Status apply_effects(std::string_view effects, bool is_snapshot);
+  bool execute_effect(Key& key, const KeyedEffect& keyed);
+  bool load_scores(Key& key, EffectReader& reader);
+
   DatabaseState& state_;
   TransactionOptions options_;
+  Lsn dependency_lsn_ = 0;
+  // The newest uncommitted write, and the end of the undo log, when the transaction began.
+  Lsn previous_lsn_ = 0;
+  std::uint64_t first_undo_sequence_ = 0;
+  // Applying committed records, which need neither effects nor undo records.
+  bool is_replaying_ = false;
+  bool has_read_old_version_ = false;
+  bool must_retry_ = false;
 };
 
 }  // namespace keelkv::store

@@ -26,6 +26,7 @@ class ViewBase {
 
   ValueType type_ = ValueType::kNone;
   bool has_wrong_type_ = false;
+  bool has_changes_ = false;
 };
 
 class StringView : public ViewBase {

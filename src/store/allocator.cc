@@ -1,0 +1,65 @@
+#include "store/allocator.h"
+
+namespace keelkv::store {
+namespace {
+
+// Budgets count calls of free().
+constexpr std::size_t kImmediateBudget = 64;
+constexpr std::size_t kStepBudget = 1024;
+
+}  // namespace
+
+Allocator::~Allocator() {
+  while (get_pending_count() > 0) run_step();
+}
+
+void Allocator::adopt_all(Allocator& other) {
+  while (other.get_pending_count() > 0) other.run_step();
+  memory_bytes_ += std::exchange(other.memory_bytes_, 0);
+}
+
+void Allocator::release(Value& value) {
+  if (!value.remove_reference()) return;
+  PendingValue pending{std::unique_ptr<Value>(&value), value.get_memory_bytes()};
+  if (std::size_t budget = kImmediateBudget; value.release_memory(budget)) {
+    memory_bytes_ -= pending.memory_bytes;
+  } else {
+    values_.push_back(std::move(pending));
+  }
+}
+
+void Allocator::release(DetachedTables tables) {
+  for (auto& [id, table] : tables) tables_.push_back(std::move(table.keys));
+}
+
+void Allocator::count_tables(const DetachedTables& tables, std::int64_t sign) {
+  for (const auto& [id, table] : tables) memory_bytes_ += sign * table.keys.get_memory_bytes();
+}
+
+// Returns the number of released entries.
+std::size_t Allocator::release_next_segment() {
+  KeyTable& table = tables_.front();
+  std::vector<Entry*> entries;
+  memory_bytes_ -= table.get_memory_bytes();
+  const std::optional<std::uint64_t> next = table.release_segment(table_position_, entries);
+  table_position_ = next.value_or(0);
+  if (next) {
+    memory_bytes_ += table.get_memory_bytes();
+  } else {
+    tables_.pop_front();
+  }
+  for (Entry* entry : entries) release(entry);
+  return entries.size();
+}
+
+void Allocator::run_step() {
+  std::size_t budget = kStepBudget;
+  while (budget > 0 && !values_.empty()) {
+    if (!values_.front().value->release_memory(budget)) return;
+    memory_bytes_ -= values_.front().memory_bytes;
+    values_.pop_front();
+  }
+  while (budget > 0 && !tables_.empty()) budget -= std::min(budget, release_next_segment() + 1);
+}
+
+}  // namespace keelkv::store

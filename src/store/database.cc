@@ -1,0 +1,106 @@
+#include "store/database.h"
+
+#include <array>
+
+#include "base/check.h"
+#include "store/database_state.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kReplayBatchSize = 32;
+
+}  // namespace
+
+Database::Database() : state_(std::make_unique<DatabaseState>()), transaction_(*state_) {}
+
+Database::~Database() = default;
+
+void Database::set_observer(KeyObserver* observer) { state_->observer = observer; }
+
+Transaction& Database::begin(const TransactionOptions& options) {
+  transaction_.reset(options);
+  return transaction_;
+}
+
+void Database::mark_committed(Lsn lsn) {
+  UndoLog& undo_log = state_->undo_log;
+  while (!undo_log.is_empty() && undo_log.get_oldest().lsn <= lsn) state_->commit_oldest();
+  undo_log.compact();
+}
+
+void Database::roll_back_to(Lsn lsn) {
+  UndoLog& undo_log = state_->undo_log;
+  while (!undo_log.is_empty() && undo_log.get_newest().lsn > lsn) state_->undo_newest();
+  undo_log.compact();
+}
+
+Status Database::apply_record(std::string_view effects) {
+  return transaction_.replay(effects, /*is_snapshot=*/false);
+}
+
+Status Database::apply_records(std::span<const std::string_view> records) {
+  while (!records.empty()) {
+    const auto batch = records.first(std::min(records.size(), kReplayBatchSize));
+    records = records.subspan(batch.size());
+    std::array<std::string_view, kReplayBatchSize> names;
+    std::size_t name_count = 0;
+    for (const std::string_view effects : batch) {
+      if (const auto name = peek_first_name(effects)) names[name_count++] = *name;
+    }
+    if (name_count > 1) prefetch({names.data(), name_count});
+    for (const std::string_view effects : batch) KEELKV_RETURN_IF_ERROR(apply_record(effects));
+  }
+  return {};
+}
+
+Status Database::load_snapshot_section(std::string_view effects) {
+  return transaction_.replay(effects, /*is_snapshot=*/true);
+}
+
+void Database::absorb(Database& other) {
+  KEELKV_CHECK(other.state_->undo_log.is_empty() && other.state_->listeners.empty());
+  DetachedTables tables = other.state_->detach_tables(0, kTableCount - 1);
+  state_->allocator.adopt_all(other.state_->allocator);
+  state_->attach_tables(std::move(tables));
+}
+
+void Database::prefetch(std::span<const std::string_view> names) const {
+  state_->keyspace.prefetch(names);
+}
+
+bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {
+  return state_->keyspace.may_have_expired_keys(now_ms);
+}
+
+void Database::set_frozen_slots(const SlotSet& slots) { state_->keyspace.set_frozen_slots(slots); }
+
+bool Database::has_background_work() const { return state_->allocator.get_pending_count() > 0; }
+
+void Database::run_background_step() { state_->allocator.run_step(); }
+
+std::size_t Database::get_memory_bytes() const {
+  return state_->keyspace.get_memory_bytes() + state_->allocator.get_memory_bytes() +
+         state_->undo_log.get_memory_bytes();
+}
+
+DatabaseStatistics Database::get_statistics() const {
+  return {.key_count = state_->keyspace.get_key_count(),
+          .key_with_deadline_count = state_->keyspace.get_deadline_count(),
+          .expired_key_count = state_->expired_key_count,
+          .expired_field_count = state_->expired_field_count,
+          .pending_free_count = state_->allocator.get_pending_count()};
+}
+
+std::uint64_t Database::get_digest() const { return state_->keyspace.get_digest(); }
+
+std::uint64_t Database::get_digest(const SlotSet& slots) const {
+  std::uint64_t digest = 0;
+  for (std::size_t id = 0; id < kMetadataTable; ++id) {
+    const Table* table = state_->keyspace.find_table(id);
+    if (table != nullptr && slots[id % kSlotCount]) digest += table->digest;
+  }
+  return digest;
+}
+
+}  // namespace keelkv::store

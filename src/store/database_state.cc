@@ -1,0 +1,79 @@
+#include "store/database_state.h"
+
+#include "base/check.h"
+
+namespace keelkv::store {
+namespace {
+
+void apply_inverse(DatabaseState& state, const KeyLocation& location, const UndoRecord& record) {
+  EffectReader reader(state.undo_log.get_inverse(record));
+  for (KeyedEffect next; reader.read_next(next);) {
+    std::visit(
+        [&]<typename AnyEffect>(const AnyEffect& change) {
+          if constexpr (Change<AnyEffect>) {
+            state.change_value(location, *record.entry, change, nullptr);
+          }
+        },
+        next.effect);
+  }
+  KEELKV_CHECK(reader.get_status().has_value());
+}
+
+}  // namespace
+
+DatabaseState::~DatabaseState() {
+  for (MutationListener* listener : std::exchange(listeners, {})) {
+    listener->before_database_destruction();
+  }
+  while (!undo_log.is_empty()) commit_oldest();
+  allocator.release(detach_tables(0, kTableCount - 1));
+}
+
+DetachedTables DatabaseState::detach_tables(TableId first, TableId last) {
+  DetachedTables tables = keyspace.detach(first, last);
+  for (MutationListener* listener : listeners) listener->before_tables_change(tables);
+  allocator.count_tables(tables, 1);
+  return tables;
+}
+
+void DatabaseState::attach_tables(DetachedTables tables) {
+  for (MutationListener* listener : listeners) listener->before_tables_change(tables);
+  allocator.count_tables(tables, -1);
+  keyspace.attach(std::move(tables));
+}
+
+void DatabaseState::commit_oldest() {
+  const UndoRecord& record = undo_log.get_oldest();
+  if (record.kind == UndoRecord::Kind::kReplaceEntry) {
+    if (record.old_entry != nullptr) allocator.release(record.old_entry);
+  } else if (record.kind == UndoRecord::Kind::kClearTables) {
+    allocator.release(std::move(*std::unique_ptr<DetachedTables>(record.tables)));
+  }
+  undo_log.pop_oldest();
+}
+
+void DatabaseState::undo_newest() {
+  const UndoRecord& record = undo_log.get_newest();
+  for (MutationListener* listener : listeners) listener->before_undo(undo_log.get_end_sequence() - 1);
+  const auto get_location = [&record] {
+    return KeyLocation{.name = record.get_name(), .hash = record.hash, .table = record.table};
+  };
+  switch (record.kind) {
+    case UndoRecord::Kind::kReplaceEntry:
+      replace_entry(get_location(), record.entry, record.old_entry);
+      if (record.entry != nullptr) allocator.release(record.entry);
+      break;
+    case UndoRecord::Kind::kSetDeadline:
+      set_deadline(get_location(), *record.entry, record.old_deadline);
+      break;
+    case UndoRecord::Kind::kChangeValue:
+      apply_inverse(*this, get_location(), record);
+      break;
+    case UndoRecord::Kind::kClearTables:
+      attach_tables(std::move(*std::unique_ptr<DetachedTables>(record.tables)));
+      break;
+  }
+  undo_log.pop_newest();
+}
+
+}  // namespace keelkv::store

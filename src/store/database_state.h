@@ -1,0 +1,100 @@
+// The parts of a Database, and the mutations that transactions, replay and undo share. Internal to
+// this directory.
+#pragma once
+
+#include <vector>
+
+#include "store/allocator.h"
+#include "store/database.h"
+#include "store/effects.h"
+#include "store/keyspace.h"
+#include "store/undo_log.h"
+#include "store/value.h"
+
+namespace keelkv::store {
+
+// Sees each mutation before it happens, in order to keep a snapshot at one point in time.
+class MutationListener {
+ public:
+  virtual ~MutationListener() = default;
+
+  // `entry` is the key's current entry, or null.
+  virtual void before_key_change(const KeyLocation& location, const Entry* entry) = 0;
+  // Follows before_key_change(), and only for values that are captured.
+  virtual void before_value_change(const Value& value, const Effect& change) = 0;
+  virtual void before_tables_change(const DetachedTables& tables) = 0;
+  virtual void before_undo(std::uint64_t undo_sequence) = 0;
+  virtual void before_database_destruction() = 0;
+};
+
+struct DatabaseState {
+  DatabaseState() = default;
+  DatabaseState(const DatabaseState&) = delete;
+  DatabaseState& operator=(const DatabaseState&) = delete;
+  ~DatabaseState();
+
+  void announce_key_change(const KeyLocation& location, const Entry* entry) const {
+    for (MutationListener* listener : listeners) listener->before_key_change(location, entry);
+  }
+
+  // The caller takes over `old_entry`.
+  void replace_entry(const KeyLocation& location, Entry* old_entry, Entry* new_entry) {
+    announce_key_change(location, old_entry);
+    keyspace.exchange(location, old_entry, new_entry);
+  }
+
+  void set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline) {
+    announce_key_change(location, &entry);
+    keyspace.set_deadline(location, entry, deadline);
+  }
+
+  template <Change AnyChange>
+  Value::Outcome change_value(const KeyLocation& location, Entry& entry, const AnyChange& change,
+                              EffectWriter* inverse);
+
+  DetachedTables detach_tables(TableId first, TableId last);
+  void attach_tables(DetachedTables tables);
+
+  void commit_oldest();
+  void undo_newest();
+
+  Keyspace keyspace;
+  Allocator allocator;
+  UndoLog undo_log;
+  // Of the current transaction.
+  EffectWriter effects;
+  std::vector<MutationListener*> listeners;
+  KeyObserver* observer = nullptr;
+
+  // Storage for the views of the current transaction.
+  std::vector<const UndoRecord*> value_changes;
+  std::vector<FieldChange> field_changes;
+  std::vector<ScoreChange> score_changes;
+
+  std::uint64_t random_state = 0;
+  std::uint64_t expired_key_count = 0;
+  std::uint64_t expired_field_count = 0;
+};
+
+template <Change AnyChange>
+Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& entry,
+                                           const AnyChange& change, EffectWriter* inverse) {
+  Value& value = *entry.get_value();
+  announce_key_change(location, &entry);
+  if constexpr (std::is_constructible_v<Effect, AnyChange>) {
+    if (value.is_captured()) [[unlikely]] {
+      for (MutationListener* listener : listeners) listener->before_value_change(value, change);
+    }
+  }
+  const std::uint64_t old_digest = value.get_digest();
+  const std::size_t old_bytes = value.get_memory_bytes();
+  const Value::Outcome outcome = value.apply(change, inverse);
+  allocator.count_resize(old_bytes, value.get_memory_bytes());
+  keyspace.update_value_digest(location, entry, old_digest);
+  if constexpr (std::is_same_v<AnyChange, effect::SetField>) {
+    if (change.deadline != kNoDeadline) keyspace.register_deadline(location, entry);
+  }
+  return outcome;
+}
+
+}  // namespace keelkv::store

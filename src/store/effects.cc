@@ -1,0 +1,124 @@
+#include "store/effects.h"
+
+#include <array>
+#include <limits>
+
+namespace keelkv::store {
+namespace {
+
+template <typename Integer>
+Integer read_integer(ByteReader& reader, std::uint64_t maximum) {
+  const std::uint64_t value = reader.read_varint();
+  if (value <= maximum) return static_cast<Integer>(value);
+  reader.mark_failed();
+  return {};
+}
+
+void read_field(ByteReader& reader, std::string_view& field) { field = reader.read_string(); }
+void read_field(ByteReader& reader, std::uint64_t& field) { field = reader.read_varint(); }
+
+void read_field(ByteReader& reader, UnixMilliseconds& field) {
+  field = read_integer<UnixMilliseconds>(reader, std::numeric_limits<UnixMilliseconds>::max());
+}
+
+void read_field(ByteReader& reader, TableId& field) {
+  field = read_integer<TableId>(reader, kTableCount - 1);
+}
+
+void read_field(ByteReader& reader, ValueType& field) {
+  field = read_integer<ValueType>(reader, static_cast<std::uint64_t>(ValueType::kStream));
+}
+
+void read_field(ByteReader& reader, double& field) {
+  const std::uint64_t head = reader.read_varint();
+  field = head == 1 ? reader.read_fixed<double>() : static_cast<double>(decode_zigzag(head >> 1));
+  if (std::isnan(field)) reader.mark_failed();
+}
+
+template <typename AnyEffect>
+void read_fields(ByteReader& reader, AnyEffect& effect) {
+  boost::pfr::for_each_field(effect, [&](auto& field) { read_field(reader, field); });
+}
+
+using Decoder = void (*)(ByteReader&, Effect&);
+
+constexpr auto kDecoders = []<std::size_t... kOpcodes>(std::index_sequence<kOpcodes...>) {
+  return std::array<Decoder, sizeof...(kOpcodes)>{[](ByteReader& reader, Effect& effect) {
+    read_fields(reader, effect.template emplace<kOpcodes>());
+  }...};
+}(std::make_index_sequence<std::variant_size_v<Effect>>());
+
+KeyForm get_key_form(std::uint8_t head) { return static_cast<KeyForm>(head & 3); }
+
+bool is_table_of(const SlotSet& slots, std::size_t table) {
+  return table != kMetadataTable && slots[table % kSlotCount];
+}
+
+void write_cleared_ranges(const effect::ClearTables& cleared, const SlotSet& slots,
+                          EffectWriter& writer) {
+  for (std::size_t table = cleared.first; table <= cleared.last; ++table) {
+    if (!is_table_of(slots, table)) continue;
+    const auto first = static_cast<TableId>(table);
+    while (table < cleared.last && is_table_of(slots, table + 1)) ++table;
+    writer.write_without_key(effect::ClearTables{first, static_cast<TableId>(table)});
+  }
+}
+
+}  // namespace
+
+bool EffectReader::read_next(KeyedEffect& result) {
+  if (reader_.is_at_end()) return false;
+  const std::uint8_t head = reader_.read_byte();
+  result.form = get_key_form(head);
+  if (result.form == KeyForm::kClient) {
+    result.name = reader_.read_string();
+    result.table = get_key_slot(result.name);
+  } else if (result.form == KeyForm::kHidden) {
+    read_field(reader_, result.table);
+    if (result.table < kFirstTokenTable) reader_.mark_failed();
+    result.name = reader_.read_string();
+  }
+  if (const std::size_t opcode = head >> 2; opcode < kDecoders.size()) {
+    kDecoders[opcode](reader_, result.effect);
+  } else {
+    reader_.mark_failed();
+  }
+  return !reader_.has_failed();
+}
+
+std::optional<effect::SetScore> EffectReader::read_score_of_same_key() {
+  constexpr auto kHead = static_cast<char>(Effect(effect::SetScore{}).index() << 2);
+  if (!reader_.get_remaining().starts_with(kHead)) return std::nullopt;
+  reader_.read_byte();
+  effect::SetScore result;
+  read_fields(reader_, result);
+  return reader_.has_failed() ? std::nullopt : std::optional(result);
+}
+
+Status EffectReader::get_status() const {
+  if (!reader_.has_failed()) return {};
+  return make_error(ErrorCode::kCorruption, "malformed effect, or an opcode of a newer version");
+}
+
+std::optional<std::string_view> peek_first_name(std::string_view effects) {
+  ByteReader reader(effects);
+  if (get_key_form(reader.read_byte()) != KeyForm::kClient) return std::nullopt;
+  return reader.read_string();
+}
+
+Result<std::string> filter_effects(std::string_view effects, const SlotSet& slots) {
+  EffectReader reader(effects);
+  EffectWriter writer;
+  for (KeyedEffect next; reader.read_next(next);) {
+    if (const auto* cleared = std::get_if<effect::ClearTables>(&next.effect)) {
+      write_cleared_ranges(*cleared, slots, writer);
+    } else if (next.form != KeyForm::kNone && is_table_of(slots, next.table)) {
+      std::visit([&](const auto& effect) { writer.write(next.table, next.name, effect); },
+                 next.effect);
+    }
+  }
+  KEELKV_RETURN_IF_ERROR(reader.get_status());
+  return writer.take_bytes();
+}
+
+}  // namespace keelkv::store

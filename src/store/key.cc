@@ -1,0 +1,35 @@
+#include "store/key.h"
+
+#include "store/types/memory.h"
+#include "store/value.h"
+
+namespace keelkv::store {
+namespace {
+
+template <typename Container>
+const Container* get_container(const Entry* entry, ValueType type) {
+  if (entry == nullptr || entry->get_type() != type) return nullptr;
+  return entry->get_value()->get_if<Container>();
+}
+
+}  // namespace
+
+const Hash* Key::get_hash() const { return get_container<Hash>(entry_, ValueType::kHash); }
+const List* Key::get_list() const { return get_container<List>(entry_, ValueType::kList); }
+const Set* Key::get_set() const { return get_container<Set>(entry_, ValueType::kSet); }
+
+const SortedSet* Key::get_sorted_set() const {
+  return get_container<SortedSet>(entry_, ValueType::kSortedSet);
+}
+
+const SortedSet* Key::get_stream() const {
+  return get_container<SortedSet>(entry_, ValueType::kStream);
+}
+
+std::size_t Key::get_memory_bytes() const {
+  if (!exists()) return 0;
+  const std::size_t value_bytes = entry_->is_inline() ? 0 : entry_->get_value()->get_memory_bytes();
+  return sizeof(void*) + get_size_class(entry_->get_size_bytes()) + value_bytes;
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,227 @@
+#include "store/keyspace.h"
+
+#include "base/check.h"
+#include "store/digest.h"
+#include "store/types/memory.h"
+#include "store/value.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kPrefetchBatchSize = 32;
+
+// The limits of one sweep. Each amounts to roughly 100 microseconds.
+constexpr std::size_t kMaxSweptSegmentCount = 20'000;
+constexpr std::size_t kMaxSweptEntryCount = 4096;
+constexpr std::size_t kMaxExpiredEntryCount = 256;
+// Sweeping continues without a pause while more than one in this many examined keys has expired.
+constexpr std::size_t kExaminedPerExpiredEntry = 16;
+
+std::uint64_t get_value_digest(const Entry& entry) {
+  return entry.is_inline() ? compute_string_digest(entry.get_string())
+                           : entry.get_value()->get_digest();
+}
+
+std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry) {
+  return entry == nullptr ? 0 : compute_key_digest(name_digest, *entry, get_value_digest(*entry));
+}
+
+int count_deadline(const Entry* entry) { return entry != nullptr && entry->has_deadline() ? 1 : 0; }
+
+}  // namespace
+
+Table& Keyspace::get_table(std::size_t table) {
+  std::unique_ptr<Group>& group = groups_[table / kGroupSize];
+  if (group == nullptr) [[unlikely]] {
+    group = std::make_unique<Group>();
+    memory_bytes_ += sizeof(Group);
+  }
+  return (*group)[table % kGroupSize];
+}
+
+std::size_t Keyspace::find_nonempty_table(std::size_t first, std::size_t end) const {
+  for (std::size_t id = first; id < end; ++id) {
+    const Table* table = find_table(id);
+    if (table == nullptr) {
+      id |= kGroupSize - 1;
+    } else if (table->keys.get_size() > 0) {
+      return id;
+    }
+  }
+  return end;
+}
+
+void Keyspace::prefetch(std::span<const std::string_view> names) const {
+  for (std::size_t first = 0; first < names.size(); first += kPrefetchBatchSize) {
+    prefetch_batch(names.subspan(first, std::min(kPrefetchBatchSize, names.size() - first)));
+  }
+}
+
+// Each loop issues one level of the lookups, so that the cache misses of a level overlap.
+void Keyspace::prefetch_batch(std::span<const std::string_view> names) const {
+  struct Lookup {
+    const KeyTable* keys;
+    std::uint64_t hash;
+    const Entry* entry;
+    const Value* value;
+  };
+  std::array<Lookup, kPrefetchBatchSize> storage;
+  std::size_t count = 0;
+  for (const std::string_view name : names) {
+    const Table* table = find_table(get_key_slot(name));
+    if (table == nullptr) continue;
+    __builtin_prefetch(table);
+    storage[count++] = {.keys = &table->keys, .hash = compute_key_hash(name)};
+  }
+  const std::span lookups(storage.data(), count);
+  for (const Lookup& lookup : lookups) lookup.keys->prefetch_segment(lookup.hash);
+  for (const Lookup& lookup : lookups) lookup.keys->prefetch_cell(lookup.hash);
+  for (Lookup& lookup : lookups) {
+    lookup.entry = lookup.keys->find_candidate(lookup.hash);
+    if (lookup.entry != nullptr) prefetch_bytes(lookup.entry, 2 * kCacheLineBytes);
+  }
+  for (Lookup& lookup : lookups) {
+    if (lookup.entry != nullptr) lookup.value = lookup.entry->get_value();
+    if (lookup.value != nullptr) __builtin_prefetch(lookup.value);
+  }
+  for (const Lookup& lookup : lookups) {
+    if (lookup.value != nullptr) lookup.value->prefetch_container();
+  }
+}
+
+void Keyspace::add_digest(Table& table, std::uint64_t difference) {
+  table.digest += difference;
+  digest_ += difference;
+}
+
+void Keyspace::lower_earliest_deadline(UnixMilliseconds deadline) {
+  earliest_deadline_ = std::min(earliest_deadline_, deadline);
+  earliest_deadline_of_cycle_ = std::min(earliest_deadline_of_cycle_, deadline);
+}
+
+void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry) {
+  Table& table = get_table(location.table);
+  const std::uint64_t name_digest = compute_name_digest(location.table, location.name);
+  add_digest(table, compute_entry_digest(name_digest, new_entry) -
+                        compute_entry_digest(name_digest, old_entry));
+  const int deadline_difference = count_deadline(new_entry) - count_deadline(old_entry);
+  table.deadline_count += deadline_difference;
+  if (location.table < kSlotCount) {
+    deadline_count_ += deadline_difference;
+    key_count_ += int{new_entry != nullptr} - int{old_entry != nullptr};
+  }
+  ++version_;
+
+  memory_bytes_ -= table.keys.get_memory_bytes();
+  if (new_entry == nullptr) {
+    table.keys.erase(location.hash, old_entry);
+  } else {
+    const UnixMilliseconds deadline = get_earliest_deadline(*new_entry);
+    lower_earliest_deadline(deadline);
+    if (old_entry == nullptr) {
+      table.keys.insert(location.hash, new_entry, deadline);
+    } else {
+      table.keys.replace(location.hash, old_entry, new_entry, deadline);
+    }
+  }
+  memory_bytes_ += table.keys.get_memory_bytes();
+}
+
+void Keyspace::set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline) {
+  const std::uint64_t name_digest = compute_name_digest(location.table, location.name);
+  const std::uint64_t value_digest = get_value_digest(entry);
+  const std::uint64_t old_digest = compute_key_digest(name_digest, entry, value_digest);
+  entry.set_deadline(deadline);
+  add_digest(get_table(location.table),
+             compute_key_digest(name_digest, entry, value_digest) - old_digest);
+  register_deadline(location, entry);
+}
+
+void Keyspace::update_value_digest(const KeyLocation& location, const Entry& entry,
+                                   std::uint64_t old_value_digest) {
+  const std::uint64_t name_digest = compute_name_digest(location.table, location.name);
+  add_digest(get_table(location.table),
+             compute_key_digest(name_digest, entry, entry.get_value()->get_digest()) -
+                 compute_key_digest(name_digest, entry, old_value_digest));
+}
+
+void Keyspace::register_deadline(const KeyLocation& location, Entry& entry) {
+  const UnixMilliseconds deadline = get_earliest_deadline(entry);
+  lower_earliest_deadline(deadline);
+  get_table(location.table).keys.replace(location.hash, &entry, &entry, deadline);
+}
+
+void Keyspace::reserve(TableId table, std::size_t key_count) {
+  KeyTable& keys = get_table(table).keys;
+  memory_bytes_ -= keys.get_memory_bytes();
+  keys.reserve(key_count);
+  memory_bytes_ += keys.get_memory_bytes();
+}
+
+void Keyspace::add_totals(TableId id, const Table& table, std::int64_t sign) {
+  digest_ += sign * table.digest;
+  memory_bytes_ += sign * table.keys.get_memory_bytes();
+  if (id < kSlotCount) {
+    key_count_ += sign * table.keys.get_size();
+    deadline_count_ += sign * table.deadline_count;
+  }
+  ++version_;
+}
+
+DetachedTables Keyspace::detach(TableId first, TableId last) {
+  DetachedTables tables;
+  for (std::size_t id = first; id <= last; ++id) {
+    const Table* table = find_table(id);
+    if (table == nullptr || table->keys.get_memory_bytes() == 0) continue;
+    add_totals(id, *table, -1);
+    tables.emplace_back(id, std::exchange(get_table(id), {}));
+  }
+  return tables;
+}
+
+void Keyspace::attach(DetachedTables tables) {
+  for (auto& [id, table] : tables) {
+    Table& target = get_table(id);
+    KEELKV_CHECK(target.keys.get_size() == 0, "table {} has {} keys", id, target.keys.get_size());
+    add_totals(id, target, -1);
+    target = std::move(table);
+    add_totals(id, target, 1);
+  }
+  lower_earliest_deadline(0);
+}
+
+void Keyspace::set_frozen_slots(const SlotSet& slots) {
+  frozen_slots_ = slots;
+  lower_earliest_deadline(0);
+}
+
+bool Keyspace::sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired) {
+  std::vector<Entry*> entries;
+  std::size_t examined_count = 0;
+  for (std::size_t segment_count = 0;
+       segment_count < kMaxSweptSegmentCount && examined_count < kMaxSweptEntryCount &&
+       expired.size() < kMaxExpiredEntryCount;
+       ++segment_count) {
+    const std::size_t id = find_nonempty_table(sweep_table_, kTableCount);
+    if (id != sweep_table_) sweep_position_ = 0;
+    if (id == kTableCount) {
+      sweep_table_ = 0;
+      sweep_position_ = 0;
+      earliest_deadline_ = std::exchange(earliest_deadline_of_cycle_, kNeverMs);
+      return may_have_expired_keys(now_ms);
+    }
+    KeyTable::SweepResult result;
+    if (id == kMetadataTable || !frozen_slots_[id % kSlotCount]) {
+      result = get_table(id).keys.sweep(sweep_position_, now_ms, entries);
+    }
+    for (Entry* entry : entries) expired.push_back({static_cast<TableId>(id), entry});
+    entries.clear();
+    examined_count += result.examined_count;
+    lower_earliest_deadline(result.earliest_deadline);
+    sweep_table_ = result.next_position ? id : id + 1;
+    sweep_position_ = result.next_position.value_or(0);
+  }
+  return expired.size() * kExaminedPerExpiredEntry > examined_count;
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "store/key.h"
+#include "store/key_table.h"
+#include "store/types/key_hash.h"
+
+namespace keelkv::store {
+
+inline KeyLocation locate_key(TableId table, std::string_view name) {
+  return {.name = name, .hash = compute_key_hash(name), .table = table};
+}
+
+inline KeyLocation locate_key(std::string_view name) {
+  return locate_key(get_key_slot(name), name);
+}
+
+// One cache line.
+struct alignas(64) Table {
+  KeyTable keys;
+  std::uint64_t digest = 0;
+  std::uint64_t deadline_count = 0;
+};
+
+using DetachedTables = std::vector<std::pair<TableId, Table>>;
+
+// The tables of all slots, with their totals and digests. Owns the cells but not the entries.
+class Keyspace {
+ public:
+  struct ExpiredEntry {
+    TableId table = 0;
+    Entry* entry = nullptr;
+  };
+
+  // Returns null if the table, and its neighbors, never had a key.
+  const Table* find_table(std::size_t table) const {
+    const Group* group = groups_[table / kGroupSize].get();
+    return group == nullptr ? nullptr : &(*group)[table % kGroupSize];
+  }
+
+  // Returns the first table in [first, end) that has a key, or `end`.
+  std::size_t find_nonempty_table(std::size_t first, std::size_t end) const;
+
+  Entry* find(const KeyLocation& location) const {
+    const Table* table = find_table(location.table);
+    return table == nullptr ? nullptr : table->keys.find(location.hash, location.name);
+  }
+
+  void prefetch(std::span<const std::string_view> names) const;
+
+  // Inserts, replaces or erases: either entry may be null.
+  void exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry);
+  // Precondition: both the old and the new deadline are real.
+  void set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline);
+  // To be called after a change inside the Value of `entry`.
+  void update_value_digest(const KeyLocation& location, const Entry& entry,
+                           std::uint64_t old_value_digest);
+  // To be called after a field of `entry` got a deadline, and for an entry that sweep() reported
+  // and that still exists.
+  void register_deadline(const KeyLocation& location, Entry& entry);
+
+  void reserve(TableId table, std::size_t key_count);
+  DetachedTables detach(TableId first, TableId last);
+  // Precondition: the corresponding tables are empty.
+  void attach(DetachedTables tables);
+
+  // Continues a cyclic search for entries with a deadline before `now_ms`, for a bounded time.
+  // Returns whether another call is worthwhile.
+  bool sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired);
+  bool may_have_expired_keys(UnixMilliseconds now_ms) const { return earliest_deadline_ < now_ms; }
+  void set_frozen_slots(const SlotSet& slots);
+
+  // Changes whenever a name is bound to another Entry.
+  std::uint64_t get_version() const { return version_; }
+  std::uint64_t get_digest() const { return digest_; }
+  // These count only the clients' keys.
+  std::uint64_t get_key_count() const { return key_count_; }
+  std::uint64_t get_deadline_count() const { return deadline_count_; }
+  // Without entries and values.
+  std::size_t get_memory_bytes() const { return memory_bytes_; }
+
+ private:
+  // Tables are allocated in groups, because a shard usually owns a small part of the slots.
+  static constexpr std::size_t kGroupSize = 32;
+  using Group = std::array<Table, kGroupSize>;
+
+  Table& get_table(std::size_t table);
+  void add_digest(Table& table, std::uint64_t difference);
+  void add_totals(TableId id, const Table& table, std::int64_t sign);
+  void lower_earliest_deadline(UnixMilliseconds deadline);
+  void prefetch_batch(std::span<const std::string_view> names) const;
+
+  std::uint64_t version_ = 0;
+  std::uint64_t digest_ = 0;
+  std::uint64_t key_count_ = 0;
+  std::uint64_t deadline_count_ = 0;
+  std::size_t memory_bytes_ = 0;
+
+  // Lower bounds of all deadlines, and of those written or passed over since the sweep's cycle began.
+  UnixMilliseconds earliest_deadline_ = kNeverMs;
+  UnixMilliseconds earliest_deadline_of_cycle_ = kNeverMs;
+  std::size_t sweep_table_ = 0;
+  std::uint64_t sweep_position_ = 0;
+
+  std::array<std::unique_ptr<Group>, kTableCount / kGroupSize + 1> groups_;
+  SlotSet frozen_slots_;
+};
+
+}  // namespace keelkv::store

@@ -1,0 +1,218 @@
+// Lookups, dependencies, expiry and the life cycle of a transaction.
+#include "store/transaction.h"
+
+#include "store/database_state.h"
+#include "store/digest.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kMaxRetainedEffectsBytes = 1 * kMiB;
+// The number of fields that one call of expire_keys() deletes.
+constexpr std::size_t kMaxExpiredFieldCount = 1024;
+
+// A SCAN cursor is a slot and a position in its table. It stays below 2^53, because some clients
+// parse it as a double.
+constexpr int kUnusedPositionBits = 64 - KeyTable::kPositionBits;
+
+std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
+  return slot << KeyTable::kPositionBits | position >> kUnusedPositionBits;
+}
+
+}  // namespace
+
+void Transaction::reset(const TransactionOptions& options) {
+  const UndoLog& undo_log = state_.undo_log;
+  options_ = options;
+  dependency_lsn_ = 0;
+  previous_lsn_ = undo_log.is_empty() ? 0 : undo_log.get_newest().lsn;
+  first_undo_sequence_ = undo_log.get_end_sequence();
+  is_replaying_ = false;
+  has_read_old_version_ = false;
+  must_retry_ = false;
+  state_.effects.clear(kMaxRetainedEffectsBytes);
+}
+
+TransactionResult Transaction::finish() {
+  if (must_retry_) [[unlikely]] {
+    roll_back();
+    return {.must_retry = true};
+  }
+  const std::string_view effects = state_.effects.get_bytes();
+  return {.effects = effects, .dependency_lsn = effects.empty() ? dependency_lsn_ : options_.lsn};
+}
+
+std::size_t Transaction::get_effects_bytes() const { return state_.effects.get_size(); }
+
+Transaction::Savepoint Transaction::get_savepoint() const {
+  return {get_effects_bytes(), state_.undo_log.get_end_sequence()};
+}
+
+void Transaction::roll_back(const Savepoint& savepoint) {
+  while (state_.undo_log.get_end_sequence() > savepoint.undo_sequence) state_.undo_newest();
+  state_.effects.truncate(savepoint.effects_bytes);
+}
+
+void Transaction::roll_back() { roll_back({.undo_sequence = first_undo_sequence_}); }
+
+void Transaction::switch_to_latest() {
+  if (options_.mode != TransactionMode::kCommitted) return;
+  options_.mode = TransactionMode::kLatest;
+  must_retry_ = has_read_old_version_;
+}
+
+// The transaction's own LSN is left to finish(), because its writes may still be rolled back.
+void Transaction::add_dependency(Lsn lsn) {
+  if (lsn == 0 || lsn > previous_lsn_) return;
+  switch_to_latest();
+  dependency_lsn_ = std::max(dependency_lsn_, lsn);
+}
+
+void Transaction::depend_on_all_writes() { add_dependency(previous_lsn_); }
+
+Key Transaction::find(const KeyLocation& location) const {
+  Key key;
+  key.location_ = location;
+  key.entry_ = state_.keyspace.find(location);
+  key.version_ = state_.keyspace.get_version();
+  return key;
+}
+
+Key Transaction::open(const KeyLocation& location) {
+  Key key = find(location);
+  if (previous_lsn_ != 0) {
+    if (const UndoRecord* record = state_.undo_log.find_newest(location)) add_dependency(record->lsn);
+    add_dependency(state_.undo_log.get_clear_lsn());
+  }
+  if (key.exists() && get_earliest_deadline(*key.entry_) < options_.now_ms) [[unlikely]] {
+    delete_if_expired(key, SIZE_MAX);
+  }
+  return key;
+}
+
+Key Transaction::open(std::string_view name) { return open(locate_key(name)); }
+
+Key Transaction::open_token(Slot slot, std::string_view name) {
+  return open(locate_key(kFirstTokenTable + slot, name));
+}
+
+Key Transaction::open_metadata(std::string_view name) {
+  return open(locate_key(kMetadataTable, name));
+}
+
+void Transaction::delete_if_expired(Key& key, std::size_t max_field_count) {
+  switch_to_latest();
+  if (is_read_only() || must_retry_) return;
+  if (!key.entry_->has_deadline() || key.get_deadline() >= options_.now_ms) {
+    delete_expired_fields(key, max_field_count);
+    return;
+  }
+  delete_key(key);
+  if (key.location_.table >= kSlotCount) return;
+  ++state_.expired_key_count;
+  if (state_.observer != nullptr) state_.observer->on_key_expired(key.get_name());
+}
+
+void Transaction::delete_expired_fields(Key& key, std::size_t max_field_count) {
+  std::size_t field_count = 0;
+  for (; field_count < max_field_count && key.exists(); ++field_count) {
+    const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
+    if (!field || field->deadline_ms >= options_.now_ms) break;
+    delete_field(key, field->name);
+  }
+  state_.expired_field_count += field_count;
+  if (field_count > 0 && state_.observer != nullptr && key.location_.table < kSlotCount) {
+    state_.observer->on_hash_fields_expired(key.get_name(), !key.exists());
+  }
+}
+
+bool Transaction::expire_keys() {
+  std::vector<Keyspace::ExpiredEntry> expired;
+  bool has_more = state_.keyspace.sweep(options_.now_ms, expired);
+  const std::uint64_t field_count_limit = state_.expired_field_count + kMaxExpiredFieldCount;
+  for (const auto& [table, entry] : expired) {
+    Key key = find(locate_key(table, entry->get_name()));
+    delete_if_expired(key, field_count_limit - state_.expired_field_count);
+    if (!key.exists()) continue;
+    state_.keyspace.register_deadline(key.location_, *key.entry_);
+    has_more = has_more || get_earliest_deadline(*key.entry_) < options_.now_ms;
+  }
+  return has_more;
+}
+
+std::uint64_t Transaction::count_keys() {
+  depend_on_all_writes();
+  return state_.keyspace.get_key_count();
+}
+
+std::uint64_t Transaction::count_keys_with_deadline() {
+  depend_on_all_writes();
+  return state_.keyspace.get_deadline_count();
+}
+
+std::uint64_t Transaction::count_keys_in_slot(Slot slot) {
+  depend_on_all_writes();
+  const Table* table = state_.keyspace.find_table(slot);
+  return table == nullptr ? 0 : table->keys.get_size();
+}
+
+std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
+                                     std::vector<ScannedKey>& keys, std::optional<Slot> slot) {
+  depend_on_all_writes();
+  const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
+  cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
+  std::vector<Entry*> entries;
+  do {
+    const std::size_t cursor_slot = cursor >> KeyTable::kPositionBits;
+    const std::size_t id = state_.keyspace.find_nonempty_table(cursor_slot, end_slot);
+    if (id == end_slot) {
+      cursor = 0;
+      break;
+    }
+    const std::uint64_t position = id == cursor_slot ? cursor << kUnusedPositionBits : 0;
+    const auto next =
+        state_.keyspace.find_table(id)->keys.scan(position, count - entries.size(), entries);
+    cursor = next ? make_cursor(id, *next)
+                  : make_cursor(state_.keyspace.find_nonempty_table(id + 1, end_slot), 0);
+    if (cursor == make_cursor(end_slot, 0)) cursor = 0;
+  } while (cursor != 0 && entries.size() < count);
+
+  // Omitting an expired key reveals its expiry, so open() must log the deletion.
+  for (const Entry* entry : entries) {
+    if (get_earliest_deadline(*entry) >= options_.now_ms || open(entry->get_name()).exists()) {
+      keys.push_back({entry->get_name(), entry->get_type()});
+    }
+  }
+  return cursor;
+}
+
+std::optional<std::string_view> Transaction::find_random_key() {
+  // Sampling a run of keys evens out the gaps between their hashes.
+  constexpr std::size_t kSampleSize = 16;
+  const auto generate_random = [this] { return combine_digest(key_hash_seed, ++state_.random_state); };
+  std::vector<ScannedKey> keys;
+  while (keys.empty() && count_keys() > 0 && !must_retry_) {
+    std::size_t slot = state_.keyspace.find_nonempty_table(generate_random() % kSlotCount, kSlotCount);
+    if (slot == kSlotCount) slot = 0;
+    const std::uint64_t cursor = scan_keys(make_cursor(slot, generate_random()), kSampleSize, keys);
+    if (cursor == 0 && keys.size() < kSampleSize) scan_keys(0, kSampleSize - keys.size(), keys);
+  }
+  if (keys.empty()) return std::nullopt;
+  return keys[generate_random() % keys.size()].name;
+}
+
+std::vector<std::string_view> Transaction::list_metadata_names(std::string_view prefix) {
+  depend_on_all_writes();
+  std::vector<Entry*> entries;
+  if (const Table* table = state_.keyspace.find_table(kMetadataTable)) {
+    table->keys.scan(0, SIZE_MAX, entries);
+  }
+  std::vector<std::string_view> names;
+  for (const Entry* entry : entries) {
+    if (entry->get_name().starts_with(prefix)) names.push_back(entry->get_name());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace keelkv::store

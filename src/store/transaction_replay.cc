@@ -1,0 +1,180 @@
+// Decodes effects and executes them with the same primitives that produced them.
+#include <array>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "store/database_state.h"
+#include "store/transaction.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kScoreBatchSize = 256;
+// Bounds on what one effect can make a database allocate.
+constexpr std::uint64_t kMaxStringBytes = 4 * kGiB;
+constexpr std::uint64_t kMaxReservedCount = 256 * kMiB;
+
+bool has_scores(const Key& key) {
+  return key.get_type() == ValueType::kSortedSet || key.get_type() == ValueType::kStream;
+}
+
+template <typename Container>
+bool has_range(const Container* container, std::uint64_t first, std::uint64_t count) {
+  const std::size_t size = container == nullptr ? 0 : container->size();
+  return first <= size && count <= size - first;
+}
+
+// Returns whether the key meets the preconditions of the effect's primitive.
+bool is_applicable(const Key& key, const Effect& any_effect) {
+  using namespace effect;
+  const auto allows = [&key](ValueType type) { return !key.has_other_type(type); };
+  const auto is_list_range = [&](std::uint64_t first, std::uint64_t count) {
+    return allows(ValueType::kList) && has_range(key.get_list(), first, count);
+  };
+  return std::visit(
+      Overloaded{
+          [](const SetString&) { return true; },
+          [&](const DeleteKey&) { return key.exists(); },
+          [&](const SetDeadline&) { return key.exists(); },
+          [&](const RenameFrom& rename) { return rename.source != key.get_name(); },
+          [&](const CopyFrom& copy) { return copy.source != key.get_name(); },
+          [](const CreateValue& creation) { return creation.type != ValueType::kNone; },
+          [](const ClearTables& cleared) { return cleared.first <= cleared.last; },
+          [](const ReserveTable&) { return true; },
+          [&](const WriteRange& change) {
+            return allows(ValueType::kString) && change.offset <= kMaxStringBytes;
+          },
+          [](const TruncateString&) { return false; },
+          [&](const SetField&) { return allows(ValueType::kHash); },
+          [&](const DeleteField&) { return key.get_type() == ValueType::kHash; },
+          [&](const AddMember&) { return allows(ValueType::kSet); },
+          [&](const RemoveMember&) { return key.get_type() == ValueType::kSet; },
+          [&](const SetScore&) { return !key.exists() || has_scores(key); },
+          [&](const RemoveScore&) { return has_scores(key); },
+          [&](const RemoveRanks& change) {
+            const SortedSet* scores = key.get_stream() ? key.get_stream() : key.get_sorted_set();
+            return has_range(scores, change.first_rank, change.count);
+          },
+          [&](const InsertElement& change) { return is_list_range(change.index, 0); },
+          [&](const SetElement& change) { return is_list_range(change.index, 1); },
+          [&](const RemoveElements& change) {
+            return is_list_range(change.first_index, change.count);
+          }},
+      any_effect);
+}
+
+bool needs_key(const Effect& effect) {
+  return !std::holds_alternative<effect::ClearTables>(effect) &&
+         !std::holds_alternative<effect::ReserveTable>(effect);
+}
+
+std::unexpected<Error> make_mismatch_error(const Key& key, const Effect& effect) {
+  return make_error(ErrorCode::kCorruption,
+                    "effect with opcode {} does not apply to key {:?}, which has type {}",
+                    effect.index(), key.get_name().substr(0, 100), static_cast<int>(key.get_type()));
+}
+
+}  // namespace
+
+Status Transaction::replay(std::string_view effects, bool is_snapshot) {
+  KEELKV_CHECK(state_.undo_log.is_empty(), "replay with uncommitted writes");
+  reset({});
+  is_replaying_ = true;
+  return apply_effects(effects, is_snapshot);
+}
+
+Status Transaction::apply_effects(std::string_view effects) {
+  depend_on_all_writes();
+  return apply_effects(effects, /*is_snapshot=*/false);
+}
+
+// Looks keys up without expiring them: the effects contain every deletion.
+Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
+  EffectReader reader(effects);
+  Key key;
+  bool has_key = false;
+  for (KeyedEffect next; reader.read_next(next);) {
+    if (next.form == KeyForm::kNone) {
+      key = {};
+      has_key = false;
+    } else if (next.form != KeyForm::kPrevious) {
+      key = find(locate_key(next.table, next.name));
+      has_key = true;
+    }
+    if (has_key != needs_key(next.effect) || !is_applicable(key, next.effect) ||
+        !execute_effect(key, next)) [[unlikely]] {
+      return make_mismatch_error(key, next.effect);
+    }
+    if (is_snapshot && has_scores(key) && !load_scores(key, reader)) [[unlikely]] {
+      return make_mismatch_error(key, effect::SetScore{});
+    }
+  }
+  return reader.get_status();
+}
+
+// Returns false if the source of a rename or a copy is missing.
+bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed) {
+  using namespace effect;
+  bool has_source = true;
+  const auto find_source = [&](std::string_view name) {
+    Key source = find(keyed.table < kSlotCount ? locate_key(name) : locate_key(keyed.table, name));
+    has_source = source.exists();
+    return source;
+  };
+  std::visit(
+      Overloaded{
+          [&](const SetString& update) { set_string(key, update.bytes, update.deadline); },
+          [&](const DeleteKey&) { delete_key(key); },
+          [&](const SetDeadline& update) { set_deadline(key, update.deadline); },
+          [&](const RenameFrom& rename) {
+            if (Key source = find_source(rename.source); has_source) rename_key(source, key);
+          },
+          [&](const CopyFrom& copy) {
+            if (const Key source = find_source(copy.source); has_source) copy_key(source, key);
+          },
+          [&](const CreateValue& creation) {
+            create_value(key, creation.type, std::min(creation.expected_size, kMaxReservedCount));
+          },
+          [&](const ClearTables& cleared) { clear_tables(cleared.first, cleared.last); },
+          [&](const ReserveTable& reservation) {
+            if (!is_replaying_) state_.effects.write_without_key(reservation);
+            state_.keyspace.reserve(reservation.table,
+                                    std::min(reservation.key_count, kMaxReservedCount));
+          },
+          [&](const WriteRange& change) { write_string_range(key, change.offset, change.bytes); },
+          [](const TruncateString&) {},
+          [&](const SetField& change) {
+            set_field(key, change.field, change.value, change.deadline);
+          },
+          [&](const DeleteField& change) { delete_field(key, change.field); },
+          [&](const AddMember& change) { add_member(key, change.member); },
+          [&](const RemoveMember& change) { remove_member(key, change.member); },
+          [&](const SetScore& change) { set_score(key, change.member, change.score); },
+          [&](const RemoveScore& change) { remove_score(key, change.member); },
+          [&](const RemoveRanks& change) { remove_ranks(key, change.first_rank, change.count); },
+          [&](const InsertElement& change) { insert_element(key, change.index, change.element); },
+          [&](const SetElement& change) { set_element(key, change.index, change.element); },
+          [&](const RemoveElements& change) {
+            remove_elements(key, change.first_index, change.count);
+          }},
+      keyed.effect);
+  return has_source;
+}
+
+// Inserts the run of scores that follows in a snapshot, in batches. Returns false on a duplicate.
+bool Transaction::load_scores(Key& key, EffectReader& reader) {
+  std::array<ScoredMember, kScoreBatchSize> batch;
+  std::size_t count = 0;
+  do {
+    for (count = 0; count < batch.size(); ++count) {
+      const std::optional<effect::SetScore> next = reader.read_score_of_same_key();
+      if (!next) break;
+      batch[count] = {next->score + 0.0, next->member};
+    }
+    const std::span<const ScoredMember> members(batch.data(), count);
+    if (state_.change_value(key.location_, *key.entry_, members, nullptr).existed) return false;
+  } while (count == batch.size());
+  return true;
+}
+
+}  // namespace keelkv::store

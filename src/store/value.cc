@@ -1,0 +1,242 @@
+#include "store/value.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "store/digest.h"
+#include "store/key_table.h"
+#include "store/types/memory.h"
+
+namespace keelkv::store {
+namespace {
+
+template <typename AnyChange>
+void write_inverse(EffectWriter* inverse, const AnyChange& change) {
+  if (inverse != nullptr) inverse->write_without_key(change);
+}
+
+}  // namespace
+
+UnixMilliseconds get_earliest_field_deadline(const Entry& entry) {
+  const Hash& hash = *entry.get_value()->get_if<Hash>();
+  if (hash.is_packed()) return kNeverMs;
+  const std::optional<HashField> field = hash.find_earliest_deadline();
+  return field ? field->deadline_ms : kNeverMs;
+}
+
+Value::Value(ValueType type, std::size_t expected_size) : type_(type) {
+  switch (type) {
+    case ValueType::kString:
+      container_.emplace<0>(std::make_unique<Buffer>())->reserve(expected_size);
+      break;
+    case ValueType::kList:
+      container_.emplace<List>();
+      break;
+    case ValueType::kSet:
+      container_.emplace<Set>().reserve(expected_size);
+      break;
+    case ValueType::kSortedSet:
+    case ValueType::kStream:
+      container_.emplace<SortedSet>().reserve(expected_size);
+      break;
+    case ValueType::kHash:
+      container_.emplace<Hash>().reserve(expected_size);
+      break;
+    case ValueType::kNone:
+      KEELKV_CHECK(false, "a value needs a type");
+  }
+}
+
+Value::Value(std::string_view bytes)
+    : container_(std::make_unique<Buffer>(bytes.begin(), bytes.end())),
+      digest_(compute_string_digest(bytes)),
+      type_(ValueType::kString) {}
+
+std::size_t Value::get_size() const {
+  return std::visit(Overloaded{[](const std::unique_ptr<Buffer>& buffer) { return buffer->size(); },
+                               [](const auto& container) { return container.size(); }},
+                    container_);
+}
+
+std::size_t Value::get_memory_bytes() const {
+  const auto get_buffer_bytes = [](const std::unique_ptr<Buffer>& buffer) {
+    return get_size_class(sizeof(Buffer)) + get_size_class(buffer->capacity());
+  };
+  const auto get_container_bytes = [](const auto& container) {
+    return container.get_memory_bytes();
+  };
+  return get_size_class(sizeof(Value)) +
+         std::visit(Overloaded{get_buffer_bytes, get_container_bytes}, container_);
+}
+
+std::uint64_t Value::compute_digest() const {
+  std::uint64_t digest = 0;
+  visit_as_changes(Overloaded{
+      [&](const effect::WriteRange& change) { digest += compute_string_digest(change.bytes); },
+      [&](const effect::SetField& change) {
+        digest += compute_field_digest(change.field, change.value, change.deadline);
+      },
+      [&](const effect::AddMember& change) { digest += compute_member_digest(change.member); },
+      [&](const effect::SetScore& change) {
+        digest += compute_score_digest(change.member, change.score);
+      },
+      [&](const effect::InsertElement& change) {
+        digest += compute_member_digest(change.element);
+      }});
+  return digest;
+}
+
+std::unique_ptr<Value> Value::clone() const {
+  auto copy = std::make_unique<Value>(type_, get_size());
+  visit_as_changes([&](const auto& change) { copy->apply(change, nullptr); });
+  return copy;
+}
+
+void Value::prefetch_container() const {
+  if (const auto* hash = get_if<Hash>()) {
+    hash->prefetch();
+  } else if (const auto* set = get_if<Set>()) {
+    set->prefetch();
+  }
+}
+
+bool Value::release_memory(std::size_t& budget) {
+  return std::visit(Overloaded{[](std::unique_ptr<Buffer>&) { return true; },
+                               [&](auto& container) { return container.release_memory(budget); }},
+                    container_);
+}
+
+Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inverse) {
+  Buffer& buffer = get_buffer();
+  const std::size_t old_size = buffer.size();
+  const std::size_t first = std::min<std::size_t>(change.offset, old_size);
+  const std::size_t end = change.offset + change.bytes.size();
+  if (first < old_size) {
+    write_inverse(inverse, effect::WriteRange{first, get_string().substr(first, end - first)});
+  }
+  if (end > old_size) write_inverse(inverse, effect::TruncateString{old_size});
+
+  digest_ -= compute_string_digest(get_string(), first, end);
+  if (end > buffer.capacity()) buffer.reserve(get_size_class(std::max(end, old_size * 3 / 2)));
+  if (end > old_size) buffer.resize(end);
+  std::ranges::copy(change.bytes, buffer.data() + change.offset);
+  digest_ += compute_string_digest(get_string(), first, end);
+  return {};
+}
+
+Value::Outcome Value::apply(const effect::TruncateString& change, EffectWriter* /*inverse*/) {
+  digest_ -= compute_string_digest(get_string(), change.size);
+  get_buffer().resize(change.size);
+  digest_ += compute_string_digest(get_string(), change.size);
+  return {};
+}
+
+void Value::forget_field(const HashField& field, EffectWriter* inverse) {
+  digest_ -= compute_field_digest(field.name, field.value, field.deadline_ms);
+  write_inverse(inverse, effect::SetField{field.name, field.value, field.deadline_ms});
+}
+
+Value::Outcome Value::apply(const effect::SetField& change, EffectWriter* inverse) {
+  const bool is_new = std::get<Hash>(container_)
+                          .set({change.field, change.value, change.deadline},
+                               [&](const HashField& field) { forget_field(field, inverse); });
+  if (is_new) write_inverse(inverse, effect::DeleteField{change.field});
+  digest_ += compute_field_digest(change.field, change.value, change.deadline);
+  return {.existed = !is_new};
+}
+
+Value::Outcome Value::apply(const effect::DeleteField& change, EffectWriter* inverse) {
+  const bool existed = std::get<Hash>(container_).erase(change.field, [&](const HashField& field) {
+    forget_field(field, inverse);
+  });
+  return {.is_changed = existed, .existed = existed};
+}
+
+Value::Outcome Value::apply(const effect::AddMember& change, EffectWriter* inverse) {
+  if (!std::get<Set>(container_).insert(change.member)) {
+    return {.is_changed = false, .existed = true};
+  }
+  digest_ += compute_member_digest(change.member);
+  write_inverse(inverse, effect::RemoveMember{change.member});
+  return {};
+}
+
+Value::Outcome Value::apply(const effect::RemoveMember& change, EffectWriter* inverse) {
+  if (!std::get<Set>(container_).erase(change.member)) return {.is_changed = false};
+  digest_ -= compute_member_digest(change.member);
+  write_inverse(inverse, effect::AddMember{change.member});
+  return {.existed = true};
+}
+
+void Value::forget_score(const ScoredMember& scored, EffectWriter* inverse) {
+  digest_ -= compute_score_digest(scored.member, scored.score);
+  write_inverse(inverse, effect::SetScore{scored.member, scored.score});
+}
+
+Value::Outcome Value::apply(const effect::SetScore& change, EffectWriter* inverse) {
+  const std::optional<double> old = std::get<SortedSet>(container_).set(change.member, change.score);
+  if (old == change.score) return {.is_changed = false, .existed = true, .old_score = *old};
+  if (old) {
+    forget_score({*old, change.member}, inverse);
+  } else {
+    write_inverse(inverse, effect::RemoveScore{change.member});
+  }
+  digest_ += compute_score_digest(change.member, change.score);
+  return {.existed = old.has_value(), .old_score = old.value_or(0)};
+}
+
+Value::Outcome Value::apply(const effect::RemoveScore& change, EffectWriter* inverse) {
+  const std::optional<double> old = std::get<SortedSet>(container_).erase(change.member);
+  if (!old) return {.is_changed = false};
+  forget_score({*old, change.member}, inverse);
+  return {.existed = true, .old_score = *old};
+}
+
+Value::Outcome Value::apply(const effect::RemoveRanks& change, EffectWriter* inverse) {
+  auto& sorted_set = std::get<SortedSet>(container_);
+  std::size_t remaining_count = change.count;
+  sorted_set.visit_forward(change.first_rank, [&](const ScoredMember& scored) {
+    forget_score(scored, inverse);
+    return --remaining_count > 0;
+  });
+  sorted_set.erase_ranks(change.first_rank, change.count);
+  return {};
+}
+
+Value::Outcome Value::apply(std::span<const ScoredMember> members, EffectWriter* /*inverse*/) {
+  for (const ScoredMember& scored : members) {
+    digest_ += compute_score_digest(scored.member, scored.score);
+  }
+  return {.existed = std::get<SortedSet>(container_).insert_missing(members) != members.size()};
+}
+
+Value::Outcome Value::apply(const effect::InsertElement& change, EffectWriter* inverse) {
+  std::get<List>(container_).insert(change.index, change.element);
+  digest_ += compute_member_digest(change.element);
+  write_inverse(inverse, effect::RemoveElements{change.index, 1});
+  return {};
+}
+
+Value::Outcome Value::apply(const effect::SetElement& change, EffectWriter* inverse) {
+  auto& list = std::get<List>(container_);
+  const std::string_view old = list.get_element(change.index);
+  digest_ += compute_member_digest(change.element) - compute_member_digest(old);
+  write_inverse(inverse, effect::SetElement{change.index, old});
+  list.replace(change.index, change.element);
+  return {};
+}
+
+Value::Outcome Value::apply(const effect::RemoveElements& change, EffectWriter* inverse) {
+  auto& list = std::get<List>(container_);
+  std::size_t index = change.first_index;
+  list.visit_forward(index, [&](std::string_view element) {
+    digest_ -= compute_member_digest(element);
+    write_inverse(inverse, effect::InsertElement{index, element});
+    return ++index < change.first_index + change.count;
+  });
+  list.erase(change.first_index, change.count);
+  return {};
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "store/effects.h"
+#include "store/entry.h"
+#include "store/types/hash.h"
+#include "store/types/list.h"
+#include "store/types/set.h"
+#include "store/types/sorted_set.h"
+
+namespace keelkv::store {
+
+// A container or a long string, with its digest. Reference-counted, because after a rename, a
+// deletion or a new deadline, the undo log and snapshots may still hold it.
+class Value {
+ public:
+  struct Outcome {
+    bool is_changed = true;
+    // Whether the field or member existed.
+    bool existed = false;
+    double old_score = 0;
+  };
+
+  // Creates an empty value with room for `expected_size` elements or bytes.
+  Value(ValueType type, std::size_t expected_size);
+  explicit Value(std::string_view bytes);
+  template <typename Container>
+  Value(ValueType type, Container container)
+    requires std::is_class_v<Container>
+      : container_(std::move(container)), type_(type) {
+    digest_ = compute_digest();
+  }
+
+  ValueType get_type() const { return type_; }
+  std::uint64_t get_digest() const { return digest_; }
+  // Returns the number of elements, or of bytes for a string.
+  std::size_t get_size() const;
+  std::size_t get_memory_bytes() const;
+
+  std::string_view get_string() const { return {get_buffer().data(), get_buffer().size()}; }
+
+  // Returns null if the value has another container.
+  template <typename Container>
+  const Container* get_if() const {
+    return std::get_if<Container>(&container_);
+  }
+
+  // Each applies a change that is valid for this value and does not point into it. If `inverse` is
+  // not null, it receives the changes that restore the value.
+  Outcome apply(const effect::WriteRange& change, EffectWriter* inverse);
+  Outcome apply(const effect::TruncateString& change, EffectWriter* inverse);
+  Outcome apply(const effect::SetField& change, EffectWriter* inverse);
+  Outcome apply(const effect::DeleteField& change, EffectWriter* inverse);
+  Outcome apply(const effect::AddMember& change, EffectWriter* inverse);
+  Outcome apply(const effect::RemoveMember& change, EffectWriter* inverse);
+  Outcome apply(const effect::SetScore& change, EffectWriter* inverse);
+  Outcome apply(const effect::RemoveScore& change, EffectWriter* inverse);
+  Outcome apply(const effect::RemoveRanks& change, EffectWriter* inverse);
+  Outcome apply(const effect::InsertElement& change, EffectWriter* inverse);
+  Outcome apply(const effect::SetElement& change, EffectWriter* inverse);
+  Outcome apply(const effect::RemoveElements& change, EffectWriter* inverse);
+  // Inserts members in bulk. Reports `existed` if any was already present, which is an error.
+  Outcome apply(std::span<const ScoredMember> members, EffectWriter* inverse);
+
+  // Calls `visit` with the changes that build this value from an empty one.
+  template <typename Visitor>
+  void visit_as_changes(Visitor visit) const;
+
+  std::unique_ptr<Value> clone() const;
+  void prefetch_container() const;
+
+  void add_reference() { ++reference_count_; }
+  // Returns whether that was the last reference.
+  bool remove_reference() { return --reference_count_ == 0; }
+  bool is_shared() const { return reference_count_ > 1; }
+
+  // The number of snapshots that are copying this value and must see each change beforehand.
+  void add_capture() { ++capture_count_; }
+  void remove_capture() { --capture_count_; }
+  bool is_captured() const { return capture_count_ > 0; }
+
+  // See types/README.md.
+  bool release_memory(std::size_t& budget);
+
+ private:
+  using Buffer = std::vector<char>;
+
+  Buffer& get_buffer() const { return *std::get<std::unique_ptr<Buffer>>(container_); }
+  std::uint64_t compute_digest() const;
+  void forget_field(const HashField& field, EffectWriter* inverse);
+  void forget_score(const ScoredMember& scored, EffectWriter* inverse);
+
+  std::variant<std::unique_ptr<Buffer>, List, Set, SortedSet, Hash> container_;
+  std::uint64_t digest_ = 0;
+  std::uint32_t reference_count_ = 0;
+  std::uint16_t capture_count_ = 0;
+  ValueType type_;
+};
+
+template <typename AnyEffect>
+concept Change = requires(Value& value, const AnyEffect& effect) { value.apply(effect, nullptr); };
+
+template <typename Visitor>
+void Value::visit_as_changes(Visitor visit) const {
+  if (const auto* hash = get_if<Hash>()) {
+    hash->for_each([&](const HashField& field) {
+      visit(effect::SetField{field.name, field.value, field.deadline_ms});
+    });
+  } else if (const auto* set = get_if<Set>()) {
+    set->for_each([&](std::string_view member) { visit(effect::AddMember{member}); });
+  } else if (const auto* sorted_set = get_if<SortedSet>()) {
+    sorted_set->visit_forward(0, [&](const ScoredMember& scored) {
+      visit(effect::SetScore{scored.member, scored.score});
+      return true;
+    });
+  } else if (const auto* list = get_if<List>()) {
+    std::size_t index = 0;
+    list->visit_forward(0, [&](std::string_view element) {
+      visit(effect::InsertElement{index++, element});
+      return true;
+    });
+  } else {
+    visit(effect::WriteRange{0, get_string()});
+  }
+}
+
+}  // namespace keelkv::store
