@@ -8,7 +8,7 @@ namespace keelkv::shard {
 Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
     : options_(std::move(options)),
       host_(host),
-      database_(std::make_unique<store::Database>(options_.database)),
+      database_(std::make_unique<store::Database>()),
       tracker_(std::make_shared<CommitTracker>(
           options_.reply_timeout,
           CommitTracker::Callbacks{

@@ -86,7 +86,6 @@ struct ShardOptions {
   std::string node_name;  // Of this data node, as in log::LogClientOptions.
   log::SessionOptions session;
   std::vector<SlotRange> initial_slots;  // Owned at LSN 0.
-  store::DatabaseOptions database;
   // Bounds both a command's wait for admission and a reply's wait in the gate.
   Duration reply_timeout = 1500ms;
 };

@@ -111,7 +111,7 @@ void Shard::start_rebuild() {
   if (now_ < next_rebuild_time_) return;
   next_rebuild_time_ = now_ + kMinRebuildInterval;
   rebuild_state_ = RebuildState::kLoading;
-  auto empty_database = std::make_unique<store::Database>(options_.database);
+  auto empty_database = std::make_unique<store::Database>();
   if (const Lsn snapshot_lsn = session_->get_status().snapshot.lsn; snapshot_lsn == 0) {
     install_database(std::move(empty_database), {});
   } else {

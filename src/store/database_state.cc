@@ -54,7 +54,8 @@ void DatabaseState::commit_oldest() {
 
 void DatabaseState::undo_newest() {
   const UndoRecord& record = undo_log.get_newest();
-  for (MutationListener* listener : listeners) listener->before_undo(undo_log.get_end_sequence() - 1);
+  for (MutationListener* listener : listeners)
+    listener->before_undo(undo_log.get_end_sequence() - 1);
   const auto get_location = [&record] {
     return KeyLocation{.name = record.get_name(), .hash = record.hash, .table = record.table};
   };

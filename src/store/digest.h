@@ -34,7 +34,8 @@ inline std::uint64_t compute_string_digest(std::string_view bytes, std::size_t f
   end_offset = std::min(end_offset, bytes.size());
   for (std::size_t offset = first_offset / kDigestBlockBytes * kDigestBlockBytes;
        offset < end_offset; offset += kDigestBlockBytes) {
-    digest += combine_digest(compute_member_digest(bytes.substr(offset, kDigestBlockBytes)), offset);
+    digest +=
+        combine_digest(compute_member_digest(bytes.substr(offset, kDigestBlockBytes)), offset);
   }
   return digest;
 }

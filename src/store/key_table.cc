@@ -211,7 +211,8 @@ void KeyTable::split(std::uint64_t hash) {
   for (const Cell cell : cells) __builtin_prefetch(get_entry(cell));
   for (Cell& cell : cells) {
     const Entry* entry = get_entry(cell);
-    cell = make_cell(low.get_tag(compute_key_hash(entry->get_name())), entry, (cell & kDeadlineBit) != 0);
+    cell = make_cell(low.get_tag(compute_key_hash(entry->get_name())), entry,
+                     (cell & kDeadlineBit) != 0);
   }
   std::vector<Cell> high_cells(cells.begin() + low_count, cells.end());
   cells.resize(low_count);

@@ -101,7 +101,8 @@ class Keyspace {
   std::uint64_t deadline_count_ = 0;
   std::size_t memory_bytes_ = 0;
 
-  // Lower bounds of all deadlines, and of those written or passed over since the sweep's cycle began.
+  // Lower bounds of all deadlines, and of those written or passed over since the sweep's cycle
+  // began.
   UnixMilliseconds earliest_deadline_ = kNeverMs;
   UnixMilliseconds earliest_deadline_of_cycle_ = kNeverMs;
   std::size_t sweep_table_ = 0;

@@ -81,7 +81,8 @@ Key Transaction::find(const KeyLocation& location) const {
 Key Transaction::open(const KeyLocation& location) {
   Key key = find(location);
   if (previous_lsn_ != 0) {
-    if (const UndoRecord* record = state_.undo_log.find_newest(location)) add_dependency(record->lsn);
+    if (const UndoRecord* record = state_.undo_log.find_newest(location))
+      add_dependency(record->lsn);
     add_dependency(state_.undo_log.get_clear_lsn());
   }
   if (key.exists() && get_earliest_deadline(*key.entry_) < options_.now_ms) [[unlikely]] {
@@ -189,10 +190,13 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
 std::optional<std::string_view> Transaction::find_random_key() {
   // Sampling a run of keys evens out the gaps between their hashes.
   constexpr std::size_t kSampleSize = 16;
-  const auto generate_random = [this] { return combine_digest(key_hash_seed, ++state_.random_state); };
+  const auto generate_random = [this] {
+    return combine_digest(key_hash_seed, ++state_.random_state);
+  };
   std::vector<ScannedKey> keys;
   while (keys.empty() && count_keys() > 0 && !must_retry_) {
-    std::size_t slot = state_.keyspace.find_nonempty_table(generate_random() % kSlotCount, kSlotCount);
+    std::size_t slot =
+        state_.keyspace.find_nonempty_table(generate_random() % kSlotCount, kSlotCount);
     if (slot == kSlotCount) slot = 0;
     const std::uint64_t cursor = scan_keys(make_cursor(slot, generate_random()), kSampleSize, keys);
     if (cursor == 0 && keys.size() < kSampleSize) scan_keys(0, kSampleSize - keys.size(), keys);

@@ -32,34 +32,34 @@ bool is_applicable(const Key& key, const Effect& any_effect) {
     return allows(ValueType::kList) && has_range(key.get_list(), first, count);
   };
   return std::visit(
-      Overloaded{
-          [](const SetString&) { return true; },
-          [&](const DeleteKey&) { return key.exists(); },
-          [&](const SetDeadline&) { return key.exists(); },
-          [&](const RenameFrom& rename) { return rename.source != key.get_name(); },
-          [&](const CopyFrom& copy) { return copy.source != key.get_name(); },
-          [](const CreateValue& creation) { return creation.type != ValueType::kNone; },
-          [](const ClearTables& cleared) { return cleared.first <= cleared.last; },
-          [](const ReserveTable&) { return true; },
-          [&](const WriteRange& change) {
-            return allows(ValueType::kString) && change.offset <= kMaxStringBytes;
-          },
-          [](const TruncateString&) { return false; },
-          [&](const SetField&) { return allows(ValueType::kHash); },
-          [&](const DeleteField&) { return key.get_type() == ValueType::kHash; },
-          [&](const AddMember&) { return allows(ValueType::kSet); },
-          [&](const RemoveMember&) { return key.get_type() == ValueType::kSet; },
-          [&](const SetScore&) { return !key.exists() || has_scores(key); },
-          [&](const RemoveScore&) { return has_scores(key); },
-          [&](const RemoveRanks& change) {
-            const SortedSet* scores = key.get_stream() ? key.get_stream() : key.get_sorted_set();
-            return has_range(scores, change.first_rank, change.count);
-          },
-          [&](const InsertElement& change) { return is_list_range(change.index, 0); },
-          [&](const SetElement& change) { return is_list_range(change.index, 1); },
-          [&](const RemoveElements& change) {
-            return is_list_range(change.first_index, change.count);
-          }},
+      Overloaded{[](const SetString&) { return true; },
+                 [&](const DeleteKey&) { return key.exists(); },
+                 [&](const SetDeadline&) { return key.exists(); },
+                 [&](const RenameFrom& rename) { return rename.source != key.get_name(); },
+                 [&](const CopyFrom& copy) { return copy.source != key.get_name(); },
+                 [](const CreateValue& creation) { return creation.type != ValueType::kNone; },
+                 [](const ClearTables& cleared) { return cleared.first <= cleared.last; },
+                 [](const ReserveTable&) { return true; },
+                 [&](const WriteRange& change) {
+                   return allows(ValueType::kString) && change.offset <= kMaxStringBytes;
+                 },
+                 [](const TruncateString&) { return false; },
+                 [&](const SetField&) { return allows(ValueType::kHash); },
+                 [&](const DeleteField&) { return key.get_type() == ValueType::kHash; },
+                 [&](const AddMember&) { return allows(ValueType::kSet); },
+                 [&](const RemoveMember&) { return key.get_type() == ValueType::kSet; },
+                 [&](const SetScore&) { return !key.exists() || has_scores(key); },
+                 [&](const RemoveScore&) { return has_scores(key); },
+                 [&](const RemoveRanks& change) {
+                   const SortedSet* scores =
+                       key.get_stream() ? key.get_stream() : key.get_sorted_set();
+                   return has_range(scores, change.first_rank, change.count);
+                 },
+                 [&](const InsertElement& change) { return is_list_range(change.index, 0); },
+                 [&](const SetElement& change) { return is_list_range(change.index, 1); },
+                 [&](const RemoveElements& change) {
+                   return is_list_range(change.first_index, change.count);
+                 }},
       any_effect);
 }
 
@@ -69,9 +69,9 @@ bool needs_key(const Effect& effect) {
 }
 
 std::unexpected<Error> make_mismatch_error(const Key& key, const Effect& effect) {
-  return make_error(ErrorCode::kCorruption,
-                    "effect with opcode {} does not apply to key {:?}, which has type {}",
-                    effect.index(), key.get_name().substr(0, 100), static_cast<int>(key.get_type()));
+  return make_error(
+      ErrorCode::kCorruption, "effect with opcode {} does not apply to key {:?}, which has type {}",
+      effect.index(), key.get_name().substr(0, 100), static_cast<int>(key.get_type()));
 }
 
 }  // namespace

@@ -17,20 +17,21 @@ UndoRecord make_undo_record(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& l
 }
 
 template <typename AnyChange>
-constexpr bool kIsRemoval =
-    std::is_same_v<AnyChange, effect::DeleteField> ||
-    std::is_same_v<AnyChange, effect::RemoveMember> ||
-    std::is_same_v<AnyChange, effect::RemoveScore> ||
-    std::is_same_v<AnyChange, effect::RemoveRanks> ||
-    std::is_same_v<AnyChange, effect::RemoveElements>;
+constexpr bool kIsRemoval = std::is_same_v<AnyChange, effect::DeleteField> ||
+                            std::is_same_v<AnyChange, effect::RemoveMember> ||
+                            std::is_same_v<AnyChange, effect::RemoveScore> ||
+                            std::is_same_v<AnyChange, effect::RemoveRanks> ||
+                            std::is_same_v<AnyChange, effect::RemoveElements>;
 
 // A stream shares the primitives of a sorted set.
 bool accepts_changes_of(ValueType type, ValueType change_type) {
-  return type == change_type || (type == ValueType::kStream && change_type == ValueType::kSortedSet);
+  return type == change_type ||
+         (type == ValueType::kStream && change_type == ValueType::kSortedSet);
 }
 
 void check_range(const Entry* entry, std::size_t first, std::size_t count) {
-  const std::size_t size = entry == nullptr || entry->is_inline() ? 0 : entry->get_value()->get_size();
+  const std::size_t size =
+      entry == nullptr || entry->is_inline() ? 0 : entry->get_value()->get_size();
   KEELKV_CHECK(first <= size && count <= size - first, "first {}, count {}, size {}", first, count,
                size);
 }
@@ -291,7 +292,8 @@ bool Transaction::remove_member(Key& key, std::string_view member) {
 
 std::optional<double> Transaction::set_score(Key& key, std::string_view member, double score) {
   KEELKV_CHECK(!std::isnan(score));
-  const auto outcome = change_value(key, ValueType::kSortedSet, effect::SetScore{member, score + 0.0});
+  const auto outcome =
+      change_value(key, ValueType::kSortedSet, effect::SetScore{member, score + 0.0});
   return outcome.existed ? std::optional(outcome.old_score) : std::nullopt;
 }
 

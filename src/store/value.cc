@@ -175,7 +175,8 @@ void Value::forget_score(const ScoredMember& scored, EffectWriter* inverse) {
 }
 
 Value::Outcome Value::apply(const effect::SetScore& change, EffectWriter* inverse) {
-  const std::optional<double> old = std::get<SortedSet>(container_).set(change.member, change.score);
+  const std::optional<double> old =
+      std::get<SortedSet>(container_).set(change.member, change.score);
   if (old == change.score) return {.is_changed = false, .existed = true, .old_score = *old};
   if (old) {
     forget_score({*old, change.member}, inverse);

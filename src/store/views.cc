@@ -68,7 +68,8 @@ std::vector<ScoredMember> collect_committed_ranks(const SortedSet& current,
     if (change.old_score) add_if_inside(restored, {*change.old_score, change.member});
     if (change.new_score) add_if_inside(withdrawn, {*change.new_score, change.member});
   }
-  const std::size_t skipped_count = first_rank - window_first - count_difference(changes, is_before);
+  const std::size_t skipped_count =
+      first_rank - window_first - count_difference(changes, is_before);
   std::sort(restored.begin(), restored.end());
   std::sort(withdrawn.begin(), withdrawn.end());
   const auto middle = window.insert(window.end(), restored.begin(), restored.end());
@@ -99,7 +100,8 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
   for (const UndoRecord* record = &newest; record != nullptr;
        record = undo_log.find_previous(*record)) {
     // A mismatch means that two uncommitted keys have the same hash.
-    const bool is_same_key = record->entry == entry && (entry != nullptr || record->get_name() == name);
+    const bool is_same_key =
+        record->entry == entry && (entry != nullptr || record->get_name() == name);
     if (!is_same_key || ++record_count > kMaxUndoRecordCount) return std::nullopt;
     if (record->kind == UndoRecord::Kind::kReplaceEntry) {
       entry = record->old_entry;
@@ -116,8 +118,10 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
   const bool is_expired =
       entry->has_deadline() && deadline.value_or(entry->get_deadline()) < options_.now_ms;
   // A shared value may have been changed through another entry.
-  const bool is_shared = entry != newest.entry && !entry->is_inline() && entry->get_value()->is_shared();
-  const bool is_changed_string = entry->get_type() == ValueType::kString && !state_.value_changes.empty();
+  const bool is_shared =
+      entry != newest.entry && !entry->is_inline() && entry->get_value()->is_shared();
+  const bool is_changed_string =
+      entry->get_type() == ValueType::kString && !state_.value_changes.empty();
   if (is_expired || is_shared || is_changed_string || inverse_bytes > kMaxInverseBytes) {
     return std::nullopt;
   }
@@ -172,7 +176,8 @@ const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewB
 
 StringView Transaction::open_string(std::string_view name) {
   StringView view;
-  if (const Entry* entry = open_view(name, ValueType::kString, view)) view.bytes_ = entry->get_string();
+  if (const Entry* entry = open_view(name, ValueType::kString, view))
+    view.bytes_ = entry->get_string();
   return view;
 }
 
@@ -244,8 +249,9 @@ std::size_t SortedSetView::get_size() const {
 
 std::optional<double> SortedSetView::find_score(std::string_view member) const {
   if (sorted_set_ == nullptr) return std::nullopt;
-  const auto oldest = std::find_if(changes_.rbegin(), changes_.rend(),
-                                   [&](const ScoreChange& change) { return change.member == member; });
+  const auto oldest =
+      std::find_if(changes_.rbegin(), changes_.rend(),
+                   [&](const ScoreChange& change) { return change.member == member; });
   return oldest != changes_.rend() ? oldest->old_score : sorted_set_->find_score(member);
 }
 
