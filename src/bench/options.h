@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "io/endpoint.h"
+#include "io/event_loop.h"
+#include "io/tls.h"
+
+namespace keelkv::bench {
+
+enum class WorkloadKind : std::uint8_t { kGame, kStrings, kLeaderboard };
+
+// Determines every key and value.
+struct DatasetOptions {
+  WorkloadKind workload = WorkloadKind::kGame;
+  std::uint32_t seed = 0;
+  // Players, string keys or leaderboard members.
+  std::uint32_t item_count = 100'000;
+  std::uint32_t leaderboard_count = 64;
+  // Only for WorkloadKind::kStrings.
+  std::uint32_t value_bytes = 100;
+  bool has_ttl = false;
+
+  bool operator==(const DatasetOptions&) const = default;
+};
+
+struct ConnectionOptions {
+  std::string user = "default";
+  std::string password;
+  std::shared_ptr<io::TlsContext> tls;
+  // Follows each write with WAITAOF 1 1 0, the closest that Valkey comes to a durable write.
+  bool waits_for_aof = false;
+};
+
+struct Options {
+  std::vector<io::Endpoint> seed_endpoints;
+  DatasetOptions dataset;
+  ConnectionOptions connection;
+  io::EventLoopOptions event_loop;
+
+  double write_fraction = 1.0 / 6;
+  // The exponent of the Zipf distribution over each thread's items, from 0 (uniform) to below 1.
+  double skew = 0.9;
+
+  std::uint32_t thread_count = 2;
+  std::uint32_t connection_count = 200;
+  std::uint32_t pipeline_depth = 1;
+
+  // One measurement per element, in requests per second. 0 is a closed loop.
+  std::vector<double> rates = {0};
+  // Arrival times are rounded up to a multiple of this, as for a client that batches requests.
+  Duration arrival_interval{};
+  Duration warmup = 1s;
+  Duration duration = 10s;
+  std::optional<std::uint64_t> request_limit;
+  Duration request_timeout = 5s;
+  Duration report_interval = 1s;
+
+  bool should_audit = true;
+  bool prints_progress = true;
+  std::string state_file;
+};
+
+}  // namespace keelkv::bench

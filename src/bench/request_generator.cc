@@ -1,0 +1,159 @@
+#include "bench/request_generator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "base/random.h"
+
+namespace keelkv::bench {
+namespace {
+
+constexpr int kMaxWriteAttempts = 64;
+
+// Multiplying by the result, modulo `item_count`, permutes the items and separates neighbors.
+std::uint64_t choose_scatter_factor(std::uint64_t item_count) {
+  auto factor = static_cast<std::uint64_t>(static_cast<double>(item_count) / std::numbers::phi);
+  while (std::gcd(factor, item_count) != 1) ++factor;
+  return factor;
+}
+
+std::vector<double> compute_cumulative_weights(std::span<const WeightedOperation> operations,
+                                               double write_fraction) {
+  double read_total = 0;
+  double write_total = 0;
+  for (const auto& [operation, weight] : operations) {
+    (operation->is_write() ? write_total : read_total) += weight;
+  }
+  std::vector<double> cumulative_weights;
+  double sum = 0;
+  for (const auto& [operation, weight] : operations) {
+    sum += operation->is_write() ? weight / write_total * write_fraction
+                                 : weight / read_total * (1 - write_fraction);
+    cumulative_weights.push_back(sum);
+  }
+  return cumulative_weights;
+}
+
+}  // namespace
+
+ItemRange get_thread_items(const Options& options, std::uint32_t thread_index) {
+  const auto get_boundary = [&options](std::uint64_t index) -> Item {
+    const std::uint64_t item = index * options.dataset.item_count / options.thread_count;
+    return index == options.thread_count ? item : item - item % Dataset::kPlayersPerMatch;
+  };
+  return {get_boundary(thread_index), get_boundary(thread_index + 1)};
+}
+
+RequestGenerator::RequestGenerator(const Options& options, const Dataset& dataset, Ledger& ledger,
+                                   ItemRange items)
+    : dataset_(dataset),
+      ledger_(ledger),
+      workload_(get_workload(options.dataset.workload)),
+      items_(items),
+      scatter_factor_(choose_scatter_factor(items.end - items.first)),
+      inverse_exponent_(1 / (1 - options.skew)),
+      rank_scale_(std::pow(items.end - items.first + 1.0, 1 - options.skew) - 1),
+      random_(generate_random_integer()),
+      cumulative_weights_(
+          compute_cumulative_weights(workload_.operations, options.write_fraction)) {
+  for (Item& item : upcoming_items_) item = draw_skewed_item();
+}
+
+Request RequestGenerator::generate_request() {
+  const Operation* operation = &draw_operation();
+  if (operation->is_write()) {
+    if (std::optional<Request> request = generate_write(*operation)) return *request;
+    // Nearly every value has a write in flight.
+    operation = workload_.operations.front().operation;
+  }
+  Request request = make_request(*operation, take_item());
+  // All threads write to a leaderboard, so it counts as hot at all times.
+  request.is_hot =
+      operation->field == Field::kScore || ledger_.is_any_write_pending(request.value.item);
+  return request;
+}
+
+void RequestGenerator::finish_request(const Request& request, Outcome outcome) {
+  if (!request.operation->is_write()) return;
+  ledger_.finish_write(request.value, request.operation->write_kind, outcome);
+  if (request.operation == &kRecordMatch && outcome == Outcome::kAcknowledged) {
+    for (std::uint32_t index = 0; index < Dataset::kPlayersPerMatch; ++index) {
+      unsettled_players_.push_back(take_item());
+    }
+  }
+}
+
+void RequestGenerator::start_scan(std::span<const Operation* const> operations) {
+  scan_operations_ = operations;
+  scan_position_ = 0;
+}
+
+std::optional<Request> RequestGenerator::generate_scan_request() {
+  const std::uint64_t item_count = items_.end - items_.first;
+  while (scan_position_ < item_count * scan_operations_.size()) {
+    const Operation& operation = *scan_operations_[scan_position_ % scan_operations_.size()];
+    // Scattering keeps all of this thread's shards busy.
+    const Item item =
+        items_.first + scan_position_++ / scan_operations_.size() * scatter_factor_ % item_count;
+    if (item % operation.item_stride == 0) return make_request(operation, item);
+  }
+  return std::nullopt;
+}
+
+// Inverts the cumulative distribution of the continuous approximation of Zipf's law.
+Item RequestGenerator::draw_skewed_item() {
+  const std::uint64_t item_count = items_.end - items_.first;
+  const auto rank = static_cast<std::uint64_t>(
+      std::pow(1 + rank_scale_ * random_.generate_fraction(), inverse_exponent_));
+  return items_.first + rank * scatter_factor_ % item_count;
+}
+
+Item RequestGenerator::take_item() {
+  Item& upcoming_item = upcoming_items_[upcoming_index_++ % kPrefetchDistance];
+  const Item item = std::exchange(upcoming_item, draw_skewed_item());
+  ledger_.prefetch_item(upcoming_item);
+  return item;
+}
+
+const Operation& RequestGenerator::draw_operation() {
+  const double position = random_.generate_fraction() * cumulative_weights_.back();
+  const auto found = std::ranges::upper_bound(cumulative_weights_, position);
+  return *workload_.operations[found - cumulative_weights_.begin()].operation;
+}
+
+std::optional<Request> RequestGenerator::generate_write(const Operation& operation) {
+  while (&operation == &kRecordMatch && !unsettled_players_.empty()) {
+    const Item player = unsettled_players_.front();
+    unsettled_players_.pop_front();
+    if (ledger_.is_write_pending({player, Field::kMatchCount})) continue;
+    return begin_write(player % 2 == 0 ? kSettleWithScript : kSettleWithTransaction, player);
+  }
+  for (int attempt = 0; attempt < kMaxWriteAttempts; ++attempt) {
+    Item item = take_item();
+    item -= item % operation.item_stride;
+    if (!ledger_.is_write_pending({item, operation.field})) return begin_write(operation, item);
+  }
+  return std::nullopt;
+}
+
+Request RequestGenerator::begin_write(const Operation& operation, Item item) {
+  Request request = make_request(operation, item);
+  const Version version = ledger_.begin_write(request.value, operation.write_kind);
+  if (operation.write_kind == WriteKind::kStore) request.version = version;
+  return request;
+}
+
+Request RequestGenerator::make_request(const Operation& operation, Item item) {
+  const ValueId value{item - item % operation.item_stride, operation.field};
+  const bool is_on_leaderboard = operation.field == Field::kScore;
+  return {.operation = &operation,
+          .value = value,
+          .version = ledger_.get_min_version(value),
+          .random_detail = static_cast<std::uint32_t>(random_.generate_word()),
+          .slot = dataset_.get_slot(is_on_leaderboard ? dataset_.get_first_member(value.item)
+                                                      : value.item)};
+}
+
+}  // namespace keelkv::bench

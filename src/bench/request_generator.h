@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "bench/operation.h"
+#include "bench/random_generator.h"
+
+namespace keelkv::bench {
+
+struct ItemRange {
+  Item first = 0;
+  Item end = 0;
+};
+
+// Divides the items among the threads, without splitting a match. A range may be empty.
+ItemRange get_thread_items(const Options& options, std::uint32_t thread_index);
+
+// Chooses one thread's requests and keeps the ledger of its items. A value has at most one write in
+// flight, so the order of its versions is known. Performs no I/O.
+class RequestGenerator {
+ public:
+  // Precondition: `items` is not empty.
+  RequestGenerator(const Options& options, const Dataset& dataset, Ledger& ledger, ItemRange items);
+
+  // Returns a request of the workload's mix. finish_request() must follow.
+  Request generate_request();
+  void finish_request(const Request& request, Outcome outcome);
+
+  // A scan applies each of `operations` to each item. Its writes store version 0.
+  void start_scan(std::span<const Operation* const> operations);
+  std::optional<Request> generate_scan_request();
+
+ private:
+  // Items are drawn this far ahead of their use, to prefetch their ledger entries.
+  static constexpr std::size_t kPrefetchDistance = 8;
+
+  Item draw_skewed_item();
+  Item take_item();
+  const Operation& draw_operation();
+  std::optional<Request> generate_write(const Operation& operation);
+  Request begin_write(const Operation& operation, Item item);
+  Request make_request(const Operation& operation, Item item);
+
+  const Dataset& dataset_;
+  Ledger& ledger_;
+  const Workload workload_;
+  const ItemRange items_;
+  const std::uint64_t scatter_factor_;
+  const double inverse_exponent_;
+  const double rank_scale_;
+  RandomGenerator random_;
+  std::vector<double> cumulative_weights_;
+  std::array<Item, kPrefetchDistance> upcoming_items_{};
+  std::size_t upcoming_index_ = 0;
+  std::deque<Item> unsettled_players_;
+
+  std::span<const Operation* const> scan_operations_;
+  std::uint64_t scan_position_ = 0;
+};
+
+}  // namespace keelkv::bench

@@ -1,0 +1,172 @@
+#include "bench/router.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/random.h"
+
+namespace keelkv::bench {
+namespace {
+
+constexpr Duration kCheckInterval = 10ms;
+// These promise that the command was not executed, and that it may succeed later.
+constexpr auto kRetryCodes = std::to_array<std::string_view>(
+    {"ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS"});
+constexpr auto kRefusalCodes = std::to_array<std::string_view>({"OOM", "NOAUTH", "NOPERM"});
+
+bool is_one_of(std::string_view code, std::span<const std::string_view> codes) {
+  return std::ranges::find(codes, code) != codes.end();
+}
+
+}  // namespace
+
+Router::Router(io::EventLoop& loop, const Options& options, const Dataset& dataset,
+               const Topology& topology, RouterListener& listener)
+    : loop_(loop),
+      options_(options),
+      dataset_(dataset),
+      listener_(listener),
+      pools_by_slot_(kSlotCount, &get_pool(topology.front().endpoints.front())),
+      known_endpoints_(options.seed_endpoints),
+      random_(generate_random_integer()),
+      flush_hook_(loop, [this] { flush_pools(); }),
+      check_timer_(loop, [this] { check_pools(); }) {
+  for (const auto& [slots, endpoints] : topology) {
+    std::fill(&pools_by_slot_[slots.first], &pools_by_slot_[slots.last] + 1,
+              &get_pool(endpoints.front()));
+  }
+  add_known_endpoints(topology);
+  check_timer_.start_periodic(kCheckInterval);
+}
+
+void Router::configure(PoolLimits limits, RetryPolicy policy) {
+  policy_ = policy;
+  if (std::exchange(limits_, limits) == limits) return;
+  for (const auto& [endpoint, pool] : pools_) pool->set_limits(limits);
+}
+
+void Router::handle_reply(const Request& request, std::string_view replies, MonotonicTime now) {
+  listener_.handle_success(request, replies, now);
+  flush_hook_.schedule();
+}
+
+void Router::handle_error(ConnectionPool& pool, const Request& request, std::string_view error,
+                          MonotonicTime now) {
+  flush_hook_.schedule();
+  const std::string_view code = error.substr(0, error.find(' '));
+  if (code == "MOVED") {
+    follow_redirect(pool, request.slot, error);
+    retry_request(request, code, now);
+  } else if (code == "NOSCRIPT") {
+    Request with_script = request;
+    with_script.sends_script_body = true;
+    retry_request(with_script, code, now);
+  } else if (is_one_of(code, kRetryCodes)) {
+    pool.back_off(now);
+    retry_request(request, code, now);
+  } else if (code == "UNCERTAIN") {
+    fail_or_retry(request, Outcome::kUnknown, code, now);
+  } else {
+    const bool is_refusal = is_one_of(code, kRefusalCodes);
+    listener_.handle_failure(request, is_refusal ? Outcome::kNotExecuted : Outcome::kUnknown,
+                             error);
+  }
+}
+
+void Router::handle_loss(const Request& request, Outcome outcome, MonotonicTime now) {
+  fail_or_retry(request, outcome, "connection lost", now);
+}
+
+ConnectionPool& Router::get_pool(const io::Endpoint& endpoint) {
+  std::unique_ptr<ConnectionPool>& pool = pools_[endpoint];
+  if (!pool) {
+    PoolListener& listener = *this;
+    pool = std::make_unique<ConnectionPool>(loop_, endpoint, options_, dataset_, listener);
+    pool->set_limits(limits_);
+  }
+  return *pool;
+}
+
+void Router::add_known_endpoints(const Topology& topology) {
+  std::set<io::Endpoint> endpoints(known_endpoints_.begin(), known_endpoints_.end());
+  for (const SlotOwners& owners : topology) {
+    endpoints.insert(owners.endpoints.begin(), owners.endpoints.end());
+  }
+  known_endpoints_.assign(endpoints.begin(), endpoints.end());
+}
+
+void Router::follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error) {
+  const Result<io::Endpoint> endpoint = io::parse_endpoint(error.substr(error.rfind(' ') + 1));
+  // A late redirect from an earlier owner must not undo a newer one.
+  if (endpoint && pools_by_slot_[slot] == &pool) pools_by_slot_[slot] = &get_pool(*endpoint);
+}
+
+void Router::retry_request(const Request& request, std::string_view code, MonotonicTime now) {
+  if (now - request.intended_time > policy_.timeout) {
+    listener_.handle_failure(request, Outcome::kNotExecuted, code);
+  } else {
+    listener_.handle_retry();
+    submit_request(request, now);
+  }
+}
+
+void Router::fail_or_retry(const Request& request, Outcome outcome, std::string_view code,
+                           MonotonicTime now) {
+  if (outcome == Outcome::kUnknown && request.operation->is_write() &&
+      !policy_.are_writes_idempotent) {
+    listener_.handle_failure(request, outcome, code);
+  } else {
+    retry_request(request, code, now);
+  }
+}
+
+void Router::flush_pools() {
+  const MonotonicTime now = MonotonicClock::now();
+  for (const auto& [endpoint, pool] : pools_) pool->flush_queue(now);
+}
+
+void Router::check_pools() {
+  const MonotonicTime now = MonotonicClock::now();
+  bool has_unresponsive_pool = false;
+  for (const auto& [endpoint, pool] : pools_) {
+    std::deque<Request>& queue = pool->get_queue();
+    for (; !queue.empty() && now - queue.front().intended_time > policy_.timeout;
+         queue.pop_front()) {
+      listener_.handle_failure(queue.front(), Outcome::kNotExecuted, "timeout before sending");
+    }
+    pool->close_stalled_connections(now - options_.request_timeout, now);
+    has_unresponsive_pool |= pool->is_unresponsive(now);
+  }
+  if (has_unresponsive_pool) query_topology();
+  flush_hook_.schedule();
+}
+
+void Router::query_topology() {
+  const io::Endpoint& endpoint = known_endpoints_[random_.generate_below(known_endpoints_.size())];
+  queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
+      loop_, endpoint, options_.connection, [this](const Result<Topology>& topology) {
+        if (topology) replace_unresponsive_primaries(*topology);
+      });
+}
+
+// An isolated server has an old slot map, so a primary that answers is never replaced.
+void Router::replace_unresponsive_primaries(const Topology& topology) {
+  const MonotonicTime now = MonotonicClock::now();
+  std::set<ConnectionPool*> replaced_pools;
+  for (const auto& [slots, endpoints] : topology) {
+    ConnectionPool* const primary = &get_pool(endpoints.front());
+    for (std::size_t slot = slots.first; slot <= slots.last; ++slot) {
+      if (pools_by_slot_[slot] != primary && pools_by_slot_[slot]->is_unresponsive(now)) {
+        replaced_pools.insert(std::exchange(pools_by_slot_[slot], primary));
+      }
+    }
+  }
+  for (ConnectionPool* pool : replaced_pools) reroute_queue(*pool, now);
+  if (!replaced_pools.empty()) add_known_endpoints(topology);
+}
+
+void Router::reroute_queue(ConnectionPool& pool, MonotonicTime now) {
+  for (const Request& request : std::exchange(pool.get_queue(), {})) submit_request(request, now);
+}
+
+}  // namespace keelkv::bench

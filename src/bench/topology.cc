@@ -1,0 +1,97 @@
+#include "bench/topology.h"
+
+#include "resp/reply_parser.h"
+#include "resp/reply_writer.h"
+
+namespace keelkv::bench {
+namespace {
+
+Result<Topology> parse_topology(const resp::Reply& reply, const io::Endpoint& server) {
+  if (reply.is_error() && reply.text.contains("cluster support disabled")) {
+    return Topology{{{0, kSlotCount - 1}, {server}}};
+  }
+  const auto make_reply_error = [&] {
+    return make_error(ErrorCode::kUnavailable, "no slot map in the reply {:.200}",
+                      resp::format_reply(reply));
+  };
+  Topology topology;
+  for (const resp::Reply& row : reply.elements) {
+    if (row.elements.size() < 3) return make_reply_error();
+    const std::uint64_t first = row.elements[0].integer;
+    const std::uint64_t last = row.elements[1].integer;
+    if (first > last || last >= kSlotCount) return make_reply_error();
+    SlotOwners& owners = topology.emplace_back(SlotRange(first, last));
+    for (const resp::Reply& node : std::span(row.elements).subspan(2)) {
+      if (node.elements.size() < 2) return make_reply_error();
+      // An empty host stands for the host that answered.
+      const std::string& host = node.elements[0].text;
+      owners.endpoints.emplace_back(host.empty() ? server.host : host, node.elements[1].integer);
+    }
+  }
+  if (topology.empty()) return make_reply_error();
+  return topology;
+}
+
+}  // namespace
+
+bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
+                 const io::Endpoint& endpoint, io::StreamHandler& handler,
+                 const ConnectionOptions& options) {
+  stream.emplace(loop, endpoint, handler, io::StreamOptions{.tls = options.tls});
+  if (options.password.empty()) return false;
+  resp::ReplyWriter(stream->get_output())
+      .write_bulk_string_array(std::array<std::string_view, 3>{"AUTH", options.user, options.password});
+  return true;
+}
+
+TopologyQuery::TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint,
+                             const ConnectionOptions& options, Callback callback)
+    : endpoint_(endpoint),
+      callback_(std::move(callback)),
+      expects_authentication_reply_(open_stream(stream_, loop, endpoint, *this, options)) {
+  stream_->write("*2\r\n$7\r\nCLUSTER\r\n$5\r\nSLOTS\r\n");
+}
+
+std::size_t TopologyQuery::handle_input(std::string_view input) {
+  std::size_t consumed_bytes = 0;
+  while (stream_) {
+    resp::Reply reply;
+    const resp::ParseResult result = resp::parse_reply(input.substr(consumed_bytes), reply);
+    if (result.status == resp::ParseStatus::kIncomplete) break;
+    if (result.status == resp::ParseStatus::kError) {
+      finish_query(make_error(ErrorCode::kInvalidArgument, "the reply is not valid RESP"));
+      break;
+    }
+    consumed_bytes += result.byte_count;
+    if (!std::exchange(expects_authentication_reply_, false) || reply.is_error()) {
+      finish_query(parse_topology(reply, endpoint_));
+    }
+  }
+  return consumed_bytes;
+}
+
+void TopologyQuery::handle_close(const Error& error) { finish_query(std::unexpected(error)); }
+
+void TopologyQuery::finish_query(const Result<Topology>& topology) {
+  stream_.reset();
+  callback_(topology);
+}
+
+Result<Topology> fetch_topology(const Options& options) {
+  io::EventLoop loop;
+  std::vector<std::string> failures;
+  for (const io::Endpoint& endpoint : options.seed_endpoints) {
+    std::optional<Result<Topology>> answer;
+    const TopologyQuery query(loop, endpoint, options.connection,
+                              [&answer](const Result<Topology>& topology) { answer = topology; });
+    loop.run_until([&answer] { return answer.has_value(); },
+                   MonotonicClock::now() + options.request_timeout);
+    if (answer && answer->has_value()) return *answer;
+    failures.push_back(fmt::format("{}: {}", io::format_endpoint(endpoint),
+                                   answer ? answer->error().message : "timed out"));
+  }
+  return make_error(ErrorCode::kUnavailable, "CLUSTER SLOTS failed on {}",
+                    fmt::join(failures, "; "));
+}
+
+}  // namespace keelkv::bench

@@ -1,0 +1,220 @@
+#include "bench/worker.h"
+
+#include <cmath>
+#include <set>
+
+#include "base/random.h"
+
+namespace keelkv::bench {
+namespace {
+
+// Per shard, while loading and auditing.
+constexpr PoolLimits kScanLimits{.connection_count = 2, .pipeline_depth = 256};
+constexpr Duration kScanTimeout = 120s;
+// An open loop counts arrivals beyond this many pending requests as errors.
+constexpr std::uint64_t kMaxPendingRequestCount = 2'000'000;
+// A generator that has fallen behind still reads replies between its batches.
+constexpr int kMaxRequestsPerIteration = 4096;
+
+std::vector<std::uint16_t> compute_shard_indexes(const Topology& topology) {
+  std::vector<std::uint16_t> shard_indexes(kSlotCount);
+  std::map<io::Endpoint, std::uint16_t> indexes_by_primary;
+  for (const auto& [slots, endpoints] : topology) {
+    const auto entry = indexes_by_primary.emplace(endpoints.front(), indexes_by_primary.size());
+    std::fill(&shard_indexes[slots.first], &shard_indexes[slots.last] + 1, entry.first->second);
+  }
+  return shard_indexes;
+}
+
+}  // namespace
+
+Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
+               const Topology& topology, ItemRange items)
+    : options_(options),
+      dataset_(dataset),
+      ledger_(ledger),
+      generator_(options, dataset, ledger, items),
+      random_(generate_random_integer()),
+      shard_indexes_(compute_shard_indexes(topology)),
+      own_shard_count_(std::set(&shard_indexes_[dataset.get_slot(items.first)],
+                                &shard_indexes_[dataset.get_slot(items.end - 1)] + 1)
+                           .size()),
+      last_write_times_(topology.size()) {
+  std::promise<void> started;
+  std::future<void> future = started.get_future();
+  thread_ = std::jthread([this, &topology, started = std::move(started)]() mutable {
+    run_thread(topology, started);
+  });
+  future.wait();
+}
+
+Worker::~Worker() { loop_->stop(); }
+
+std::future<void> Worker::start_phase(const Phase& phase) {
+  std::promise<void> ended;
+  std::future<void> future = ended.get_future();
+  loop_->post([this, phase, ended = std::move(ended)]() mutable {
+    phase_ended_ = std::move(ended);
+    begin_phase(phase);
+  });
+  return future;
+}
+
+void Worker::end_phase() {
+  loop_->post([this] {
+    is_generating_ = false;
+    generate_hook_->schedule();
+  });
+}
+
+std::future<std::unique_ptr<Statistics>> Worker::take_statistics() {
+  // The calling thread allocates, which keeps page faults out of the measured latencies.
+  std::packaged_task task([this, empty = std::make_unique<Statistics>()]() mutable {
+    return std::exchange(statistics_, std::move(empty));
+  });
+  auto future = task.get_future();
+  loop_->post(std::move(task));
+  return future;
+}
+
+// An io_uring instance must be created by the thread that uses it.
+void Worker::run_thread(const Topology& topology, std::promise<void>& started) {
+  io::EventLoop loop(options_.event_loop);
+  Router router(loop, options_, dataset_, topology, *this);
+  io::IterationHook generate_hook(loop, [this] { generate_requests(); });
+  io::Timer arrival_timer(loop, [&generate_hook] { generate_hook.schedule(); });
+  loop_ = &loop;
+  router_ = &router;
+  generate_hook_ = &generate_hook;
+  arrival_timer_ = &arrival_timer;
+  started.set_value();
+  loop.run();
+}
+
+void Worker::begin_phase(const Phase& phase) {
+  PoolLimits limits = kScanLimits;
+  if (phase.kind == PhaseKind::kMeasurement) {
+    limits.connection_count = std::max<std::uint32_t>(
+        1, options_.connection_count / options_.thread_count / own_shard_count_);
+    limits.pipeline_depth = options_.pipeline_depth;
+    router_->configure(limits, {.timeout = options_.request_timeout});
+  } else {
+    const Workload workload = get_workload(options_.dataset.workload);
+    generator_.start_scan(phase.kind == PhaseKind::kLoad ? workload.load_operations
+                                                         : workload.audit_operations);
+    router_->configure(limits, {.timeout = kScanTimeout, .are_writes_idempotent = true});
+  }
+  phase_ = phase;
+  closed_loop_pending_count_ = own_shard_count_ * limits.connection_count * limits.pipeline_depth;
+  is_generating_ = true;
+  next_arrival_time_ = MonotonicClock::now();
+  std::ranges::fill(last_write_times_, MonotonicTime::max());
+  generate_hook_->schedule();
+}
+
+void Worker::generate_requests() {
+  const MonotonicTime now = MonotonicClock::now();
+  if (phase_.rate == 0) {
+    generate_closed_loop_requests(now);
+  } else {
+    generate_open_loop_requests(now);
+  }
+  if (!is_generating_ && pending_count_ == 0 && phase_ended_) {
+    std::exchange(phase_ended_, std::nullopt)->set_value();
+  }
+}
+
+void Worker::generate_closed_loop_requests(MonotonicTime now) {
+  while (is_generating_ && pending_count_ < closed_loop_pending_count_) submit_request(now, now);
+}
+
+void Worker::generate_open_loop_requests(MonotonicTime now) {
+  const double mean_gap_ns = 1e9 / phase_.rate;
+  for (int count = 0; is_generating_ && count < kMaxRequestsPerIteration; ++count) {
+    const MonotonicTime intended_time = get_next_intended_time();
+    if (intended_time > now) break;
+    statistics_->generator_lag.record((now - intended_time).count());
+    submit_request(intended_time, now);
+    next_arrival_time_ +=
+        Duration(std::llround(-std::log(1 - random_.generate_fraction()) * mean_gap_ns));
+  }
+  if (is_generating_) arrival_timer_->start_at(get_next_intended_time());
+}
+
+void Worker::submit_request(MonotonicTime intended_time, MonotonicTime now) {
+  std::optional<Request> request;
+  if (now < phase_.end_time && phase_.request_limit > 0) {
+    --phase_.request_limit;
+    if (pending_count_ >= kMaxPendingRequestCount && phase_.rate > 0) {
+      statistics_->record_errors("too many pending requests", 1);
+      return;
+    }
+    request = phase_.kind == PhaseKind::kMeasurement ? generator_.generate_request()
+                                                     : generator_.generate_scan_request();
+  }
+  if (!request) {
+    is_generating_ = false;
+    return;
+  }
+  request->intended_time = intended_time;
+  ++pending_count_;
+  router_->submit_request(*request, now);
+}
+
+MonotonicTime Worker::get_next_intended_time() const {
+  const Duration interval = options_.arrival_interval;
+  if (interval == Duration::zero()) return next_arrival_time_;
+  return next_arrival_time_ + interval - next_arrival_time_.time_since_epoch() % interval;
+}
+
+void Worker::handle_success(const Request& request, std::string_view replies, MonotonicTime now) {
+  if (!request.operation->check(dataset_, ledger_, request, replies)) [[unlikely]] {
+    record_wrong_answer(request, replies);
+  }
+  record_latency(request, now);
+  finish_request(request, Outcome::kAcknowledged);
+}
+
+void Worker::handle_failure(const Request& request, Outcome outcome, std::string_view code) {
+  statistics_->record_errors(code, 1);
+  if (outcome == Outcome::kUnknown && request.operation->is_write()) {
+    ++statistics_->unknown_write_count;
+  }
+  // A load or an audit with a gap is void, so the rest of it is skipped.
+  if (phase_.kind != PhaseKind::kMeasurement) is_generating_ = false;
+  finish_request(request, outcome);
+}
+
+void Worker::finish_request(const Request& request, Outcome outcome) {
+  if (phase_.kind == PhaseKind::kMeasurement) generator_.finish_request(request, outcome);
+  --pending_count_;
+  generate_hook_->schedule();
+}
+
+void Worker::record_latency(const Request& request, MonotonicTime now) {
+  const std::uint64_t latency_ns = (now - request.intended_time).count();
+  if (request.operation->is_write()) {
+    statistics_->write_latency.record(latency_ns);
+    const MonotonicTime previous = std::exchange(last_write_times_[shard_indexes_[request.slot]], now);
+    statistics_->longest_write_gap = std::max(statistics_->longest_write_gap, now - previous);
+    return;
+  }
+  statistics_->read_latency.record(latency_ns);
+  if (request.is_behind_write) return;
+  (request.is_hot ? statistics_->hot_read_latency : statistics_->clean_read_latency)
+      .record(latency_ns);
+}
+
+void Worker::record_wrong_answer(const Request& request, std::string_view replies) {
+  constexpr std::size_t kMaxQuotedBytes = 120;
+  ++statistics_->wrong_answer_count;
+  if (statistics_->wrong_answer_examples.size() == Statistics::kMaxExampleCount) return;
+  std::string command;
+  request.operation->encode(dataset_, request, command);
+  statistics_->wrong_answer_examples.push_back(
+      fmt::format("{} with version {}: sent {:?}, received {:?}", request.operation->name,
+                  request.version, command.substr(0, kMaxQuotedBytes),
+                  replies.substr(0, kMaxQuotedBytes)));
+}
+
+}  // namespace keelkv::bench

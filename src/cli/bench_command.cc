@@ -1,0 +1,200 @@
+#include <csignal>
+#include <map>
+
+#include "base/random.h"
+#include "base/types.h"
+#include "bench/benchmark.h"
+#include "bench/report.h"
+#include "cli/subcommands.h"
+
+namespace keelkv::cli {
+namespace {
+
+using bench::Dataset;
+using bench::WorkloadKind;
+
+constexpr std::uint32_t kMaxItemCount = 2'000'000'000;
+constexpr double kMaxSeconds = 1e6;
+
+std::atomic<bool> is_interrupted = false;
+
+struct BenchArguments {
+  bench::Options options;
+  std::vector<std::string> addresses;
+  std::optional<std::uint32_t> seed;
+  std::optional<std::uint32_t> leaderboard_count;
+  bool uses_tls = false;
+  io::TlsOptions tls;
+  bool prints_json = false;
+};
+
+// The first signal ends the measurement, and a second one ends the process.
+void handle_interrupt(int signal_number) {
+  is_interrupted = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+Result<bench::Options> make_options(const BenchArguments& arguments) {
+  bench::Options options = arguments.options;
+  for (const std::string& address : arguments.addresses) {
+    KEELKV_ASSIGN_OR_RETURN(options.seed_endpoints.emplace_back(), io::parse_endpoint(address));
+  }
+  options.dataset.seed = arguments.seed.value_or(generate_random_integer() % Dataset::kMaxSeed);
+  if (options.dataset.workload == WorkloadKind::kLeaderboard) options.dataset.leaderboard_count = 1;
+  if (arguments.leaderboard_count) options.dataset.leaderboard_count = *arguments.leaderboard_count;
+  if (options.request_limit) options.warmup = {};
+  // Each thread needs a connection, and at least one match's players.
+  options.thread_count = std::min({options.thread_count, options.connection_count,
+                                   options.dataset.item_count / Dataset::kPlayersPerMatch});
+  if (arguments.uses_tls) {
+    KEELKV_ASSIGN_OR_RETURN(options.connection.tls, io::TlsContext::load(arguments.tls));
+  }
+  return options;
+}
+
+Status run_bench(const BenchArguments& arguments) {
+  KEELKV_ASSIGN_OR_RETURN(const bench::Options options, make_options(arguments));
+  std::signal(SIGINT, handle_interrupt);
+  std::signal(SIGTERM, handle_interrupt);
+  KEELKV_ASSIGN_OR_RETURN(const bench::BenchmarkResult result,
+                          bench::run_benchmark(options, is_interrupted));
+  fmt::print("{}", arguments.prints_json ? bench::format_json_report(options, result)
+                                         : bench::format_text_report(options, result));
+  std::fflush(stdout);
+  return bench::check_result(result);
+}
+
+// CLI::Range accepts NaN.
+CLI::Validator make_range_check(double min, double max) {
+  const std::string range = fmt::format("{} to {}", min, max);
+  return {[=](const std::string& text) {
+            double value = 0;
+            const bool is_valid = CLI::detail::lexical_cast(text, value) && value >= min && value <= max;
+            return is_valid ? std::string() : fmt::format("{:?} is not a number from {}", text, range);
+          },
+          range};
+}
+
+void add_duration_option(CLI::App& group, const std::string& name, Duration& duration,
+                         const std::string& description, double min_seconds = 0) {
+  const auto store = [&duration](double seconds) {
+    duration = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  };
+  group.add_option_function<double>(name, store, description)
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", to_seconds(duration)))
+      ->check(make_range_check(min_seconds, kMaxSeconds));
+}
+
+void add_data_options(CLI::App& group, BenchArguments& arguments) {
+  static const std::map<std::string, WorkloadKind> kWorkloads = {
+      {"game", WorkloadKind::kGame},
+      {"strings", WorkloadKind::kStrings},
+      {"leaderboard", WorkloadKind::kLeaderboard}};
+  bench::DatasetOptions& dataset = arguments.options.dataset;
+  group
+      .add_option_function<std::string>(
+          "--workload", [&dataset](const std::string& name) { dataset.workload = kWorkloads.at(name); },
+          "The game's mix, SET and GET, or ZADD and ZREVRANK")
+      ->check(CLI::IsMember(kWorkloads))
+      ->default_str("game");
+  group.add_option("--players,--keys", dataset.item_count, "Players, keys or members to load")
+      ->check(CLI::Range(Dataset::kPlayersPerMatch, kMaxItemCount))
+      ->capture_default_str();
+  group
+      .add_option("--leaderboards", arguments.leaderboard_count,
+                  "Sorted sets that the players are divided among; default 64 for game, else 1")
+      ->check(CLI::Range(1, 1'000'000));
+  group.add_option("--value-bytes", dataset.value_bytes, "Value size of the strings workload")
+      ->check(CLI::Range(std::size_t{Dataset::kMinValueBytes}, std::size_t{64 * kMiB}))
+      ->capture_default_str();
+  group.add_flag("--ttl", dataset.has_ttl, "Give the keys of the strings workload a TTL");
+  CLI::Option* seed = group.add_option("--seed", arguments.seed, "Selects the data; default random")
+                          ->check(CLI::Range(0U, Dataset::kMaxSeed));
+  group
+      .add_option("--state", arguments.options.state_file,
+                  "File that keeps the acknowledged versions; if it exists, the load is skipped")
+      ->type_name("FILE")
+      ->needs(seed);
+  group.add_flag("!--no-audit", arguments.options.should_audit,
+                 "Do not read every value back at the end");
+}
+
+void add_load_options(CLI::App& group, bench::Options& options) {
+  group
+      .add_option("--rate", options.rates,
+                  "Requests per second, open loop; 0 is a closed loop; a list runs each in turn")
+      ->delimiter(',')
+      ->check(make_range_check(0, 0) | make_range_check(1, 1e8))
+      ->default_str("0");
+  add_duration_option(group, "--duration", options.duration,
+                      "Length of each measurement; 0 only loads and audits");
+  add_duration_option(group, "--warmup", options.warmup, "Unmeasured time before each measurement");
+  group
+      .add_option("--requests", options.request_limit,
+                  "End a measurement early after this many requests, with no warm-up")
+      ->check(CLI::PositiveNumber);
+  group.add_option("--write-fraction", options.write_fraction, "Share of writes")
+      ->check(make_range_check(0, 1))
+      ->capture_default_str();
+  group.add_option("--skew", options.skew, "Zipf exponent of key popularity; 0 is uniform")
+      ->check(make_range_check(0, 0.999))
+      ->capture_default_str();
+  add_duration_option(group, "--arrival-interval", options.arrival_interval,
+                      "Requests arrive in groups this far apart, as from a batching client");
+}
+
+void add_client_options(CLI::App& group, BenchArguments& arguments) {
+  bench::Options& options = arguments.options;
+  group.add_option("--threads", options.thread_count, "Generator threads")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  group
+      .add_option("--connections", options.connection_count,
+                  "Total, but at least one for each thread and shard that it uses")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  group.add_option("--pipeline", options.pipeline_depth, "Most requests in flight per connection")
+      ->check(CLI::Range(1, 65'536))
+      ->capture_default_str();
+  add_duration_option(group, "--timeout", options.request_timeout,
+                      "How long a request is awaited and retried", 0.001);
+  group.add_option("--user", options.connection.user, "ACL user")->capture_default_str();
+  group.add_option("--password", options.connection.password, "Password of the user")
+      ->envname("KEELKV_PASSWORD");
+  CLI::Option* tls = group.add_flag("--tls", arguments.uses_tls, "Connect with TLS");
+  group.add_option("--tls-ca", arguments.tls.ca_file, "PEM file of trusted certificates")
+      ->needs(tls);
+  group.add_option("--tls-certificate", arguments.tls.certificate_file, "PEM client certificate")
+      ->needs(tls);
+  group.add_option("--tls-key", arguments.tls.key_file, "PEM key of the client certificate")
+      ->needs(tls);
+  group.add_flag("--wait-aof", options.connection.waits_for_aof,
+                 "Follow each write with WAITAOF 1 1 0, to measure a durable Valkey");
+}
+
+void add_output_options(CLI::App& group, BenchArguments& arguments) {
+  group.add_flag("--json", arguments.prints_json, "Print the result as JSON");
+  group.add_flag("!--quiet", arguments.options.prints_progress,
+                 "Print no progress to standard error");
+  add_duration_option(group, "--report-interval", arguments.options.report_interval,
+                      "Period of progress lines and timeline samples", 0.01);
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& application) {
+  const auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& command = *application.add_subcommand(
+      "bench", "Load data into any Redis Cluster, measure it, and check every answer");
+  command.add_option("--address", arguments->addresses, "One or more client addresses")
+      ->type_name("HOST:PORT")
+      ->required();
+  add_data_options(*command.add_option_group("Data"), *arguments);
+  add_load_options(*command.add_option_group("Load"), arguments->options);
+  add_client_options(*command.add_option_group("Clients"), *arguments);
+  add_output_options(*command.add_option_group("Output"), *arguments);
+  set_action(command, [arguments] { return run_bench(*arguments); });
+}
+
+}  // namespace keelkv::cli
