@@ -1,5 +1,6 @@
 """Fixtures shared by all Python tests."""
 
+import os
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -8,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from harness import LocalCluster
+from harness import LocalCluster, ValkeyCluster, find_tool
 
 
 def release_cluster(cluster: LocalCluster) -> None:
@@ -49,3 +50,21 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
     with LocalCluster(directory / "cluster", shard_count=3) as running_cluster:
         yield running_cluster
     shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def require_conda_tools() -> None:
+    """Skips the test, except in CI, unless Valkey and redis-py from conda-forge are installed."""
+    try:
+        find_tool("valkey-server")
+    except FileNotFoundError as error:
+        if os.environ.get("CI"):
+            raise
+        pytest.skip(str(error))
+
+
+@pytest.fixture
+def valkey(tmp_path: Path, require_conda_tools: None) -> Iterator[ValkeyCluster]:
+    """A new one-shard Valkey cluster."""
+    with ValkeyCluster(tmp_path / "valkey") as running_cluster:
+        yield running_cluster

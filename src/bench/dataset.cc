@@ -161,7 +161,8 @@ std::optional<Version> Dataset::parse_score(Item item, std::int64_t score) const
 }
 
 std::uint64_t Dataset::hash_item(Item item, std::uint32_t detail) const {
-  const std::uint64_t key = RandomGenerator(std::uint64_t{options_.seed} << 32 | item).generate_word();
+  const std::uint64_t key =
+      RandomGenerator(std::uint64_t{options_.seed} << 32 | item).generate_word();
   return RandomGenerator(key + detail).generate_word();
 }
 

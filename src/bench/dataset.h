@@ -4,8 +4,6 @@
 // talks to a few shards only, and its pipelines stay full however many shards there are.
 #pragma once
 
-
-
 #include <array>
 #include <cstdint>
 #include <optional>

@@ -360,7 +360,8 @@ void encode_read_page(const Dataset& dataset, const Request& request, std::strin
 
 bool check_page(const Dataset& dataset, Ledger&, const Request& request, std::string_view replies) {
   const std::uint32_t member_count = dataset.get_member_count(request.value.item);
-  const std::size_t row_count = std::min(kPageSize, member_count - get_page_start(dataset, request));
+  const std::size_t row_count =
+      std::min(kPageSize, member_count - get_page_start(dataset, request));
   ReplyReader reader(replies);
   if (reader.read_array_size() != 2 * row_count) return false;
   std::pair<std::int64_t, Item> previous_row{std::numeric_limits<std::int64_t>::max(), 0};
@@ -442,8 +443,10 @@ constexpr Operation kUpdateScore{.name = "update_score",
                                  .write_kind = WriteKind::kStore,
                                  .encode = encode_update_score,
                                  .check = check_integer<0>};
-constexpr Operation kReadScore{
-    .name = "read_score", .field = Field::kScore, .encode = encode_read_score, .check = check_score};
+constexpr Operation kReadScore{.name = "read_score",
+                               .field = Field::kScore,
+                               .encode = encode_read_score,
+                               .check = check_score};
 constexpr Operation kReadRank{
     .name = "read_rank", .field = Field::kScore, .encode = encode_read_rank, .check = check_rank};
 constexpr Operation kReadPage{

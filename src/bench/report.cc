@@ -40,7 +40,8 @@ std::string format_measurement(const PhaseResult& phase) {
                              : "Closed loop",
       compute_rate(statistics.read_latency.get_count(), phase.duration),
       compute_rate(statistics.write_latency.get_count(), phase.duration),
-      to_seconds(phase.duration), to_seconds(phase.generator_cpu_time) / to_seconds(phase.duration));
+      to_seconds(phase.duration),
+      to_seconds(phase.generator_cpu_time) / to_seconds(phase.duration));
   text += fmt::format("  {:<14}{:>12}{:>10}{:>10}{:>10}{:>10}\n", "ms", "count", "p50", "p99",
                       "p99.9", "max");
   for (const auto& [name, member] : kLatencyClasses) {

@@ -40,7 +40,8 @@ bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
   stream.emplace(loop, endpoint, handler, io::StreamOptions{.tls = options.tls});
   if (options.password.empty()) return false;
   resp::ReplyWriter(stream->get_output())
-      .write_bulk_string_array(std::array<std::string_view, 3>{"AUTH", options.user, options.password});
+      .write_bulk_string_array(
+          std::array<std::string_view, 3>{"AUTH", options.user, options.password});
   return true;
 }
 

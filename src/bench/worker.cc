@@ -42,9 +42,8 @@ Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
       last_write_times_(topology.size()) {
   std::promise<void> started;
   std::future<void> future = started.get_future();
-  thread_ = std::jthread([this, &topology, started = std::move(started)]() mutable {
-    run_thread(topology, started);
-  });
+  thread_ = std::jthread(
+      [this, &topology, started = std::move(started)]() mutable { run_thread(topology, started); });
   future.wait();
 }
 
@@ -195,7 +194,8 @@ void Worker::record_latency(const Request& request, MonotonicTime now) {
   const std::uint64_t latency_ns = (now - request.intended_time).count();
   if (request.operation->is_write()) {
     statistics_->write_latency.record(latency_ns);
-    const MonotonicTime previous = std::exchange(last_write_times_[shard_indexes_[request.slot]], now);
+    const MonotonicTime previous =
+        std::exchange(last_write_times_[shard_indexes_[request.slot]], now);
     statistics_->longest_write_gap = std::max(statistics_->longest_write_gap, now - previous);
     return;
   }
@@ -211,10 +211,9 @@ void Worker::record_wrong_answer(const Request& request, std::string_view replie
   if (statistics_->wrong_answer_examples.size() == Statistics::kMaxExampleCount) return;
   std::string command;
   request.operation->encode(dataset_, request, command);
-  statistics_->wrong_answer_examples.push_back(
-      fmt::format("{} with version {}: sent {:?}, received {:?}", request.operation->name,
-                  request.version, command.substr(0, kMaxQuotedBytes),
-                  replies.substr(0, kMaxQuotedBytes)));
+  statistics_->wrong_answer_examples.push_back(fmt::format(
+      "{} with version {}: sent {:?}, received {:?}", request.operation->name, request.version,
+      command.substr(0, kMaxQuotedBytes), replies.substr(0, kMaxQuotedBytes)));
 }
 
 }  // namespace keelkv::bench

@@ -69,8 +69,10 @@ CLI::Validator make_range_check(double min, double max) {
   const std::string range = fmt::format("{} to {}", min, max);
   return {[=](const std::string& text) {
             double value = 0;
-            const bool is_valid = CLI::detail::lexical_cast(text, value) && value >= min && value <= max;
-            return is_valid ? std::string() : fmt::format("{:?} is not a number from {}", text, range);
+            const bool is_valid =
+                CLI::detail::lexical_cast(text, value) && value >= min && value <= max;
+            return is_valid ? std::string()
+                            : fmt::format("{:?} is not a number from {}", text, range);
           },
           range};
 }
@@ -94,7 +96,8 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
   bench::DatasetOptions& dataset = arguments.options.dataset;
   group
       .add_option_function<std::string>(
-          "--workload", [&dataset](const std::string& name) { dataset.workload = kWorkloads.at(name); },
+          "--workload",
+          [&dataset](const std::string& name) { dataset.workload = kWorkloads.at(name); },
           "The game's mix, SET and GET, or ZADD and ZREVRANK")
       ->check(CLI::IsMember(kWorkloads))
       ->default_str("game");
@@ -109,8 +112,9 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       ->check(CLI::Range(std::size_t{Dataset::kMinValueBytes}, std::size_t{64 * kMiB}))
       ->capture_default_str();
   group.add_flag("--ttl", dataset.has_ttl, "Give the keys of the strings workload a TTL");
-  CLI::Option* seed = group.add_option("--seed", arguments.seed, "Selects the data; default random")
-                          ->check(CLI::Range(0U, Dataset::kMaxSeed));
+  CLI::Option* seed =
+      group.add_option("--seed", arguments.seed, "Selects the data; default random")
+          ->check(CLI::Range(0U, Dataset::kMaxSeed));
   group
       .add_option("--state", arguments.options.state_file,
                   "File that keeps the acknowledged versions; if it exists, the load is skipped")

@@ -3,6 +3,7 @@
 The package uses only the standard library, so it also runs on machines without packages.
 """
 
+from harness.bench import BenchProcess, run_bench
 from harness.cluster_client import ClusterClient, compute_slot, find_key_in_slots
 from harness.local_cluster import SITES, LocalCluster
 from harness.paths import (
@@ -24,6 +25,7 @@ __all__ = [
     "KEELKV_INSTRUMENTED",
     "REPOSITORY_ROOT",
     "SITES",
+    "BenchProcess",
     "ClusterClient",
     "Connection",
     "LocalCluster",
@@ -34,6 +36,7 @@ __all__ = [
     "encode_command",
     "find_key_in_slots",
     "find_tool",
+    "run_bench",
     "run_keelkv",
     "wait_until",
 ]

@@ -1,0 +1,74 @@
+"""`keelkv bench` accepts Valkey's answers, and reports data that was lost or changed."""
+
+import pytest
+
+from harness import Connection, PortRange, ValkeyCluster, run_bench, run_keelkv
+
+SMALL_RUN = {"players": 200, "requests": 20_000, "connections": 8, "pipeline": 4}
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory, require_conda_tools):
+    with ValkeyCluster(tmp_path_factory.mktemp("valkey"), shard_count=2) as valkey:
+        yield valkey
+
+
+@pytest.mark.parametrize("workload", ["game", "strings", "leaderboard"])
+@pytest.mark.parametrize("rate", [0, 40_000])
+def test_correct_server_passes(server, workload, rate):
+    report = run_bench(server.addresses, workload=workload, rate=rate, **SMALL_RUN)
+    (measurement,) = report["measurements"]
+    assert measurement["read"]["count"] + measurement["write"]["count"] == SMALL_RUN["requests"]
+    assert measurement["write"]["count"] > 0
+    assert report["audit"]["read"]["count"] >= SMALL_RUN["players"]
+
+
+@pytest.mark.parametrize(
+    "seed, prefix", enumerate(["session:", "inventory:", "match:", "leaderboard:"])
+)
+def test_audit_reports_rolled_back_keys(server, tmp_path, seed, prefix):
+    options = {**SMALL_RUN, "seed": seed, "state": tmp_path / "state"}
+    run_bench(server.addresses, duration=0, **options)
+    with Connection(server.address, decode=False) as connection:
+        keys = connection.execute("KEYS", f"{prefix}{{???}}{seed:06x}*")
+        old_values = {key: connection.execute("DUMP", key) for key in keys}
+        run_bench(server.addresses, **options)
+        for key, value in old_values.items():
+            connection.execute("RESTORE", key, 0, value, "REPLACE")
+    report = run_bench(server.addresses, check=False, duration=0, **options)
+    assert not report["passed"]
+    assert report["audit"]["wrong_answers"] > 0
+
+
+def test_measurement_reports_changed_value(server, tmp_path):
+    options = {**SMALL_RUN, "seed": 0xABCDEF, "state": tmp_path / "state", "workload": "strings"}
+    run_bench(server.addresses, duration=0, **options)
+    with Connection(server.address) as connection:
+        connection.execute("SETRANGE", connection.execute("KEYS", "*abcdef*")[0], 99, "!")
+    report = run_bench(server.addresses, check=False, write_fraction=0, skew=0, **options)
+    assert report["measurements"][0]["wrong_answers"] > 0
+
+
+def test_state_file_of_other_options_is_refused(server, tmp_path):
+    options = {"seed": 77, "state": tmp_path / "state", "duration": 0}
+    run_bench(server.addresses, players=100, **options)
+    with pytest.raises(RuntimeError, match="these options need .*items=101"):
+        run_bench(server.addresses, players=101, **options)
+
+
+@pytest.mark.parametrize(
+    "option, value",
+    [("--skew", "1"), ("--rate", "nan"), ("--players", "0"), ("--workload", "chess")],
+)
+def test_invalid_option_is_named(server, option, value):
+    result = run_keelkv("bench", "--address", server.address, option, value, check=False)
+    assert result.returncode != 0
+    assert option in result.stderr.splitlines()[0]
+
+
+def test_unreachable_server_is_named():
+    with PortRange() as ports:
+        address = f"127.0.0.1:{ports.base_port}"
+        result = run_keelkv("bench", "--address", address, check=False)
+    assert result.returncode == 1
+    assert address in result.stderr
