@@ -15,6 +15,10 @@
 #include "control/topology.h"
 #include "io/peer_channel.h"
 
+namespace keelkv::log {
+class LeaseTable;
+}
+
 namespace keelkv::shard {
 class Shard;
 }
@@ -34,19 +38,14 @@ class DataNodeHost {
   // Runs `task` exactly once: on the worker that owns the copy, or with nullptr if there is none.
   virtual void run_on_copy(ShardId shard_id, CopyTask task) = 0;
 
+  // Makes every worker call ControlPlane::report_copies now, then calls `callback` on any thread.
+  virtual void request_reports(std::function<void()> callback) = 0;
+
   // Starts a snapshot of the local copy, unless one is in progress.
   virtual void request_snapshot(ShardId shard_id) = 0;
 
   // Receives a payload that another data node passed to ControlPlane::broadcast.
   virtual void deliver_broadcast(std::string payload) = 0;
-};
-
-// A compare-and-set. std::nullopt stands for an absent entry.
-struct SharedEntryWrite {
-  SharedTableId table = SharedTableId::kUsers;
-  std::string key;
-  std::optional<std::string> expected_value;
-  std::optional<std::string> new_value;
 };
 
 // All methods are thread-safe and return without blocking. Callbacks run on the control thread,
@@ -57,16 +56,17 @@ class ControlPlane {
   using StatusCallback = std::function<void(Status status)>;
 
   // Binds the peer port and starts the thread, which publishes an uninitialized Topology first.
-  // `host` must outlive the result, whose destructor stops the thread.
+  // `lease_table` and `host` must outlive the result, whose destructor stops the thread.
   static Result<std::unique_ptr<ControlPlane>> start(const config::Configuration& configuration,
                                                      const config::NodeConfiguration& node,
                                                      const io::PeerContext& peer_context,
+                                                     log::LeaseTable& lease_table,
                                                      DataNodeHost& host);
 
   virtual ~ControlPlane() = default;
 
   // Replaces the status of these copies. Each worker reports all its copies every 250 ms, and a
-  // single copy at once when its role or epoch changes.
+  // single copy at once when its role, epoch or owned slots change.
   virtual void report_copies(std::vector<CopyStatus> copies) = 0;
 
   // Executes `KEELKV <subcommand> ...`. `arguments` begins with the subcommand. The server sends

@@ -40,6 +40,10 @@ struct CopyStatus {
       0;                // The last slot move from this shard whose outcome committed.
   std::string problem;  // For `cluster status`, such as a digest mismatch.
 
+  // Set by the control thread.
+  std::uint64_t commands_per_second = 0;
+  bool is_stalled = false;  // Its worker has stopped reporting.
+
   bool operator==(const CopyStatus&) const = default;
 };
 
