@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <cstdlib>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -50,10 +51,12 @@ class PackedArray {
   char* insert_record(std::size_t index, std::uint16_t tag, std::size_t record_bytes);
   char* resize_record(std::size_t index, std::size_t record_bytes);
   void erase_records(std::size_t first_index, std::size_t count);
-  // Appends copies of `count` records of another array.
-  void append_records(const PackedArray& source, std::size_t first_index, std::size_t count);
-  // Precondition: !empty().
-  void reserve_bytes(std::size_t used_bytes);
+  // Inserts one record per tag, and returns their contiguous bytes for the caller to fill.
+  char* insert_records(std::size_t index, std::span<const std::uint16_t> tags,
+                       std::span<const std::uint16_t> record_sizes);
+  // Moves `count` records from `first_index` of another array to `index` of this one.
+  void splice_records(std::size_t index, PackedArray& source, std::size_t first_index,
+                      std::size_t count);
 
   // Reads no memory, so `size` may exceed the allocation.
   void prefetch(std::size_t size) const { prefetch_bytes(header_, size); }

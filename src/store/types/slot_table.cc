@@ -258,7 +258,10 @@ auto SlotTable<kTagBits>::get_run(std::uint64_t cursor, std::size_t max_entry_co
   const std::uint64_t suffix_mask = kEmptySlot >> segment.depth;
   const Slot* const last_slot = segment.slots + std::max<int>(segment.slot_count - 1, 0);
 
-  Run run{.begin = segment.find_lower_bound(first_tag), .next_cursor = (cursor | suffix_mask) + 1};
+  Run run{.begin = segment.find_lower_bound(first_tag),
+          .next_cursor = (cursor | suffix_mask) + 1,
+          .prefix = cursor & ~suffix_mask,
+          .depth = segment.depth};
   run.first_certain = run.begin;
   if (((cursor << segment.depth) & kPayloadMask) != 0) {
     while ((*run.first_certain ^ first_tag) < kPayloadMask) ++run.first_certain;
@@ -268,7 +271,7 @@ auto SlotTable<kTagBits>::get_run(std::uint64_t cursor, std::size_t max_entry_co
   for (run.end = run.begin; run.end < last_slot; ++run.end) {
     if (*run.end == kEmptySlot) continue;
     if (entry_count >= max_entry_count && (*run.end ^ previous) > kPayloadMask) {
-      run.next_cursor = (cursor & ~suffix_mask) | ((*run.end & ~kPayloadMask) >> segment.depth);
+      run.next_cursor = run.get_tagged_hash(*run.end);
       break;
     }
     previous = *run.end;

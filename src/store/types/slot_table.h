@@ -73,6 +73,13 @@ class SlotTable {
     std::uint64_t next_cursor;  // The first hash after the range, or 0 at the end of the table.
     // Slots before this one share the cursor's tag, but may have a hash below the cursor.
     const Slot* first_certain;
+    std::uint64_t prefix;  // The leading `depth` bits of all hashes in the segment.
+    int depth;
+
+    // Returns the hash bits that the segment and the tag of `slot` determine; the others are zero.
+    std::uint64_t get_tagged_hash(Slot slot) const {
+      return prefix | ((slot & ~kPayloadMask) >> depth);
+    }
   };
   // Returns the run that starts at hash `cursor` and has about `max_entry_count` entries at most.
   Run get_run(std::uint64_t cursor, std::size_t max_entry_count) const;

@@ -1,0 +1,190 @@
+#include "store/types/hash.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "store/types/hash_table.h"
+#include "store/types/key_hash.h"
+#include "store/types/shared_names.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kMaxPackedFieldCount = 2048;
+constexpr std::size_t kMaxPackedNameBytes = 255;
+constexpr std::size_t kMaxPackedValueBytes = 1024;
+constexpr std::size_t kMaxPackedBytes = 48 * 1024;
+
+// A packed field has one of two forms:
+//   tag = SharedNameId,                   record = value
+//   tag = kInlineNameFlag | fingerprint,  record = name size (1 byte), name, value
+constexpr std::uint16_t kInlineNameFlag = 0x8000;
+static_assert(kMaxSharedNameCount <= kInlineNameFlag);
+
+HashField get_packed_field(const PackedArray& fields, std::size_t index) {
+  const std::uint16_t tag = fields.get_tag(index);
+  const std::string_view record = fields.get_record(index);
+  if (tag < kInlineNameFlag) return {get_shared_name(tag), record};
+  const std::size_t name_bytes = static_cast<std::uint8_t>(record[0]);
+  return {{record.data() + 1, name_bytes},
+          {record.data() + 1 + name_bytes, record.size() - 1 - name_bytes}};
+}
+
+// A field name with the tags that it may have. A hash written before the name was shared has it
+// inline.
+class PackedName {
+ public:
+  explicit PackedName(std::string_view name)
+      : name_(name),
+        hash_(compute_key_hash(name)),
+        inline_tag_(kInlineNameFlag | (hash_ >> 49)),
+        tag_(find_shared_name(name, hash_).value_or(inline_tag_)) {}
+
+  // Returns fields.size() if the name is absent.
+  std::size_t find_in(const PackedArray& fields) const {
+    std::size_t index = fields.find_tag(0, tag_, inline_tag_);
+    while (index < fields.size() && fields.get_tag(index) == inline_tag_ &&
+           get_packed_field(fields, index).name != name_) {
+      index = fields.find_tag(index + 1, tag_, inline_tag_);
+    }
+    return index;
+  }
+
+  void append_to(PackedArray& fields, std::string_view value) {
+    if (tag_ == inline_tag_) tag_ = share_name_if_common(name_, hash_).value_or(inline_tag_);
+    const std::size_t prefix_bytes = tag_ == inline_tag_ ? 1 + name_.size() : 0;
+    char* const record = fields.insert_record(fields.size(), tag_, prefix_bytes + value.size());
+    if (prefix_bytes > 0) {
+      record[0] = static_cast<char>(name_.size());
+      std::ranges::copy(name_, record + 1);
+    }
+    std::ranges::copy(value, record + prefix_bytes);
+  }
+
+ private:
+  std::string_view name_;
+  std::uint64_t hash_;
+  std::uint16_t inline_tag_;
+  std::uint16_t tag_;
+};
+
+bool can_stay_packed(const PackedArray& fields, const HashField& field) {
+  return field.deadline_ms == 0 && field.name.size() <= kMaxPackedNameBytes &&
+         field.value.size() <= kMaxPackedValueBytes && fields.size() < kMaxPackedFieldCount &&
+         fields.get_used_bytes() < kMaxPackedBytes;
+}
+
+bool set_packed_field(PackedArray& fields, const HashField& field, Hash::Visitor visit_previous) {
+  PackedName name(field.name);
+  const std::size_t index = name.find_in(fields);
+  if (index == fields.size()) {
+    name.append_to(fields, field.value);
+    return true;
+  }
+  const HashField previous = get_packed_field(fields, index);
+  visit_previous(previous);
+  const std::size_t prefix_bytes = fields.get_record(index).size() - previous.value.size();
+  char* const record = fields.resize_record(index, prefix_bytes + field.value.size());
+  std::ranges::copy(field.value, record + prefix_bytes);
+  return false;
+}
+
+}  // namespace
+
+Hash::Hash() = default;
+Hash::Hash(Hash&& other) noexcept = default;
+Hash& Hash::operator=(Hash&& other) noexcept = default;
+Hash::~Hash() = default;
+
+std::size_t Hash::size() const {
+  return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
+}
+
+std::size_t Hash::get_memory_bytes() const {
+  return is_packed() ? storage_.get_packed().get_memory_bytes()
+                     : storage_.get_large().get_memory_bytes();
+}
+
+std::optional<HashField> Hash::find(std::string_view name) const {
+  if (!is_packed()) return storage_.get_large().find(name);
+  const PackedArray& fields = storage_.get_packed();
+  const std::size_t index = PackedName(name).find_in(fields);
+  if (index == fields.size()) return std::nullopt;
+  return get_packed_field(fields, index);
+}
+
+bool Hash::set(const HashField& field, Visitor visit_previous) {
+  if (is_packed()) {
+    if (can_stay_packed(storage_.get_packed(), field)) {
+      return set_packed_field(storage_.get_packed(), field, visit_previous);
+    }
+    convert_to_table();
+  }
+  return storage_.get_large().set(field, visit_previous);
+}
+
+bool Hash::erase(std::string_view name, Visitor visit_previous) {
+  if (!is_packed()) {
+    const bool existed = storage_.get_large().erase(name, visit_previous);
+    if (empty()) storage_.reset();
+    return existed;
+  }
+  PackedArray& fields = storage_.get_packed();
+  const std::size_t index = PackedName(name).find_in(fields);
+  if (index == fields.size()) return false;
+  visit_previous(get_packed_field(fields, index));
+  fields.erase_records(index, 1);
+  return true;
+}
+
+void Hash::convert_to_table() {
+  auto table = std::make_unique<Table>();
+  table->reserve(size());
+  for_each([&](const HashField& field) { table->set(field, [](const HashField&) {}); });
+  storage_.set_large(std::move(table));
+}
+
+std::size_t Hash::get_deadline_count() const {
+  return is_packed() ? 0 : storage_.get_large().get_deadline_count();
+}
+
+std::optional<HashField> Hash::find_earliest_deadline() const {
+  std::optional<HashField> earliest;
+  for_each_by_deadline([&](const HashField& field) {
+    earliest = field;
+    return false;
+  });
+  return earliest;
+}
+
+void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const {
+  if (!is_packed()) storage_.get_large().for_each_by_deadline(visit);
+}
+
+std::uint64_t Hash::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {
+  if (!is_packed()) return storage_.get_large().scan(cursor, count, visit);
+  const PackedArray& fields = storage_.get_packed();
+  for (std::size_t index = 0; index < fields.size(); ++index)
+    visit(get_packed_field(fields, index));
+  return 0;
+}
+
+HashField Hash::select_field(std::uint64_t random) const {
+  return is_packed() ? get_packed_field(storage_.get_packed(), random % size())
+                     : storage_.get_large().select_field(random);
+}
+
+void Hash::reserve(std::size_t field_count) {
+  if (!empty() || field_count <= kMaxPackedFieldCount) return;
+  convert_to_table();
+  storage_.get_large().reserve(field_count);
+}
+
+bool Hash::release_memory(std::size_t& budget) {
+  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  storage_.reset();
+  budget -= std::min<std::size_t>(budget, 1);
+  return true;
+}
+
+}  // namespace keelkv::store

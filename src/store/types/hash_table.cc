@@ -1,0 +1,139 @@
+#include "store/types/hash_table.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/bytes.h"
+#include "store/types/memory.h"
+
+namespace keelkv::store {
+namespace {
+
+// The average size of one element of the deadline B-tree, whose nodes are partly full.
+constexpr std::size_t kBytesPerDeadline = 24;
+
+}  // namespace
+
+// Followed in the same allocation by the name, the value and the deadline if there is one.
+class Hash::Table::Entry {
+ public:
+  static std::size_t get_allocation_bytes(const HashField& field) {
+    return get_size_class(sizeof(Entry) + field.name.size() + field.value.size() +
+                          (field.deadline_ms != 0 ? sizeof(field.deadline_ms) : 0));
+  }
+
+  explicit Entry(const HashField& field)
+      : name_bytes_(field.name.size()),
+        has_deadline_(field.deadline_ms != 0),
+        value_bytes_(field.value.size()) {
+    char* output = std::ranges::copy(field.name, reinterpret_cast<char*>(this + 1)).out;
+    output = std::ranges::copy(field.value, output).out;
+    if (has_deadline_) store_unaligned(output, field.deadline_ms);
+  }
+
+  std::string_view get_key() const {
+    return {reinterpret_cast<const char*>(this + 1), name_bytes_};
+  }
+
+  HashField get_field() const {
+    const char* const value = get_key().data() + name_bytes_;
+    return {.name = get_key(),
+            .value = {value, value_bytes_},
+            .deadline_ms = has_deadline_ ? load_unaligned<std::int64_t>(value + value_bytes_) : 0};
+  }
+
+ private:
+  std::uint32_t name_bytes_ : 31;
+  std::uint32_t has_deadline_ : 1;
+  std::uint32_t value_bytes_;
+};
+
+bool Hash::Table::Deadline::operator<(const Deadline& other) const {
+  if (deadline_ms != other.deadline_ms) return deadline_ms < other.deadline_ms;
+  return entry->get_key() < other.entry->get_key();
+}
+
+Hash::Table::~Table() {
+  std::size_t budget = SIZE_MAX;
+  release_memory(budget);
+}
+
+std::size_t Hash::Table::get_memory_bytes() const {
+  return get_size_class(sizeof(*this)) + entries_.get_memory_bytes() + entry_bytes_ +
+         deadlines_.size() * kBytesPerDeadline;
+}
+
+auto Hash::Table::create_entry(const HashField& field) -> Entry* {
+  const std::size_t bytes = Entry::get_allocation_bytes(field);
+  auto* entry = new (allocate_bytes(bytes)) Entry(field);
+  entry_bytes_ += bytes;
+  if (field.deadline_ms != 0) deadlines_.insert({field.deadline_ms, entry});
+  return entry;
+}
+
+void Hash::Table::destroy_entry(Entry* entry) {
+  const HashField field = entry->get_field();
+  if (field.deadline_ms != 0) deadlines_.erase({field.deadline_ms, entry});
+  entry_bytes_ -= Entry::get_allocation_bytes(field);
+  std::free(entry);
+}
+
+std::optional<HashField> Hash::Table::find(std::string_view name) const {
+  const Entry* entry = entries_.find(name, compute_key_hash(name));
+  if (entry == nullptr) return std::nullopt;
+  return entry->get_field();
+}
+
+bool Hash::Table::set(const HashField& field, Visitor visit_previous) {
+  const std::uint64_t hash = compute_key_hash(field.name);
+  const auto position = entries_.locate(field.name, hash);
+  if (!position) {
+    entries_.insert(create_entry(field), hash);
+    return true;
+  }
+  Entry* const entry = position.get_entry();
+  const HashField previous = entry->get_field();
+  visit_previous(previous);
+  if (previous.deadline_ms == field.deadline_ms &&
+      Entry::get_allocation_bytes(previous) == Entry::get_allocation_bytes(field)) {
+    new (entry) Entry(field);
+  } else {
+    destroy_entry(entry);
+    position.replace_entry(create_entry(field));
+  }
+  return false;
+}
+
+bool Hash::Table::erase(std::string_view name, Visitor visit_previous) {
+  const std::uint64_t hash = compute_key_hash(name);
+  const auto position = entries_.locate(name, hash);
+  if (!position) return false;
+  Entry* const entry = position.get_entry();
+  visit_previous(entry->get_field());
+  entries_.erase(position, hash);
+  destroy_entry(entry);
+  return true;
+}
+
+void Hash::Table::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const {
+  for (const Deadline& deadline : deadlines_) {
+    if (!visit(deadline.entry->get_field())) return;
+  }
+}
+
+std::uint64_t Hash::Table::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {
+  return entries_.scan(cursor, count, [&](const Entry* entry) { visit(entry->get_field()); });
+}
+
+HashField Hash::Table::select_field(std::uint64_t random) const {
+  return entries_.select_entry(random)->get_field();
+}
+
+bool Hash::Table::release_memory(std::size_t& budget) {
+  const std::size_t deadline_count = std::min(budget, deadlines_.size());
+  deadlines_.erase(deadlines_.begin(), std::next(deadlines_.begin(), deadline_count));
+  budget -= deadline_count;
+  return entries_.release_entries(budget, [this](Entry* entry) { destroy_entry(entry); });
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,55 @@
+// The large form of Hash. Only hash.cc uses it.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "store/types/hash.h"
+#include "store/types/incremental_table.h"
+
+namespace keelkv::store {
+
+class Hash::Table {
+ public:
+  Table() = default;
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+  ~Table();
+
+  std::size_t size() const { return entries_.size(); }
+  std::size_t get_memory_bytes() const;
+  std::optional<HashField> find(std::string_view name) const;
+  bool set(const HashField& field, Visitor visit_previous);
+  bool erase(std::string_view name, Visitor visit_previous);
+
+  std::size_t get_deadline_count() const { return deadlines_.size(); }
+  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const;
+
+  std::uint64_t scan(std::uint64_t cursor, std::size_t count, Visitor visit) const;
+  HashField select_field(std::uint64_t random) const;
+  void reserve(std::size_t field_count) { entries_.reserve(field_count); }
+  bool release_memory(std::size_t& budget);
+
+ private:
+  class Entry;
+
+  // Ordered by deadline, then by field name.
+  struct Deadline {
+    std::int64_t deadline_ms;
+    const Entry* entry;
+
+    bool operator<(const Deadline& other) const;
+  };
+
+  Entry* create_entry(const HashField& field);
+  void destroy_entry(Entry* entry);
+
+  IncrementalTable<Entry> entries_;
+  absl::btree_set<Deadline> deadlines_;
+  std::size_t entry_bytes_ = 0;
+};
+
+}  // namespace keelkv::store

@@ -1,0 +1,194 @@
+#include "store/types/sorted_set.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "store/types/sorted_set_leaf.h"
+#include "store/types/sorted_set_tree.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kMaxPackedMemberCount = 128;
+constexpr std::size_t kMaxPackedBytes = 8192;
+
+std::size_t find_packed_member(const PackedArray& records, std::string_view member) {
+  return leaf::find_member(records, member, leaf::compute_member_hash(member));
+}
+
+// The packed form has no external members.
+bool can_stay_packed(const PackedArray& records, std::string_view new_member) {
+  return records.size() < kMaxPackedMemberCount && records.get_used_bytes() < kMaxPackedBytes &&
+         !leaf::is_external(new_member);
+}
+
+void insert_packed(PackedArray& records, const ScoredMember& entry, std::uint64_t hash) {
+  char* const record = records.insert_record(leaf::count_before(records, {entry}),
+                                             leaf::make_tag(entry.member, hash),
+                                             leaf::get_record_bytes(entry.member));
+  std::size_t external_bytes = 0;
+  leaf::write_record(record, entry, external_bytes);
+}
+
+std::size_t count_before_bound(const PackedOrLarge<SortedSetTree>& storage,
+                               const leaf::Bound& bound) {
+  return storage.is_large() ? storage.get_large().count_before(bound)
+                            : leaf::count_before(storage.get_packed(), bound);
+}
+
+}  // namespace
+
+SortedSet::SortedSet() = default;
+SortedSet::SortedSet(SortedSet&& other) noexcept = default;
+SortedSet& SortedSet::operator=(SortedSet&& other) noexcept = default;
+SortedSet::~SortedSet() = default;
+
+std::size_t SortedSet::size() const {
+  return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
+}
+
+std::size_t SortedSet::get_memory_bytes() const {
+  return is_packed() ? storage_.get_packed().get_memory_bytes()
+                     : storage_.get_large().get_memory_bytes();
+}
+
+std::optional<double> SortedSet::find_score(std::string_view member) const {
+  if (!is_packed()) return storage_.get_large().find_score(member);
+  return find_rank(member).transform([](const RankedScore& found) { return found.score; });
+}
+
+std::optional<RankedScore> SortedSet::find_rank(std::string_view member) const {
+  if (!is_packed()) return storage_.get_large().find_rank(member);
+  const PackedArray& records = storage_.get_packed();
+  const std::size_t index = find_packed_member(records, member);
+  if (index == records.size()) return std::nullopt;
+  return RankedScore{index, leaf::get_score(records, index)};
+}
+
+ScoredMember SortedSet::get_at_rank(std::size_t rank) const {
+  KEELKV_CHECK(rank < size(), "rank {} exceeds sorted set size {}", rank, size());
+  return is_packed() ? leaf::get_entry(storage_.get_packed(), rank)
+                     : storage_.get_large().get_at_rank(rank);
+}
+
+std::size_t SortedSet::count_before(const ScoredMember& key, bool inclusive) const {
+  using enum leaf::Bound::Kind;
+  return count_before_bound(storage_, {key, inclusive ? kAfterKey : kBeforeKey});
+}
+
+std::size_t SortedSet::count_below_score(double score, bool inclusive) const {
+  using enum leaf::Bound::Kind;
+  return count_before_bound(storage_, {{score, {}}, inclusive ? kAfterScore : kBeforeKey});
+}
+
+std::optional<double> SortedSet::set(std::string_view member, double score) {
+  const ScoredMember entry{score, member};
+  if (is_packed()) {
+    PackedArray& records = storage_.get_packed();
+    const std::uint64_t hash = leaf::compute_member_hash(member);
+    const std::size_t index = leaf::find_member(records, member, hash);
+    if (index < records.size()) {
+      const double previous_score = leaf::get_score(records, index);
+      if (!leaf::update_score_in_place(records, index, entry)) {
+        records.erase_records(index, 1);
+        insert_packed(records, entry, hash);
+      }
+      return previous_score;
+    }
+    if (can_stay_packed(records, member)) {
+      insert_packed(records, entry, hash);
+      return std::nullopt;
+    }
+    convert_to_tree();
+  }
+  return storage_.get_large().set(entry);
+}
+
+std::optional<double> SortedSet::erase(std::string_view member) {
+  if (!is_packed()) {
+    const std::optional<double> score = storage_.get_large().erase(member);
+    if (empty()) storage_.reset();
+    return score;
+  }
+  const std::optional<RankedScore> found = find_rank(member);
+  if (!found) return std::nullopt;
+  storage_.get_packed().erase_records(found->rank, 1);
+  return found->score;
+}
+
+void SortedSet::erase_ranks(std::size_t first_rank, std::size_t count) {
+  KEELKV_CHECK(first_rank <= size() && count <= size() - first_rank,
+               "{} members from rank {} exceed sorted set size {}", count, first_rank, size());
+  if (count == size()) {
+    storage_.reset();
+  } else if (is_packed()) {
+    storage_.get_packed().erase_records(first_rank, count);
+  } else {
+    storage_.get_large().erase_ranks(first_rank, count);
+  }
+}
+
+void SortedSet::convert_to_tree() {
+  std::vector<ScoredMember> entries;
+  entries.reserve(size());
+  visit_forward(0, [&](const ScoredMember& entry) {
+    entries.push_back(entry);
+    return true;
+  });
+  auto tree = std::make_unique<SortedSetTree>();
+  tree->reserve(entries.size());
+  tree->insert_missing(entries);
+  storage_.set_large(std::move(tree));
+}
+
+void SortedSet::visit_forward(std::size_t first_rank, Visitor visit) const {
+  if (first_rank >= size()) return;
+  if (!is_packed()) return storage_.get_large().visit_forward(first_rank, visit);
+  leaf::visit_forward(storage_.get_packed(), first_rank, visit);
+}
+
+void SortedSet::visit_backward(std::size_t first_rank, Visitor visit) const {
+  if (first_rank >= size()) return;
+  if (!is_packed()) return storage_.get_large().visit_backward(first_rank, visit);
+  leaf::visit_backward(storage_.get_packed(), first_rank + 1, visit);
+}
+
+std::uint64_t SortedSet::scan(std::uint64_t cursor, std::size_t count,
+                              absl::FunctionRef<void(const ScoredMember&)> visit) const {
+  if (!is_packed()) return storage_.get_large().scan(cursor, count, visit);
+  visit_forward(0, [&](const ScoredMember& entry) {
+    visit(entry);
+    return true;
+  });
+  return 0;
+}
+
+void SortedSet::reserve(std::size_t member_count) {
+  if (!empty() || member_count <= kMaxPackedMemberCount) return;
+  convert_to_tree();
+  storage_.get_large().reserve(member_count);
+}
+
+std::size_t SortedSet::insert_missing(std::span<const ScoredMember> members) {
+  const std::size_t previous_size = size();
+  for (; is_packed() && !members.empty(); members = members.subspan(1)) {
+    if (!find_rank(members[0].member)) set(members[0].member, members[0].score);
+  }
+  if (!members.empty()) storage_.get_large().insert_missing(members);
+  return size() - previous_size;
+}
+
+void SortedSet::prefetch_member(std::uint64_t member_hash, int step) const {
+  if (step == 0) storage_.prefetch(4 * kCacheLineBytes);
+  if (!is_packed()) storage_.get_large().prefetch_member(leaf::truncate_hash(member_hash), step);
+}
+
+bool SortedSet::release_memory(std::size_t& budget) {
+  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  storage_.reset();
+  budget -= std::min<std::size_t>(budget, 1);
+  return true;
+}
+
+}  // namespace keelkv::store

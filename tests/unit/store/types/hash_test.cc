@@ -1,0 +1,116 @@
+#include "store/types/hash.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "unit/store/types/random_workload.h"
+
+namespace keelkv::store {
+namespace {
+
+// A value and its deadline.
+using Content = std::pair<std::string, std::int64_t>;
+
+Content get_content(const HashField& field) {
+  return {std::string(field.value), field.deadline_ms};
+}
+
+class HashModelTest : public RandomWorkloadTest {
+ protected:
+  void expect_equal_to_model() {
+    std::multimap<std::string, Content> fields;
+    hash_.for_each([&](const HashField& field) { fields.emplace(field.name, get_content(field)); });
+    ASSERT_EQ(fields, model_);
+
+    std::set<std::pair<std::int64_t, std::string>> expected;
+    for (const auto& [name, content] : model_) {
+      if (content.second != 0) expected.emplace(content.second, name);
+    }
+    std::vector<std::pair<std::int64_t, std::string>> deadlines;
+    hash_.for_each_by_deadline([&](const HashField& field) {
+      deadlines.emplace_back(field.deadline_ms, field.name);
+      return true;
+    });
+    ASSERT_EQ(deadlines, std::vector(expected.begin(), expected.end()));
+    ASSERT_EQ(hash_.get_deadline_count(), expected.size());
+    ASSERT_EQ(hash_.find_earliest_deadline().has_value(), !expected.empty());
+  }
+
+  Hash hash_;
+  std::multimap<std::string, Content> model_;
+};
+
+TEST_P(HashModelTest, MatchesModel) {
+  for (std::size_t step = 0; step < GetParam().operation_count && !HasFailure(); ++step) {
+    const std::string name = draw_string();
+    std::optional<Content> expected;
+    if (auto node = model_.extract(name)) expected = node.mapped();
+    ASSERT_EQ(hash_.find(name).transform(get_content), expected);
+
+    std::optional<Content> previous;
+    const auto keep_previous = [&](const HashField& field) { previous = get_content(field); };
+    if (draw_insertion(step)) {
+      const bool has_deadline = step > GetParam().operation_count / 2 && draw_below(3) == 0;
+      const Content content{draw_string(), has_deadline ? 1 + draw_below(20) : 0};
+      ASSERT_EQ(hash_.set({name, content.first, content.second}, keep_previous), !expected);
+      model_.emplace(name, content);
+      ASSERT_TRUE(model_.contains(std::string(hash_.select_field(generator_()).name)));
+    } else {
+      ASSERT_EQ(hash_.erase(name, keep_previous), expected.has_value());
+    }
+    ASSERT_EQ(previous, expected);
+    ASSERT_EQ(hash_.size(), model_.size());
+    if (is_checkpoint(step)) expect_equal_to_model();
+  }
+  expect_incremental_release(hash_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, HashModelTest, kWorkloadShapes);
+
+std::vector<Hash> make_inventories(std::string_view prefix) {
+  std::vector<Hash> hashes(100);
+  for (Hash& hash : hashes) {
+    for (int item = 0; item < 20; ++item) {
+      hash.set({fmt::format("{}:{:03}", prefix, item), "0123456789"});
+    }
+  }
+  return hashes;
+}
+
+TEST(HashTest, CommonFieldNamesAreStoredOnce) {
+  std::vector<Hash> hashes = make_inventories("item");
+  EXPECT_EQ(hashes.front().get_memory_bytes(), 512U);
+  EXPECT_EQ(hashes.back().get_memory_bytes(), 320U);
+  EXPECT_FALSE(hashes.front().set({"item:007", "new"}));
+  EXPECT_EQ(hashes.front().find("item:007")->value, "new");
+}
+
+TEST(HashTest, ThreadsShareFieldNames) {
+  std::vector<std::vector<Hash>> results(4);
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(results.size());
+    for (auto& result : results) threads.emplace_back([&] { result = make_inventories("slot"); });
+  }
+  for (const auto& hashes : results) {
+    for (const Hash& hash : hashes) EXPECT_TRUE(hash.find("slot:019"));
+  }
+}
+
+TEST(HashTest, GrowingValuesLeaveThePackedForm) {
+  Hash hash;
+  for (const std::size_t value_bytes : {1, 1000}) {
+    for (int item = 0; item < 500; ++item) {
+      hash.set({std::to_string(item), std::string(value_bytes, 'v')});
+    }
+    EXPECT_EQ(hash.is_packed(), value_bytes == 1);
+  }
+  EXPECT_EQ(hash.size(), 500U);
+}
+
+}  // namespace
+}  // namespace keelkv::store
