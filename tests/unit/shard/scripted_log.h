@@ -1,0 +1,211 @@
+// A log whose every event the test triggers, and a shard connected to it.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "shard/shard.h"
+
+namespace keelkv::shard {
+
+class ScriptedSession final : public log::LogSession {
+ public:
+  explicit ScriptedSession(log::SessionListener& listener) : listener_(listener) {}
+
+  void become_leader() {
+    ++status.leader_epoch;
+    deliver({""}, false);
+    is_leader_ = true;
+    last_lsn_ = commit_position_.lsn;
+    uncommitted_records.clear();
+    listener_.handle_leadership_started();
+  }
+
+  // Returns the records that it committed.
+  std::vector<std::string> commit(std::size_t record_count = SIZE_MAX) {
+    std::vector<std::string> records;
+    while (records.size() < record_count && !uncommitted_records.empty()) {
+      records.push_back(std::move(uncommitted_records.front()));
+      uncommitted_records.pop_front();
+    }
+    commit_position_ = {status.leader_epoch, commit_position_.lsn + records.size()};
+    listener_.handle_commit(commit_position_.lsn);
+    return records;
+  }
+
+  void confirm_until(MonotonicTime time) {
+    confirmed_until_ = time;
+    listener_.handle_confirmation();
+  }
+
+  void depose() {
+    is_leader_ = false;
+    listener_.handle_leadership_ended();
+  }
+
+  void announce_leader(std::string name) {
+    ++status.leader_epoch;
+    status.leader_name = std::move(name);
+    status.has_live_leader = status.is_caught_up = true;
+    listener_.handle_status_changed();
+  }
+
+  void deliver(const std::vector<std::string>& records, bool is_own) {
+    const std::vector<std::string_view> views(records.begin(), records.end());
+    const std::string bytes =
+        log::encode_entry(status.leader_epoch, commit_position_.lsn + 1, 0, views);
+    const log::EntryView entry = log::parse_entry(bytes).value();
+    commit_position_ = entry.get_end();
+    listener_.apply_entry(entry, is_own);
+  }
+
+  void require_snapshot(Lsn lsn) {
+    status.snapshot = {status.leader_epoch, lsn};
+    listener_.handle_snapshot_required(false);
+  }
+
+  bool is_leader() const override { return is_leader_; }
+  log::Position get_commit_position() const override { return commit_position_; }
+  Lsn get_last_lsn() const override { return is_leader_ ? last_lsn_ : commit_position_.lsn; }
+  Epoch get_epoch() const override { return status.leader_epoch; }
+  const log::SessionStatus& get_status() const override { return status; }
+  Lsn append(std::string_view record) override {
+    uncommitted_records.emplace_back(record);
+    return ++last_lsn_;
+  }
+  log::Position seal_entry() override { return {get_epoch(), get_last_lsn()}; }
+  std::uint64_t get_backlog_bytes() const override { return 0; }
+  bool is_backlog_full() const override { return has_full_backlog; }
+  MonotonicTime get_confirmed_until() const override { return confirmed_until_; }
+  void request_confirmation() override { was_confirmation_requested = true; }
+  void release_leadership(std::string successor_name) override {
+    successor = std::move(successor_name);
+  }
+  void restart_from(log::Position position) override { commit_position_ = position; }
+  void stand_now() override {}
+  void set_eligible(bool /*is_eligible*/) override {}
+  void set_election_rank(std::uint32_t /*election_rank*/) override {}
+  void set_seeds(std::vector<log::NodeAddress> /*seeds*/) override {}
+  void pause_feed() override {}
+  void resume_feed() override {}
+  void replace_member(log::NodeAddress /*node*/) override {}
+  void force_recover() override {}
+
+  log::SessionStatus status;
+  std::deque<std::string> uncommitted_records;
+  std::optional<std::string> successor;
+  bool has_full_backlog = false;
+  bool was_confirmation_requested = false;
+
+ private:
+  log::SessionListener& listener_;
+  bool is_leader_ = false;
+  log::Position commit_position_;
+  Lsn last_lsn_ = 0;
+  MonotonicTime confirmed_until_ = MonotonicTime::max();
+};
+
+class ScriptedCopy final : private ShardHost, private log::LogClient {
+ public:
+  explicit ScriptedCopy(ShardId id = 0, std::vector<SlotRange> slots = {{0, kSlotCount - 1}})
+      : shard({.node_name = "self", .session = {.shard_id = id}, .initial_slots = std::move(slots)},
+              *this, *this) {}
+
+  void advance_time(Duration duration) {
+    now += duration;
+    shard.tick();
+    run_background_work();
+  }
+
+  void run_background_work() {
+    while (shard.run_background_step()) {
+    }
+  }
+
+  MonotonicTime now{1h};
+  int rollback_count = 0;
+  std::optional<Lsn> requested_snapshot_lsn;
+  ScriptedSession* session = nullptr;
+  Shard shard;
+
+ private:
+  MonotonicTime read_monotonic_clock() override { return now; }
+  UnixMilliseconds read_wall_clock() override { return now.time_since_epoch() / 1ms; }
+  void handle_state_change() override {}
+  void handle_rollback() override { ++rollback_count; }
+  void schedule_background_work() override {}
+  void handle_expiry(const Dependency& /*dependency*/) override {}
+  void load_snapshot(Lsn min_lsn) override { requested_snapshot_lsn = min_lsn; }
+  void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
+
+  std::unique_ptr<log::LogSession> open_session(log::SessionOptions /*options*/,
+                                                log::SessionListener& listener) override {
+    auto opened = std::make_unique<ScriptedSession>(listener);
+    session = opened.get();
+    return opened;
+  }
+  void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
+                  StatusCallback) override {}
+  void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
+  void handle_connected(log::ConnectionId) override {}
+  void handle_disconnected(log::ConnectionId) override {}
+  void handle_message(log::ConnectionId, std::string_view) override {}
+  MonotonicTime poll() override { return MonotonicTime::max(); }
+};
+
+// A connection whose replies are words followed by a space.
+class TestClient final : private ReplyGate::Owner {
+ public:
+  explicit TestClient(ScriptedCopy& copy) : shard_(copy.shard) {}
+
+  Admission set(const std::string& name, const std::string& value,
+                UnixMilliseconds deadline = store::kNoDeadline) {
+    return run({Access::kWrite, get_key_slot(name)}, [&](store::Transaction& transaction) {
+      store::Key key = transaction.open(name);
+      transaction.set_string(key, value, deadline);
+      return "OK";
+    });
+  }
+
+  Admission get(const std::string& name, Access access = Access::kRead) {
+    return run({access, get_key_slot(name)}, [&](store::Transaction& transaction) {
+      const store::Key key = transaction.open(name);
+      return std::string(key.exists() ? key.get_string() : "nil");
+    });
+  }
+
+  Admission run(const Request& request,
+                const std::function<std::string(store::Transaction&)>& command) {
+    shard_.refresh_time();
+    const Admission admission = shard_.admit(gate_, request);
+    if (admission == Admission::kExecute) {
+      last_dependency = shard_.execute(gate_, request, [&](store::Transaction& transaction) {
+        gate_.get_buffer() += command(transaction) + " ";
+      });
+    }
+    gate_.release_replies(output_);
+    return admission;
+  }
+
+  // Like a real connection, it asks the gate again only after a wakeup.
+  std::string take_replies() {
+    if (std::exchange(was_woken, false)) gate_.release_replies(output_);
+    return std::exchange(output_, {});
+  }
+
+  bool was_woken = false;
+  Dependency last_dependency;
+
+ private:
+  void handle_gate_wakeup() override { was_woken = true; }
+  void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
+    output += "REFUSED ";
+  }
+
+  Shard& shard_;
+  ReplyGate gate_{*this};
+  std::string output_;
+};
+
+}  // namespace keelkv::shard
