@@ -73,7 +73,7 @@ bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {
   return state_->keyspace.may_have_expired_keys(now_ms);
 }
 
-void Database::set_frozen_slots(const SlotSet& slots) { state_->keyspace.set_frozen_slots(slots); }
+void Database::set_served_slots(const SlotSet& slots) { state_->keyspace.set_served_slots(slots); }
 
 bool Database::has_background_work() const { return state_->allocator.get_pending_count() > 0; }
 
@@ -85,8 +85,8 @@ std::size_t Database::get_memory_bytes() const {
 }
 
 DatabaseStatistics Database::get_statistics() const {
-  return {.key_count = state_->keyspace.get_key_count(),
-          .key_with_deadline_count = state_->keyspace.get_deadline_count(),
+  return {.key_count = state_->keyspace.get_counts().key_count,
+          .key_with_deadline_count = state_->keyspace.get_counts().deadline_count,
           .expired_key_count = state_->expired_key_count,
           .expired_field_count = state_->expired_field_count,
           .pending_free_count = state_->allocator.get_pending_count()};
@@ -96,9 +96,11 @@ std::uint64_t Database::get_digest() const { return state_->keyspace.get_digest(
 
 std::uint64_t Database::get_digest(const SlotSet& slots) const {
   std::uint64_t digest = 0;
-  for (std::size_t id = 0; id < kMetadataTable; ++id) {
-    const Table* table = state_->keyspace.find_table(id);
-    if (table != nullptr && slots[id % kSlotCount]) digest += table->digest;
+  for (std::size_t slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots[slot]) continue;
+    for (const std::size_t id : {slot, kFirstTokenTable + slot}) {
+      if (const Table* table = state_->keyspace.find_table(id)) digest += table->digest;
+    }
   }
   return digest;
 }

@@ -77,8 +77,9 @@ class Database {
   // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;
 
-  // Keeps expire_keys() away from `slots`, whose contents must stay equal to another shard's.
-  void set_frozen_slots(const SlotSet& slots);
+  // Scans, key counts, delete_all_keys() and expire_keys() ignore the other slots, which are being
+  // imported or are frozen for a move. All slots are served at first.
+  void set_served_slots(const SlotSet& slots);
 
   // A step frees deleted values for at most about 100 microseconds.
   bool has_background_work() const;

@@ -19,10 +19,12 @@ class MutationListener {
   virtual ~MutationListener() = default;
 
   // `entry` is the key's current entry, or null.
-  virtual void before_key_change(const KeyLocation& location, const Entry* entry) = 0;
+  virtual void before_key_change(const KeyLocation& /*location*/, const Entry* /*entry*/) {}
   // Follows before_key_change(), and only for values that are captured.
-  virtual void before_value_change(const Value& value, const Effect& change) = 0;
-  virtual void before_tables_change(const DetachedTables& tables) = 0;
+  virtual void before_value_change(const Value& /*value*/, const Effect& /*change*/) {}
+  virtual void before_tables_change(const DetachedTables& /*tables*/) {}
+  // Only for a transaction that has written. Not for replay.
+  virtual void after_transaction(std::string_view /*effects*/) {}
   virtual void before_undo(std::uint64_t undo_sequence) = 0;
   virtual void before_database_destruction() = 0;
 };

@@ -27,17 +27,27 @@ inline std::uint64_t compute_member_digest(std::string_view member) {
   return XXH3_64bits(member.data(), member.size());
 }
 
-// Sums the blocks of `bytes` that overlap [first_offset, end_offset).
-inline std::uint64_t compute_string_digest(std::string_view bytes, std::size_t first_offset = 0,
-                                           std::size_t end_offset = SIZE_MAX) {
+// Sums the blocks of `bytes`, a part of a string that starts at the block boundary `offset`.
+inline std::uint64_t compute_blocks_digest(std::string_view bytes, std::uint64_t offset) {
   std::uint64_t digest = 0;
-  end_offset = std::min(end_offset, bytes.size());
-  for (std::size_t offset = first_offset / kDigestBlockBytes * kDigestBlockBytes;
-       offset < end_offset; offset += kDigestBlockBytes) {
-    digest +=
-        combine_digest(compute_member_digest(bytes.substr(offset, kDigestBlockBytes)), offset);
+  for (std::size_t index = 0; index < bytes.size(); index += kDigestBlockBytes) {
+    const std::string_view block = bytes.substr(index, kDigestBlockBytes);
+    digest += combine_digest(compute_member_digest(block), offset + index);
   }
   return digest;
+}
+
+inline std::uint64_t compute_string_digest(std::string_view bytes) {
+  return compute_blocks_digest(bytes, 0);
+}
+
+// Sums the blocks of `bytes` that overlap [first_offset, end_offset). Precondition: `first_offset`
+// is at most the size.
+inline std::uint64_t compute_range_digest(std::string_view bytes, std::size_t first_offset,
+                                          std::size_t end_offset) {
+  const std::size_t first = first_offset / kDigestBlockBytes * kDigestBlockBytes;
+  const std::size_t end = (end_offset / kDigestBlockBytes + 1) * kDigestBlockBytes;
+  return compute_blocks_digest(bytes.substr(first, end - first), first);
 }
 
 inline std::uint64_t compute_field_digest(std::string_view field, std::string_view value,
@@ -56,10 +66,15 @@ inline std::uint64_t compute_name_digest(TableId table, std::string_view name) {
   return compute_member_digest(name) + (std::uint64_t{table} << 8);
 }
 
+inline std::uint64_t compute_key_digest(std::uint64_t name_digest, ValueType type,
+                                        UnixMilliseconds deadline, std::uint64_t value_digest) {
+  const std::uint64_t typed_name = name_digest + static_cast<std::uint64_t>(type);
+  return combine_digest(combine_digest(typed_name, deadline), value_digest);
+}
+
 inline std::uint64_t compute_key_digest(std::uint64_t name_digest, const Entry& entry,
                                         std::uint64_t value_digest) {
-  const std::uint64_t typed_name = name_digest + static_cast<std::uint64_t>(entry.get_type());
-  return combine_digest(combine_digest(typed_name, entry.get_deadline()), value_digest);
+  return compute_key_digest(name_digest, entry.get_type(), entry.get_deadline(), value_digest);
 }
 
 }  // namespace keelkv::store

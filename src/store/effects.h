@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/types.h"
 #include "store/key.h"
 
 namespace keelkv::store {

@@ -106,9 +106,9 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
                         compute_entry_digest(name_digest, old_entry));
   const int deadline_difference = count_deadline(new_entry) - count_deadline(old_entry);
   table.deadline_count += deadline_difference;
-  if (location.table < kSlotCount) {
-    deadline_count_ += deadline_difference;
-    key_count_ += int{new_entry != nullptr} - int{old_entry != nullptr};
+  if (is_served(location.table)) {
+    counts_.deadline_count += deadline_difference;
+    counts_.key_count += int{new_entry != nullptr} - int{old_entry != nullptr};
   }
   ++version_;
 
@@ -161,9 +161,9 @@ void Keyspace::reserve(TableId table, std::size_t key_count) {
 void Keyspace::add_totals(TableId id, const Table& table, std::int64_t sign) {
   digest_ += sign * table.digest;
   memory_bytes_ += sign * table.keys.get_memory_bytes();
-  if (id < kSlotCount) {
-    key_count_ += sign * table.keys.get_size();
-    deadline_count_ += sign * table.deadline_count;
+  if (is_served(id)) {
+    counts_.key_count += sign * table.keys.get_size();
+    counts_.deadline_count += sign * table.deadline_count;
   }
   ++version_;
 }
@@ -190,9 +190,21 @@ void Keyspace::attach(DetachedTables tables) {
   lower_earliest_deadline(0);
 }
 
-void Keyspace::set_frozen_slots(const SlotSet& slots) {
-  frozen_slots_ = slots;
+void Keyspace::set_served_slots(const SlotSet& slots) {
+  if (slots == served_slots_) return;
+  served_slots_ = slots;
+  counts_ = {};
+  for (std::size_t slot = 0; (slot = find_served_slot(slot, kSlotCount)) < kSlotCount; ++slot) {
+    counts_.key_count += find_table(slot)->keys.get_size();
+    counts_.deadline_count += find_table(slot)->deadline_count;
+  }
   lower_earliest_deadline(0);
+}
+
+std::size_t Keyspace::find_served_slot(std::size_t first, std::size_t end) const {
+  std::size_t slot = find_nonempty_table(first, end);
+  while (slot < end && !served_slots_[slot]) slot = find_nonempty_table(slot + 1, end);
+  return slot;
 }
 
 bool Keyspace::sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired) {
@@ -211,7 +223,7 @@ bool Keyspace::sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired
       return may_have_expired_keys(now_ms);
     }
     KeyTable::SweepResult result;
-    if (id == kMetadataTable || !frozen_slots_[id % kSlotCount]) {
+    if (id == kMetadataTable || served_slots_[id % kSlotCount]) {
       result = get_table(id).keys.sweep(sweep_position_, now_ms, entries);
     }
     for (Entry* entry : entries) expired.push_back({static_cast<TableId>(id), entry});

@@ -32,6 +32,11 @@ using DetachedTables = std::vector<std::pair<TableId, Table>>;
 // The tables of all slots, with their totals and digests. Owns the cells but not the entries.
 class Keyspace {
  public:
+  struct KeyCounts {
+    std::uint64_t key_count = 0;
+    std::uint64_t deadline_count = 0;
+  };
+
   struct ExpiredEntry {
     TableId table = 0;
     Entry* entry = nullptr;
@@ -73,14 +78,17 @@ class Keyspace {
   // Returns whether another call is worthwhile.
   bool sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired);
   bool may_have_expired_keys(UnixMilliseconds now_ms) const { return earliest_deadline_ < now_ms; }
-  void set_frozen_slots(const SlotSet& slots);
+  // See Database::set_served_slots().
+  void set_served_slots(const SlotSet& slots);
+  const SlotSet& get_served_slots() const { return served_slots_; }
+  // Returns the first served slot in [first, end) that has a key, or `end`.
+  std::size_t find_served_slot(std::size_t first, std::size_t end) const;
 
   // Changes whenever a name is bound to another Entry.
   std::uint64_t get_version() const { return version_; }
   std::uint64_t get_digest() const { return digest_; }
-  // These count only the clients' keys.
-  std::uint64_t get_key_count() const { return key_count_; }
-  std::uint64_t get_deadline_count() const { return deadline_count_; }
+  // Counts the clients' keys in the served slots.
+  KeyCounts get_counts() const { return counts_; }
   // Without entries and values.
   std::size_t get_memory_bytes() const { return memory_bytes_; }
 
@@ -90,6 +98,7 @@ class Keyspace {
   using Group = std::array<Table, kGroupSize>;
 
   Table& get_table(std::size_t table);
+  bool is_served(std::size_t table) const { return table < kSlotCount && served_slots_[table]; }
   void add_digest(Table& table, std::uint64_t difference);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
@@ -97,8 +106,7 @@ class Keyspace {
 
   std::uint64_t version_ = 0;
   std::uint64_t digest_ = 0;
-  std::uint64_t key_count_ = 0;
-  std::uint64_t deadline_count_ = 0;
+  KeyCounts counts_;
   std::size_t memory_bytes_ = 0;
 
   // Lower bounds of all deadlines, and of those written or passed over since the sweep's cycle
@@ -109,7 +117,7 @@ class Keyspace {
   std::uint64_t sweep_position_ = 0;
 
   std::array<std::unique_ptr<Group>, kTableCount / kGroupSize + 1> groups_;
-  SlotSet frozen_slots_;
+  SlotSet served_slots_ = SlotSet().set();
 };
 
 }  // namespace keelkv::store

@@ -39,7 +39,9 @@ TransactionResult Transaction::finish() {
     return {.must_retry = true};
   }
   const std::string_view effects = state_.effects.get_bytes();
-  return {.effects = effects, .dependency_lsn = effects.empty() ? dependency_lsn_ : options_.lsn};
+  if (effects.empty()) return {.dependency_lsn = dependency_lsn_};
+  for (MutationListener* listener : state_.listeners) listener->after_transaction(effects);
+  return {.effects = effects, .dependency_lsn = options_.lsn};
 }
 
 std::size_t Transaction::get_effects_bytes() const { return state_.effects.get_size(); }
@@ -143,18 +145,18 @@ bool Transaction::expire_keys() {
 
 std::uint64_t Transaction::count_keys() {
   depend_on_all_writes();
-  return state_.keyspace.get_key_count();
+  return state_.keyspace.get_counts().key_count;
 }
 
 std::uint64_t Transaction::count_keys_with_deadline() {
   depend_on_all_writes();
-  return state_.keyspace.get_deadline_count();
+  return state_.keyspace.get_counts().deadline_count;
 }
 
 std::uint64_t Transaction::count_keys_in_slot(Slot slot) {
   depend_on_all_writes();
   const Table* table = state_.keyspace.find_table(slot);
-  return table == nullptr ? 0 : table->keys.get_size();
+  return table == nullptr || !state_.keyspace.get_served_slots()[slot] ? 0 : table->keys.get_size();
 }
 
 std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
@@ -165,7 +167,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
   std::vector<Entry*> entries;
   do {
     const std::size_t cursor_slot = cursor >> KeyTable::kPositionBits;
-    const std::size_t id = state_.keyspace.find_nonempty_table(cursor_slot, end_slot);
+    const std::size_t id = state_.keyspace.find_served_slot(cursor_slot, end_slot);
     if (id == end_slot) {
       cursor = 0;
       break;
@@ -174,7 +176,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
     const auto next =
         state_.keyspace.find_table(id)->keys.scan(position, count - entries.size(), entries);
     cursor = next ? make_cursor(id, *next)
-                  : make_cursor(state_.keyspace.find_nonempty_table(id + 1, end_slot), 0);
+                  : make_cursor(state_.keyspace.find_served_slot(id + 1, end_slot), 0);
     if (cursor == make_cursor(end_slot, 0)) cursor = 0;
   } while (cursor != 0 && entries.size() < count);
 
@@ -195,8 +197,7 @@ std::optional<std::string_view> Transaction::find_random_key() {
   };
   std::vector<ScannedKey> keys;
   while (keys.empty() && count_keys() > 0 && !must_retry_) {
-    std::size_t slot =
-        state_.keyspace.find_nonempty_table(generate_random() % kSlotCount, kSlotCount);
+    std::size_t slot = state_.keyspace.find_served_slot(generate_random() % kSlotCount, kSlotCount);
     if (slot == kSlotCount) slot = 0;
     const std::uint64_t cursor = scan_keys(make_cursor(slot, generate_random()), kSampleSize, keys);
     if (cursor == 0 && keys.size() < kSampleSize) scan_keys(0, kSampleSize - keys.size(), keys);

@@ -181,7 +181,11 @@ void Transaction::clear_tables(TableId first, TableId last) {
   if (state_.observer != nullptr && first < kSlotCount) state_.observer->on_all_keys_changed();
 }
 
-void Transaction::delete_all_keys() { clear_tables(0, kSlotCount - 1); }
+void Transaction::delete_all_keys() {
+  for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
+    clear_tables(range.first, range.last);
+  }
+}
 
 void Transaction::delete_slots(SlotRange slots) {
   KEELKV_CHECK(slots.last < kSlotCount, "last slot is {}", slots.last);

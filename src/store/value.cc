@@ -117,18 +117,18 @@ Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inve
   }
   if (end > old_size) write_inverse(inverse, effect::TruncateString{old_size});
 
-  digest_ -= compute_string_digest(get_string(), first, end);
+  digest_ -= compute_range_digest(get_string(), first, end);
   if (end > buffer.capacity()) buffer.reserve(get_size_class(std::max(end, old_size * 3 / 2)));
   if (end > old_size) buffer.resize(end);
   std::ranges::copy(change.bytes, buffer.data() + change.offset);
-  digest_ += compute_string_digest(get_string(), first, end);
+  digest_ += compute_range_digest(get_string(), first, end);
   return {};
 }
 
 Value::Outcome Value::apply(const effect::TruncateString& change, EffectWriter* /*inverse*/) {
-  digest_ -= compute_string_digest(get_string(), change.size);
+  digest_ -= compute_range_digest(get_string(), change.size, get_size());
   get_buffer().resize(change.size);
-  digest_ += compute_string_digest(get_string(), change.size);
+  digest_ += compute_range_digest(get_string(), change.size, get_size());
   return {};
 }
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "store/effects.h"
+
+namespace keelkv::store {
+
+// A part of a snapshot. Its effects concern only the tables of one lane, so lanes load in parallel.
+struct SnapshotSection {
+  std::size_t lane = 0;
+  std::string effects;
+};
+
+// The finished sections of all lanes, in the order in which they were finished.
+struct SectionQueue {
+  std::deque<SnapshotSection> sections;
+  std::size_t size_bytes = 0;
+};
+
+// Cuts the effects of one lane into sections.
+class SectionBuilder {
+ public:
+  SectionBuilder(std::size_t lane, std::size_t section_bytes, SectionQueue& queue)
+      : lane_(lane), section_bytes_(section_bytes), queue_(queue) {}
+
+  template <typename AnyEffect>
+  void write(TableId table, std::string_view name, const AnyEffect& effect) {
+    writer_.write(table, name, effect);
+    if (writer_.get_size() < section_bytes_) return;
+    finish_section();
+    writer_.reserve(section_bytes_ + section_bytes_ / 8);
+  }
+
+  void write(const effect::ReserveTable& reservation) { writer_.write_without_key(reservation); }
+
+  void finish_section() {
+    if (writer_.get_size() == 0) return;
+    queue_.size_bytes += writer_.get_size();
+    queue_.sections.push_back({lane_, writer_.take_bytes()});
+  }
+
+ private:
+  std::size_t lane_;
+  std::size_t section_bytes_;
+  SectionQueue& queue_;
+  EffectWriter writer_;
+};
+
+}  // namespace keelkv::store

@@ -1,0 +1,101 @@
+#include "store/snapshot/snapshot_verifier.h"
+
+#include "base/overloaded.h"
+#include "store/digest.h"
+
+namespace keelkv::store {
+
+Status SnapshotVerifier::add_section(std::string_view effects) {
+  EffectReader reader(effects);
+  PartialKey key;
+  TableId table = 0;
+  std::string_view name;
+  for (KeyedEffect next; reader.read_next(next);) {
+    if (std::holds_alternative<effect::ReserveTable>(next.effect)) continue;
+    if (next.form != KeyForm::kPrevious) {
+      suspend_key(table, name, key);
+      table = next.table;
+      name = next.name;
+      const bool is_first = std::holds_alternative<effect::SetString>(next.effect) ||
+                            std::holds_alternative<effect::CreateValue>(next.effect);
+      key = is_first ? PartialKey{} : resume_key(table, name);
+    }
+    if (!add_effect(next.effect, key) || key.type == ValueType::kNone) {
+      return make_error(ErrorCode::kCorruption, "snapshot has unexpected opcode {} for key {:?}",
+                        next.effect.index(), name.substr(0, 100));
+    }
+  }
+  suspend_key(table, name, key);
+  return reader.get_status();
+}
+
+bool SnapshotVerifier::add_effect(const Effect& any_effect, PartialKey& key) {
+  using namespace effect;
+  const auto add_elements = [&key](std::uint64_t digest, std::uint64_t count = 1) {
+    key.value_digest += digest;
+    return std::exchange(key.remaining_count, key.remaining_count - count) >= count;
+  };
+  return std::visit(
+      Overloaded{[&](const SetString& update) {
+                   key = {ValueType::kString, update.deadline, compute_string_digest(update.bytes)};
+                   return true;
+                 },
+                 [&](const CreateValue& creation) {
+                   key = {.type = creation.type, .remaining_count = creation.expected_size};
+                   return true;
+                 },
+                 [&](const SetDeadline& update) {
+                   key.deadline = update.deadline;
+                   return true;
+                 },
+                 [&](const WriteRange& change) {
+                   return add_elements(compute_blocks_digest(change.bytes, change.offset),
+                                       change.bytes.size());
+                 },
+                 [&](const SetField& change) {
+                   return add_elements(
+                       compute_field_digest(change.field, change.value, change.deadline));
+                 },
+                 [&](const AddMember& change) {
+                   return add_elements(compute_member_digest(change.member));
+                 },
+                 [&](const SetScore& change) {
+                   return add_elements(compute_score_digest(change.member, change.score));
+                 },
+                 [&](const InsertElement& change) {
+                   return add_elements(compute_member_digest(change.element));
+                 },
+                 [](const auto&) { return false; }},
+      any_effect);
+}
+
+SnapshotVerifier::PartialKey SnapshotVerifier::resume_key(TableId table, std::string_view name) {
+  const auto node = partial_keys_.extract({table, std::string(name)});
+  return node.empty() ? PartialKey{} : node.mapped();
+}
+
+void SnapshotVerifier::suspend_key(TableId table, std::string_view name, const PartialKey& key) {
+  if (key.type == ValueType::kNone) return;
+  // A stream without records is complete at once, but its deadline may be in the next section.
+  if (key.remaining_count > 0 || (key.type == ValueType::kStream && key.value_digest == 0)) {
+    partial_keys_[{table, std::string(name)}] = key;
+  } else {
+    add_key(table, name, key);
+  }
+}
+
+void SnapshotVerifier::add_key(TableId table, std::string_view name, const PartialKey& key) {
+  digest_ += compute_key_digest(compute_name_digest(table, name), key.type, key.deadline,
+                                key.value_digest);
+}
+
+Status SnapshotVerifier::finish(std::uint64_t expected_digest) {
+  for (const auto& [location, key] : std::exchange(partial_keys_, {})) {
+    add_key(location.first, location.second, key);
+  }
+  if (digest_ == expected_digest) return {};
+  return make_error(ErrorCode::kCorruption, "snapshot has digest {:016x}, expected {:016x}",
+                    digest_, expected_digest);
+}
+
+}  // namespace keelkv::store

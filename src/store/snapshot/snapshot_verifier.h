@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+#include "store/effects.h"
+
+namespace keelkv::store {
+
+// Computes the digest that a Database would have after loading a snapshot, from the bytes of its
+// sections and in constant memory. A writer's digest is maintained incrementally, so a mismatch
+// reveals memory corruption as well as a wrong scan.
+class SnapshotVerifier {
+ public:
+  // The sections of a lane must be added in order.
+  Status add_section(std::string_view effects);
+  Status finish(std::uint64_t expected_digest);
+
+ private:
+  struct PartialKey {
+    ValueType type = ValueType::kNone;
+    UnixMilliseconds deadline = kNoDeadline;
+    std::uint64_t value_digest = 0;
+    // The elements, or the bytes of a string, that have yet to appear.
+    std::uint64_t remaining_count = 0;
+  };
+
+  bool add_effect(const Effect& effect, PartialKey& key);
+  PartialKey resume_key(TableId table, std::string_view name);
+  void suspend_key(TableId table, std::string_view name, const PartialKey& key);
+  void add_key(TableId table, std::string_view name, const PartialKey& key);
+
+  // Keys that may continue in a later effect.
+  std::map<std::pair<TableId, std::string>, PartialKey> partial_keys_;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace keelkv::store

@@ -1,0 +1,278 @@
+#include "store/snapshot/snapshot_writer.h"
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "store/database_state.h"
+#include "store/digest.h"
+#include "store/snapshot/value_capture.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kScanBatchSize = 32;
+// A step ends after this much work, in bytes written. A key counts as kKeyCostBytes more.
+constexpr std::size_t kStepCostBytes = 192 * kKiB;
+constexpr std::size_t kKeyCostBytes = 128;
+
+// The order in which a lane visits keys: the table, then the top bits of the hash.
+constexpr int kTableBits = 16;
+static_assert(kTableBits + KeyTable::kPositionBits <= 64);
+
+std::uint64_t get_scan_order(std::size_t table, std::uint64_t hash) {
+  return table << (64 - kTableBits) | hash >> kTableBits;
+}
+
+// Identifies a key by its scan order and a second hash: 112 bits of hash in all.
+using KeyFingerprint = std::pair<std::uint64_t, std::uint64_t>;
+
+KeyFingerprint get_fingerprint(const KeyLocation& location) {
+  return {get_scan_order(location.table, location.hash),
+          compute_checksum(location.name, combine_digest(key_hash_seed, 0))};
+}
+
+// Lane i has the tables whose id is i modulo the lane count.
+struct Lane {
+  SectionBuilder output;
+  // Where the scan continues. At least kTableCount once it has ended.
+  std::size_t table = 0;
+  std::uint64_t position = 0;
+  // The keys ahead of the scan that have changed since the cut, and that it must skip.
+  absl::btree_set<KeyFingerprint> changed_keys;
+  std::deque<std::unique_ptr<ValueCapture>> captures;
+
+  bool is_complete() const { return table >= kTableCount && captures.empty(); }
+  std::uint64_t get_next_order() const { return get_scan_order(table, position); }
+};
+
+}  // namespace
+
+class SnapshotWriter::Implementation final : public MutationListener {
+ public:
+  Implementation(Database& database, const SnapshotOptions& options)
+      : state_(&database.get_state()),
+        options_(options),
+        digest_(options.slots ? database.get_digest(*options.slots) : database.get_digest()),
+        cut_undo_sequence_(state_->undo_log.get_end_sequence()) {
+    KEELKV_CHECK(options.lane_count > 0);
+    for (std::size_t index = 0; index < options.lane_count; ++index) {
+      lanes_.push_back(
+          {.output = SectionBuilder(index, options.section_bytes, queue_), .table = index});
+      skip_to_nonempty_table(lanes_.back());
+    }
+    write_table_sizes();
+    state_->listeners.push_back(this);
+  }
+
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+
+  ~Implementation() override {
+    if (state_ != nullptr) std::erase(state_->listeners, this);
+  }
+
+  // Stays in a lane until it has a new section, so that consecutive sections load in parallel.
+  void run_step() {
+    for (std::size_t cost = 0; cost < kStepCostBytes && !is_complete() && !is_aborted_;) {
+      Lane& lane = lanes_[current_lane_];
+      const std::size_t section_count = queue_.sections.size();
+      if (!lane.captures.empty()) {
+        advance_capture(lane);
+        cost += kStepCostBytes;
+      } else if (!lane.is_complete()) {
+        cost += scan_keys(lane);
+      }
+      if (lane.is_complete()) lane.output.finish_section();
+      if (lane.is_complete() || queue_.sections.size() != section_count) {
+        current_lane_ = (current_lane_ + 1) % lanes_.size();
+      }
+    }
+  }
+
+  std::optional<SnapshotSection> take_section() {
+    if (queue_.sections.empty()) return std::nullopt;
+    SnapshotSection section = std::move(queue_.sections.front());
+    queue_.sections.pop_front();
+    queue_.size_bytes -= section.effects.size();
+    return section;
+  }
+
+  std::size_t get_pending_bytes() const { return queue_.size_bytes; }
+  bool is_complete() const {
+    return !is_aborted_ && std::ranges::all_of(lanes_, &Lane::is_complete);
+  }
+  bool is_aborted() const { return is_aborted_; }
+  std::uint64_t get_digest() const { return digest_; }
+
+  void before_key_change(const KeyLocation& location, const Entry* entry) override {
+    if (is_aborted_ || !is_in_scope(location.table)) return;
+    Lane& lane = get_lane(location.table);
+    if (get_scan_order(location.table, location.hash) < lane.get_next_order()) return;
+    if (lane.changed_keys.insert(get_fingerprint(location)).second && entry != nullptr) {
+      reach_injection_point("snapshot_key_written_before_change");
+      write_key(lane, location, *entry);
+    }
+  }
+
+  void before_value_change(const Value& value, const Effect& change) override {
+    const auto capture = captures_by_value_.find(&value);
+    if (capture != captures_by_value_.end()) capture->second->before_change(change);
+  }
+
+  void before_tables_change(const DetachedTables& tables) override {
+    for (const auto& [id, table] : tables) {
+      if (!is_aborted_ && is_in_scope(id) && id >= get_lane(id).table) abort();
+    }
+  }
+
+  void before_undo(std::uint64_t undo_sequence) override {
+    if (undo_sequence < cut_undo_sequence_) abort();
+  }
+
+  void before_database_destruction() override {
+    abort();
+    state_ = nullptr;
+  }
+
+ private:
+  Lane& get_lane(std::size_t table) { return lanes_[table % lanes_.size()]; }
+
+  bool is_in_scope(std::size_t table) const {
+    return !options_.slots || (table != kMetadataTable && (*options_.slots)[table % kSlotCount]);
+  }
+
+  std::size_t get_key_count(std::size_t table) const {
+    const Table* found = state_->keyspace.find_table(table);
+    return found != nullptr && is_in_scope(table) ? found->keys.get_size() : 0;
+  }
+
+  // Every key that an empty table had at the cut has changed, and so has been written.
+  void skip_to_nonempty_table(Lane& lane) const {
+    while (lane.table < kTableCount && get_key_count(lane.table) == 0)
+      lane.table += options_.lane_count;
+  }
+
+  void write_table_sizes() {
+    for (std::size_t id = 0;
+         (id = state_->keyspace.find_nonempty_table(id, kTableCount)) < kTableCount; ++id) {
+      if (const std::size_t key_count = get_key_count(id); key_count > 0) {
+        get_lane(id).output.write(effect::ReserveTable{static_cast<TableId>(id), key_count});
+      }
+    }
+  }
+
+  // Returns the cost.
+  std::size_t write_key(Lane& lane, const KeyLocation& location, const Entry& entry) {
+    const auto write = [&](const auto& effect) {
+      lane.output.write(location.table, location.name, effect);
+    };
+    Value* value = entry.get_value();
+    const std::size_t size_bytes =
+        value == nullptr ? entry.get_size_bytes() : value->get_memory_bytes();
+    const bool is_large = value != nullptr && size_bytes > options_.max_immediate_value_bytes &&
+                          value->get_size() > 0;
+    if (entry.get_type() == ValueType::kString && !is_large) {
+      write(effect::SetString{entry.get_string(), entry.get_deadline()});
+      return size_bytes;
+    }
+    write(effect::CreateValue{value->get_type(), value->get_size()});
+    if (entry.has_deadline()) write(effect::SetDeadline{entry.get_deadline()});
+    if (!is_large) {
+      value->visit_as_changes(write);
+      return size_bytes + value->get_size() * kKeyCostBytes / 4;
+    }
+    lane.captures.push_back(ValueCapture::create(location, *value, state_->allocator, lane.output));
+    captures_by_value_.emplace(value, lane.captures.back().get());
+    return 0;
+  }
+
+  void advance_capture(Lane& lane) {
+    if (!lane.captures.front()->run_step()) return;
+    captures_by_value_.erase(&lane.captures.front()->get_value());
+    lane.captures.pop_front();
+  }
+
+  // Returns the cost.
+  std::size_t scan_keys(Lane& lane) {
+    const auto table = static_cast<TableId>(lane.table);
+    const std::uint64_t first_order = lane.get_next_order();
+    entries_.clear();
+    const std::optional<std::uint64_t> next =
+        state_->keyspace.find_table(table)->keys.scan(lane.position, kScanBatchSize, entries_);
+    lane.position = next.value_or(0);
+    if (!next) {
+      lane.table += lanes_.size();
+      skip_to_nonempty_table(lane);
+    }
+    prefetch_values();
+
+    const auto passed_end = lane.changed_keys.lower_bound({lane.get_next_order(), 0});
+    const bool has_changed_keys = passed_end != lane.changed_keys.begin();
+    std::size_t cost = kKeyCostBytes * (entries_.size() + 1);
+    for (const Entry* entry : entries_) {
+      const KeyLocation location = locate_key(table, entry->get_name());
+      // A table that was emptied and refilled has coarser positions, and can return passed keys.
+      if (get_scan_order(table, location.hash) < first_order) continue;
+      if (has_changed_keys && lane.changed_keys.contains(get_fingerprint(location))) continue;
+      cost += write_key(lane, location, *entry);
+    }
+    lane.changed_keys.erase(lane.changed_keys.begin(), passed_end);
+    return cost;
+  }
+
+  void prefetch_values() const {
+    for (const Entry* entry : entries_)
+      __builtin_prefetch(reinterpret_cast<const char*>(entry) + kCacheLineBytes);
+    for (const Entry* entry : entries_) __builtin_prefetch(entry->get_value());
+    for (const Entry* entry : entries_) {
+      if (!entry->is_inline()) entry->get_value()->prefetch_container();
+    }
+  }
+
+  void abort() {
+    is_aborted_ = true;
+    captures_by_value_.clear();
+    lanes_.clear();
+    queue_ = {};
+  }
+
+  // Null after the database was destroyed.
+  DatabaseState* state_;
+  const SnapshotOptions options_;
+  const std::uint64_t digest_;
+  const std::uint64_t cut_undo_sequence_;
+
+  SectionQueue queue_;
+  std::deque<Lane> lanes_;
+  std::size_t current_lane_ = 0;
+  absl::flat_hash_map<const Value*, ValueCapture*> captures_by_value_;
+  std::vector<Entry*> entries_;
+  bool is_aborted_ = false;
+};
+
+SnapshotWriter::SnapshotWriter(Database& database, const SnapshotOptions& options)
+    : implementation_(std::make_unique<Implementation>(database, options)) {}
+
+SnapshotWriter::~SnapshotWriter() = default;
+
+void SnapshotWriter::run_step() { implementation_->run_step(); }
+
+std::optional<SnapshotSection> SnapshotWriter::take_section() {
+  return implementation_->take_section();
+}
+
+std::size_t SnapshotWriter::get_pending_bytes() const {
+  return implementation_->get_pending_bytes();
+}
+
+bool SnapshotWriter::is_complete() const { return implementation_->is_complete(); }
+
+bool SnapshotWriter::is_aborted() const { return implementation_->is_aborted(); }
+
+std::uint64_t SnapshotWriter::get_digest() const { return implementation_->get_digest(); }
+
+}  // namespace keelkv::store
