@@ -1,0 +1,193 @@
+#include <gtest/gtest.h>
+
+#include "store/snapshot/slot_exporter.h"
+#include "store/snapshot/snapshot_verifier.h"
+#include "store/snapshot/snapshot_writer.h"
+#include "unit/store/database_model.h"
+
+namespace keelkv::store {
+namespace {
+
+std::vector<SnapshotSection> take_sections(SnapshotWriter& writer) {
+  std::vector<SnapshotSection> sections;
+  while (auto section = writer.take_section()) sections.push_back(*std::move(section));
+  return sections;
+}
+
+// Loads each lane into its own database, as the parallel loader does.
+void load_sections(const std::vector<SnapshotSection>& sections, std::uint64_t digest,
+                   Database& database) {
+  std::map<std::size_t, Database> lanes;
+  SnapshotVerifier verifier;
+  for (const SnapshotSection& section : sections) {
+    const Status loaded = lanes[section.lane].load_snapshot_section(section.effects);
+    ASSERT_TRUE(loaded) << loaded.error().message;
+    const Status verified = verifier.add_section(section.effects);
+    ASSERT_TRUE(verified) << verified.error().message;
+  }
+  for (auto& [index, lane] : lanes) database.absorb(lane);
+  EXPECT_TRUE(verifier.finish(digest));
+  EXPECT_EQ(database.get_digest(), digest);
+}
+
+class ConcurrentWritesTest : public testing::TestWithParam<int> {
+ protected:
+  static WorkloadOptions get_options() {
+    if (GetParam() % 2 == 0) return {.key_count = 6000, .bulk_size = 4, .clears_tables = false};
+    return {.key_count = 12,
+            .member_count = 6000,
+            .bulk_size = 8000,
+            .clears_tables = false,
+            .replacement_percent = GetParam() % 4 == 1 ? 0U : 2U};
+  }
+
+  void SetUp() override { write(get_options().key_count + 100); }
+
+  void write(std::size_t transaction_count) {
+    for (; transaction_count > 0; --transaction_count) {
+      Transaction& transaction = source_.begin({.now_ms = 1000 + lsn_ / 50, .lsn = Lsn(++lsn_)});
+      workload_.write(transaction, model_);
+      std::ignore = transaction.finish();
+      if (lsn_ % 16 == 0) source_.mark_committed(lsn_);
+    }
+  }
+
+  void write_and_roll_back() {
+    Model discarded = model_;
+    Transaction& transaction = source_.begin({.now_ms = 1000 + lsn_ / 50, .lsn = Lsn(++lsn_)});
+    for (int index = 0; index < 10; ++index) workload_.write(transaction, discarded);
+    transaction.roll_back();
+    std::ignore = transaction.finish();
+  }
+
+  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), get_options()};
+  Database source_;
+  Model model_;
+  std::int64_t lsn_ = 0;
+};
+
+TEST_P(ConcurrentWritesTest, SnapshotHoldsStateAtItsCut) {
+  const Model expected = model_;
+  SnapshotWriter writer(source_, {.lane_count = 1 + workload_.draw(4),
+                                  .section_bytes = 1 + workload_.draw(2000),
+                                  .max_immediate_value_bytes = workload_.draw(400)});
+  while (!writer.is_complete()) {
+    ASSERT_FALSE(writer.is_aborted());
+    write(workload_.draw(30));
+    if (workload_.draw(40) == 0) write_and_roll_back();
+    writer.run_step();
+  }
+  Database loaded;
+  load_sections(take_sections(writer), writer.get_digest(), loaded);
+  EXPECT_TRUE(workload_.read_all(loaded) == expected);
+  EXPECT_TRUE(workload_.read_all(source_) == model_);
+}
+
+TEST_P(ConcurrentWritesTest, ExportReproducesCurrentStateOfItsSlots) {
+  SlotSet slots;
+  slots.set(get_key_slot("0")).set(get_key_slot("2"));
+  Database target;
+  Database target_replica;
+  SlotExporter exporter(source_, slots);
+  Lsn target_lsn = 0;
+  for (int final_step_count = 5; final_step_count > 0;) {
+    write(workload_.draw(30));
+    if (workload_.draw(10) == 0) write_and_roll_back();
+    exporter.run_step();
+    if (exporter.is_scan_complete()) --final_step_count;
+    ASSERT_FALSE(exporter.is_invalid());
+    while (exporter.get_pending_bytes() > 0) {
+      Transaction& transaction = target.begin({.now_ms = INT64_MAX, .lsn = ++target_lsn});
+      ASSERT_TRUE(transaction.apply_effects(exporter.take_chunk()));
+      ASSERT_TRUE(target_replica.apply_record(transaction.finish().effects));
+    }
+  }
+  std::erase_if(model_, [&](const auto& entry) { return !slots[get_key_slot(entry.first)]; });
+  EXPECT_TRUE(workload_.read_all(target) == model_);
+  EXPECT_EQ(target.get_digest(), source_.get_digest(slots));
+  EXPECT_EQ(target_replica.get_digest(), target.get_digest());
+  target.roll_back_to(0);
+  EXPECT_EQ(target.get_digest(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentWritesTest, testing::Range(0, 24));
+
+class SnapshotTest : public testing::Test {
+ protected:
+  void set_strings(int first, int count, std::string_view bytes) {
+    Transaction& transaction = database_->begin({.lsn = ++lsn_});
+    for (int index = first; index < first + count; ++index) {
+      const std::string name = fmt::format("{{tag}}{}", index);
+      Key key = transaction.open(name);
+      if (bytes.empty()) {
+        transaction.delete_key(key);
+      } else {
+        transaction.set_string(key, bytes);
+      }
+    }
+    std::ignore = transaction.finish();
+  }
+
+  std::unique_ptr<Database> database_ = std::make_unique<Database>();
+  Lsn lsn_ = 0;
+};
+
+TEST_F(SnapshotTest, SurvivesTableThatIsEmptiedAndRefilledDuringScan) {
+  set_strings(0, 20'000, "old");
+  SnapshotWriter writer(*database_, {});
+  writer.run_step();
+  set_strings(0, 20'000, "");
+  set_strings(0, 900, "new");
+  while (!writer.is_complete()) writer.run_step();
+  Database loaded;
+  load_sections(take_sections(writer), writer.get_digest(), loaded);
+  EXPECT_EQ(loaded.get_statistics().key_count, 20'000);
+}
+
+TEST_F(SnapshotTest, UndoOfWriteBeforeCutAborts) {
+  set_strings(0, 10, "value");
+  SnapshotWriter writer(*database_, {});
+  set_strings(0, 10, "later");
+  database_->roll_back_to(1);
+  writer.run_step();
+  EXPECT_TRUE(writer.is_complete());
+  database_->roll_back_to(0);
+  EXPECT_TRUE(writer.is_aborted());
+  EXPECT_FALSE(writer.is_complete());
+}
+
+TEST_F(SnapshotTest, DeletingAllKeysAborts) {
+  set_strings(0, 10, "value");
+  SnapshotWriter writer(*database_, {});
+  Transaction& transaction = database_->begin({.lsn = 2});
+  transaction.delete_all_keys();
+  std::ignore = transaction.finish();
+  EXPECT_TRUE(writer.is_aborted());
+}
+
+TEST_F(SnapshotTest, WriterAndExporterMayOutliveDatabase) {
+  set_strings(0, 3, std::string(500'000, 'x'));
+  SnapshotWriter writer(*database_, {});
+  SlotExporter exporter(*database_, SlotSet().set());
+  writer.run_step();
+  database_.reset();
+  writer.run_step();
+  EXPECT_TRUE(writer.is_aborted());
+  EXPECT_TRUE(exporter.is_invalid());
+}
+
+TEST_F(SnapshotTest, VerifierDetectsCorruptedMemory) {
+  set_strings(0, 10, "value");
+  Transaction& transaction = database_->begin({.mode = TransactionMode::kReplica});
+  const_cast<char&>(transaction.open("{tag}3").get_string()[0]) ^= 1;
+  std::ignore = transaction.finish();
+
+  SnapshotWriter writer(*database_, {});
+  writer.run_step();
+  SnapshotVerifier verifier;
+  EXPECT_TRUE(verifier.add_section(writer.take_section()->effects));
+  EXPECT_FALSE(verifier.finish(writer.get_digest()));
+}
+
+}  // namespace
+}  // namespace keelkv::store
