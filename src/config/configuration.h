@@ -66,6 +66,7 @@ struct LogSettings {
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
+  std::uint32_t max_concurrent_syncs = 1;
 };
 
 // [server]
@@ -83,6 +84,7 @@ struct SnapshotSettings {
   std::uint64_t min_log_bytes = 64 * kMiB;
   double log_ratio = 0.5;
   std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
+  std::uint64_t max_read_bytes_per_second = 2 * kGiB;     // Per log node.
 };
 
 // [controller]

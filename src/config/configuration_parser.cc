@@ -40,6 +40,7 @@ void read_log(TableReader& reader, LogSettings& settings) {
   reader.read_byte_count("max_backlog_size", settings.max_backlog_bytes, 64 * kKiB);
   reader.read_byte_count("journal_size", settings.journal_bytes, 4 * kMiB);
   reader.read_byte_count("tail_cache_size", settings.tail_cache_bytes, kMiB);
+  reader.read_integer("max_concurrent_syncs", settings.max_concurrent_syncs, 1, 16);
 }
 
 void read_server(TableReader& reader, ServerSettings& settings) {
@@ -54,6 +55,7 @@ void read_snapshots(TableReader& reader, SnapshotSettings& settings) {
   reader.read_byte_count("min_log_size", settings.min_log_bytes, kKiB);
   reader.read_number("log_ratio", settings.log_ratio, 0, 1000);
   reader.read_byte_count("max_write_size_per_second", settings.max_write_bytes_per_second, kMiB);
+  reader.read_byte_count("max_read_size_per_second", settings.max_read_bytes_per_second, kMiB);
 }
 
 void read_controller(TableReader& reader, ControllerSettings& settings) {

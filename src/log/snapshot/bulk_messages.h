@@ -11,6 +11,7 @@
 
 #include "io/peer_channel.h"
 #include "log/protocol/entry.h"
+#include "log/protocol/membership.h"
 #include "log/snapshot/snapshot_index.h"
 
 namespace keelkv::log {
@@ -20,6 +21,10 @@ inline constexpr std::string_view kBulkService = "log-bulk";
 inline io::Endpoint get_bulk_endpoint(io::Endpoint peer_endpoint) {
   ++peer_endpoint.port;
   return peer_endpoint;
+}
+
+inline io::PeerAddress get_peer_address(const NodeAddress& node) {
+  return {node.name, node.site, {node.host, node.port}};
 }
 
 inline io::PeerAddress get_bulk_address(io::PeerAddress peer) {

@@ -39,6 +39,11 @@ class SnapshotDownload {
                                                         std::vector<io::PeerAddress> members,
                                                         ShardId shard, Lsn min_lsn);
 
+  // Selects the snapshot of members.front(). The others serve only sections of that snapshot.
+  static Result<std::unique_ptr<SnapshotDownload>> open_from(const io::PeerContext& context,
+                                                             std::vector<io::PeerAddress> members,
+                                                             ShardId shard);
+
   virtual ~SnapshotDownload() = default;
 
   virtual const SnapshotIndex& get_index() const = 0;

@@ -111,4 +111,12 @@ Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open(
                     min_lsn, failures);
 }
 
+Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open_from(
+    const io::PeerContext& context, std::vector<io::PeerAddress> members, ShardId shard) {
+  auto client = std::make_unique<BulkClient>(context, members.front());
+  KEELKV_ASSIGN_OR_RETURN(SnapshotIndex index, client->call(OpenSnapshot{shard}));
+  return std::make_unique<MemberDownload>(context, std::move(members), shard, std::move(index),
+                                          /*member_index=*/0, std::move(client));
+}
+
 }  // namespace keelkv::log

@@ -16,12 +16,13 @@ struct DiskLog::SegmentRead {
   Result<std::string> read_entries(FileSystem& file_system) {
     KEELKV_ASSIGN_OR_RETURN(SegmentReader reader,
                             SegmentReader::open(file_system, file_name, location.cursor));
-    std::string entries;
-    do {
-      KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
-      if (entry.get_last_lsn() >= first_lsn) entries.append(entry.bytes);
-    } while (entries.empty() ||
-             (entries.size() < max_bytes && reader.get_cursor().lsn <= last_lsn));
+    KEELKV_ASSIGN_OR_RETURN(const EntryView first_entry, reader.seek_entry(first_lsn));
+    std::string entries(first_entry.bytes);
+    while (entries.size() < max_bytes && reader.get_cursor().lsn <= last_lsn) {
+      const Result<EntryView> entry = reader.read_entry();
+      if (!entry) break;  // The next read reports it.
+      entries.append(entry->bytes);
+    }
     location.cursor = reader.get_cursor();
     return entries;
   }
@@ -90,7 +91,8 @@ Result<std::string> DiskLog::complete_read(const SegmentRead& request,
   } else if (request.first_lsn <= get_start().lsn) {
     return make_error(ErrorCode::kCancelled, "lsn {} was trimmed", request.first_lsn);
   } else {
-    storage_.options_->handle_corruption(contents_.get_manifest().shard);
+    storage_.options_->handle_corruption(contents_.get_manifest().shard, request.location.file_id,
+                                         entries.error());
   }
   return entries;
 }

@@ -43,7 +43,7 @@ class DiskLog final : public StoredLog {
   // Precondition: another site holds this snapshot or a newer one.
   bool trim_to_snapshot();
 
-  // A corrupt snapshot is not offered to other nodes and allows no trimming, until it is replaced.
+  // A corrupt snapshot allows no trimming, here or on other nodes, until it is replaced.
   void mark_snapshot_corrupt(std::uint64_t file_id) { corrupt_snapshot_file_id_ = file_id; }
   bool has_intact_snapshot() const;
 

@@ -59,6 +59,9 @@ class DiskStorage final : public LogStorage {
     return writeback_.find_open_snapshot(index_checksum);
   }
 
+  // Deletes, gradually, a file that no log has adopted.
+  void discard_file(std::string name) { writeback_.discard_file(std::move(name)); }
+
   StartKind get_start_kind() const { return start_kind_; }
   StorageStatistics get_statistics() const;
 

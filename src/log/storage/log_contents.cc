@@ -14,14 +14,6 @@ LogContents::LogContents(LogContext& context, LogManifest manifest)
   is_last_segment_sealed_ = true;
 }
 
-Epoch LogContents::get_epoch_at(Lsn lsn) const {
-  KEELKV_CHECK(lsn >= manifest_.start.lsn && lsn <= manifest_.end.lsn, "lsn {} is not in [{}, {}]",
-               lsn, manifest_.start.lsn, manifest_.end.lsn);
-  const auto& starts = manifest_.epoch_starts;
-  const auto next = std::ranges::upper_bound(starts, lsn, {}, &EpochStart::first_lsn);
-  return next == starts.begin() ? manifest_.start.epoch : next[-1].epoch;
-}
-
 bool LogContents::contains(Position position) const {
   return position.lsn >= manifest_.start.lsn && position.lsn <= manifest_.end.lsn &&
          get_epoch_at(position.lsn) == position.epoch;

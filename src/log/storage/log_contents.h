@@ -50,8 +50,7 @@ class LogContents {
   TailCache& get_tail() { return tail_; }
   const TailCache& get_tail() const { return tail_; }
 
-  // Precondition: start.lsn <= `lsn` <= end.lsn.
-  Epoch get_epoch_at(Lsn lsn) const;
+  Epoch get_epoch_at(Lsn lsn) const { return manifest_.get_epoch_at(lsn); }
   bool contains(Position position) const;
 
   // Precondition: `lsn` is stored and not cached.
@@ -68,6 +67,7 @@ class LogContents {
 
   // Makes later appends go to a new segment.
   void seal_last_segment() { is_last_segment_sealed_ = true; }
+  bool is_last_segment_sealed() const { return is_last_segment_sealed_; }
 
   // Returns false unless segment `file_id` exists and `replacement` has all its untrimmed entries.
   bool replace_segment(std::uint64_t file_id, const SegmentDescriptor& replacement);

@@ -1,7 +1,9 @@
 #include "log/storage/manifest.h"
 
+#include <algorithm>
 #include <tuple>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/injection.h"
@@ -58,6 +60,13 @@ bool is_newer(const Manifest& manifest, const Manifest& other) {
 }
 
 }  // namespace
+
+Epoch LogManifest::get_epoch_at(Lsn lsn) const {
+  KEELKV_CHECK(lsn >= start.lsn && lsn <= end.lsn, "lsn {} is not in [{}, {}]", lsn, start.lsn,
+               end.lsn);
+  const auto next = std::ranges::upper_bound(epoch_starts, lsn, {}, &EpochStart::first_lsn);
+  return next == epoch_starts.begin() ? start.epoch : next[-1].epoch;
+}
 
 Result<Manifest> ManifestFiles::load() {
   Result<Manifest> newest = make_error(ErrorCode::kNotFound, "there is no manifest");

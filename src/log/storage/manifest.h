@@ -47,6 +47,9 @@ struct LogManifest {
   std::vector<EpochStart> epoch_starts;  // Of the epochs after start.epoch.
   std::vector<SegmentDescriptor> segments;
   std::optional<SnapshotDescriptor> snapshot;
+
+  // Precondition: start.lsn <= `lsn` <= end.lsn.
+  Epoch get_epoch_at(Lsn lsn) const;
 };
 
 struct NodeIdentity {

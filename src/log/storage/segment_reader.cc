@@ -29,6 +29,21 @@ Result<EntryView> SegmentReader::read_entry() {
   return *entry;
 }
 
+Result<EntryView> SegmentReader::seek_entry(Lsn lsn) {
+  while (true) {
+    Result<EntryView> entry = read_entry();
+    if (entry && entry->get_last_lsn() >= lsn) return entry;
+    if (entry) continue;
+    KEELKV_ASSIGN_OR_RETURN(const std::string_view bytes, peek_bytes(kEntryHeaderBytes));
+    if (bytes.size() < kEntryHeaderBytes) return entry;
+    const auto header = load_unaligned<EntryHeader>(bytes.data());
+    const Lsn next_lsn = cursor_.lsn + header.record_count;
+    if (header.size < kEntryHeaderBytes || next_lsn > lsn) return entry;
+    cursor_ = {next_lsn, cursor_.offset + header.size};
+    if (entry = read_entry(); !entry || entry->get_last_lsn() >= lsn) return entry;
+  }
+}
+
 Result<std::string_view> SegmentReader::peek_bytes(std::uint64_t size) {
   if (cursor_.offset + size > buffer_offset_ + buffer_.get_size()) {
     const std::uint64_t lead_bytes = cursor_.offset % kBlockBytes;

@@ -25,6 +25,10 @@ class SegmentReader {
   // Returns the entry at the cursor, valid until the next call, and advances the cursor.
   Result<EntryView> read_entry();
 
+  // Reads up to the entry that holds `lsn`, and returns it. Steps over an earlier entry that is
+  // damaged if its size is still right.
+  Result<EntryView> seek_entry(Lsn lsn);
+
  private:
   SegmentReader(std::unique_ptr<File> file, std::string name, SegmentCursor cursor)
       : file_(std::move(file)), name_(std::move(name)), cursor_(cursor) {}

@@ -26,8 +26,9 @@ struct StorageOptions {
   // Called after the synced sequence has advanced.
   std::function<void()> handle_sync = [] {};
 
-  // Called when a read finds a damaged segment of the shard.
-  std::function<void(ShardId)> handle_corruption = [](ShardId) {};
+  // Called when a read finds a damaged segment.
+  std::function<void(ShardId, std::uint64_t file_id, const Error&)> handle_corruption =
+      [](ShardId, std::uint64_t, const Error&) {};
 
   // Called after a failed write or sync. Nothing becomes durable afterwards, so the node must stop.
   std::function<void(const Error&)> handle_failure = [](const Error&) {};

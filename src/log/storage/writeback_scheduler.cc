@@ -10,6 +10,9 @@ namespace {
 // Segments are written in small, steady steps, so that a checkpoint has little left to sync.
 constexpr std::uint64_t kWritebackIntervalBytes = 4 * kMiB;
 
+// Moves the entries of a quiet node into segments, where they are scrubbed.
+constexpr std::uint64_t kMaxTicksBetweenCheckpoints = 300;
+
 }  // namespace
 
 WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal,
@@ -26,9 +29,7 @@ WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWrite
 
 void WritebackScheduler::poll() {
   if (is_job_running_ || (is_waiting_for_space_ && !is_tick_pending_)) return;
-  const bool has_garbage = state_.get_obsolete_files().size() > deletable_file_count_;
-  const bool is_checkpoint = journal_.get_used_bytes() >= journal_layout_.size_bytes / 2 ||
-                             (is_tick_pending_ && (is_checkpoint_requested_ || has_garbage));
+  const bool is_checkpoint = is_checkpoint_due();
   const std::uint64_t interval = std::min(kWritebackIntervalBytes, journal_layout_.size_bytes / 8);
   if (is_checkpoint || is_tick_pending_ ||
       journal_.get_position().offset - last_job_offset_ >= interval) {
@@ -38,6 +39,7 @@ void WritebackScheduler::poll() {
 
 void WritebackScheduler::tick() {
   is_tick_pending_ = true;
+  ++ticks_since_checkpoint_;
   poll();
 }
 
@@ -47,6 +49,13 @@ SnapshotHandle WritebackScheduler::find_open_snapshot(std::uint64_t index_checks
     if (snapshot && snapshot->index_checksum == index_checksum) return snapshot;
   }
   return nullptr;
+}
+
+bool WritebackScheduler::is_checkpoint_due() const {
+  if (journal_.get_used_bytes() >= journal_layout_.size_bytes / 2) return true;
+  if (!is_tick_pending_) return false;
+  return state_.get_obsolete_files().size() > deletable_file_count_ ||
+         (journal_.get_used_bytes() > 0 && ticks_since_checkpoint_ >= kMaxTicksBetweenCheckpoints);
 }
 
 void WritebackScheduler::start_job(bool is_checkpoint) {
@@ -62,7 +71,6 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .journal_offset = position.offset,
                             .logs = state_.copy_log_manifests()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
-    is_checkpoint_requested_ = false;
   }
   last_job_offset_ = position.offset;
   is_job_running_ = true;
@@ -100,8 +108,7 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
   if (job.manifest && outcome.is_written) {
     journal_.release(position);
     deletable_file_count_ = checkpointed_file_count_;
-  } else if (job.manifest) {
-    request_checkpoint();
+    ticks_since_checkpoint_ = 0;
   }
   update_space(outcome);
 }

@@ -25,8 +25,8 @@ class WritebackScheduler {
   // Also retries after a full disk, deletes obsolete files and measures the free space.
   void tick();
 
-  // The checkpoint starts at the next tick.
-  void request_checkpoint() { is_checkpoint_requested_ = true; }
+  // Deletes a file that no manifest has ever listed.
+  void discard_file(std::string name) { pending_deletions_.push_back(std::move(name)); }
 
   // True while appends would use the space of the reserve file or of the next snapshot.
   bool is_disk_full() const { return is_disk_full_; }
@@ -39,6 +39,7 @@ class WritebackScheduler {
   std::uint64_t get_checkpoint_count() const { return checkpoint_number_; }
 
  private:
+  bool is_checkpoint_due() const;
   void start_job(bool is_checkpoint);
   std::vector<std::string> take_deletable_files();
   void complete_job(const WritebackJob& job, const JournalWriter::Position& position,
@@ -54,7 +55,7 @@ class WritebackScheduler {
 
   bool is_job_running_ = false;
   bool is_tick_pending_ = false;
-  bool is_checkpoint_requested_ = false;
+  std::uint64_t ticks_since_checkpoint_ = 0;
   bool is_waiting_for_space_ = false;
   std::uint64_t checkpoint_number_ = 0;
   std::uint64_t last_job_offset_ = 0;  // The journal's offset when the last job began.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "log/node/snapshot_receiver.h"
+#include "log/snapshot/bulk_messages.h"
+
+namespace keelkv::log {
+
+// Handles the requests of one connection to the bulk service, one at a time. Blocks.
+class BulkSession {
+ public:
+  explicit BulkSession(NodeResources& resources) : resources_(resources) {}
+
+  // Returns the response frame, which is empty if the request has none.
+  Result<std::string> handle_frame(std::string_view frame);
+
+ private:
+  Status handle_request(const BeginUpload& request);
+  Status handle_request(const UploadSection& request);
+  Result<std::monostate> handle_request(const StoreUpload& request);
+  Result<std::monostate> handle_request(const TrimLog& request);
+  Result<SnapshotIndex> handle_request(const OpenSnapshot& request);
+  Result<std::string_view> handle_request(const ReadSection& request);
+  Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
+  Result<std::string> handle_request(const ReadEntries& request);
+
+  std::unexpected<Error> report_read_error(const Error& error);
+
+  NodeResources& resources_;
+  std::optional<SnapshotReceiver> upload_;
+  ShardId open_shard_ = 0;
+  SnapshotHandle open_snapshot_;
+  std::optional<SnapshotFileReader> reader_;
+};
+
+}  // namespace keelkv::log

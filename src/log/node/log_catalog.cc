@@ -1,0 +1,189 @@
+#include "log/node/log_catalog.h"
+
+#include "base/logging.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kSyncTimeout = 10s;
+constexpr std::size_t kMaxReadBytes = 512 * kKiB;
+
+LogExtent get_extent(ShardId shard, const DiskLog& log) {
+  return {.shard = shard,
+          .trim_lsn = log.get_start().lsn,
+          .snapshot = log.has_intact_snapshot() ? log.get_snapshot_position() : Position(),
+          .commit_lsn = log.get_commit_hint()};
+}
+
+LogDescription describe(const DiskLog& log) {
+  const LogContents& contents = log.get_contents();
+  const Lsn first_unwritten_lsn =
+      contents.get_tail().get_first_unwritten_lsn().value_or(log.get_end().lsn + 1);
+  return {contents.get_manifest(), first_unwritten_lsn - 1, contents.is_last_segment_sealed()};
+}
+
+}  // namespace
+
+LogCatalog::LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& service,
+                       std::string site, std::function<void()> request_poll)
+    : loop_(loop),
+      storage_(storage),
+      service_(service),
+      site_(std::move(site)),
+      request_poll_(std::move(request_poll)) {}
+
+template <typename Function>
+std::invoke_result_t<Function> LogCatalog::run_on_loop(Function function) {
+  std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
+  auto result = task.get_future();
+  loop_.post([this, task = std::move(task)]() mutable {
+    task();
+    request_poll_();
+  });
+  return result.get();
+}
+
+template <typename Function>
+std::invoke_result_t<Function, DiskLog&> LogCatalog::run_on_log(ShardId shard, Function function) {
+  return run_on_loop([&]() -> std::invoke_result_t<Function, DiskLog&> {
+    DiskLog* log = storage_.find_log(shard);
+    if (log == nullptr) return make_error(ErrorCode::kNotFound, "shard {} has no log here", shard);
+    return function(*log);
+  });
+}
+
+void LogCatalog::handle_sync() {
+  while (!sync_waiters_.empty() && sync_waiters_.begin()->first <= storage_.get_synced_sequence()) {
+    sync_waiters_.extract(sync_waiters_.begin()).mapped().set_value();
+  }
+}
+
+Status LogCatalog::wait_until_synced() {
+  const std::future<void> synced = run_on_loop([this] {
+    auto waiter = sync_waiters_.emplace(storage_.get_write_sequence(), std::promise<void>());
+    std::future<void> future = waiter->second.get_future();
+    handle_sync();
+    return future;
+  });
+  if (synced.wait_for(kSyncTimeout) == std::future_status::ready) return {};
+  return make_error(ErrorCode::kTimeout, "no journal sync in {:g} s", to_seconds(kSyncTimeout));
+}
+
+Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
+  std::vector<LogExtent> extents;
+  run_on_loop([&] {
+    for (const ShardId shard : storage_.list_logs()) {
+      extents.push_back(get_extent(shard, *storage_.find_log(shard)));
+    }
+  });
+  KEELKV_RETURN_IF_ERROR(wait_until_synced());
+  return extents;
+}
+
+std::vector<LogOverview> LogCatalog::list_logs() {
+  return run_on_loop([this] {
+    std::vector<LogOverview> logs;
+    for (const ShardId shard : storage_.list_logs()) {
+      const std::optional<LogStatus> status = service_.get_status(shard);
+      if (!status) continue;
+      LogOverview& log = logs.emplace_back(get_extent(shard, *storage_.find_log(shard)));
+      for (const Member& member : status->state.membership) {
+        if (member.node.site != site_) log.peers.push_back(get_peer_address(member.node));
+      }
+    }
+    return logs;
+  });
+}
+
+Result<LogDescription> LogCatalog::describe_log(ShardId shard) {
+  return run_on_log(shard, [](DiskLog& log) -> Result<LogDescription> { return describe(log); });
+}
+
+bool LogCatalog::contains(ShardId shard, Position position) {
+  const auto test = [&](DiskLog& log) -> Result<bool> {
+    return log.get_contents().contains(position);
+  };
+  return run_on_log(shard, test).value_or(false);
+}
+
+Result<std::string> LogCatalog::read_entries(ShardId shard, Lsn first_lsn, Lsn last_lsn) {
+  const auto entries = std::make_shared<std::promise<Result<std::string>>>();
+  std::future<Result<std::string>> result = entries->get_future();
+  KEELKV_RETURN_IF_ERROR(run_on_log(shard, [&](DiskLog& log) -> Status {
+    const Lsn end_lsn = std::min(last_lsn, log.get_end().lsn);
+    if (first_lsn <= log.get_start().lsn || first_lsn > end_lsn) {
+      return make_error(ErrorCode::kNotFound, "lsn {} of shard {} is not in ({}, {}]", first_lsn,
+                        shard, log.get_start().lsn, end_lsn);
+    }
+    log.read(first_lsn, end_lsn, kMaxReadBytes,
+             [entries](Result<std::string> bytes) { entries->set_value(std::move(bytes)); });
+    return {};
+  }));
+  return result.get();
+}
+
+Result<SnapshotHandle> LogCatalog::open_snapshot(ShardId shard,
+                                                 std::optional<std::uint64_t> index_checksum) {
+  return run_on_log(shard, [&](DiskLog& log) -> Result<SnapshotHandle> {
+    // A corrupt snapshot is served too: its other sections may be the only intact ones.
+    SnapshotHandle snapshot = log.get_contents().get_snapshot();
+    if (index_checksum && (!snapshot || snapshot->index_checksum != *index_checksum)) {
+      snapshot = storage_.find_open_snapshot(*index_checksum);
+    }
+    if (snapshot) return snapshot;
+    return make_error(ErrorCode::kNotFound, "shard {} has no such snapshot here", shard);
+  });
+}
+
+Status LogCatalog::store_snapshot(ShardId shard, const SnapshotDescriptor& snapshot,
+                                  bool must_be_in_log) {
+  return run_on_log(shard, [&](DiskLog& log) -> Status {
+    if (must_be_in_log && !log.get_contents().contains(snapshot.position)) {
+      return make_error(ErrorCode::kCancelled, "the log does not contain lsn {} of epoch {}",
+                        snapshot.position.lsn, snapshot.position.epoch);
+    }
+    KEELKV_RETURN_IF_ERROR(log.store_snapshot(snapshot));
+    service_.handle_snapshot_stored(shard);
+    return {};
+  });
+}
+
+Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
+  return run_on_log(shard, [&](DiskLog& log) -> Status {
+    if (log.get_snapshot_position().lsn <= attested_lsn && log.trim_to_snapshot()) {
+      service_.handle_snapshot_stored(shard);
+    }
+    return {};
+  });
+}
+
+void LogCatalog::report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error) {
+  run_on_loop([&] {
+    DiskLog* log = storage_.find_log(shard);
+    if (log == nullptr || !log->has_intact_snapshot()) return;
+    if (log->get_contents().get_snapshot()->file_id != file_id) return;
+    log_warning("shard {}: the snapshot is damaged: {}", shard, error.message);
+    log->mark_snapshot_corrupt(file_id);
+  });
+}
+
+Status LogCatalog::seal_last_segment(ShardId shard) {
+  return run_on_log(shard, [](DiskLog& log) -> Status {
+    log.seal_last_segment();
+    return {};
+  });
+}
+
+Status LogCatalog::replace_segment(ShardId shard, std::uint64_t file_id,
+                                   const SegmentDescriptor& replacement) {
+  return run_on_log(shard, [&](DiskLog& log) -> Status {
+    if (log.replace_segment(file_id, replacement)) return {};
+    return make_error(ErrorCode::kCancelled, "the segment changed during its repair");
+  });
+}
+
+void LogCatalog::discard_file(std::string name) {
+  loop_.post([this, name = std::move(name)]() mutable { storage_.discard_file(std::move(name)); });
+}
+
+}  // namespace keelkv::log

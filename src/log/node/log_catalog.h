@@ -1,0 +1,78 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "log/protocol/log_service.h"
+#include "log/snapshot/bulk_messages.h"
+#include "log/storage/disk_storage.h"
+
+namespace keelkv::log {
+
+// A copy of one log's metadata.
+struct LogDescription {
+  LogManifest manifest;
+  Lsn last_written_lsn = 0;  // The segment files hold the entries up to here.
+  bool is_last_segment_sealed = false;
+};
+
+struct LogOverview {
+  LogExtent extent;
+  std::vector<io::PeerAddress> peers;  // The members in the other sites.
+};
+
+// Gives background threads access to the logs. Each call blocks until the event loop has run it,
+// and a call for a log that does not exist fails with kNotFound.
+class LogCatalog {
+ public:
+  LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& service, std::string site,
+             std::function<void()> request_poll);
+
+  // Runs on the event loop, after the synced sequence has advanced.
+  void handle_sync();
+
+  // Everything that the result describes is durable.
+  Result<std::vector<LogExtent>> list_durable_extents();
+  std::vector<LogOverview> list_logs();
+  Result<LogDescription> describe_log(ShardId shard);
+  bool contains(ShardId shard, Position position);
+  Result<std::string> read_entries(ShardId shard, Lsn first_lsn, Lsn last_lsn);
+
+  // See OpenSnapshot.
+  Result<SnapshotHandle> open_snapshot(ShardId shard, std::optional<std::uint64_t> index_checksum);
+
+  // See DiskLog::store_snapshot. With `must_be_in_log`, the log must contain its position.
+  Status store_snapshot(ShardId shard, const SnapshotDescriptor& snapshot, bool must_be_in_log);
+  Status wait_until_synced();
+
+  // Trims the log to its snapshot, if that is at or below `attested_lsn`, at which two sites hold a
+  // snapshot. Does nothing yet if the log has not committed that far.
+  Status trim_log(ShardId shard, Lsn attested_lsn);
+
+  void report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error);
+
+  Status seal_last_segment(ShardId shard);
+  Status replace_segment(ShardId shard, std::uint64_t file_id,
+                         const SegmentDescriptor& replacement);
+
+  // Does not block.
+  void discard_file(std::string name);
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function> run_on_loop(Function function);
+
+  template <typename Function>
+  std::invoke_result_t<Function, DiskLog&> run_on_log(ShardId shard, Function function);
+
+  io::EventLoop& loop_;
+  DiskStorage& storage_;
+  LogService& service_;
+  const std::string site_;
+  const std::function<void()> request_poll_;
+  std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,269 @@
+#include "log/node/log_node.h"
+
+#include <csignal>
+#include <cstdlib>
+#include <list>
+#include <thread>
+
+#include "base/logging.h"
+#include "base/random.h"
+#include "config/peer_context.h"
+#include "io/http_server.h"
+#include "io/prometheus.h"
+#include "io/tls.h"
+#include "log/client/peer_environment.h"
+#include "log/node/bulk_server.h"
+#include "log/node/node_metrics.h"
+#include "log/node/scrubber.h"
+#include "log/node/snapshot_synchronizer.h"
+#include "log/node/thread_disk_executor.h"
+#include "log/storage/posix_file_system.h"
+#include "log/storage/quota_file_system.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::size_t kMaxQueuedStatusBytes = kMiB;
+
+void start_thread(const char* name, std::function<void()> function) {
+  std::thread([name, function = std::move(function)] {
+    io::set_thread_name(name);
+    function();
+  }).detach();
+}
+
+// Connects the log service to the network, the disk and the background threads.
+class LogNode final : private Endpoint {
+ public:
+  LogNode(const config::Configuration& configuration, const config::NodeConfiguration& node,
+          io::PeerContext context)
+      : configuration_(configuration),
+        node_(node),
+        context_(std::move(context)),
+        executor_(loop_, configuration.log.max_concurrent_syncs),
+        environment_(loop_, context_),
+        tick_timer_(loop_, [this] { storage_->tick(); }),
+        signal_watcher_(loop_, {SIGTERM, SIGINT, SIGHUP},
+                        [this](int signal) { handle_signal(signal); }) {}
+
+  Status start() {
+    KEELKV_RETURN_IF_ERROR(open_storage());
+    KEELKV_RETURN_IF_ERROR(create_service());
+    create_background_components();
+    KEELKV_RETURN_IF_ERROR(open_listeners());
+    log_info("log node {:?} serves {} logs on port {} after a {} start", node_.name,
+             storage_->list_logs().size(), node_.peer_port,
+             get_start_kind_name(storage_->get_start_kind()));
+    return {};
+  }
+
+  void run() {
+    start_thread("bulk", [this] { bulk_server_->run(); });
+    start_thread("snapshot-sync", [this] { synchronizer_->run(); });
+    start_thread("repair", [this] { repairer_->run(); });
+    start_thread("scrub", [this] { scrubber_->run(); });
+    environment_.set_endpoint(*this);
+    tick_timer_.start_periodic(DiskStorage::kTickInterval);
+    loop_.run();
+  }
+
+ private:
+  void handle_connected(ConnectionId connection) override {
+    service_->handle_connected(connection);
+  }
+
+  void handle_disconnected(ConnectionId connection) override {
+    service_->handle_disconnected(connection);
+  }
+
+  void handle_message(ConnectionId connection, std::string_view bytes) override {
+    service_->handle_message(connection, bytes);
+  }
+
+  MonotonicTime poll() override {
+    storage_->flush();  // The sync runs while the service feeds the replicas.
+    const MonotonicTime deadline = service_->poll();
+    storage_->flush();
+    return deadline;
+  }
+
+  Status open_storage() {
+    KEELKV_ASSIGN_OR_RETURN(file_system_, open_posix_file_system(node_.directory));
+    if (node_.max_disk_bytes != 0) {
+      KEELKV_ASSIGN_OR_RETURN(file_system_,
+                              apply_quota(std::move(file_system_), node_.max_disk_bytes));
+    }
+    KEELKV_ASSIGN_OR_RETURN(proof_, map_restart_proof(node_.directory));
+    auto storage = DiskStorage::open(*file_system_, executor_, *proof_, make_storage_options());
+    if (!storage) {
+      return make_error(storage.error().code, "cannot open {:?}: {}", node_.directory.native(),
+                        storage.error().message);
+    }
+    storage_ = *std::move(storage);
+    return {};
+  }
+
+  StorageOptions make_storage_options() {
+    return {.owner = fmt::format("{}/{}", configuration_.cluster.name, node_.name),
+            .seed = generate_random_integer(),
+            .journal_bytes = round_up_to_block(configuration_.log.journal_bytes),
+            .tail_cache_bytes = configuration_.log.tail_cache_bytes,
+            .max_concurrent_syncs = configuration_.log.max_concurrent_syncs,
+            .handle_sync =
+                [this] {
+                  environment_.request_poll();
+                  catalog_->handle_sync();
+                },
+            .handle_corruption =
+                [this](ShardId shard, std::uint64_t file_id, const Error& error) {
+                  repairer_->report_damage(shard, file_id, error);
+                },
+            .handle_failure =
+                [](const Error& error) {
+                  log_error("stopping after a disk failure: {}", error.message);
+                  std::_Exit(EXIT_FAILURE);
+                }};
+  }
+
+  Status create_service() {
+    LogServiceOptions options{.node_name = node_.name,
+                              .lease_duration = configuration_.log.lease_duration,
+                              .request_snapshot = [this](ShardId shard, const NodeAddress& peer) {
+                                synchronizer_->request_install(shard, get_peer_address(peer));
+                              }};
+    KEELKV_ASSIGN_OR_RETURN(service_,
+                            LogService::create(std::move(options), *storage_, environment_));
+    return {};
+  }
+
+  void create_background_components() {
+    catalog_.emplace(loop_, *storage_, *service_, node_.site,
+                     [this] { environment_.request_poll(); });
+    const config::SnapshotSettings& settings = configuration_.snapshots;
+    resources_.reset(new NodeResources{
+        .context = context_,
+        .file_system = *file_system_,
+        .catalog = *catalog_,
+        .snapshot_write_limiter = RateLimiter(settings.max_write_bytes_per_second),
+        .snapshot_read_limiter = RateLimiter(settings.max_read_bytes_per_second)});
+    bulk_server_.emplace(*resources_);
+    synchronizer_.emplace(*resources_);
+    repairer_.emplace(*resources_);
+    scrubber_.emplace(*resources_, *repairer_);
+  }
+
+  Status open_listeners() {
+    const io::Endpoint endpoint{node_.bind_host, node_.peer_port};
+    KEELKV_RETURN_IF_ERROR(bulk_server_->listen(get_bulk_endpoint(endpoint)));
+    KEELKV_ASSIGN_OR_RETURN(listener_, io::PeerListener::open(loop_, context_, endpoint));
+    listener_->add_service(std::string(kLogServiceName), [this](const auto&, auto channel) {
+      environment_.accept_channel(std::move(channel));
+    });
+    listener_->add_service(std::string(kLogNodeStatusService), [this](const auto&, auto channel) {
+      accept_status_channel(std::move(channel));
+    });
+    if (node_.metrics_port == 0) return {};
+    KEELKV_ASSIGN_OR_RETURN(
+        http_server_,
+        io::HttpServer::open(loop_, {node_.bind_host, node_.metrics_port}, make_http_routes()));
+    return {};
+  }
+
+  void accept_status_channel(std::unique_ptr<io::PeerChannel> accepted) {
+    const auto item = status_channels_.insert(status_channels_.end(), std::move(accepted));
+    io::PeerChannel& channel = **item;
+    channel.set_callbacks(
+        {.handle_frame =
+             [this, &channel](std::string_view) {
+               if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) {
+                 channel.send_message(get_status());
+               }
+             },
+         .handle_close = [this, item](const Error&) { status_channels_.erase(item); }});
+  }
+
+  LogNodeStatus get_status() {
+    const StorageStatistics statistics = storage_->get_statistics();
+    LogNodeStatus status{
+        .disk_used_bytes = statistics.space.total_bytes - statistics.space.free_bytes,
+        .disk_capacity_bytes = statistics.space.total_bytes,
+        .is_disk_full = statistics.is_disk_full,
+        .damaged_file_count = repairer_->get_damaged_count(),
+        .shards = storage_->list_logs()};
+    status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
+      const DiskLog& log = *storage_->find_log(shard);
+      return log.get_contents().get_snapshot() && !log.has_intact_snapshot();
+    });
+    return status;
+  }
+
+  io::HttpServer::Routes make_http_routes() {
+    return {{"/health", [](const auto& respond) { respond({.body = "ok\n"}); }},
+            {"/ready", [this](const auto& respond) { respond(check_readiness()); }},
+            {"/metrics", [this](const auto& respond) {
+               respond({.body = render_metrics({*storage_, *service_, executor_.get_sync_latency(),
+                                                resources_->counters, get_status()}),
+                        .content_type = std::string(io::kPrometheusContentType)});
+             }}};
+  }
+
+  io::HttpResponse check_readiness() {
+    const LogNodeStatus status = get_status();
+    if (status.is_disk_full) return {503, "the disk is full\n"};
+    const auto recovering_count = std::ranges::count_if(
+        status.shards, [this](ShardId shard) { return !service_->is_voting(shard); });
+    if (recovering_count == 0) return {.body = "ok\n"};
+    return {503, fmt::format("{} logs are recovering\n", recovering_count)};
+  }
+
+  void handle_signal(int signal) {
+    if (signal != SIGHUP) {
+      log_info("log node {:?} stops on signal {}", node_.name, signal);
+      std::_Exit(EXIT_SUCCESS);
+    }
+    if (!context_.tls) return;
+    if (const Status status = context_.tls->reload()) {
+      log_info("reloaded the certificates");
+    } else {
+      log_error("keeping the old certificates: {}", status.error().message);
+    }
+  }
+
+  const config::Configuration& configuration_;
+  const config::NodeConfiguration& node_;
+  const io::PeerContext context_;
+  io::EventLoop loop_;
+  std::unique_ptr<FileSystem> file_system_;
+  std::shared_ptr<RestartProof> proof_;
+  ThreadDiskExecutor executor_;
+  std::unique_ptr<DiskStorage> storage_;
+  PeerEnvironment environment_;
+  std::unique_ptr<LogService> service_;
+
+  std::optional<LogCatalog> catalog_;
+  std::unique_ptr<NodeResources> resources_;
+  std::optional<BulkServer> bulk_server_;
+  std::optional<SnapshotSynchronizer> synchronizer_;
+  std::optional<SegmentRepairer> repairer_;
+  std::optional<Scrubber> scrubber_;
+
+  std::unique_ptr<io::PeerListener> listener_;
+  std::list<std::unique_ptr<io::PeerChannel>> status_channels_;
+  std::unique_ptr<io::HttpServer> http_server_;
+  io::Timer tick_timer_;
+  io::SignalWatcher signal_watcher_;
+};
+
+}  // namespace
+
+Status run_log_node(const config::Configuration& configuration,
+                    const config::NodeConfiguration& node) {
+  io::block_signals({SIGTERM, SIGINT, SIGHUP});
+  KEELKV_ASSIGN_OR_RETURN(io::PeerContext context, config::make_peer_context(configuration, node));
+  LogNode log_node(configuration, node, std::move(context));
+  KEELKV_RETURN_IF_ERROR(log_node.start());
+  log_node.run();
+  return {};
+}
+
+}  // namespace keelkv::log

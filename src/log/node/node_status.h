@@ -1,0 +1,26 @@
+// The status service on a log node's peer port: each LogNodeStatusRequest frame is answered with a
+// LogNodeStatus frame. It is cheap enough to serve as a liveness check.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+
+namespace keelkv::log {
+
+inline constexpr std::string_view kLogNodeStatusService = "log-status";
+
+struct LogNodeStatusRequest {};
+
+struct LogNodeStatus {
+  std::uint64_t disk_used_bytes = 0;
+  std::uint64_t disk_capacity_bytes = 0;
+  // Appends are refused. Snapshots still fit, and free the space of the logs that they trim.
+  bool is_disk_full = false;
+  std::uint64_t damaged_file_count = 0;  // Segments and snapshots that wait for repair.
+  std::vector<ShardId> shards;
+};
+
+}  // namespace keelkv::log

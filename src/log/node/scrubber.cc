@@ -1,0 +1,90 @@
+#include "log/node/scrubber.h"
+
+#include "log/storage/segment_reader.h"
+#include "log/storage/snapshot_file.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::uint64_t kBytesPerSecond = 32 * kMiB;
+constexpr std::uint64_t kPacingBytes = 256 * kKiB;
+
+// The scrubber is active a tenth of the time, so it reads 2 TB in a week.
+constexpr int kPauseFactor = 9;
+constexpr Duration kMinPause = 5s;
+
+}  // namespace
+
+Scrubber::Scrubber(NodeResources& resources, SegmentRepairer& repairer)
+    : resources_(resources), repairer_(repairer), limiter_(kBytesPerSecond) {}
+
+void Scrubber::run() {
+  while (true) {
+    const MonotonicTime start_time = MonotonicClock::now();
+    for (const LogOverview& log : resources_.catalog.list_logs()) {
+      scrub_segments(log.extent.shard);
+      if (log.extent.snapshot.lsn != 0) scrub_snapshot(log.extent.shard);
+    }
+    const Duration pass_duration = MonotonicClock::now() - start_time;
+    std::this_thread::sleep_for(std::max(kMinPause, kPauseFactor * pass_duration));
+  }
+}
+
+void Scrubber::scrub_segments(ShardId shard) {
+  const Result<LogDescription> log = resources_.catalog.describe_log(shard);
+  if (!log) return;
+  for (const SegmentDescriptor& segment : log->manifest.segments) {
+    const Lsn last_lsn = std::min(segment.last_lsn, log->last_written_lsn);
+    if (last_lsn < segment.first_lsn) return;
+    const Status status = verify_segment(shard, segment, last_lsn);
+    if (status) continue;
+    // A segment that was trimmed meanwhile is missing, not damaged.
+    const Result<LogDescription> current = resources_.catalog.describe_log(shard);
+    if (!current) return;
+    if (std::ranges::count(current->manifest.segments, segment.file_id,
+                           &SegmentDescriptor::file_id) != 0) {
+      repairer_.report_damage(shard, segment.file_id, status.error());
+    }
+  }
+}
+
+Status Scrubber::verify_segment(ShardId shard, const SegmentDescriptor& segment, Lsn last_lsn) {
+  KEELKV_ASSIGN_OR_RETURN(
+      SegmentReader reader,
+      SegmentReader::open(resources_.file_system, get_segment_file_name(shard, segment.file_id),
+                          {segment.first_lsn, 0}, {.direct = true}));
+  while (reader.get_cursor().lsn <= last_lsn) {
+    KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
+    count_bytes(entry.bytes.size());
+  }
+  return {};
+}
+
+void Scrubber::scrub_snapshot(ShardId shard) {
+  const Result<LogDescription> log = resources_.catalog.describe_log(shard);
+  if (!log || !log->manifest.snapshot) return;
+  // No handle is held, so a slow scrub does not delay the deletion of a superseded snapshot. The
+  // catalog ignores a report about one.
+  const SnapshotDescriptor& snapshot = *log->manifest.snapshot;
+  if (const Status status = verify_snapshot(shard, snapshot); !status) {
+    resources_.catalog.report_corrupt_snapshot(shard, snapshot.file_id, status.error());
+  }
+}
+
+Status Scrubber::verify_snapshot(ShardId shard, const SnapshotDescriptor& snapshot) {
+  KEELKV_ASSIGN_OR_RETURN(SnapshotFileReader reader,
+                          SnapshotFileReader::open(resources_.file_system, shard, snapshot));
+  for (std::size_t index = 0; index < reader.get_index().sections.size(); ++index) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string_view bytes, reader.read_section(index));
+    count_bytes(bytes.size());
+  }
+  return {};
+}
+
+void Scrubber::count_bytes(std::uint64_t byte_count) {
+  resources_.counters.scrubbed_bytes.fetch_add(byte_count, std::memory_order_relaxed);
+  unpaced_bytes_ += byte_count;
+  if (unpaced_bytes_ >= kPacingBytes) limiter_.acquire(std::exchange(unpaced_bytes_, 0));
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,65 @@
+#include "log/node/snapshot_receiver.h"
+
+#include "base/injection.h"
+#include "base/logging.h"
+#include "base/random.h"
+
+namespace keelkv::log {
+
+SnapshotReceiver::SnapshotReceiver(NodeResources& resources, ShardId shard)
+    : resources_(resources), shard_(shard), file_id_(generate_random_integer() | 1) {
+  resources_.receiving_shards.insert(shard_);
+}
+
+SnapshotReceiver::~SnapshotReceiver() {
+  if (!is_adopted_) resources_.catalog.discard_file(get_snapshot_file_name(shard_, file_id_));
+  resources_.receiving_shards.erase_one(shard_);
+}
+
+Status SnapshotReceiver::add_section(std::uint64_t tag, std::uint64_t checksum,
+                                     std::string_view bytes) {
+  KEELKV_RETURN_IF_ERROR(create_writer());
+  resources_.snapshot_write_limiter.acquire(bytes.size());
+  KEELKV_RETURN_IF_ERROR(writer_->add_section(tag, checksum, bytes));
+  resources_.counters.snapshot_written_bytes += bytes.size();
+  reach_injection_point("snapshot_section_written");
+  return {};
+}
+
+Status SnapshotReceiver::store(const SnapshotDescription& description, bool must_be_in_log) {
+  KEELKV_RETURN_IF_ERROR(create_writer());
+  KEELKV_ASSIGN_OR_RETURN(const SnapshotDescriptor descriptor, writer_->finish(description));
+  KEELKV_RETURN_IF_ERROR(verify_file(descriptor));
+  reach_injection_point("snapshot_file_synced");
+
+  Status status = resources_.catalog.store_snapshot(shard_, descriptor, must_be_in_log);
+  if (!status && status.error().code != ErrorCode::kAlreadyExists) return status;
+  is_adopted_ = status.has_value();
+  KEELKV_RETURN_IF_ERROR(resources_.catalog.wait_until_synced());
+  if (is_adopted_) {
+    ++resources_.counters.stored_snapshot_count;
+    log_info("shard {}: stored a snapshot of {} bytes at lsn {}", shard_, descriptor.section_bytes,
+             description.lsn);
+  }
+  reach_injection_point("snapshot_stored");
+  return {};
+}
+
+Status SnapshotReceiver::create_writer() {
+  if (writer_) return {};
+  KEELKV_ASSIGN_OR_RETURN(writer_,
+                          SnapshotFileWriter::create(resources_.file_system, shard_, file_id_));
+  return {};
+}
+
+Status SnapshotReceiver::verify_file(const SnapshotDescriptor& descriptor) {
+  KEELKV_ASSIGN_OR_RETURN(SnapshotFileReader reader,
+                          SnapshotFileReader::open(resources_.file_system, shard_, descriptor));
+  for (std::size_t index = 0; index < reader.get_index().sections.size(); ++index) {
+    resources_.snapshot_read_limiter.acquire(reader.get_index().sections[index].size_bytes);
+    KEELKV_RETURN_IF_ERROR(reader.read_section(index));
+  }
+  return {};
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,135 @@
+#include "log/node/snapshot_synchronizer.h"
+
+#include <deque>
+#include <future>
+
+#include "base/injection.h"
+#include "base/logging.h"
+#include "log/node/snapshot_receiver.h"
+#include "log/snapshot/snapshot_client.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kRetryDelay = 1s;
+constexpr std::size_t kCopyThreadCount = 4;
+
+// Hides the round trip between the sites.
+constexpr std::size_t kSectionsInFlight = 4;
+
+Status transfer_sections(SnapshotDownload& download, SnapshotReceiver& receiver) {
+  const std::vector<SnapshotSection>& sections = download.get_index().sections;
+  std::deque<std::future<Result<std::string>>> reads;
+  for (std::size_t index = 0; index < sections.size(); ++index) {
+    while (reads.size() < kSectionsInFlight && index + reads.size() < sections.size()) {
+      reads.push_back(std::async(std::launch::async, &SnapshotDownload::read_section, &download,
+                                 index + reads.size()));
+    }
+    KEELKV_ASSIGN_OR_RETURN(const std::string bytes, reads.front().get());
+    reads.pop_front();
+    KEELKV_RETURN_IF_ERROR(
+        receiver.add_section(sections[index].tag, sections[index].checksum, bytes));
+  }
+  return {};
+}
+
+// Returns `peer`, then the log's other members, which may have the same snapshot.
+std::vector<io::PeerAddress> list_sources(LogCatalog& catalog, ShardId shard,
+                                          const io::PeerAddress& peer) {
+  std::vector<io::PeerAddress> sources = {peer};
+  for (const LogOverview& log : catalog.list_logs()) {
+    if (log.extent.shard != shard) continue;
+    std::ranges::remove_copy(log.peers, std::back_inserter(sources), peer);
+  }
+  return sources;
+}
+
+}  // namespace
+
+SnapshotSynchronizer::SnapshotSynchronizer(NodeResources& resources)
+    : resources_(resources), copy_threads_("snapshot-copy", kCopyThreadCount) {}
+
+void SnapshotSynchronizer::run() {
+  while (true) {
+    std::this_thread::sleep_for(kPollInterval);
+    synchronize_logs();
+  }
+}
+
+void SnapshotSynchronizer::request_install(ShardId shard, const io::PeerAddress& peer) {
+  start_copy(shard, peer, /*must_be_in_log=*/false);
+}
+
+void SnapshotSynchronizer::synchronize_logs() {
+  std::map<io::PeerAddress, SnapshotMap> peer_snapshots;
+  for (const LogOverview& log : resources_.catalog.list_logs()) {
+    for (const io::PeerAddress& peer : log.peers) peer_snapshots.try_emplace(peer);
+  }
+  std::erase_if(clients_, [&](const auto& item) { return !peer_snapshots.contains(item.first); });
+  for (auto& [peer, snapshots] : peer_snapshots) snapshots = query_snapshots(peer);
+
+  // The queries can take seconds, so the logs are listed again.
+  for (const LogOverview& log : resources_.catalog.list_logs()) {
+    for (const io::PeerAddress& peer : log.peers) {
+      synchronize_log(log.extent, peer, peer_snapshots[peer][log.extent.shard]);
+    }
+  }
+}
+
+void SnapshotSynchronizer::synchronize_log(const LogExtent& log, const io::PeerAddress& peer,
+                                           Position peer_snapshot) {
+  const bool can_trim = log.trim_lsn < log.snapshot.lsn && peer_snapshot.lsn >= log.snapshot.lsn;
+  const bool can_copy =
+      peer_snapshot.lsn > log.snapshot.lsn && !resources_.receiving_shards.contains(log.shard);
+  // A peer that missed a forced recovery can hold a snapshot of a discarded history.
+  if ((!can_trim && !can_copy) || !resources_.catalog.contains(log.shard, peer_snapshot)) return;
+  if (can_trim) std::ignore = resources_.catalog.trim_log(log.shard, peer_snapshot.lsn);
+  if (can_copy) start_copy(log.shard, peer, /*must_be_in_log=*/true);
+}
+
+SnapshotSynchronizer::SnapshotMap SnapshotSynchronizer::query_snapshots(
+    const io::PeerAddress& peer) {
+  std::unique_ptr<BulkClient>& client = clients_[peer];
+  if (!client) client = std::make_unique<BulkClient>(resources_.context, peer);
+  const Result<std::vector<LogExtent>> logs = client->call(ListLogs{});
+  SnapshotMap snapshots;
+  if (!logs) {
+    client.reset();
+    return snapshots;
+  }
+  for (const LogExtent& log : *logs) snapshots[log.shard] = log.snapshot;
+  return snapshots;
+}
+
+void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer,
+                                      bool must_be_in_log) {
+  if (!copying_shards_.insert_if_absent(shard)) return;
+  copy_threads_.submit([this, shard, peer, must_be_in_log] {
+    if (const Status status = copy_snapshot(shard, peer, must_be_in_log); !status) {
+      log_warning("shard {}: cannot copy the snapshot of {:?}: {}", shard, peer.node,
+                  status.error().message);
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+    copying_shards_.erase_one(shard);
+  });
+}
+
+Status SnapshotSynchronizer::copy_snapshot(ShardId shard, const io::PeerAddress& peer,
+                                           bool must_be_in_log) {
+  KEELKV_ASSIGN_OR_RETURN(
+      const auto download,
+      SnapshotDownload::open_from(resources_.context, list_sources(resources_.catalog, shard, peer),
+                                  shard));
+  const SnapshotDescription& description = download->get_index().description;
+  SnapshotReceiver receiver(resources_, shard);
+  KEELKV_RETURN_IF_ERROR(transfer_sections(*download, receiver));
+  KEELKV_RETURN_IF_ERROR(receiver.store(description, must_be_in_log));
+  ++resources_.counters.copied_snapshot_count;
+  reach_injection_point("snapshot_copied");
+  // A member that moves copies from its own site, which attests no second site.
+  if (peer.site == resources_.context.site) return {};
+  return resources_.catalog.trim_log(shard, description.lsn);
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,353 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "log/storage/quota_file_system.h"
+#include "log/storage/snapshot_file.h"
+#include "storage_fixture.h"
+
+namespace keelkv::log {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr ShardId kShard = 7;
+
+class StorageTest : public ::testing::Test, public StorageFixture {
+ protected:
+  void SetUp() override { ASSERT_EQ(start(), StartKind::kFirst); }
+
+  DiskLog& get_log() { return *storage->find_log(kShard); }
+
+  SnapshotDescriptor write_snapshot(Position position, std::string_view bytes = "section") {
+    SnapshotFileWriter writer = SnapshotFileWriter::create(disk, kShard, ++file_id_).value();
+    EXPECT_TRUE(writer.add_section(/*tag=*/0, compute_checksum(bytes), bytes));
+    return writer.finish({.lsn = position.lsn, .epoch = position.epoch}).value();
+  }
+
+  void trim_all_entries() {
+    get_log().set_commit_hint(get_log().get_end().lsn);
+    ASSERT_TRUE(get_log().store_snapshot(write_snapshot(get_log().get_end())));
+    ASSERT_TRUE(get_log().trim_to_snapshot());
+  }
+
+  SegmentDescriptor get_first_segment() {
+    return get_log().get_contents().get_manifest().segments.front();
+  }
+
+ private:
+  std::uint64_t file_id_ = 0;
+};
+
+TEST_F(StorageTest, MutationIsSyncedOnlyAfterTheJournalJobCompletes) {
+  storage->create_log(kShard, "state");
+  storage->flush();
+  DiskExecutor::Task completion = executor.run_job(DiskQueue::kJournal);
+  EXPECT_EQ(storage->get_synced_sequence(), 0U);
+  completion();
+  EXPECT_EQ(storage->get_synced_sequence(), 1U);
+  EXPECT_EQ(proof->synced_sequence, 1U);
+}
+
+TEST_F(StorageTest, OneSyncCoversAllLogs) {
+  for (ShardId shard = 0; shard < 64; ++shard) storage->create_log(shard, "state");
+  storage->flush();
+  executor.run_job(DiskQueue::kJournal)();
+  EXPECT_EQ(storage->get_synced_sequence(), 64U);
+}
+
+TEST_F(StorageTest, FailedSyncIsReportedAndNeverAcknowledged) {
+  storage->create_log(kShard, "state");
+  disk.fail_after(1);
+  sync();
+  disk.clear_failure();
+  get_log().write_state("later");
+  tick();
+  EXPECT_TRUE(has_failed);
+  EXPECT_EQ(storage->get_synced_sequence(), 0U);
+}
+
+TEST_F(StorageTest, ProcessRestartKeepsTheIncarnationAndRebootDoesNot) {
+  const std::string entries = append_entries(kShard, 1, 100);
+  const Incarnation incarnation = storage->get_incarnation();
+  kill_process();
+  EXPECT_EQ(start(), StartKind::kProven);
+  EXPECT_EQ(storage->get_incarnation(), incarnation);
+  lose_power();
+  EXPECT_EQ(start(), StartKind::kUnproven);
+  EXPECT_NE(storage->get_incarnation(), incarnation);
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(StorageTest, DiskRolledBackByOneMutationIsDamaged) {
+  append_entries(kShard, 1, 3);
+  const SimulatedFileSystem old_disk = disk;
+  append_entries(kShard, 1, 1);
+  kill_process();
+  disk = old_disk;
+  EXPECT_EQ(start(), StartKind::kDamaged);
+  EXPECT_EQ(get_log().get_end().lsn, 3U);
+}
+
+TEST_F(StorageTest, DiskOfAnEarlierRunIsDamagedEvenIfItHasMoreRecords) {
+  append_entries(kShard, 1, 3);
+  const SimulatedFileSystem shorter_disk = disk;
+  get_log().write_state("never acknowledged");
+  storage->flush();
+  std::ignore = executor.run_job(DiskQueue::kJournal);
+  const SimulatedFileSystem longer_disk = disk;
+  kill_process();
+  disk = shorter_disk;
+  ASSERT_EQ(start(), StartKind::kProven);
+  get_log().write_state("acknowledged");
+  sync();
+  kill_process();
+  disk = longer_disk;
+  EXPECT_EQ(start(), StartKind::kDamaged);
+}
+
+TEST_F(StorageTest, WipedDiskIsDamaged) {
+  append_entries(kShard, 1, 3);
+  kill_process();
+  disk = SimulatedFileSystem();
+  EXPECT_EQ(start(), StartKind::kDamaged);
+  EXPECT_TRUE(storage->list_logs().empty());
+}
+
+TEST_F(StorageTest, DamagePersistsUntilItIsCleared) {
+  kill_process();
+  disk = SimulatedFileSystem();
+  start();
+  lose_power();
+  start();
+  EXPECT_TRUE(storage->is_damaged());
+  storage->clear_damaged();
+  sync();
+  lose_power();
+  start();
+  EXPECT_FALSE(storage->is_damaged());
+}
+
+TEST_F(StorageTest, BitFlipBeforeASyncedFrameIsCorruptionNotATornTail) {
+  append_entries(kShard, 1, 4);
+  lose_power();
+  disk.flip_bit("journal", 2 * kBlockBytes + 100);
+  EXPECT_EQ(start(), StartKind::kDamaged);
+  EXPECT_EQ(get_log().get_end().lsn, 2U);
+}
+
+TEST_F(StorageTest, BitFlipInTheLastFrameIsDetectedByTheRestartProof) {
+  append_entries(kShard, 1, 4);
+  kill_process();
+  disk.flip_bit("journal", 3 * kBlockBytes + 100);
+  EXPECT_EQ(start(), StartKind::kDamaged);
+}
+
+TEST_F(StorageTest, MissingJournalIsDamage) {
+  append_entries(kShard, 1, 4);
+  lose_power();
+  ASSERT_TRUE(disk.remove_file("journal"));
+  EXPECT_EQ(start(), StartKind::kDamaged);
+}
+
+TEST_F(StorageTest, BitFlipInOneManifestCopyLosesNothing) {
+  std::string entries;
+  for (const char* name : {"manifest-0", "manifest-1"}) {
+    entries += append_entries(kShard, 1, 50);
+    kill_process();
+    disk.flip_bit(name, 30);
+    EXPECT_EQ(start(), StartKind::kProven);
+    EXPECT_EQ(read_all(kShard), entries);
+  }
+}
+
+TEST_F(StorageTest, BitFlipInBothManifestCopiesIsDamage) {
+  append_entries(kShard, 1, 50);
+  lose_power();
+  disk.flip_bit("manifest-0", 30);
+  disk.flip_bit("manifest-1", 9);
+  EXPECT_EQ(start(), StartKind::kDamaged);
+}
+
+TEST_F(StorageTest, DirectoryOfAnotherNodeIsRefusedUnchanged) {
+  const std::string entries = append_entries(kShard, 1, 50);
+  kill_process();
+  options.owner = "cluster/other";
+  EXPECT_THAT(try_start().error().message, HasSubstr("belongs to \"cluster/node\""));
+  options.owner = "cluster/node";
+  EXPECT_EQ(start(), StartKind::kProven);
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(StorageTest, NewerFormatVersionIsRefused) {
+  kill_process();
+  std::string bytes = "KEELMNFT";
+  ByteWriter writer(bytes);
+  writer.write_fixed(kStorageFormatVersion + 1);
+  writer.write_fixed(compute_checksum("future", kStorageFormatVersion + 1));
+  writer.write_string("future");
+  ASSERT_TRUE(disk.open_file("manifest-1", {}).value()->write(0, bytes));
+  EXPECT_EQ(try_start().error().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(StorageTest, DamagedSegmentEntryIsReportedAndItsNeighborsStayReadable) {
+  append_entries(kShard, 1, 100);
+  kill_process();
+  start();
+  const SegmentDescriptor segment = get_first_segment();
+  const std::size_t entry_bytes = make_entry(1, 1, 500).size();
+  disk.flip_bit(get_segment_file_name(kShard, segment.file_id), entry_bytes + 100);
+
+  EXPECT_EQ(read(kShard, 1, 100, kMiB), make_entry(1, 1, 500));
+  EXPECT_EQ(read(kShard, 3, 3, kMiB), make_entry(1, 3, 500));
+  EXPECT_EQ(read(kShard, 2, 100, kMiB).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(reported_file_id, segment.file_id);
+}
+
+TEST_F(StorageTest, ReplacedSegmentSurvivesAPowerLoss) {
+  const std::string entries = append_entries(kShard, 1, 100);
+  SegmentDescriptor segment = get_first_segment();
+  const std::uint64_t old_file_id = std::exchange(segment.file_id, 1234);
+  ASSERT_TRUE(disk.remove_file(get_segment_file_name(kShard, old_file_id)));
+  {
+    const auto file = disk.open_file(get_segment_file_name(kShard, 1234), {.create = true}).value();
+    ASSERT_TRUE(file->write(0, entries.substr(0, segment.size_bytes)) && file->sync());
+  }
+  ASSERT_TRUE(get_log().replace_segment(old_file_id, segment));
+  tick();
+  lose_power();
+  start();
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(StorageTest, ReadIsCancelledByATruncation) {
+  append_entries(kShard, 1, 100);
+  std::optional<ErrorCode> code;
+  get_log().read(2, 100, kMiB, [&](const auto& entries) { code = entries.error().code; });
+  get_log().truncate_after(1);
+  sync();
+  EXPECT_EQ(code, ErrorCode::kCancelled);
+}
+
+TEST_F(StorageTest, TailCacheAndDiskUseStayBoundedWithTrimming) {
+  for (int round = 0; round < 20; ++round) {
+    append_entries(kShard, 1, 200);
+    EXPECT_LE(storage->get_statistics().cached_bytes, 4 * options.tail_cache_bytes);
+    trim_all_entries();
+    tick(2);
+    EXPECT_EQ(list_files("segment").size(), 0U);
+    EXPECT_EQ(list_files("snapshot").size(), 1U);
+  }
+}
+
+TEST_F(StorageTest, TrimNeedsAnIntactSnapshotOfCommittedEntries) {
+  append_entries(kShard, 1, 10);
+  const SnapshotDescriptor snapshot = write_snapshot({1, 5});
+  ASSERT_TRUE(get_log().store_snapshot(snapshot));
+  EXPECT_FALSE(get_log().trim_to_snapshot());
+  get_log().set_commit_hint(10);
+  get_log().mark_snapshot_corrupt(snapshot.file_id);
+  EXPECT_FALSE(get_log().trim_to_snapshot());
+  ASSERT_TRUE(get_log().store_snapshot(write_snapshot({1, 5})));
+  EXPECT_TRUE(get_log().trim_to_snapshot());
+  EXPECT_EQ(get_log().get_start().lsn, 5U);
+}
+
+TEST_F(StorageTest, OlderOrContradictingSnapshotIsRefused) {
+  append_entries(kShard, 2, 10);
+  get_log().set_commit_hint(10);
+  ASSERT_TRUE(get_log().store_snapshot(write_snapshot({2, 5})));
+  EXPECT_EQ(get_log().store_snapshot(write_snapshot({2, 4})).error().code,
+            ErrorCode::kAlreadyExists);
+  EXPECT_EQ(get_log().store_snapshot(write_snapshot({1, 6})).error().code,
+            ErrorCode::kInvalidArgument);
+}
+
+TEST_F(StorageTest, SupersededSnapshotIsKeptWhileItHasAHandle) {
+  append_entries(kShard, 1, 10);
+  ASSERT_TRUE(get_log().store_snapshot(write_snapshot({1, 5})));
+  SnapshotHandle handle = get_log().get_contents().get_snapshot();
+  trim_all_entries();
+  tick(3);
+  EXPECT_EQ(storage->find_open_snapshot(handle->index_checksum), handle);
+  EXPECT_EQ(list_files("snapshot").size(), 2U);
+  handle.reset();
+  tick();
+  EXPECT_EQ(list_files("snapshot").size(), 1U);
+}
+
+TEST_F(StorageTest, FillingDiskRefusesAppendsAndStillTakesASnapshot) {
+  disk.set_capacity(512 * kKiB);
+  for (; storage->can_append(500); tick()) append_entries(kShard, 1, 1);
+  EXPECT_TRUE(storage->get_statistics().is_disk_full);
+  ASSERT_TRUE(get_log().store_snapshot(write_snapshot({1, 1}, std::string(30 * kKiB, 'x'))));
+  trim_all_entries();
+  tick(3);
+  EXPECT_TRUE(storage->can_append(500));
+}
+
+TEST_F(StorageTest, SuddenlyFullDiskStillPersistsPromisesAndRestarts) {
+  const std::string entries = append_entries(kShard, 1, 5);
+  disk.set_capacity(disk.get_used_bytes());
+  for (int promise = 0; promise < 100; ++promise) {
+    get_log().write_state(std::to_string(promise));
+    sync();
+    ASSERT_EQ(storage->get_synced_sequence(), storage->get_write_sequence());
+  }
+  EXPECT_FALSE(storage->can_append(1));
+  kill_process();
+  EXPECT_EQ(start(), StartKind::kProven);
+  EXPECT_EQ(read_all(kShard), entries);
+  disk.set_capacity(kGiB);
+  tick();
+  EXPECT_TRUE(storage->can_append(1));
+}
+
+TEST_F(StorageTest, WritebackResumesWhenSpaceReturns) {
+  disk.set_capacity(0);
+  const std::string entries = append_entries(kShard, 1, 30);
+  EXPECT_FALSE(has_failed);
+  EXPECT_LT(storage->get_synced_sequence(), storage->get_write_sequence());
+  disk.set_capacity(kGiB);
+  tick(2);
+  EXPECT_EQ(storage->get_synced_sequence(), storage->get_write_sequence());
+  lose_power();
+  start();
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST(SnapshotFileTest, SectionsRoundTripAndABitFlipDamagesOnlyOne) {
+  SimulatedFileSystem disk;
+  const std::vector<std::string> sections = {"", std::string(3 * kMiB + 5, 'a'), "bc"};
+  SnapshotFileWriter writer = SnapshotFileWriter::create(disk, kShard, 1).value();
+  for (const std::string& bytes : sections) {
+    ASSERT_TRUE(writer.add_section(bytes.size(), compute_checksum(bytes), bytes));
+  }
+  EXPECT_EQ(writer.add_section(0, /*checksum=*/1, "x").error().code, ErrorCode::kCorruption);
+  const SnapshotDescriptor descriptor = writer.finish({.lsn = 9, .metadata = "digest"}).value();
+
+  SnapshotFileReader reader = SnapshotFileReader::open(disk, kShard, descriptor).value();
+  EXPECT_EQ(reader.get_index().description.metadata, "digest");
+  for (std::size_t index = 0; index < sections.size(); ++index) {
+    EXPECT_TRUE(reader.read_section(index) == sections[index]);
+  }
+  disk.flip_bit(get_snapshot_file_name(kShard, 1), 3 * kMiB);
+  EXPECT_EQ(reader.read_section(1).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(reader.read_section(2), "bc");
+  EXPECT_EQ(reader.read_section(3).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(QuotaFileSystemTest, CountsExistingFilesAndFreedSpace) {
+  auto disk = std::make_unique<SimulatedFileSystem>();
+  ASSERT_TRUE(disk->open_file("old", {.create = true}).value()->write(0, std::string(60, 'x')));
+  const auto limited = apply_quota(std::move(disk), 100).value();
+  const auto file = limited->open_file("new", {.create = true}).value();
+  EXPECT_TRUE(file->write(0, std::string(30, 'x')));
+  EXPECT_EQ(limited->get_space()->free_bytes, 10U);
+  EXPECT_EQ(file->write(30, std::string(11, 'x')).error().code, ErrorCode::kNoSpace);
+  ASSERT_TRUE(limited->remove_file("old"));
+  EXPECT_TRUE(file->write(30, std::string(11, 'x')));
+}
+
+}  // namespace
+}  // namespace keelkv::log
