@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any
 import pytest
 
 from harness import LocalCluster, ValkeyCluster, find_tool
+from history.checked_load import CheckedLoad
 
 
 def release_cluster(cluster: LocalCluster) -> None:
@@ -17,7 +19,7 @@ def release_cluster(cluster: LocalCluster) -> None:
     cluster.close()
     print(cluster.read_process_logs())
     for path in cluster.directory.rglob("*"):
-        if path.is_file() and path.suffix not in (".log", ".toml"):
+        if path.is_file() and path.suffix not in (".log", ".toml", ".jsonl"):
             path.unlink()
 
 
@@ -35,6 +37,25 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
             return cluster
 
         yield start
+
+
+@pytest.fixture
+def start_load(
+    start_cluster: Callable[..., LocalCluster], record_property: Callable[[str, object], None]
+) -> Iterator[Callable[..., CheckedLoad]]:
+    """A function that starts a CheckedLoad on a cluster. The test must call its `finish`."""
+    loads: list[CheckedLoad] = []
+
+    def start(running_cluster: LocalCluster, **game_options: Any) -> CheckedLoad:
+        loads.append(CheckedLoad(running_cluster, **game_options))
+        loads[-1].start()
+        return loads[-1]
+
+    yield start
+    for load in loads:
+        load.close()
+        record_property("checked_operations", load.count_checked_operations())
+        record_property("injected_faults", load.cluster.fault_count)
 
 
 @pytest.fixture
@@ -68,3 +89,14 @@ def valkey(tmp_path: Path, require_conda_tools: None) -> Iterator[ValkeyCluster]
     """A new one-shard Valkey cluster."""
     with ValkeyCluster(tmp_path / "valkey") as running_cluster:
         yield running_cluster
+
+
+def pytest_terminal_summary(terminalreporter: Any) -> None:
+    """Prints the totals of the tests that used `start_load`."""
+    totals: Counter[str] = Counter()
+    for report in terminalreporter.getreports(""):
+        if report.when == "teardown":
+            for name, count in report.user_properties:
+                totals[name] += count
+    for name, count in totals.items():
+        terminalreporter.write_line(f"{name}: {count}")

@@ -37,9 +37,7 @@ class ClusterClient:
     A lost reply raises OSError, and any other error reply, UNCERTAIN included, raises ReplyError.
     """
 
-    def __init__(
-        self, seed_addresses: list[str], timeout_s: float = DEFAULT_TIMEOUT_S
-    ) -> None:
+    def __init__(self, seed_addresses: list[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self._seed_addresses = itertools.cycle(seed_addresses)
         self._timeout_s = timeout_s
         self._address_by_slot: dict[int, str] = {}
@@ -52,9 +50,7 @@ class ClusterClient:
         slot = compute_slot(key)
         deadline = time.monotonic() + self._timeout_s
         for attempt in itertools.count():
-            address = self._address_by_slot.pop(slot, None) or next(
-                self._seed_addresses
-            )
+            address = self._address_by_slot.pop(slot, None) or next(self._seed_addresses)
             reply = self._try_execute(address, arguments)
             if not isinstance(reply, ReplyError):
                 self._address_by_slot[slot] = address

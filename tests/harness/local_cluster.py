@@ -24,7 +24,8 @@ class LocalCluster:
     """Owns a port range and the processes under `directory`.
 
     A `target` is a node name, such as data-a1 or log-b1, or a site. `environment` reaches the
-    processes that the call starts. `up_arguments` are appended to `keelkv local up`.
+    processes that the call starts. `settings` go into the configuration file, for example
+    {"log.read_mode": "quorum"}. `up_arguments` are appended to `keelkv local up`.
     """
 
     def __init__(
@@ -35,11 +36,13 @@ class LocalCluster:
         site_delay_ms: float = 1,
         executable: Path = KEELKV,
         environment: Mapping[str, str] | None = None,
+        settings: Mapping[str, object] | None = None,
         up_arguments: Sequence[object] = (),
     ) -> None:
         self.directory = directory
         self.executable = executable
         self._environment = dict(environment or {})
+        self.fault_count = 0
         self._ports = PortRange()
         self.base_port = self._ports.base_port
         self.address = f"127.0.0.1:{self.base_port}"
@@ -48,6 +51,7 @@ class LocalCluster:
         self._up_arguments = [
             *("--shards", shard_count, "--workers", worker_count),
             *("--base-port", self.base_port, "--site-delay-ms", site_delay_ms),
+            *(f"--set={name}={value}" for name, value in (settings or {}).items()),
             *up_arguments,
         ]
 
@@ -92,9 +96,7 @@ class LocalCluster:
     ) -> "subprocess.CompletedProcess[str]":
         """Runs `keelkv cluster SUBCOMMAND` against `address`, by default a current primary."""
         address = address or self.wait_for_primary()["address"]
-        return run_keelkv(
-            "cluster", subcommand, "--address", address, *arguments, check=check
-        )
+        return run_keelkv("cluster", subcommand, "--address", address, *arguments, check=check)
 
     def start_cluster(self) -> None:
         """Starts or restarts the cluster, and returns once every shard serves."""
@@ -105,8 +107,7 @@ class LocalCluster:
             for copy in [shard["primary"], *shard["replicas"]]:
                 addresses_by_node.setdefault(copy["node"], []).append(copy["address"])
         self.seed_addresses = sorted(
-            min(addresses, key=split_address)
-            for addresses in addresses_by_node.values()
+            min(addresses, key=split_address) for addresses in addresses_by_node.values()
         )
 
     def stop_cluster(self) -> None:
@@ -115,24 +116,26 @@ class LocalCluster:
     # Faults.
 
     def kill_nodes(self, *targets: str) -> None:
-        self.run_local("kill", *targets)
+        self._inject_fault("kill", *targets)
 
-    def start_nodes(
-        self, *targets: str, environment: Mapping[str, str] | None = None
-    ) -> None:
+    def reboot_nodes(self, *targets: str) -> None:
+        """Kills the targets as a power loss does: their disks stay, their shared memory goes."""
+        self._inject_fault("kill", "--reboot", *targets)
+
+    def start_nodes(self, *targets: str, environment: Mapping[str, str] | None = None) -> None:
         self.run_local("start", *targets, environment=environment)
 
     def pause_nodes(self, *targets: str) -> None:
-        self.run_local("pause", *targets)
+        self._inject_fault("pause", *targets)
 
     def resume_nodes(self, *targets: str) -> None:
         self.run_local("resume", *targets)
 
     def wipe_nodes(self, *targets: str) -> None:
-        self.run_local("wipe", *targets)
+        self._inject_fault("wipe", *targets)
 
     def isolate_site(self, site: str) -> None:
-        self.run_local("isolate", site)
+        self._inject_fault("isolate", site)
 
     def heal_network(self) -> None:
         self.run_local("heal")
@@ -140,8 +143,13 @@ class LocalCluster:
     def terminate_node(self, name: str) -> None:
         """Sends SIGTERM and waits for the process to exit."""
         pid = self.get_node(name)["pid"]
+        self.fault_count += 1
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: not is_process_running(pid), f"{name} (pid {pid}) exits")
+
+    def _inject_fault(self, subcommand: str, *arguments: str) -> None:
+        self.fault_count += 1
+        self.run_local(subcommand, *arguments)
 
     # Status.
 
@@ -154,9 +162,7 @@ class LocalCluster:
 
     def get_shard(self, shard_id: int = 0) -> JsonObject:
         """Returns the shard's status; it has no primary and no replica if no node reports it."""
-        shards = (
-            shard for shard in self.get_status()["shards"] if shard["id"] == shard_id
-        )
+        shards = (shard for shard in self.get_status()["shards"] if shard["id"] == shard_id)
         return next(shards, {"id": shard_id, "primary": None, "replicas": []})
 
     def get_site(self, node_name: str) -> str:
@@ -180,11 +186,18 @@ class LocalCluster:
             timeout_s,
         )
 
+    def wait_for_commit_lsn(self, shard_id: int, min_lsn: int) -> int:
+        """Returns the shard's commit LSN, once it is at least `min_lsn`."""
+
+        def get_reached_lsn() -> int | None:
+            lsn = self.get_shard(shard_id).get("commit_lsn") or 0
+            return lsn if lsn >= min_lsn else None
+
+        return wait_until(get_reached_lsn, f"shard {shard_id} commits LSN {min_lsn}")
+
     def wait_until_replicated(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> JsonObject:
         """Waits until two replicas of each shard have applied what is committed now."""
-        status = wait_until(
-            self._get_replicated_status, "every shard has two replicas", timeout_s
-        )
+        status = wait_until(self._get_replicated_status, "every shard has two replicas", timeout_s)
         commit_lsns = {shard["id"]: shard["commit_lsn"] for shard in status["shards"]}
 
         def get_applied_status() -> JsonObject | None:
@@ -196,16 +209,12 @@ class LocalCluster:
             )
             return current if is_applied else None
 
-        return wait_until(
-            get_applied_status, f"replicas reach LSNs {commit_lsns}", timeout_s
-        )
+        return wait_until(get_applied_status, f"replicas reach LSNs {commit_lsns}", timeout_s)
 
     def _get_replicated_status(self) -> JsonObject | None:
         status = self.get_status()
         shards = status["shards"]
-        is_replicated = all(
-            shard["primary"] and len(shard["replicas"]) >= 2 for shard in shards
-        )
+        is_replicated = all(shard["primary"] and len(shard["replicas"]) >= 2 for shard in shards)
         return status if shards and is_replicated else None
 
     def read_process_logs(self, max_line_count: int = 40) -> str:
@@ -213,9 +222,7 @@ class LocalCluster:
         sections = []
         for path in sorted(self.directory.rglob("*.log")):
             lines = path.read_text(errors="replace").splitlines()[-max_line_count:]
-            sections.append(
-                "\n".join([f"==> {path.relative_to(self.directory)}", *lines])
-            )
+            sections.append("\n".join([f"==> {path.relative_to(self.directory)}", *lines]))
         return "\n".join(sections)
 
     # Clients.
@@ -223,9 +230,7 @@ class LocalCluster:
     def create_client(self, timeout_s: float = 30) -> ClusterClient:
         return ClusterClient(self.seed_addresses, timeout_s)
 
-    def connect_to_primary(
-        self, shard_id: int = 0, timeout_s: float = 30
-    ) -> Connection:
+    def connect_to_primary(self, shard_id: int = 0, timeout_s: float = 30) -> Connection:
         return Connection(self.wait_for_primary(shard_id)["address"], timeout_s)
 
     def connect_to_replica(self, shard_id: int = 0, index: int = 0) -> Connection:

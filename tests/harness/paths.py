@@ -5,9 +5,7 @@ import shutil
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = Path(
-    os.environ.get("KEELKV_BUILD_DIRECTORY", REPOSITORY_ROOT / "build")
-)
+BUILD_DIRECTORY = Path(os.environ.get("KEELKV_BUILD_DIRECTORY", REPOSITORY_ROOT / "build"))
 KEELKV = BUILD_DIRECTORY / "keelkv"
 # Honors the environment variables KEELKV_CRASH_AT and KEELKV_ENABLE.
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
@@ -16,12 +14,8 @@ TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 def find_tool(name: str) -> Path:
     """Returns the executable `name` from build/tools/bin, or else from PATH."""
-    search_path = os.pathsep.join(
-        [str(TOOLS_DIRECTORY / "bin"), os.environ.get("PATH", "")]
-    )
+    search_path = os.pathsep.join([str(TOOLS_DIRECTORY / "bin"), os.environ.get("PATH", "")])
     path = shutil.which(name, path=search_path)
     if path is None:
-        raise FileNotFoundError(
-            f"{name} is not installed; run scripts/install-test-packages"
-        )
+        raise FileNotFoundError(f"{name} is not installed; run scripts/install-test-packages")
     return Path(path)

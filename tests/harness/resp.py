@@ -151,3 +151,11 @@ class Connection:
         if not data:
             raise ConnectionError(f"{self.address} closed the connection")
         return data
+
+
+def is_listening(address: str) -> bool:
+    try:
+        Connection(address).close()
+    except ConnectionError:
+        return False
+    return True

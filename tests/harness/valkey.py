@@ -7,17 +7,10 @@ from pathlib import Path
 from harness.cluster_client import SLOT_COUNT
 from harness.paths import find_tool
 from harness.ports import PortRange
-from harness.resp import Connection
+from harness.resp import Connection, is_listening
 from harness.waiting import wait_until
 
 CLUSTER_BUS_PORT_OFFSET = 500
-
-
-def try_connect(address: str) -> Connection | None:
-    try:
-        return Connection(address)
-    except ConnectionError:
-        return None
 
 
 class ValkeyCluster:
@@ -39,9 +32,7 @@ class ValkeyCluster:
         self._ports = PortRange()
         self.base_port = self._ports.base_port
         node_count = shard_count * (1 + replica_count)
-        self.addresses = [
-            f"127.0.0.1:{self.base_port + index}" for index in range(node_count)
-        ]
+        self.addresses = [f"127.0.0.1:{self.base_port + index}" for index in range(node_count)]
         self.address = self.addresses[0]
         self.processes: list[subprocess.Popen[bytes]] = []
 
@@ -80,9 +71,7 @@ class ValkeyCluster:
             *("--save", "", "--appendonly", "no", "--repl-diskless-sync-delay", 0),
             *self._server_arguments,
         ]
-        return subprocess.Popen(
-            [str(part) for part in command], stdin=subprocess.DEVNULL
-        )
+        return subprocess.Popen([str(part) for part in command], stdin=subprocess.DEVNULL)
 
     def _form_cluster(self) -> None:
         connections = [self._wait_for_server(address) for address in self.addresses]
@@ -102,20 +91,17 @@ class ValkeyCluster:
             primary_id = primaries[index % self._shard_count].execute("CLUSTER", "MYID")
             replica.execute("CLUSTER", "REPLICATE", primary_id)
         for replica in replicas:
-            self._wait_for_text(
-                replica, ("INFO", "replication"), "master_link_status:up"
-            )
+            self._wait_for_text(replica, ("INFO", "replication"), "master_link_status:up")
         for connection in connections:
             connection.close()
 
     @staticmethod
     def _wait_for_server(address: str) -> Connection:
-        return wait_until(lambda: try_connect(address), f"Valkey listens on {address}")
+        wait_until(lambda: is_listening(address), f"Valkey listens on {address}")
+        return Connection(address)
 
     @staticmethod
-    def _wait_for_text(
-        connection: Connection, command: tuple[str, ...], text: str
-    ) -> None:
+    def _wait_for_text(connection: Connection, command: tuple[str, ...], text: str) -> None:
         wait_until(
             lambda: text in connection.execute(*command),
             f"{connection.address} reports {text}",

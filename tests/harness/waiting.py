@@ -22,7 +22,5 @@ def wait_until(
         if result:
             return result
         if time.monotonic() > deadline:
-            raise TimeoutError(
-                f"timed out after {timeout_s} s waiting until {description}"
-            )
+            raise TimeoutError(f"timed out after {timeout_s} s waiting until {description}")
         time.sleep(interval_s)

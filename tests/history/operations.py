@@ -57,6 +57,11 @@ class Operation:
     def is_acknowledged_write(self) -> bool:
         return self.outcome == Outcome.OK and self.action not in READ_ACTIONS
 
+    def has_changed_state(self) -> bool:
+        if self.outcome != Outcome.OK:
+            return False
+        return self.action == Action.WRITE or compute_next_state(self, self.result) != self.result
+
     def has_observed_state(self) -> bool:
         return self.outcome == Outcome.OK and self.action != Action.WRITE
 

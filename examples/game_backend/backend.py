@@ -1,0 +1,182 @@
+"""A game backend on KeelKV: sessions, match settlement, trades and a leaderboard with ties.
+
+A transaction covers one hash slot, so all keys of a player share the hash tag {PLAYER}. Work that
+spans players follows one pattern:
+
+1. Commit the decision as one record, which also joins a set of pending work.
+2. Apply it to each player with a script that leaves a receipt, so repeating it changes nothing.
+3. Remove it from the pending set.
+
+Every step is idempotent, so the client may resend it, and `resume_pending_work` finishes whatever a
+crashed backend left. No step is lost once it is acknowledged.
+"""
+
+import json
+import secrets
+import zlib
+from dataclasses import asdict, dataclass
+from typing import Any
+
+SESSION_TTL_S = 30 * 60
+# Receipts must outlive the last retry of the work that they belong to.
+RECEIPT_TTL_S = 30 * 24 * 3600
+# Records and their pending sets are spread over this many hash slots.
+BUCKET_COUNT = 64
+LEADERBOARD_KEY = "leaderboard"
+# A score is rating * TIME_RANGE + (TIME_RANGE - 1 - time): of two equal ratings, the earlier ranks
+# higher. A double holds it exactly for ratings below 2^21.
+TIME_RANGE = 2**32
+
+# KEYS: record, pending set. ARGV: work ID, record. The first record of an ID wins.
+BEGIN_WORK_SCRIPT = """
+if redis.call('SET', KEYS[1], ARGV[2], 'NX') then redis.call('SADD', KEYS[2], ARGV[1]) end
+return redis.call('GET', KEYS[1])
+"""
+
+# KEYS: inventory, receipt. ARGV: receipt TTL, then pairs of field and change.
+# Applies all changes, or none if a quantity would become negative. A repeat gets the same answer.
+CHANGE_INVENTORY_SCRIPT = """
+local receipt = redis.call('GET', KEYS[2])
+if receipt then return receipt end
+receipt = 'applied'
+for index = 2, #ARGV, 2 do
+  local quantity = tonumber(redis.call('HGET', KEYS[1], ARGV[index]) or 0)
+  if quantity + tonumber(ARGV[index + 1]) < 0 then receipt = 'refused' end
+end
+if receipt == 'applied' then
+  for index = 2, #ARGV, 2 do redis.call('HINCRBY', KEYS[1], ARGV[index], ARGV[index + 1]) end
+end
+redis.call('SET', KEYS[2], receipt, 'EX', ARGV[1])
+return receipt
+"""
+
+
+@dataclass
+class Match:
+    end_unix_s: int
+    # By player: what the match adds to the inventory. The field "rating" is ranked.
+    rewards: dict[str, dict[str, int]]
+
+
+@dataclass
+class Trade:
+    seller: str
+    buyer: str
+    item: str
+    price: int
+
+
+@dataclass
+class Standing:
+    player: str
+    rating: int
+    # Equal ratings share a rank, as in 1, 2, 2, 4.
+    rank: int
+
+
+def get_bucket_tag(work_id: str) -> str:
+    return f"{{work{zlib.crc32(work_id.encode()) % BUCKET_COUNT}}}"
+
+
+class GameBackend:
+    """`cluster` is a redis.RedisCluster with decode_responses=True."""
+
+    def __init__(self, cluster: Any) -> None:
+        self._cluster = cluster
+
+    # Sessions.
+
+    def create_session(self, player: str) -> str:
+        session_id = secrets.token_urlsafe()
+        self._cluster.set(f"session:{session_id}", player, ex=SESSION_TTL_S)
+        return session_id
+
+    def refresh_session(self, session_id: str) -> str | None:
+        """Returns the session's player, or None if it has expired."""
+        player: str | None = self._cluster.getex(f"session:{session_id}", ex=SESSION_TTL_S)
+        return player
+
+    # Inventories.
+
+    def get_inventory(self, player: str) -> dict[str, int]:
+        fields = self._cluster.hgetall(f"inventory:{{{player}}}")
+        return {name: int(quantity) for name, quantity in fields.items()}
+
+    def change_inventory(self, player: str, receipt_id: str, changes: dict[str, int]) -> bool:
+        """Applies `changes` once per `receipt_id`. Returns False if the player has too little."""
+        keys = [f"inventory:{{{player}}}", f"receipt:{{{player}}}:{receipt_id}"]
+        pairs = [part for pair in changes.items() for part in pair]
+        receipt = self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, RECEIPT_TTL_S, *pairs)
+        return bool(receipt == "applied")
+
+    # Work that spans players.
+
+    def settle_match(self, match_id: str, match: Match) -> None:
+        work_id = f"match:{match_id}"
+        self._run_work(work_id, self._begin_work(work_id, match))
+
+    def execute_trade(self, trade_id: str, trade: Trade) -> bool:
+        """Returns False, with both inventories as before, if either side cannot pay."""
+        work_id = f"trade:{trade_id}"
+        return self._run_work(work_id, self._begin_work(work_id, trade))
+
+    def resume_pending_work(self) -> None:
+        """Run this periodically. It is safe beside other backends that do the same work."""
+        for bucket in range(BUCKET_COUNT):
+            for work_id in self._cluster.smembers(f"pending:{{work{bucket}}}"):
+                self._run_work(work_id, self._cluster.get(f"{get_bucket_tag(work_id)}{work_id}"))
+
+    def _begin_work(self, work_id: str, work: Match | Trade) -> str:
+        tag = get_bucket_tag(work_id)
+        keys = [f"{tag}{work_id}", f"pending:{tag}"]
+        return str(
+            self._cluster.eval(BEGIN_WORK_SCRIPT, 2, *keys, work_id, json.dumps(asdict(work)))
+        )
+
+    def _run_work(self, work_id: str, record: str) -> bool:
+        is_applied = True
+        if work_id.startswith("match:"):
+            self._apply_match(work_id, Match(**json.loads(record)))
+        else:
+            is_applied = self._apply_trade(work_id, Trade(**json.loads(record)))
+        self._cluster.srem(f"pending:{get_bucket_tag(work_id)}", work_id)
+        return is_applied
+
+    def _apply_match(self, work_id: str, match: Match) -> None:
+        for player, reward in match.rewards.items():
+            self.change_inventory(player, work_id, reward)
+            self._publish_rating(player, match.end_unix_s)
+
+    def _apply_trade(self, work_id: str, trade: Trade) -> bool:
+        # Take from both sides before giving to either, so that nothing is ever duplicated.
+        if not self.change_inventory(trade.seller, f"{work_id}:offer", {trade.item: -1}):
+            return False
+        if not self.change_inventory(trade.buyer, f"{work_id}:pay", {"gold": -trade.price}):
+            self.change_inventory(trade.seller, f"{work_id}:return", {trade.item: 1})
+            return False
+        self.change_inventory(trade.buyer, f"{work_id}:receive", {trade.item: 1})
+        self.change_inventory(trade.seller, f"{work_id}:collect", {"gold": trade.price})
+        return True
+
+    # The leaderboard.
+
+    def _publish_rating(self, player: str, time_unix_s: int) -> None:
+        """Copies the rating to the leaderboard, again if it has changed meanwhile."""
+        published_rating = None
+        while (rating := self.get_inventory(player).get("rating", 0)) != published_rating:
+            old_score = self._cluster.zscore(LEADERBOARD_KEY, player)
+            if old_score is None or old_score // TIME_RANGE != rating:
+                score = rating * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
+                self._cluster.zadd(LEADERBOARD_KEY, {player: score})
+            published_rating = rating
+
+    def get_standings(self, offset: int, row_count: int) -> list[Standing]:
+        """Returns a page. Its cost is logarithmic in the leaderboard's size, at any offset."""
+        rows = self._cluster.zrevrange(LEADERBOARD_KEY, offset, offset + row_count - 1, True)
+        ratings = {player: int(score) // TIME_RANGE for player, score in rows}
+        return [
+            Standing(player, rating, self._get_rank(rating)) for player, rating in ratings.items()
+        ]
+
+    def _get_rank(self, rating: int) -> int:
+        return 1 + int(self._cluster.zcount(LEADERBOARD_KEY, (rating + 1) * TIME_RANGE, "+inf"))
