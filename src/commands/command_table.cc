@@ -35,6 +35,8 @@ std::vector<CommandSpec> collect_family_commands() {
            get_set_commands(),
            get_sort_commands(),
            get_string_commands(),
+           get_function_commands(),
+           get_script_commands(),
            get_introspection_commands(),
        }) {
     commands.insert(commands.end(), family.begin(), family.end());

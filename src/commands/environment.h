@@ -43,8 +43,9 @@ struct CommandSettings {
   std::size_t max_string_bytes = std::size_t{512} << 20;
   // A command whose reply would be larger is undone and gets an error.
   std::size_t max_reply_bytes = std::size_t{1} << 30;
-  // A script that runs longer is stopped and undone (lua-time-limit).
-  std::chrono::milliseconds script_timeout{1000};
+  // A script that runs longer, or whose log record grows larger, is stopped and undone.
+  std::chrono::milliseconds script_timeout{2000};
+  std::size_t max_effects_bytes = std::size_t{64} << 20;
 };
 
 // The services of a client session that command handlers use.

@@ -20,6 +20,8 @@ std::span<const CommandSpec> get_list_commands();
 std::span<const CommandSpec> get_set_commands();
 std::span<const CommandSpec> get_sort_commands();
 std::span<const CommandSpec> get_string_commands();
+std::span<const CommandSpec> get_function_commands();
+std::span<const CommandSpec> get_script_commands();
 std::span<const CommandSpec> get_introspection_commands();
 
 }  // namespace keelkv::commands

@@ -1,14 +1,76 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
 #include <memory>
+#include <string>
+#include <string_view>
+
+#include "commands/command_context.h"
+#include "commands/scripting/compiled_code.h"
 
 namespace keelkv::commands {
 
-// The Lua interpreters of one thread, with their compiled scripts and function libraries. They are
+namespace scripting {
+class Sandbox;
+}
+
+// The Lua interpreter of one thread, with its compiled scripts and function libraries. They are
 // only a cache: the sources are in each shard's metadata keyspace. Not thread-safe.
+//
+// Methods throw CommandError. Any non-const method may empty the cache, which invalidates the
+// results of earlier calls.
 class ScriptEngine {
  public:
-  ScriptEngine() = default;
+  // What follows the script or the function name in EVAL and FCALL.
+  struct Invocation {
+    Arguments keys;
+    Arguments arguments;
+    bool is_read_only = false;
+  };
+
+  static Invocation parse_invocation(Arguments arguments, bool is_read_only);
+
+  ScriptEngine();
+  ~ScriptEngine();
+
+  // The find methods return null if the code is not cached. `sha` is lowercase.
+  scripting::CompiledScript& compile_script(std::string_view source);
+  scripting::CompiledScript* find_script(std::string_view sha) const;
+  const scripting::FunctionLibrary& compile_library(std::string_view source);
+  const scripting::FunctionLibrary* find_library(std::string_view sha) const;
+
+  // Write the reply. A script that exceeds a limit is stopped and undone. One that raises an error
+  // keeps its writes, as in Valkey.
+  void run_script(CommandContext& context, const scripting::CompiledScript& script,
+                  const Invocation& invocation);
+  void run_function(CommandContext& context, const scripting::CompiledFunction& function,
+                    const Invocation& invocation);
+
+  // Makes EVALSHA forget the scripts that no shard stores.
+  void forget_local_scripts();
+
+  // For INFO.
+  std::size_t get_heap_bytes() const;
+
+ private:
+  // Starts a new interpreter if there is none, or if the cache has no room for `source`.
+  void prepare_for_source(std::string_view source);
+  void reset_interpreter();
+  void run_code(CommandContext& context, int reference, std::uint32_t flags, bool is_function,
+                const Invocation& invocation);
+
+  std::unique_ptr<scripting::Sandbox> sandbox_;
+  // The keys point into the values.
+  absl::flat_hash_map<std::string_view, std::unique_ptr<scripting::CompiledScript>> scripts_by_sha_;
+  absl::flat_hash_map<std::string_view, scripting::CompiledScript*> scripts_by_source_;
+  absl::flat_hash_map<std::string_view, std::unique_ptr<scripting::FunctionLibrary>>
+      libraries_by_sha_;
+  // Includes failed compilations, which can leave references behind.
+  std::size_t compilation_count_ = 0;
+  std::size_t compiled_source_bytes_ = 0;
+  std::string command_reply_buffer_;
 };
 
 }  // namespace keelkv::commands

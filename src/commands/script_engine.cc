@@ -1,0 +1,184 @@
+#include "commands/script_engine.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "commands/argument_parsing.h"
+#include "commands/scripting/reply_conversion.h"
+#include "commands/scripting/sandbox.h"
+#include "commands/scripting/script_call.h"
+#include "commands/scripting/script_header.h"
+#include "store/transaction.h"
+
+namespace keelkv::commands {
+namespace {
+
+using scripting::CompiledScript;
+using scripting::FunctionLibrary;
+using scripting::Sandbox;
+
+// Beyond either limit the interpreter is replaced, and code is compiled again when it is used.
+constexpr std::size_t kMaxCompilationCount = 10'000;
+constexpr std::size_t kMaxCompiledSourceBytes = std::size_t{64} << 20;
+
+constexpr std::chrono::milliseconds kCompilationTimeout{500};
+constexpr std::size_t kMaxRetainedBufferBytes = std::size_t{1} << 20;
+
+void push_array(lua_State* lua, Arguments elements) {
+  lua_createtable(lua, static_cast<int>(elements.size()), 0);
+  int key = 0;
+  for (const std::string_view element : elements) {
+    scripting::push_string(lua, element);
+    lua_rawseti(lua, -2, ++key);
+  }
+}
+
+// Passes the keys and arguments in the globals KEYS and ARGV, or as a function's parameters.
+void call_code(lua_State* lua, int reference, bool is_function,
+               const ScriptEngine::Invocation& invocation) {
+  Sandbox::get_instance(lua).push_globals(lua);
+  const int globals_index = lua_gettop(lua);
+  lua_rawgeti(lua, LUA_REGISTRYINDEX, reference);
+  for (const auto& [name, elements] :
+       {std::pair<std::string_view, Arguments>{"KEYS", invocation.keys},
+        {"ARGV", invocation.arguments}}) {
+    if (is_function) push_array(lua, elements);
+    scripting::push_string(lua, name);
+    is_function ? lua_pushnil(lua) : push_array(lua, elements);
+    lua_rawset(lua, globals_index);
+  }
+  lua_call(lua, is_function ? 2 : 0, 1);
+}
+
+// Pushes the compiled code of a script or library.
+void compile_source(lua_State* lua, std::string_view source, const char* chunk_name,
+                    std::string_view error_prefix) {
+  if (!scripting::load_source(lua, scripting::remove_header(source), chunk_name)) {
+    throw_error("ERR {}: {}", error_prefix, scripting::get_string(lua, -1));
+  }
+}
+
+}  // namespace
+
+ScriptEngine::Invocation ScriptEngine::parse_invocation(Arguments arguments, bool is_read_only) {
+  const std::int64_t key_count = parse_integer(arguments[2]);
+  const Arguments remaining = arguments.subspan(3);
+  if (key_count < 0) throw_error("ERR Number of keys can't be negative");
+  if (key_count > std::ssize(remaining)) {
+    throw_error("ERR Number of keys can't be greater than number of args");
+  }
+  return {remaining.first(key_count), remaining.subspan(key_count), is_read_only};
+}
+
+ScriptEngine::ScriptEngine() = default;
+ScriptEngine::~ScriptEngine() = default;
+
+CompiledScript& ScriptEngine::compile_script(std::string_view source) {
+  if (const auto found = scripts_by_source_.find(source); found != scripts_by_source_.end()) {
+    return *found->second;
+  }
+  auto script = std::make_unique<CompiledScript>();
+  script->flags = scripting::parse_script_flags(source);
+  prepare_for_source(source);
+  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+    compile_source(lua, source, "@user_script", "Error compiling script (new function)");
+    script->reference = luaL_ref(lua, LUA_REGISTRYINDEX);
+  });
+  if (sandbox_->is_aborted()) reset_interpreter();
+  if (error) throw_error("{}", error->message);
+  script->source = source;
+  script->sha = scripting::compute_sha1_hex(source);
+  const auto [entry, is_new] = scripts_by_sha_.try_emplace(script->sha, std::move(script));
+  if (!is_new) throw_error("ERR another script has the SHA-1 {}", entry->first);
+  return *(scripts_by_source_[entry->second->source] = entry->second.get());
+}
+
+CompiledScript* ScriptEngine::find_script(std::string_view sha) const {
+  const auto found = scripts_by_sha_.find(sha);
+  return found == scripts_by_sha_.end() ? nullptr : found->second.get();
+}
+
+const FunctionLibrary& ScriptEngine::compile_library(std::string_view source) {
+  auto library = std::make_unique<FunctionLibrary>();
+  library->sha = scripting::compute_sha1_hex(source);
+  if (const FunctionLibrary* cached = find_library(library->sha)) return *cached;
+  prepare_for_source(source);
+  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+    compile_source(lua, source, "@user_function", "Error compiling function");
+    sandbox_->loading_library = library.get();
+    const absl::Cleanup finish_loading = [&] { sandbox_->loading_library = nullptr; };
+    lua_call(lua, 0, 0);
+  });
+  if (sandbox_->is_aborted()) reset_interpreter();
+  if (error) throw_error("ERR Error registering functions: {}", error->message);
+  if (library->functions.empty()) throw_error("ERR No functions registered");
+  const std::string_view sha = library->sha;
+  return *(libraries_by_sha_[sha] = std::move(library));
+}
+
+const FunctionLibrary* ScriptEngine::find_library(std::string_view sha) const {
+  const auto found = libraries_by_sha_.find(sha);
+  return found == libraries_by_sha_.end() ? nullptr : found->second.get();
+}
+
+void ScriptEngine::run_script(CommandContext& context, const CompiledScript& script,
+                              const Invocation& invocation) {
+  run_code(context, script.reference, script.flags, false, invocation);
+}
+
+void ScriptEngine::run_function(CommandContext& context,
+                                const scripting::CompiledFunction& function,
+                                const Invocation& invocation) {
+  run_code(context, function.reference, function.flags, true, invocation);
+}
+
+void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_t flags,
+                            bool is_function, const Invocation& invocation) {
+  scripting::ScriptCall call(context, flags, invocation.is_read_only, command_reply_buffer_);
+  const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
+  const auto error = sandbox_->run_protected(
+      context.environment.get_settings().script_timeout, [&](lua_State* lua) {
+        sandbox_->current_call = &call;
+        const absl::Cleanup finish_call = [&] { sandbox_->current_call = nullptr; };
+        call_code(lua, reference, is_function, invocation);
+        scripting::write_value(lua, call.protocol, context.reply);
+      });
+  if (command_reply_buffer_.capacity() > kMaxRetainedBufferBytes)
+    std::string().swap(command_reply_buffer_);
+  if (!error) return;
+  if (sandbox_->is_aborted()) {
+    context.transaction.roll_back(savepoint);
+    context.environment.discard_script_messages();
+    reset_interpreter();
+  }
+  if (error->location.empty()) throw_error("{}", error->message);
+  throw_error("{} script: on {}.", error->message, error->location);
+}
+
+void ScriptEngine::forget_local_scripts() {
+  for (const auto& [sha, script] : scripts_by_sha_) script->is_local = false;
+}
+
+std::size_t ScriptEngine::get_heap_bytes() const {
+  return sandbox_ ? sandbox_->get_heap_bytes() : 0;
+}
+
+void ScriptEngine::prepare_for_source(std::string_view source) {
+  if (compilation_count_ >= kMaxCompilationCount ||
+      compiled_source_bytes_ + source.size() > kMaxCompiledSourceBytes) {
+    reset_interpreter();
+  }
+  if (!sandbox_) sandbox_ = std::make_unique<Sandbox>();
+  ++compilation_count_;
+  compiled_source_bytes_ += source.size();
+}
+
+void ScriptEngine::reset_interpreter() {
+  scripts_by_source_.clear();
+  scripts_by_sha_.clear();
+  libraries_by_sha_.clear();
+  sandbox_.reset();
+  compilation_count_ = 0;
+  compiled_source_bytes_ = 0;
+}
+
+}  // namespace keelkv::commands
