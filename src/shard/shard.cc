@@ -21,10 +21,14 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
               .request_confirmation = [this] { session_->request_confirmation(); }})),
       gated_actions_(*tracker_, [this] { host_.schedule_background_work(); }),
       slots_(options_.initial_slots),
-      session_(log_client.open_session(options_.session, *this)) {}
+      session_(log_client.open_session(options_.session, *this)) {
+  database_->set_served_slots(slots_.get_served_slots());
+}
 
 Shard::~Shard() {
   tracker_->close();
+  move_source_.end_term();
+  database_->set_observer(nullptr);
   host_.dispose_database(std::move(database_));
 }
 
@@ -50,7 +54,7 @@ Admission Shard::admit_otherwise(ReplyGate& gate, const Request& request) {
     return may_be_behind ? Admission::kNotPrimary : Admission::kSlotMoved;
   }
   if (is_replica_read) return Admission::kExecute;
-  if (request.slot && !slots_.is_served(*request.slot)) {
+  if (!slots_.is_served(request.slot)) {
     return wait_for_admission(gate, frozen_since_);
   }
   is_backlog_blocking_ = is_accepting_commands_;
@@ -127,7 +131,7 @@ void Shard::tick() {
       host_.schedule_background_work();
     }
   }
-  if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
+  if (rebuild_state_ == RebuildState::kScheduled || (is_accepting_commands_ && move_source_.is_active())) host_.schedule_background_work();
   schedule_database_work();
 }
 
@@ -136,7 +140,8 @@ bool Shard::run_background_step() {
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
   is_expiry_due_ = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
-  return is_expiry_due_ || database_->has_background_work();
+  const bool is_streaming = move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
+  return is_expiry_due_ || is_streaming || database_->has_background_work();
 }
 
 // Returns whether more keys are likely to have expired.

@@ -21,6 +21,8 @@
 #include "log/client/log_client.h"
 #include "shard/divergence_monitor.h"
 #include "shard/gated_actions.h"
+#include "shard/move_source.h"
+#include "shard/move_target.h"
 #include "shard/reply_gate.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
@@ -78,6 +80,9 @@ class ShardHost {
   // to install_database(). The log's members are in the session's status.
   virtual void load_snapshot(Lsn min_lsn) = 0;
 
+  // Sends `message` to handle_move_message() of the primary of `shard_id`. It may be lost.
+  virtual void send_to_shard(ShardId shard_id, std::string message) = 0;
+
   // Takes a database that may be large, to destroy it on another thread.
   virtual void dispose_database(std::unique_ptr<store::Database> database) = 0;
 };
@@ -90,7 +95,7 @@ struct ShardOptions {
   Duration reply_timeout = 1500ms;
 };
 
-class Shard final : private log::SessionListener {
+class Shard final : private log::SessionListener, private MoveContext {
  public:
   // `log_client` and `host` must outlive the shard.
   Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host);
@@ -102,7 +107,7 @@ class Shard final : private log::SessionListener {
   void refresh_time();
 
   Admission admit(ReplyGate& gate, const Request& request) {
-    if (is_accepting_commands_ && (!request.slot || slots_.is_served(*request.slot)) &&
+    if (is_accepting_commands_ && slots_.is_served(request.slot) &&
         !gate.holds_reply_of_ended_term(*tracker_) &&
         (request.access != Access::kWrite || !session_->is_backlog_full())) [[likely]] {
       return Admission::kExecute;
@@ -129,7 +134,7 @@ class Shard final : private log::SessionListener {
   // Runs `action` once a reply with `dependency` could be released, in the order of the calls, or
   // drops it if that never happens. For notifications and messages published by a transaction.
   // It runs from run_background_step(), so it may call the Shard.
-  void run_when_released(const Dependency& dependency, std::move_only_function<void()> action) {
+  void run_when_released(const Dependency& dependency, std::move_only_function<void()> action) override {
     gated_actions_.add(dependency, std::move(action));
   }
 
@@ -149,17 +154,26 @@ class Shard final : private log::SessionListener {
   // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
   void install_database(std::unique_ptr<store::Database> database, log::Position position);
 
+  // --- Slot moves ---
+
+  // On the source's primary. The move is complete once get_slot_ownership() lists it as finished.
+  // Until then, call this again after every change of primary.
+  void start_slot_move(SlotMove move);
+  // Takes what another shard passed to ShardHost::send_to_shard().
+  void handle_move_message(std::string_view bytes);
+  std::uint64_t get_move_transferred_bytes() const { return move_source_.get_transferred_bytes(); }
+
   // --- State ---
 
-  ShardId get_id() const { return options_.session.shard_id; }
+  ShardId get_id() const override { return options_.session.shard_id; }
   const ShardOptions& get_options() const { return options_; }
   Role get_role() const { return role_; }
-  Epoch get_epoch() const { return session_->get_epoch(); }
+  Epoch get_epoch() const override { return session_->get_epoch(); }
   Lsn get_applied_lsn() const { return session_->get_last_lsn(); }
   Lsn get_commit_lsn() const { return session_->get_commit_lsn(); }
   // The data node of the primary, or an empty string while none is known.
   const std::string& get_primary_node() const { return primary_node_; }
-  const SlotOwnership& get_slot_ownership() const { return slots_; }
+  const SlotOwnership& get_slot_ownership() const override { return slots_; }
   const DivergenceMonitor& get_divergence_monitor() const { return divergence_; }
   // Nanoseconds from a sampled record's execution to its commit. The caller may reset it.
   Histogram& get_commit_latency() { return commit_latency_; }
@@ -168,7 +182,7 @@ class Shard final : private log::SessionListener {
   log::LogSession& get_log_session() { return *session_; }
 
   // For prefetching, statistics and snapshots. Changes when the copy is rebuilt.
-  store::Database& get_database() { return *database_; }
+  store::Database& get_database() override { return *database_; }
   // Also applies to a database that replaces the present one.
   void set_key_observer(store::KeyObserver* observer);
 
@@ -188,6 +202,12 @@ class Shard final : private log::SessionListener {
   void handle_leadership_ended() override;
   void handle_snapshot_required(bool has_diverged) override;
   void handle_status_changed() override { update_role(); }
+
+  // MoveContext
+  bool is_accepting_commands() const override { return is_accepting_commands_; }
+  Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
+                              const SlotState* slot_state) override;
+  void send_message(ShardId destination, const SlotMoveMessage& message) override;
 
   Admission admit_otherwise(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
@@ -217,6 +237,8 @@ class Shard final : private log::SessionListener {
   GatedActions gated_actions_;
   SlotOwnership slots_;
   DivergenceMonitor divergence_;
+  MoveSource move_source_{*this};
+  MoveTarget move_target_{*this};
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.

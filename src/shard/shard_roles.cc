@@ -83,6 +83,8 @@ void Shard::handle_confirmation() {
 void Shard::handle_leadership_ended() {
   is_accepting_commands_ = false;
   has_unresolved_term_ = true;
+  move_source_.end_term();
+  move_target_.end_term();
   database_->roll_back_to(applied_lsn_);
   reload_slots();
   tracker_->end_term();
@@ -134,6 +136,7 @@ void Shard::replace_database(std::unique_ptr<store::Database> database) {
   database_->set_observer(nullptr);
   host_.dispose_database(std::exchange(database_, std::move(database)));
   database_->set_observer(key_observer_);
+  database_->set_served_slots(slots_.get_served_slots());
   host_.handle_rollback();
 }
 
@@ -145,6 +148,8 @@ void Shard::reload_slots() {
 }
 
 void Shard::handle_slot_change() {
+  database_->set_served_slots(slots_.get_served_slots());
+  if (move_source_.is_active()) host_.schedule_background_work();
   frozen_since_.reset();
   tracker_->wake_state_waiters();
   host_.handle_state_change();

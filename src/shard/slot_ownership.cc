@@ -6,13 +6,6 @@
 #include "base/codec.h"
 
 namespace keelkv::shard {
-namespace {
-
-// The suffix is the version of the encoding of SlotState.
-constexpr std::string_view kMetadataName = "slots:1";
-
-}  // namespace
-
 SlotOwnership::SlotOwnership(std::vector<SlotRange> initial_slots)
     : initial_slots_(std::move(initial_slots)) {
   adopt({});
@@ -26,7 +19,7 @@ std::optional<ShardId> SlotOwnership::find_new_owner(Slot slot) const {
 }
 
 bool SlotOwnership::load(store::Transaction& transaction) {
-  const std::string_view stored_state = transaction.open_metadata(kMetadataName).get_string();
+  const std::string_view stored_state = transaction.open_metadata(kSlotStateName).get_string();
   if (stored_state == encoded_state_ && !has_uncommitted_state()) return false;
   adopt(std::string(stored_state));
   return true;
@@ -36,9 +29,9 @@ void SlotOwnership::write(store::Transaction& transaction, const SlotState& stat
   KEELKV_CHECK(!has_uncommitted_state());
   uncommitted_state_ = encode(state);
   uncommitted_lsn_ = lsn;
-  store::Key key = transaction.open_metadata(kMetadataName);
+  store::Key key = transaction.open_metadata(kSlotStateName);
   transaction.set_string(key, uncommitted_state_);
-  stop_serving(state.frozen);
+  if (state.frozen) stop_serving(state.frozen);
 }
 
 bool SlotOwnership::commit(Lsn commit_lsn) {
@@ -57,6 +50,7 @@ void SlotOwnership::adopt(std::string encoded_state) {
 }
 
 void SlotOwnership::stop_serving(const std::optional<SlotTransfer>& frozen) {
+  has_frozen_slots_ = frozen.has_value();
   if (frozen) served_slots_ &= ~make_slot_set(frozen->slots);
 }
 

@@ -12,6 +12,9 @@
 
 namespace keelkv::shard {
 
+// The metadata entry. Its suffix is the version of the encoding of SlotState.
+inline constexpr std::string_view kSlotStateName = "slots:1";
+
 // Increases across the whole cluster.
 using MoveId = std::uint64_t;
 
@@ -47,7 +50,8 @@ class SlotOwnership {
  public:
   explicit SlotOwnership(std::vector<SlotRange> initial_slots);
 
-  bool is_served(Slot slot) const { return served_slots_[slot]; }
+  // A command without keys may touch every slot, so it is served only while none is frozen.
+  bool is_served(std::optional<Slot> slot) const { return slot ? served_slots_[*slot] : !has_frozen_slots_; }
   bool is_owned(Slot slot) const { return owned_slots_[slot]; }
   const SlotSet& get_served_slots() const { return served_slots_; }
   const SlotState& get_state() const { return state_; }
@@ -75,6 +79,7 @@ class SlotOwnership {
   SlotState state_;
   SlotSet owned_slots_;
   SlotSet served_slots_;
+  bool has_frozen_slots_ = false;
   std::string uncommitted_state_;
   Lsn uncommitted_lsn_ = 0;
 };

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "shard/commit_tracker.h"
+#include "shard/slot_move_messages.h"
+#include "store/database.h"
+
+namespace keelkv::shard {
+
+// What the two sides of a slot move need from their Shard.
+class MoveContext {
+ public:
+  virtual ~MoveContext() = default;
+
+  // Whether this copy is the primary and is not handing over.
+  virtual bool is_accepting_commands() const = 0;
+  virtual ShardId get_id() const = 0;
+  virtual Epoch get_epoch() const = 0;
+  virtual const SlotOwnership& get_slot_ownership() const = 0;
+  virtual store::Database& get_database() = 0;
+
+  // Logs what `write` changes, and `slot_state` unless it is null, as one record.
+  virtual Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
+                                      const SlotState* slot_state) = 0;
+
+  virtual void send_message(ShardId destination, const SlotMoveMessage& message) = 0;
+  virtual void run_when_released(const Dependency& dependency,
+                                 std::move_only_function<void()> action) = 0;
+};
+
+}  // namespace keelkv::shard
