@@ -208,7 +208,7 @@ inline commit(p) {
 
 active [PROPOSER_COUNT] proctype run_proposer() {
   byte p = _pid;
-  atomic { p == 0 || proposers[p - 1].state != idle -> stand(p) };
+  atomic { stand(p) };
 end:
   do
   :: d_step { CAN_WIN(p) -> win(p) }

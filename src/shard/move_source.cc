@@ -2,7 +2,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
-#include "store/slot_exporter.h"
+#include "store/snapshot/slot_exporter.h"
 
 namespace keelkv::shard {
 namespace {
