@@ -24,7 +24,8 @@ MoveSource::~MoveSource() = default;
 
 void MoveSource::start_move(SlotMove move) {
   const SlotState& state = context_.get_slot_ownership().get_state();
-  if (!context_.is_accepting_commands() || move_ || move.move_id <= state.finished.attempt.move_id) {
+  if (!context_.is_accepting_commands() || move_ ||
+      move.move_id <= state.finished.attempt.move_id) {
     return;
   }
   if ((make_slot_set(move.slots) & ~make_slot_set(state.owned_slots)).none()) {
@@ -105,7 +106,8 @@ MetadataEntries MoveSource::read_metadata() {
   context_.execute_internal(
       [&](store::Transaction& transaction) {
         for (const std::string_view name : transaction.list_metadata_names({})) {
-          if (name != kSlotStateName) entries.emplace(name, transaction.open_metadata(name).get_string());
+          if (name != kSlotStateName)
+            entries.emplace(name, transaction.open_metadata(name).get_string());
         }
       },
       nullptr);

@@ -84,7 +84,8 @@ void MoveTarget::handle_finish(const ImportFinish& finish) {
     send_reply(take_ownership(finish), transfer, ImportOutcome::kOwned);
   } else {
     reach_injection_point("move_target_refusing");
-    send_reply(supersede_import(transfer, /*is_importing=*/false), transfer, ImportOutcome::kRefused);
+    send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,
+               ImportOutcome::kRefused);
   }
 }
 

@@ -26,7 +26,8 @@ class MoveTarget {
   // Deletes what an earlier attempt imported, and commits `transfer` as the latest one.
   Dependency supersede_import(const SlotTransfer& transfer, bool is_importing);
   Dependency take_ownership(const ImportFinish& finish);
-  void send_reply(const Dependency& dependency, const SlotTransfer& transfer, ImportOutcome outcome);
+  void send_reply(const Dependency& dependency, const SlotTransfer& transfer,
+                  ImportOutcome outcome);
 
   MoveContext& context_;
   std::optional<Import> import_;  // Started in this term, with no chunk missing.

@@ -131,7 +131,9 @@ void Shard::tick() {
       host_.schedule_background_work();
     }
   }
-  if (rebuild_state_ == RebuildState::kScheduled || (is_accepting_commands_ && move_source_.is_active())) host_.schedule_background_work();
+  if (rebuild_state_ == RebuildState::kScheduled ||
+      (is_accepting_commands_ && move_source_.is_active()))
+    host_.schedule_background_work();
   schedule_database_work();
 }
 
@@ -140,7 +142,8 @@ bool Shard::run_background_step() {
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
   is_expiry_due_ = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
-  const bool is_streaming = move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
+  const bool is_streaming =
+      move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
   return is_expiry_due_ || is_streaming || database_->has_background_work();
 }
 

@@ -134,7 +134,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   // Runs `action` once a reply with `dependency` could be released, in the order of the calls, or
   // drops it if that never happens. For notifications and messages published by a transaction.
   // It runs from run_background_step(), so it may call the Shard.
-  void run_when_released(const Dependency& dependency, std::move_only_function<void()> action) override {
+  void run_when_released(const Dependency& dependency,
+                         std::move_only_function<void()> action) override {
     gated_actions_.add(dependency, std::move(action));
   }
 

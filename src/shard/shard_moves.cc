@@ -18,10 +18,11 @@ void Shard::handle_move_message(std::string_view bytes) {
     return;
   }
   refresh_time();
-  std::visit(Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk); },
-                        [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },
-                        [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
-             *message);
+  std::visit(
+      Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk); },
+                 [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },
+                 [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
+      *message);
   host_.schedule_background_work();
 }
 

@@ -138,7 +138,9 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   void schedule_background_work() override {}
   void handle_expiry(const Dependency& /*dependency*/) override {}
   void load_snapshot(Lsn min_lsn) override { requested_snapshot_lsn = min_lsn; }
-  void send_to_shard(ShardId /*shard_id*/, std::string message) override { sent_messages.push_back(std::move(message)); }
+  void send_to_shard(ShardId /*shard_id*/, std::string message) override {
+    sent_messages.push_back(std::move(message));
+  }
   void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
 
   std::unique_ptr<log::LogSession> open_session(log::SessionOptions /*options*/,

@@ -50,8 +50,9 @@ class SlotMoveTest : public testing::Test {
 
   static std::string count_keys(TestClient& client) {
     client.take_replies();
-    client.run({Access::kRead},
-               [](store::Transaction& transaction) { return std::to_string(transaction.count_keys()); });
+    client.run({Access::kRead}, [](store::Transaction& transaction) {
+      return std::to_string(transaction.count_keys());
+    });
     return client.take_replies();
   }
 

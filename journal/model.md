@@ -1,0 +1,34 @@
+# The Spin model
+
+## Problem
+
+The protocol sketch was not model-checked, and its part on members that come back (incarnations,
+"all three with at most one damaged") is new. The model has to be exhaustive, and has to fit into
+`make test`.
+
+## Choices
+
+- **No channels.** Neon's TLA+ model assumes instant delivery, and so could not show its truncation
+  bug from a late message on an old connection. Promela channels with loss and duplication would
+  cover that, at the price of every queue ordering being a state. Here a request is any action that
+  the proposer's monotonic state enables, and it is never consumed. Every late, repeated and lost
+  message is covered, and no queue is stored.
+- **A log is one integer** (a base-4 digit per record), so prefix tests are masks.
+- **Leases without clocks.** The only thing that the clock bound provides is an order: the holder's
+  grant ends first. The model has that order and no time.
+- The acceptor's rules were taken from `acceptor.cc`, by another author than that file's, so writing
+  the model was also a review. It found no violation in the rules.
+
+| Configuration | States | Time on one core of a shared machine, with compilation |
+|---|---|---|
+| Two proposers, leases, a lost or rolled-back disk | 3.9 M | 35 s |
+| Two proposers, leases, power loss everywhere | 4.9 M | 40 s |
+| Three proposers, no disk fault | 1.5 M | 13 s |
+
+## A wrong guess
+
+To cut symmetric states, proposers were first made to stand in the order of their epochs. All checks
+passed, but the deliberate bug "count a superseded incarnation" passed too. Its counterexample needs
+the *higher* epoch to be promised before the disk is lost and the *lower* one to run the recovery
+afterwards, which the ordering had excluded. The ordering saved only 2% of the states and is gone.
+Without a deliberate bug for each rule, the hole in the model would have stayed.
