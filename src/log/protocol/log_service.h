@@ -16,6 +16,8 @@ namespace keelkv::log {
 struct LogServiceOptions {
   std::string node_name;
   Duration lease_duration = 300ms;
+  // Followers receive new commits at most this often, for all logs at once.
+  Duration feed_interval = 2ms;
   // Limits what this node reads from its peers to catch up, over all logs.
   std::uint64_t max_catch_up_bytes_per_second = 800 * kMiB;
   // Called repeatedly while a log cannot catch up because `peer` has trimmed the entries. The log

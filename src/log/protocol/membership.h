@@ -35,8 +35,6 @@ struct Member {
   Incarnation incarnation = 0;
   // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
   Epoch generation = 0;
-  // Generation in which `node` took this index over from another node.
-  Epoch move_generation = 0;
   // Epoch of the last forced recovery that the member missed. It discards all older data.
   Epoch discard_epoch = 0;
 

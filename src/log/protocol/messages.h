@@ -36,7 +36,7 @@ struct AcceptorState {
 // One log as one log node sees it.
 struct LogStatus {
   Incarnation incarnation = 0;
-  std::uint64_t sequence = 0;  // Orders the statuses sent on one connection.
+  std::uint64_t sequence = 0;  // Orders the statuses of one incarnation.
   bool exists = false;
   AcceptorState state;
   Position start;
@@ -50,8 +50,15 @@ struct LogStatus {
   std::string successor_name;  // Named by the leader when it released its lease.
 };
 
-// Asks for one LogStatus.
-struct StatusRequest {};
+// Asks for the status once.
+struct StatusRequest {
+  std::uint64_t request_id = 0;
+};
+
+struct StatusResult {
+  std::uint64_t request_id = 0;
+  LogStatus status;
+};
 
 // Asks for a LogStatus now and after every important change. Repeated periodically.
 struct Watch {
@@ -140,16 +147,16 @@ struct Release {
 // committed entries from a peer. Answered only while `epoch` is the promised one.
 struct ReadRequest {
   Epoch epoch = 0;
-  Lsn first_lsn = 0;
+  Position previous;
   Lsn last_lsn = 0;
   bool is_catch_up = false;
 };
 
-enum class ReadOutcome : std::uint8_t { kSucceeded, kTrimmed, kUnavailable };
+enum class ReadOutcome : std::uint8_t { kSucceeded, kTrimmed, kDiverged, kUnavailable };
 
 struct ReadResult {
   Epoch epoch = 0;
-  Lsn first_lsn = 0;
+  Lsn previous_lsn = 0;
   ReadOutcome outcome = ReadOutcome::kUnavailable;
 };
 
@@ -175,12 +182,11 @@ struct LeaseResult {
   std::vector<LeaseClaim> claims;  // Those whose proposer still holds the node's promise.
 };
 
-// Creates a log whose members vote at once. Answered with LogStatus.
+// Creates a log. The incarnations that `membership` names vote at once.
 struct CreateLog {
   Membership membership = Membership();
 };
 
-// Deletes the log. Answered with LogStatus.
 struct DeleteLog {
   // If set, the node obeys only if this member, on another node of its site, supersedes it.
   std::optional<Member> replacement;
@@ -190,7 +196,7 @@ struct DeleteLog {
 using MessageBody =
     std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest, LeaseResult, Watch,
                  Unwatch, StatusRequest, LogStatus, Prepare, PrepareResult, Lead, Release,
-                 ReadRequest, ReadResult, CreateLog, DeleteLog>;
+                 ReadRequest, ReadResult, CreateLog, DeleteLog, StatusResult>;
 
 struct Message {
   ShardId shard_id = 0;  // Unused by LeaseRequest and LeaseResult.

@@ -1,0 +1,48 @@
+// One attempt to win an epoch: sends the Prepare, and collects the promises.
+#pragma once
+
+#include <vector>
+
+#include "log/client/client_context.h"
+#include "log/client/election.h"
+
+namespace keelkv::log {
+
+class Candidacy {
+ public:
+  Candidacy(ClientContext& context, ShardId shard_id, Election election, MonotonicTime now)
+      : context_(context), shard_id_(shard_id), election_(std::move(election)), start_time_(now) {
+    const MessageBody prepare = election_.get_prepare();
+    for (const Member& member : election_.get_prepare().proposed_membership) {
+      connections_.emplace_back(context, member.node);
+      context.send(connections_.back().get_id(), shard_id, prepare);
+    }
+  }
+
+  const Election& get_election() const { return election_; }
+  MonotonicTime get_start_time() const { return start_time_; }
+  ConnectionId get_connection(std::size_t index) const { return connections_[index].get_id(); }
+
+  void handle_prepare_result(ConnectionId connection, const PrepareResult& result) {
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      if (get_connection(index) == connection) election_.record_result(index, result);
+    }
+  }
+
+  // Frees the promisers for other candidates. This ends all of the proposer's leases.
+  void release_promises() {
+    const Release release{election_.get_epoch(), election_.get_prepare().proposer};
+    for (const ConnectionHandle& connection : connections_) {
+      context_.send(connection.get_id(), shard_id_, release);
+    }
+  }
+
+ private:
+  ClientContext& context_;
+  const ShardId shard_id_;
+  Election election_;
+  const MonotonicTime start_time_;
+  std::vector<ConnectionHandle> connections_;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,91 @@
+// What the sessions of one LogClient share.
+#pragma once
+
+#include <map>
+#include <random>
+#include <vector>
+
+#include "log/client/log_client.h"
+#include "log/protocol/messages.h"
+
+namespace keelkv::log {
+
+class ClientContext {
+ public:
+  ClientContext(LogClientOptions options, Environment& environment, LeaseTable& lease_table,
+                std::uint64_t random_seed);
+
+  const LogClientOptions& get_options() const { return options_; }
+  Environment& get_environment() const { return environment_; }
+  LeaseTable& get_lease_table() const { return lease_table_; }
+
+  void send(ConnectionId connection, ShardId shard_id, const MessageBody& body,
+            std::string_view payload = {}) {
+    sender_.send(connection, shard_id, body, payload);
+  }
+
+  // Returns a random value other than 0.
+  std::uint64_t generate_id();
+  Duration generate_delay(Duration max_delay);
+
+  // A connection stays open until each acquire_connection has had its release_connection.
+  ConnectionId acquire_connection(const NodeAddress& node);
+  void release_connection(ConnectionId connection);
+  bool is_connected(ConnectionId connection) const;
+  void set_connected(ConnectionId connection, bool is_connected);
+
+  // Collects the claims of all sessions into one LeaseRequest per connection.
+  void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
+  void send_lease_claims();
+
+  // The followers that are behind share one window of unacknowledged feed data, which bounds the
+  // time for which they can keep the worker from its primaries.
+  void add_lagging_feed() { ++lagging_feed_count_; }
+  void remove_lagging_feed() { --lagging_feed_count_; }
+  std::uint64_t get_feed_window_bytes() const;
+
+ private:
+  struct Connection {
+    std::size_t user_count = 0;
+    bool is_connected = false;
+    std::vector<LeaseClaim> unsent_claims;
+  };
+
+  const LogClientOptions options_;
+  Environment& environment_;
+  LeaseTable& lease_table_;
+  MessageSender sender_;
+  std::mt19937_64 random_;
+  std::map<ConnectionId, Connection> connections_;
+  bool has_unsent_claims_ = false;
+  std::size_t lagging_feed_count_ = 0;
+};
+
+// Owns one acquire_connection.
+class ConnectionHandle {
+ public:
+  ConnectionHandle(ClientContext& context, const NodeAddress& node)
+      : context_(&context), id_(context.acquire_connection(node)) {}
+  ConnectionHandle(ConnectionHandle&& other) noexcept
+      : context_(other.context_), id_(std::exchange(other.id_, 0)) {}
+  ConnectionHandle& operator=(ConnectionHandle&& other) noexcept {
+    std::swap(id_, other.id_);
+    return *this;
+  }
+  ~ConnectionHandle() {
+    if (id_ != 0) context_->release_connection(id_);
+  }
+
+  ConnectionId get_id() const { return id_; }
+
+ private:
+  ClientContext* context_;
+  ConnectionId id_;
+};
+
+// Rounds up to a multiple of `period`, so that the timers of all sessions expire together.
+inline MonotonicTime get_next_tick(MonotonicTime now, Duration period) {
+  return MonotonicTime((now.time_since_epoch() / period + 1) * period);
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,162 @@
+#include "log/client/election.h"
+
+#include <algorithm>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+// A forced recovery cannot know the epochs that the missing member has seen, so it skips many.
+constexpr Epoch kForcedEpochGap = 1000;
+
+bool is_leased_to_other(const LogStatus& status, ProposerId proposer) {
+  return status.is_leased && status.state.promised_proposer != proposer;
+}
+
+bool can_force(const MemberReports& reports) {
+  const auto has_answered = [](const LogStatus* status) { return status != nullptr; };
+  return std::ranges::count_if(reports, has_answered) >= std::ptrdiff_t{kQuorumSize};
+}
+
+}  // namespace
+
+bool has_obsolete_data(const Member& member, const LogStatus& status) {
+  return status.state.discard_epoch < member.discard_epoch;
+}
+
+MemberHealth get_member_health(const Member& member, const LogStatus* status) {
+  if (status == nullptr) return MemberHealth::kUnreachable;
+  if (!status->exists || status->state.is_damaged || has_obsolete_data(member, *status)) {
+    return MemberHealth::kDamaged;
+  }
+  const bool is_voting = status->incarnation == member.incarnation &&
+                         status->state.voting_incarnation == member.incarnation &&
+                         status->state.voting_generation == member.generation;
+  return is_voting ? MemberHealth::kVoting : MemberHealth::kRecovering;
+}
+
+bool has_election_quorum(const Membership& membership, const MemberReports& reports) {
+  std::array<MemberHealth, kMemberCount> healths{};
+  std::ranges::transform(membership, reports, healths.begin(), get_member_health);
+  const auto count = [&healths](MemberHealth health) {
+    return static_cast<std::size_t>(std::ranges::count(healths, health));
+  };
+  const std::size_t voting_count = count(MemberHealth::kVoting);
+  if (voting_count >= kQuorumSize) return true;
+  if (voting_count + count(MemberHealth::kRecovering) >= kQuorumSize &&
+      reach_injection_point("bug_trust_rebooted_member")) {
+    return true;
+  }
+  return count(MemberHealth::kUnreachable) == 0 && count(MemberHealth::kDamaged) <= 1;
+}
+
+std::optional<Election> Election::plan(const ElectionInput& input) {
+  Membership proposed = input.membership;
+  MemberReports reports = input.reports;
+  Epoch highest_epoch = input.last_used_epoch;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    highest_epoch = std::max(highest_epoch, proposed[index].generation);
+    if (input.replacement_node && input.replacement_node->site == proposed[index].node.site) {
+      proposed[index].node = *input.replacement_node;
+      reports[index] = input.replacement_status;
+    }
+    if (reports[index] == nullptr) continue;
+    highest_epoch = std::max(highest_epoch, reports[index]->state.promised_epoch);
+    if (is_leased_to_other(*reports[index], input.proposer)) reports[index] = nullptr;
+  }
+
+  Election election;
+  if (!has_election_quorum(proposed, reports)) {
+    // A forced recovery waits for the leases to expire, so as to use every reachable member.
+    if (!input.may_force || reports != input.reports || !can_force(reports)) return std::nullopt;
+    election.is_forced_ = true;
+    highest_epoch += kForcedEpochGap;
+  }
+  const Epoch epoch = highest_epoch + 1;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    election.is_expected_[index] = reports[index] != nullptr;
+    Member& member = proposed[index];
+    const Incarnation unknown_incarnation = election.is_forced_ ? 0 : member.incarnation;
+    const Incarnation incarnation =
+        reports[index] ? reports[index]->incarnation : unknown_incarnation;
+    if (incarnation != member.incarnation) {
+      member.incarnation = incarnation;
+      member.generation = epoch;
+    }
+  }
+  election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
+  return election;
+}
+
+void Election::record_result(std::size_t index, const PrepareResult& result) {
+  if (result.epoch != prepare_.epoch || promises_[index]) return;
+  if (result.is_promised &&
+      result.status.incarnation == prepare_.proposed_membership[index].incarnation) {
+    promises_[index] = result.status;
+  } else {
+    has_refused_[index] = true;
+  }
+}
+
+Election::Outcome Election::get_outcome() const {
+  if (!is_forced_ && has_election_quorum(prepare_.proposed_membership, get_promises())) {
+    return Outcome::kWon;
+  }
+  bool has_all_promises = true;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (!is_expected_[index] || promises_[index]) continue;
+    if (!has_refused_[index]) return Outcome::kPending;
+    has_all_promises = false;
+  }
+  return is_forced_ && has_all_promises ? Outcome::kWon : Outcome::kLost;
+}
+
+Membership Election::get_elected_membership() const {
+  Membership membership = prepare_.proposed_membership;
+  for (std::size_t index = 0; is_forced_ && index < kMemberCount; ++index) {
+    if (!promises_[index]) membership[index].discard_epoch = prepare_.epoch;
+  }
+  return membership;
+}
+
+std::size_t Election::get_donor_index() const {
+  const MemberReports logs = get_usable_logs();
+  const auto get_end = [](const LogStatus* status) {
+    return status ? std::optional(status->end) : std::nullopt;
+  };
+  return std::ranges::max_element(logs, {}, get_end) - logs.begin();
+}
+
+Position Election::get_adopted_end() const {
+  const LogStatus* donor = get_usable_logs()[get_donor_index()];
+  return donor ? donor->end : Position{};
+}
+
+Lsn Election::get_known_commit_lsn() const {
+  Lsn commit_lsn = 0;
+  for (const LogStatus* status : get_usable_logs()) {
+    if (status) commit_lsn = std::max(commit_lsn, status->commit_lsn);
+  }
+  return commit_lsn;
+}
+
+MemberReports Election::get_promises() const {
+  MemberReports reports{};
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (promises_[index]) reports[index] = &*promises_[index];
+  }
+  return reports;
+}
+
+MemberReports Election::get_usable_logs() const {
+  MemberReports reports = get_promises();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] && has_obsolete_data(prepare_.proposed_membership[index], *reports[index])) {
+      reports[index] = nullptr;
+    }
+  }
+  return reports;
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,67 @@
+// The quorum rules, and the promises of one election. No I/O, no timers.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "log/client/log_session.h"
+#include "log/protocol/messages.h"
+
+namespace keelkv::log {
+
+// By member index. Null for a member that has not answered.
+using MemberReports = std::array<const LogStatus*, kMemberCount>;
+
+MemberHealth get_member_health(const Member& member, const LogStatus* status);
+
+// True if `status` describes data that a forced recovery has made obsolete.
+bool has_obsolete_data(const Member& member, const LogStatus& status);
+
+// Two voting members, or all three with at most one damaged.
+bool has_election_quorum(const Membership& membership, const MemberReports& reports);
+
+struct ElectionInput {
+  ProposerId proposer = 0;
+  Epoch last_used_epoch = 0;
+  Membership membership = Membership();  // The newest members that any report names.
+  MemberReports reports{};
+  // For a member move: the node that takes over in its site, and its status.
+  const NodeAddress* replacement_node = nullptr;
+  const LogStatus* replacement_status = nullptr;
+  bool may_force = false;
+};
+
+class Election {
+ public:
+  enum class Outcome { kPending, kWon, kLost };
+
+  // Returns nothing if the reports show that the election cannot succeed.
+  static std::optional<Election> plan(const ElectionInput& input);
+
+  const Prepare& get_prepare() const { return prepare_; }
+  Epoch get_epoch() const { return prepare_.epoch; }
+  bool is_forced() const { return is_forced_; }
+
+  void record_result(std::size_t index, const PrepareResult& result);
+  Outcome get_outcome() const;
+
+  // The following require the outcome kWon.
+  Membership get_elected_membership() const;
+  // The promiser with the most recent log, which the winner adopts, and that log's end.
+  std::size_t get_donor_index() const;
+  Position get_adopted_end() const;
+  Lsn get_known_commit_lsn() const;
+
+ private:
+  MemberReports get_promises() const;
+  // Like get_promises(), without the members whose data is obsolete.
+  MemberReports get_usable_logs() const;
+
+  Prepare prepare_;
+  bool is_forced_ = false;
+  std::array<bool, kMemberCount> is_expected_{};  // It was reachable when the election was planned.
+  std::array<bool, kMemberCount> has_refused_{};
+  std::array<std::optional<LogStatus>, kMemberCount> promises_;
+};
+
+}  // namespace keelkv::log

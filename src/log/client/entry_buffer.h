@@ -1,0 +1,61 @@
+// A leader's recent entries, encoded back to back, so that any range is sent without assembly.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "log/protocol/entry.h"
+
+namespace keelkv::log {
+
+// LSN arguments are ends of sealed entries, between get_base() and get_sealed_end().
+class EntryBuffer {
+ public:
+  explicit EntryBuffer(Position base) { boundaries_.push_back({base, 0}); }
+
+  // The position before the first entry.
+  Position get_base() const { return boundaries_.front().position; }
+  Position get_sealed_end() const { return boundaries_.back().position; }
+  Lsn get_last_lsn() const { return get_sealed_end().lsn + open_record_count_; }
+  Position get_position(Lsn lsn) const { return find_boundary(lsn)->position; }
+
+  std::size_t get_open_entry_bytes() const { return get_end_offset() - boundaries_.back().offset; }
+  // Includes the open entry.
+  std::uint64_t get_bytes_after(Lsn lsn) const {
+    return get_end_offset() - find_boundary(lsn)->offset;
+  }
+
+  void append_record(std::string_view record);
+  // Precondition: get_open_entry_bytes() > 0.
+  void seal_entry(Epoch epoch, UnixMilliseconds timestamp);
+  // Precondition: no entry is open, and `entry` starts at get_last_lsn() + 1.
+  void append_entry(const EntryView& entry);
+
+  struct Range {
+    Position previous;
+    Lsn last_lsn = 0;
+    std::string_view bytes;  // Valid until the buffer changes.
+  };
+  // Returns the sealed entries after `lsn`, and no further one once `max_bytes` is reached.
+  Range read_after(Lsn lsn, std::size_t max_bytes) const;
+
+  // Drops the entries up to `needed_lsn`, and later ones up to `max_lsn` until those before
+  // `max_lsn` take at most `max_retained_bytes`. `needed_lsn` may be any value.
+  void drop_entries(Lsn needed_lsn, Lsn max_lsn, std::uint64_t max_retained_bytes);
+
+ private:
+  struct Boundary {
+    Position position;
+    std::uint64_t offset = 0;  // Counts all bytes ever appended.
+  };
+
+  std::uint64_t get_end_offset() const { return start_offset_ + bytes_.size(); }
+  std::deque<Boundary>::const_iterator find_boundary(Lsn lsn) const;
+
+  std::deque<Boundary> boundaries_;
+  std::string bytes_;
+  std::uint64_t start_offset_ = 0;  // Of bytes_[0].
+  std::uint32_t open_record_count_ = 0;
+};
+
+}  // namespace keelkv::log

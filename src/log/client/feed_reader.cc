@@ -1,0 +1,121 @@
+#include "log/client/feed_reader.h"
+
+#include <tuple>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kStallTimeout = 250ms;
+constexpr Duration kAvoidanceDuration = 3s;
+
+}  // namespace
+
+bool FeedReader::update_source(Position applied, MonotonicTime now) {
+  bool has_later_entries = false;
+  bool has_next_entry = false;
+  const MemberReports reports = members_.get_reports();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus* status = reports[index];
+    if (status == nullptr || status->commit_lsn <= applied.lsn ||
+        has_obsolete_data((*members_.get_membership())[index], *status)) {
+      continue;
+    }
+    has_later_entries = true;
+    has_next_entry |= status->start.lsn <= applied.lsn;
+  }
+  if (has_later_entries && !has_next_entry) return false;
+
+  stall_time_ = has_later_entries && source_ != 0 ? std::min(stall_time_, now) : MonotonicTime::max();
+  if (stall_time_ <= now - kStallTimeout) {
+    reach_injection_point("log_feed_stalled");
+    avoid_source(now);
+  }
+  const MemberTracker::Peer* peer = choose_source(applied.lsn, source_ == 0, now);
+  if (peer == nullptr || peer->connection.get_id() == source_) return true;
+
+  stop();
+  source_ = peer->connection.get_id();
+  feed_id_ = context_.generate_id();
+  consumed_bytes_ = 0;
+  set_lagging(has_later_entries);
+  byte_limit_ = context_.get_feed_window_bytes();
+  progress_time_ = now;
+  members_.schedule_watch(source_);
+  return true;
+}
+
+void FeedReader::stop() {
+  members_.schedule_watch(std::exchange(source_, 0));
+  stall_time_ = MonotonicTime::max();
+  set_lagging(false);
+}
+
+void FeedReader::avoid_source(MonotonicTime now) {
+  avoided_source_ = source_;
+  avoidance_end_ = now + kAvoidanceDuration;
+  stop();
+}
+
+bool FeedReader::accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn) {
+  if (connection != source_ || data.feed_id != feed_id_) return false;
+  if (data.previous_lsn == applied_lsn) [[likely]] return true;
+  if (data.previous_lsn > applied_lsn) {
+    reach_injection_point("log_feed_gap");
+    stop();
+  }
+  return false;
+}
+
+void FeedReader::consume_data(const FeedData& data, std::size_t payload_bytes, MonotonicTime now) {
+  if (source_ == 0 || payload_bytes == 0) return;
+  progress_time_ = now;
+  stall_time_ = MonotonicTime::max();
+  set_lagging(data.state == FeedState::kBehind);
+  consumed_bytes_ += payload_bytes;
+  const std::uint64_t window_bytes = context_.get_feed_window_bytes();
+  if (consumed_bytes_ + window_bytes * 3 / 4 < byte_limit_) return;
+  byte_limit_ = consumed_bytes_ + window_bytes;
+  context_.send(source_, shard_id_, FeedCredit{feed_id_, byte_limit_});
+}
+
+Watch FeedReader::make_watch(ConnectionId connection, Position applied) const {
+  return connection == source_ ? Watch{feed_id_, applied, byte_limit_} : Watch{};
+}
+
+// Prefers a member that hears from the leader, then the own site, then the current source.
+const MemberTracker::Peer* FeedReader::choose_source(Lsn applied_lsn, bool is_stopped,
+                                                     MonotonicTime now) const {
+  if (!members_.get_membership()) return nullptr;
+  const MemberTracker::Peer* best_peer = nullptr;
+  std::tuple<bool, bool, bool, bool, bool, bool> best_score;
+  for (const Member& member : *members_.get_membership()) {
+    const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
+    if (peer == nullptr || !peer->status) continue;
+    const LogStatus& status = *peer->status;
+    if (!status.exists || has_obsolete_data(member, status) || status.start.lsn > applied_lsn) {
+      continue;
+    }
+    const ConnectionId connection = peer->connection.get_id();
+    const bool is_avoided = connection == avoided_source_ && now < avoidance_end_;
+    const bool was_stalled = is_stopped && now < avoidance_end_;
+    const auto score = std::tuple(!is_avoided, was_stalled && status.commit_lsn > applied_lsn,
+                                  get_member_health(member, &status) == MemberHealth::kVoting,
+                                  status.is_leased || connection == source_,
+                                  member.node.site == context_.get_options().site,
+                                  connection == source_);
+    if (best_peer == nullptr || score > best_score) {
+      best_peer = peer;
+      best_score = score;
+    }
+  }
+  return best_peer;
+}
+
+void FeedReader::set_lagging(bool is_lagging) {
+  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+  is_lagging ? context_.add_lagging_feed() : context_.remove_lagging_feed();
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,52 @@
+// A follower's subscription to the committed entries of one member, with its flow control.
+#pragma once
+
+#include "log/client/client_context.h"
+#include "log/client/member_tracker.h"
+
+namespace keelkv::log {
+
+class FeedReader {
+ public:
+  FeedReader(ClientContext& context, ShardId shard_id, MemberTracker& members)
+      : context_(context), shard_id_(shard_id), members_(members) {}
+  ~FeedReader() { set_lagging(false); }
+
+  // Starts a feed after `applied`, or moves it to a better member. Returns false if every
+  // reachable member that has later entries has trimmed the next one.
+  bool update_source(Position applied, MonotonicTime now);
+  void stop();
+  // Stops, and prefers the other members for a while.
+  void avoid_source(MonotonicTime now);
+
+  // Returns whether `data` belongs to the feed and continues it after `applied_lsn`.
+  bool accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn);
+  // Call once the accepted data has been applied.
+  void consume_data(const FeedData& data, std::size_t payload_bytes, MonotonicTime now);
+
+  Watch make_watch(ConnectionId connection, Position applied) const;
+  bool is_source(ConnectionId connection) const { return source_ == connection; }
+  // When the feed last started or delivered entries.
+  MonotonicTime get_progress_time() const { return progress_time_; }
+
+ private:
+  const MemberTracker::Peer* choose_source(Lsn applied_lsn, bool is_stopped,
+                                           MonotonicTime now) const;
+  void set_lagging(bool is_lagging);
+
+  ClientContext& context_;
+  const ShardId shard_id_;
+  MemberTracker& members_;
+  ConnectionId source_ = 0;
+  std::uint64_t feed_id_ = 0;
+  std::uint64_t consumed_bytes_ = 0;
+  std::uint64_t byte_limit_ = 0;
+  bool is_lagging_ = false;
+  MonotonicTime progress_time_;
+  // Since when a member has been known to have later entries, while the feed delivered none.
+  MonotonicTime stall_time_ = MonotonicTime::max();
+  ConnectionId avoided_source_ = 0;
+  MonotonicTime avoidance_end_;
+};
+
+}  // namespace keelkv::log

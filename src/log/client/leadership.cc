@@ -1,0 +1,236 @@
+#include "log/client/leadership.h"
+
+#include <algorithm>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kConfirmationRetryDelay = 20ms;
+constexpr Duration kRaiseTimeout = 500ms;
+constexpr Duration kMinRaiseInterval = 20ms;
+// A leader without a majority answers nothing, but it outlasts a short outage with its backlog.
+constexpr int kIsolationTimeoutInLeases = 4;
+// Another copy may reach a majority whose disks work.
+constexpr Duration kCommitStallTimeout = 5s;
+
+}  // namespace
+
+Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
+                       const Candidacy& won_candidacy)
+    : context_(context),
+      shard_id_(shard_id),
+      members_(members),
+      proposer_(won_candidacy.get_election().get_prepare().proposer),
+      membership_(won_candidacy.get_election().get_elected_membership()),
+      won_epochs_{won_candidacy.get_election().get_epoch()},
+      last_used_epoch_(won_epochs_.back()),
+      connected_time_(won_candidacy.get_start_time()) {
+  const LogClientOptions& options = context.get_options();
+  lease_ = std::make_shared<Lease>(
+      Lease::Options{shard_id, proposer_, options.use_quorum_reads, options.lease_duration,
+                     options.worker_stall_timeout},
+      won_candidacy.get_start_time());
+  lease_->set_membership(last_used_epoch_, membership_);
+  context.get_lease_table().add_lease(lease_);
+  for (const Member& member : membership_) connections_.emplace_back(context, member.node);
+}
+
+Leadership::~Leadership() {
+  context_.get_lease_table().remove_lease(proposer_);
+  members_.set_extra_nodes({});
+}
+
+void Leadership::start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now) {
+  replicator_ = std::move(replicator);
+  replicator_->start_epoch(won_epochs_.back(), membership_, now);
+  request_confirmation();
+}
+
+bool Leadership::take_confirmation_progress() {
+  if (reported_confirmation_ >= confirmation_target_) return false;
+  const MonotonicTime confirmed_until = lease_->get_confirmed_until();
+  return std::exchange(reported_confirmation_, confirmed_until) != confirmed_until;
+}
+
+void Leadership::replace_member(NodeAddress node) {
+  const auto is_in_site = [&node](const Member& member) { return member.node.site == node.site; };
+  if (find_member_index(membership_, node.name) || std::ranges::none_of(membership_, is_in_site)) {
+    return;
+  }
+  if (outgoing_node_ && outgoing_node_->name == node.name) outgoing_node_.reset();
+  incoming_node_ = std::move(node);
+  handle_members_changed();
+}
+
+void Leadership::handle_prepare_result(ConnectionId connection, const PrepareResult& result,
+                                       MonotonicTime now) {
+  if (!raise_) return;
+  raise_->handle_prepare_result(connection, result);
+  const Election::Outcome outcome = raise_->get_election().get_outcome();
+  if (outcome == Election::Outcome::kPending) return;
+  if (outcome == Election::Outcome::kWon) finish_raise(now);
+  raise_.reset();
+  next_raise_time_ = now + kMinRaiseInterval;
+  next_check_time_ = next_raise_time_;
+}
+
+MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
+  if (now >= next_check_time_) [[unlikely]] {
+    next_check_time_ = get_next_tick(now, kCheckInterval);
+    lease_->record_worker_progress(now);
+    check_health(now, is_serving);
+    if (replicator_ && failure_.empty()) check_members(now, is_serving);
+  }
+  MonotonicTime deadline = next_check_time_;
+  // Members that have promised the raised epoch would reject the appends.
+  if (replicator_ && !raise_) deadline = std::min(deadline, replicator_->poll(now));
+
+  if (is_confirmation_requested_) {
+    is_confirmation_requested_ = false;
+    confirmation_target_ = context_.get_environment().get_time();
+    start_confirmation_round(confirmation_target_);
+  }
+  if (reported_confirmation_ < confirmation_target_) {
+    if (now >= confirmation_retry_time_) start_confirmation_round(now);
+    deadline = std::min(deadline, confirmation_retry_time_);
+  }
+  return deadline;
+}
+
+void Leadership::release(const std::string& successor_name) {
+  if (replicator_) replicator_->announce_commit();
+  if (raise_) raise_->release_promises();
+  const MessageBody release = Release{last_used_epoch_, proposer_, successor_name};
+  for (const ConnectionHandle& connection : connections_) {
+    context_.send(connection.get_id(), shard_id_, release);
+  }
+}
+
+void Leadership::start_confirmation_round(MonotonicTime now) {
+  confirmation_retry_time_ = now + kConfirmationRetryDelay;
+  lease_->record_worker_progress(now);
+  const LeaseClaim claim = *lease_->make_claim(now);
+  for (const ConnectionHandle& connection : connections_) {
+    context_.add_lease_claim(connection.get_id(), claim);
+  }
+}
+
+void Leadership::check_health(MonotonicTime now, bool is_serving) {
+  const auto connected_count = std::ranges::count_if(
+      connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
+  if (connected_count >= std::ptrdiff_t{kQuorumSize}) connected_time_ = now;
+  // A check that runs late, after a long command, does not count the time since the previous one.
+  const Duration timeout = kIsolationTimeoutInLeases * context_.get_options().lease_duration;
+  if (now - lease_->get_majority_contact_time() > timeout) {
+    failure_ = "no majority of the log nodes has renewed its lease";
+  } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
+    failure_ = "it is not connected to a majority of the log nodes";
+  } else if (is_serving && replicator_->get_commit_position() < replicator_->get_buffer().get_sealed_end() &&
+             now - replicator_->get_progress_time() > kCommitStallTimeout) {
+    failure_ = "its records do not commit";
+  }
+  if (raise_ && now - raise_->get_start_time() > kRaiseTimeout) {
+    reach_injection_point("log_raise_timed_out");
+    raise_.reset();
+  }
+}
+
+void Leadership::check_members(MonotonicTime now, bool is_serving) {
+  if (raise_ || !members_.get_membership()) return;
+  const Epoch epoch = replicator_->get_epoch();
+  bool needs_raise = false;
+  for (const Member& member : membership_) {
+    const LogStatus* status = members_.find_status(member.node.name);
+    if (status == nullptr) continue;
+    if (status->leader_epoch > epoch) {
+      failure_ = "another copy has been elected";
+      return;
+    }
+    needs_raise |= status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
+  }
+  const bool is_move_ready = is_serving && update_move();
+  if (!needs_raise && !is_move_ready) return;
+
+  ElectionInput input{.proposer = proposer_,
+                      .last_used_epoch = last_used_epoch_,
+                      .membership = *members_.get_membership(),
+                      .reports = members_.get_reports()};
+  if (has_newer_member(membership_, input.membership)) merge_membership(input.membership, membership_);
+  std::optional<Election> election;
+  if (is_move_ready) {
+    ElectionInput move_input = input;
+    move_input.replacement_node = &*incoming_node_;
+    move_input.replacement_status = members_.find_status(incoming_node_->name);
+    election = Election::plan(move_input);
+  }
+  if (!election && needs_raise) election = Election::plan(input);
+  if (!election) return;
+  if (now < next_raise_time_) {
+    next_check_time_ = std::min(next_check_time_, next_raise_time_);
+  } else if (is_serving || now - replicator_->get_progress_time() < kRaiseTimeout) {
+    // Before the first epoch record has committed, a raise would be a new election.
+    if (!is_serving) return;
+    last_used_epoch_ = election->get_epoch();
+    raise_.emplace(context_, shard_id_, *std::move(election), now);
+  } else {
+    failure_ = "a member changed during its election";
+  }
+}
+
+// Advances a member move. Returns whether the incoming node is ready to take over.
+bool Leadership::update_move() {
+  if (outgoing_node_) {
+    const Member& member = *std::ranges::find(membership_, outgoing_node_->site,
+                                              [](const Member& other) { return other.node.site; });
+    const MemberTracker::Peer* peer = members_.find_peer(outgoing_node_->name);
+    if (peer != nullptr && peer->status && !peer->status->exists) {
+      outgoing_node_.reset();
+    } else if (peer != nullptr && peer->status &&
+               get_member_health(member, members_.find_status(member.node.name)) ==
+                   MemberHealth::kVoting) {
+      context_.send(peer->connection.get_id(), shard_id_, DeleteLog{member});
+    }
+  }
+  std::vector<NodeAddress> extra_nodes;
+  if (incoming_node_) extra_nodes.push_back(*incoming_node_);
+  if (outgoing_node_) extra_nodes.push_back(*outgoing_node_);
+  members_.set_extra_nodes(std::move(extra_nodes));
+
+  const LogStatus* status = incoming_node_ ? members_.find_status(incoming_node_->name) : nullptr;
+  if (status == nullptr) return false;
+  replicator_->set_learner(*incoming_node_, status->incarnation);
+  // The status must already show the learner as damaged, and not what it held before.
+  return replicator_->is_learner_current() && status->leader_epoch == replicator_->get_epoch();
+}
+
+void Leadership::finish_raise(MonotonicTime now) {
+  const Election& election = raise_->get_election();
+  // Memory is still valid only if no other leader has written since this one's last epoch.
+  if (election.get_adopted_end().epoch > replicator_->get_epoch()) {
+    reach_injection_point("log_raise_found_later_leader");
+    failure_ = "another copy was elected in between";
+    return;
+  }
+  reach_injection_point("log_epoch_raised");
+  const Membership previous_membership =
+      std::exchange(membership_, election.get_elected_membership());
+  std::vector<ConnectionHandle> connections;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const NodeAddress& node = membership_[index].node;
+    connections.emplace_back(context_, node);
+    if (node.name == previous_membership[index].node.name) continue;
+    reach_injection_point("log_member_moved");
+    outgoing_node_ = previous_membership[index].node;
+    if (incoming_node_ && incoming_node_->name == node.name) incoming_node_.reset();
+  }
+  connections_ = std::move(connections);
+  won_epochs_.push_back(election.get_epoch());
+  lease_->set_membership(election.get_epoch(), membership_);
+  replicator_->start_epoch(election.get_epoch(), membership_, now);
+  request_confirmation();
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,84 @@
+// The state of a proposer from a won election until it steps down: its lease, its replication, and
+// the raises of its own epoch that install new incarnations and move members.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/client/candidacy.h"
+#include "log/client/member_tracker.h"
+#include "log/client/replicator.h"
+
+namespace keelkv::log {
+
+class Leadership {
+ public:
+  // Starts to renew the lease. The epoch starts once the adopted log is complete.
+  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
+             const Candidacy& won_candidacy);
+  ~Leadership();
+
+  // `replicator` holds the adopted entries that are not known to be committed.
+  void start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now);
+  // Null before start_epoch.
+  Replicator* get_replicator() const { return replicator_.get(); }
+
+  const Lease& get_lease() const { return *lease_; }
+  const std::vector<Epoch>& get_won_epochs() const { return won_epochs_; }
+  Epoch get_last_used_epoch() const { return last_used_epoch_; }
+
+  void request_confirmation() { is_confirmation_requested_ = true; }
+  bool is_confirmation_pending() const {
+    return is_confirmation_requested_ || lease_->get_confirmed_until() < confirmation_target_;
+  }
+  // Returns whether get_confirmed_until() has advanced for a request since the last call.
+  bool take_confirmation_progress();
+
+  void replace_member(NodeAddress node);
+  void handle_prepare_result(ConnectionId connection, const PrepareResult& result,
+                             MonotonicTime now);
+  void handle_members_changed() { next_check_time_ = MonotonicTime::min(); }
+
+  // `is_serving`: the first epoch record has committed, so the epoch may be raised.
+  MonotonicTime poll(MonotonicTime now, bool is_serving);
+
+  // Not empty once the leadership has to end.
+  std::string_view get_failure() const { return failure_; }
+
+  // Gives the lease up for good. Only destruction may follow.
+  void release(const std::string& successor_name);
+
+ private:
+  void start_confirmation_round(MonotonicTime now);
+  void check_health(MonotonicTime now, bool is_serving);
+  void check_members(MonotonicTime now, bool is_serving);
+  bool update_move();
+  void finish_raise(MonotonicTime now);
+
+  ClientContext& context_;
+  const ShardId shard_id_;
+  MemberTracker& members_;
+  const ProposerId proposer_;
+  std::shared_ptr<Lease> lease_;
+  Membership membership_;
+  std::vector<ConnectionHandle> connections_;  // By member index.
+  std::vector<Epoch> won_epochs_;
+  Epoch last_used_epoch_;
+  std::unique_ptr<Replicator> replicator_;
+  std::string_view failure_;
+  MonotonicTime next_check_time_ = MonotonicTime::min();
+  MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
+
+  bool is_confirmation_requested_ = false;
+  MonotonicTime confirmation_target_ = MonotonicTime::min();
+  MonotonicTime reported_confirmation_ = MonotonicTime::min();
+  MonotonicTime confirmation_retry_time_;
+
+  std::optional<Candidacy> raise_;
+  MonotonicTime next_raise_time_;
+  std::optional<NodeAddress> incoming_node_;  // Of a member move, before the switch.
+  std::optional<NodeAddress> outgoing_node_;  // After the switch, until its copy is deleted.
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,147 @@
+#include "log/client/log_client.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "base/check.h"
+#include "log/client/log_administration.h"
+#include "log/client/session.h"
+
+namespace keelkv::log {
+namespace {
+
+class LogClientImplementation final : public LogClient, private SessionOwner {
+ public:
+  LogClientImplementation(LogClientOptions options, Environment& environment,
+                          LeaseTable& lease_table, std::uint64_t random_seed)
+      : context_(std::move(options), environment, lease_table, random_seed) {}
+
+  std::unique_ptr<LogSession> open_session(SessionOptions options,
+                                           SessionListener& listener) override {
+    const ShardId shard_id = options.shard_id;
+    KEELKV_CHECK(!slots_.contains(shard_id), "shard {} already has a session", shard_id);
+    auto session = std::make_unique<Session>(context_, static_cast<SessionOwner&>(*this),
+                                             std::move(options), listener);
+    slots_[shard_id].session = session.get();
+    session->request_poll();
+    return session;
+  }
+
+  void create_log(ShardId shard_id, std::array<NodeAddress, kMemberCount> nodes,
+                  StatusCallback callback) override {
+    tasks_.emplace_back(context_, AdministrationTask::Kind::kCreate, shard_id, nodes,
+                        std::move(callback));
+    context_.get_environment().request_poll();
+  }
+
+  void delete_log(ShardId shard_id, NodeAddress node, StatusCallback callback) override {
+    tasks_.emplace_back(context_, AdministrationTask::Kind::kDelete, shard_id, std::span(&node, 1),
+                        std::move(callback));
+    context_.get_environment().request_poll();
+  }
+
+  void handle_connected(ConnectionId connection) override { update_connection(connection, true); }
+  void handle_disconnected(ConnectionId connection) override {
+    update_connection(connection, false);
+  }
+
+  void handle_message(ConnectionId connection, std::string_view bytes) override {
+    const std::optional<Message> message = decode_message(bytes);
+    if (!message) return;
+    if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
+      context_.get_lease_table().record_grants(*leases);
+      for (const LeaseClaim& claim : leases->claims) {
+        if (Session* session = find_session(claim.shard_id)) session->request_poll();
+      }
+    } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {
+      for (AdministrationTask& task : tasks_) task.handle_status_result(connection, *result);
+    } else if (Session* session = find_session(message->shard_id)) {
+      session->handle_message(connection, *message);
+    }
+  }
+
+  MonotonicTime poll() override {
+    const MonotonicTime now = context_.get_environment().get_time();
+    is_polling_ = true;
+    if (now >= next_deadline_) schedule_due_sessions(now);
+    const MonotonicTime task_deadline = poll_tasks(now);
+    // A session that is scheduled meanwhile is polled in the same pass.
+    for (std::size_t index = 0; index < scheduled_shards_.size(); ++index) {
+      const auto slot = slots_.find(scheduled_shards_[index]);
+      if (slot == slots_.end()) continue;
+      slot->second.deadline = slot->second.session->poll(now);
+      next_deadline_ = std::min(next_deadline_, slot->second.deadline);
+    }
+    scheduled_shards_.clear();
+    is_polling_ = false;
+    context_.send_lease_claims();
+    return std::min(next_deadline_, task_deadline);
+  }
+
+ private:
+  struct Slot {
+    Session* session = nullptr;
+    MonotonicTime deadline = MonotonicTime::max();
+  };
+
+  void schedule_poll(Session& session) override {
+    scheduled_shards_.push_back(session.get_shard_id());
+    if (!is_polling_) context_.get_environment().request_poll();
+  }
+
+  void remove_session(Session& session) override { slots_.erase(session.get_shard_id()); }
+
+  Session* find_session(ShardId shard_id) const {
+    const auto slot = slots_.find(shard_id);
+    return slot == slots_.end() ? nullptr : slot->second.session;
+  }
+
+  void update_connection(ConnectionId connection, bool is_connected) {
+    context_.set_connected(connection, is_connected);
+    for (const auto& [shard_id, slot] : slots_) slot.session->handle_connection_change(connection);
+  }
+
+  void schedule_due_sessions(MonotonicTime now) {
+    next_deadline_ = MonotonicTime::max();
+    for (const auto& [shard_id, slot] : slots_) {
+      if (slot.deadline <= now) {
+        slot.session->request_poll();
+      } else {
+        next_deadline_ = std::min(next_deadline_, slot.deadline);
+      }
+    }
+  }
+
+  MonotonicTime poll_tasks(MonotonicTime now) {
+    MonotonicTime deadline = MonotonicTime::max();
+    for (auto task = tasks_.begin(); task != tasks_.end();) {
+      const MonotonicTime task_deadline = task->poll(now);
+      if (task->is_finished()) {
+        task->run_callback();
+        task = tasks_.erase(task);
+      } else {
+        deadline = std::min(deadline, task_deadline);
+        ++task;
+      }
+    }
+    return deadline;
+  }
+
+  ClientContext context_;
+  std::map<ShardId, Slot> slots_;
+  std::vector<ShardId> scheduled_shards_;
+  std::list<AdministrationTask> tasks_;
+  MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.
+  bool is_polling_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<LogClient> LogClient::create(LogClientOptions options, Environment& environment,
+                                             LeaseTable& lease_table, std::uint64_t random_seed) {
+  return std::make_unique<LogClientImplementation>(std::move(options), environment, lease_table,
+                                                   random_seed);
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,184 @@
+#include "log/client/member_tracker.h"
+
+#include <algorithm>
+#include <map>
+
+namespace keelkv::log {
+
+MemberTracker::MemberTracker(ClientContext& context, ShardId shard_id,
+                             std::vector<NodeAddress> seeds)
+    : context_(context), shard_id_(shard_id), seeds_(std::move(seeds)) {}
+
+MemberTracker::~MemberTracker() {
+  for (const Peer& peer : peers_) context_.send(peer.connection.get_id(), shard_id_, Unwatch{});
+}
+
+void MemberTracker::set_seeds(std::vector<NodeAddress> seeds) {
+  has_changed_ |= seeds != seeds_;
+  seeds_ = std::move(seeds);
+}
+
+void MemberTracker::set_extra_nodes(std::vector<NodeAddress> nodes) {
+  has_changed_ |= nodes != extra_nodes_;
+  extra_nodes_ = std::move(nodes);
+}
+
+void MemberTracker::record_status(ConnectionId connection, const LogStatus& status) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr) return;
+  const bool is_outdated = peer->status && peer->status->incarnation == status.incarnation &&
+                           peer->status->sequence >= status.sequence;
+  if (is_outdated) return;
+  peer->status = status;
+  has_changed_ = true;
+}
+
+void MemberTracker::invalidate_status(ConnectionId connection) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr) return;
+  peer->status.reset();
+  has_changed_ = true;
+  schedule_watch(connection);
+}
+
+void MemberTracker::invalidate_statuses() {
+  for (const Peer& peer : peers_) invalidate_status(peer.connection.get_id());
+}
+
+void MemberTracker::schedule_watch(ConnectionId connection) {
+  if (Peer* peer = find_peer(connection)) peer->is_watch_due = has_due_watch_ = true;
+}
+
+void MemberTracker::schedule_watches() {
+  for (Peer& peer : peers_) peer.is_watch_due = has_due_watch_ = true;
+}
+
+bool MemberTracker::update() {
+  if (!std::exchange(has_changed_, false)) return false;
+  update_membership();
+  update_peers();
+  return true;
+}
+
+MemberReports MemberTracker::get_reports() const {
+  MemberReports reports{};
+  for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
+    reports[index] = find_status((*membership_)[index].node.name);
+  }
+  return reports;
+}
+
+const MemberTracker::Peer* MemberTracker::find_peer(std::string_view node_name) const {
+  const auto peer =
+      std::ranges::find_if(peers_, [&](const Peer& other) { return other.node.name == node_name; });
+  return peer == peers_.end() ? nullptr : &*peer;
+}
+
+const LogStatus* MemberTracker::find_status(std::string_view node_name) const {
+  const Peer* peer = find_peer(node_name);
+  return peer != nullptr && peer->status ? &*peer->status : nullptr;
+}
+
+SessionStatus MemberTracker::summarize() const {
+  SessionStatus summary;
+  if (!membership_) return summary;
+  const MemberReports reports = get_reports();
+  std::optional<Lsn> trim_lsn;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const Member& member = (*membership_)[index];
+    const LogStatus* status = reports[index];
+    const MemberHealth health = get_member_health(member, status);
+    summary.members.push_back({member.node, health});
+    if (status == nullptr || has_obsolete_data(member, *status)) continue;
+    summary.members.back().end = status->end;
+    summary.members.back().snapshot_lsn = status->snapshot.lsn;
+    summary.snapshot = std::max(summary.snapshot, status->snapshot);
+    summary.known_commit_lsn = std::max(summary.known_commit_lsn, status->commit_lsn);
+    summary.log_bytes = std::max(summary.log_bytes, status->size_bytes);
+    if (health == MemberHealth::kVoting) {
+      trim_lsn = std::min(trim_lsn.value_or(status->start.lsn), status->start.lsn);
+    }
+  }
+  summary.trim_lsn = trim_lsn.value_or(0);
+  summarize_leader(summary);
+  return summary;
+}
+
+MemberTracker::Peer* MemberTracker::find_peer(ConnectionId connection) {
+  const auto peer = std::ranges::find_if(
+      peers_, [connection](const Peer& other) { return other.connection.get_id() == connection; });
+  return peer == peers_.end() ? nullptr : &*peer;
+}
+
+void MemberTracker::update_membership() {
+  std::optional<Membership> merged;
+  for (const Peer& peer : peers_) {
+    if (!peer.status || !peer.status->exists) continue;
+    if (!merged) merged = peer.status->state.membership;
+    merge_membership(*merged, peer.status->state.membership);
+  }
+  if (merged) membership_ = std::move(merged);
+  if (!membership_) return;
+  // The configuration knows better than the stored membership where a node listens.
+  for (Member& member : *membership_) {
+    const auto seed = std::ranges::find(seeds_, member.node.name, &NodeAddress::name);
+    if (seed != seeds_.end()) member.node = *seed;
+  }
+}
+
+void MemberTracker::update_peers() {
+  std::vector<NodeAddress> member_nodes;
+  std::size_t existing_count = 0;
+  for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
+    member_nodes.push_back((*membership_)[index].node);
+    const LogStatus* status = find_status(member_nodes.back().name);
+    if (status != nullptr && status->exists) ++existing_count;
+  }
+  std::map<std::string, NodeAddress> nodes;
+  const auto add_nodes = [&nodes](const std::vector<NodeAddress>& added_nodes) {
+    for (const NodeAddress& node : added_nodes) nodes.try_emplace(node.name, node);
+  };
+  add_nodes(member_nodes);
+  add_nodes(extra_nodes_);
+  if (existing_count >= kQuorumSize) {
+    confirmed_nodes_ = std::move(member_nodes);
+  } else {
+    add_nodes(seeds_);
+    add_nodes(confirmed_nodes_);
+  }
+
+  std::erase_if(peers_, [&](const Peer& peer) {
+    const auto node = nodes.find(peer.node.name);
+    if (node != nodes.end() && node->second == peer.node) {
+      nodes.erase(node);
+      return false;
+    }
+    context_.send(peer.connection.get_id(), shard_id_, Unwatch{});
+    return true;
+  });
+  for (const auto& [name, node] : nodes) {
+    peers_.push_back({node, ConnectionHandle(context_, node)});
+    has_due_watch_ = true;
+  }
+}
+
+void MemberTracker::summarize_leader(SessionStatus& summary) const {
+  const MemberReports reports = get_reports();
+  for (const LogStatus* status : reports) {
+    if (status == nullptr || status->leader_epoch <= summary.leader_epoch) continue;
+    summary.leader_epoch = status->leader_epoch;
+    summary.leader_name = status->leader_name;
+  }
+  const auto leader = std::ranges::find_if(reports, [&](const LogStatus* status) {
+    return status != nullptr && status->leader_epoch == summary.leader_epoch &&
+           status->state.promised_epoch == summary.leader_epoch;
+  });
+  if (summary.leader_epoch == 0 || leader == reports.end()) return;
+  const auto lease_count = std::ranges::count_if(reports, [&](const LogStatus* status) {
+    return status != nullptr && status->is_leased &&
+           status->state.promised_proposer == (*leader)->state.promised_proposer;
+  });
+  summary.has_live_leader = lease_count >= std::ptrdiff_t{kQuorumSize};
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,76 @@
+// Finds a log's members from seed nodes, watches them, and keeps their latest statuses.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "log/client/client_context.h"
+#include "log/client/election.h"
+
+namespace keelkv::log {
+
+class MemberTracker {
+ public:
+  struct Peer {
+    NodeAddress node;
+    ConnectionHandle connection;
+    std::optional<LogStatus> status;  // Empty while the node is unreachable.
+    bool is_watch_due = true;
+  };
+
+  MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
+  ~MemberTracker();
+
+  void set_seeds(std::vector<NodeAddress> seeds);
+  // Nodes to watch although they are not members, during a member move.
+  void set_extra_nodes(std::vector<NodeAddress> nodes);
+
+  void record_status(ConnectionId connection, const LogStatus& status);
+  // Forgets the status of one node, or of all, and asks for it again.
+  void invalidate_status(ConnectionId connection);
+  void invalidate_statuses();
+  void schedule_watch(ConnectionId connection);
+  void schedule_watches();
+
+  // Recomputes the membership and the set of watched nodes. Returns whether anything has changed
+  // since the last call. Invalidates the pointers that the methods below returned.
+  bool update();
+
+  // Sends `make_watch(connection)` to each node whose watch is due.
+  template <typename MakeWatch>
+  void send_watches(MakeWatch make_watch) {
+    if (!std::exchange(has_due_watch_, false)) return;
+    for (Peer& peer : peers_) {
+      const ConnectionId connection = peer.connection.get_id();
+      if (!std::exchange(peer.is_watch_due, false) || !context_.is_connected(connection)) continue;
+      context_.send(connection, shard_id_, make_watch(connection));
+    }
+  }
+
+  // Empty until a node has reported it.
+  const std::optional<Membership>& get_membership() const { return membership_; }
+  MemberReports get_reports() const;
+  const Peer* find_peer(std::string_view node_name) const;
+  const LogStatus* find_status(std::string_view node_name) const;
+
+  SessionStatus summarize() const;
+
+ private:
+  Peer* find_peer(ConnectionId connection);
+  void update_membership();
+  void update_peers();
+  void summarize_leader(SessionStatus& summary) const;
+
+  ClientContext& context_;
+  const ShardId shard_id_;
+  std::vector<NodeAddress> seeds_;
+  std::vector<NodeAddress> extra_nodes_;
+  // The members when a majority last had the log. They serve as further seeds.
+  std::vector<NodeAddress> confirmed_nodes_;
+  std::vector<Peer> peers_;
+  std::optional<Membership> membership_;
+  bool has_changed_ = true;
+  bool has_due_watch_ = false;
+};
+
+}  // namespace keelkv::log

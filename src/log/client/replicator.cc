@@ -1,0 +1,245 @@
+#include "log/client/replicator.h"
+
+#include <algorithm>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr std::size_t kMaxAppendBytes = 256 * kKiB;
+// A slow or silent member holds at most this much of the sender's memory per connection.
+constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
+constexpr Duration kCongestionRetryDelay = 1ms;
+constexpr Duration kAcknowledgementTimeout = 250ms;
+constexpr Duration kLeadInterval = 100ms;
+constexpr Duration kMinRestartDelay = 2ms;
+constexpr int kMaxRestartDelayDoublings = 7;
+// A commit position travels with the next append, or alone after at most this long.
+constexpr Duration kAnnouncementInterval = 4ms;
+
+}  // namespace
+
+Replicator::Replicator(ClientContext& context, ShardId shard_id, ProposerId proposer,
+                       Position commit)
+    : context_(context),
+      shard_id_(shard_id),
+      proposer_(proposer),
+      buffer_(commit),
+      commit_(commit) {}
+
+void Replicator::start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now) {
+  seal_entry();
+  epoch_ = epoch;
+  membership_ = membership;
+  epoch_record_lsn_ = append({});
+  seal_entry();
+  progress_time_ = now;
+
+  std::vector<Stream> streams;
+  for (const Member& member : membership_) {
+    streams.push_back(make_stream(member.node, member.incarnation));
+  }
+  streams_ = std::move(streams);
+  // The members most likely match, so the entries follow the Lead without waiting for its answer.
+  for (Stream& stream : streams_) {
+    if (!stream.is_connected) continue;
+    send_lead(stream, now);
+    start_streaming(stream, buffer_.get_base().lsn, now);
+  }
+}
+
+void Replicator::seal_entry() {
+  if (buffer_.get_open_entry_bytes() == 0) return;
+  buffer_.seal_entry(epoch_, context_.get_environment().get_unix_time());
+}
+
+void Replicator::set_learner(const NodeAddress& node, Incarnation incarnation) {
+  if (streams_.size() > kMemberCount) {
+    if (streams_.back().incarnation == incarnation) return;
+    streams_.pop_back();
+  }
+  streams_.push_back(make_stream(node, incarnation));
+}
+
+bool Replicator::is_learner_current() const {
+  return streams_.size() > kMemberCount && streams_.back().state == StreamState::kStreaming &&
+         streams_.back().durable_lsn >= std::max(buffer_.get_base().lsn, epoch_record_lsn_);
+}
+
+bool Replicator::handle_append_result(ConnectionId connection, const AppendResult& result,
+                                      MonotonicTime now) {
+  if (result.epoch != epoch_ || result.matched_lsn > buffer_.get_sealed_end().lsn) return false;
+  const auto stream = std::ranges::find_if(
+      streams_, [connection](const Stream& other) { return other.connection.get_id() == connection; });
+  if (stream == streams_.end() || stream->incarnation != result.incarnation) return false;
+  update_stream(*stream, result, now);
+  return advance_commit();
+}
+
+void Replicator::handle_connection_change(ConnectionId connection) {
+  for (Stream& stream : streams_) {
+    if (stream.connection.get_id() != connection) continue;
+    stream.is_connected = context_.is_connected(connection);
+    stream.state = StreamState::kRestarting;
+    stream.deadline = MonotonicTime::min();
+  }
+}
+
+MonotonicTime Replicator::poll(MonotonicTime now) {
+  if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
+  seal_entry();
+  MonotonicTime deadline = MonotonicTime::max();
+  bool has_unannounced_commit = false;
+  for (Stream& stream : streams_) {
+    if (!stream.is_connected) continue;
+    deadline = std::min(deadline, poll_stream(stream, now));
+    has_unannounced_commit |=
+        stream.state == StreamState::kStreaming && stream.announced_commit_lsn < commit_.lsn;
+  }
+  if (!has_unannounced_commit) {
+    announcement_time_ = MonotonicTime::max();
+  } else if (announcement_time_ == MonotonicTime::max()) {
+    announcement_time_ = get_next_tick(now + kAnnouncementInterval / 2, kAnnouncementInterval / 2);
+  } else if (now >= announcement_time_) {
+    announce_commit();
+  }
+  return std::min(deadline, announcement_time_);
+}
+
+void Replicator::announce_commit() {
+  announcement_time_ = MonotonicTime::max();
+  for (Stream& stream : streams_) {
+    if (stream.state != StreamState::kStreaming || stream.announced_commit_lsn >= commit_.lsn ||
+        stream.sent_lsn < buffer_.get_base().lsn) {
+      continue;
+    }
+    context_.send(stream.connection.get_id(), shard_id_,
+                  Append{epoch_, buffer_.get_position(stream.sent_lsn), commit_.lsn});
+    stream.announced_commit_lsn = commit_.lsn;
+  }
+}
+
+void Replicator::forget_announcements() {
+  for (Stream& stream : streams_) stream.announced_commit_lsn = 0;
+}
+
+void Replicator::release_entries() {
+  Lsn needed_lsn = commit_.lsn;
+  for (const Stream& stream : streams_) {
+    if (stream.is_connected) needed_lsn = std::min(needed_lsn, stream.matched_lsn);
+  }
+  buffer_.drop_entries(needed_lsn, commit_.lsn, context_.get_options().max_retained_bytes);
+  retained_bytes_ =
+      buffer_.get_bytes_after(buffer_.get_base().lsn) - buffer_.get_bytes_after(commit_.lsn);
+}
+
+Replicator::Stream Replicator::make_stream(const NodeAddress& node, Incarnation incarnation) {
+  Stream stream{.connection = ConnectionHandle(context_, node), .incarnation = incarnation};
+  stream.is_connected = context_.is_connected(stream.connection.get_id());
+  return stream;
+}
+
+MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
+  if (stream.state == StreamState::kStreaming) {
+    const bool has_timed_out = stream.durable_lsn < stream.sent_lsn && now >= stream.deadline;
+    if (!has_timed_out && stream.sent_lsn >= buffer_.get_base().lsn) [[likely]] {
+      if (!send_entries(stream, now)) return now + kCongestionRetryDelay;
+      return stream.durable_lsn < stream.sent_lsn ? stream.deadline : MonotonicTime::max();
+    }
+    reach_injection_point(has_timed_out ? "log_stream_timed_out" : "log_stream_left_buffer");
+    stream.state = StreamState::kRestarting;
+    stream.deadline = now;
+  }
+  if (now >= stream.deadline) send_lead(stream, now);
+  return stream.deadline;
+}
+
+// Returns false if the connection is congested.
+bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
+  const ConnectionId connection = stream.connection.get_id();
+  while (stream.sent_lsn < buffer_.get_sealed_end().lsn) {
+    if (context_.get_environment().get_queued_bytes(connection) > kMaxQueuedBytes) return false;
+    if (stream.durable_lsn >= stream.sent_lsn) stream.deadline = now + kAcknowledgementTimeout;
+    const EntryBuffer::Range range = buffer_.read_after(stream.sent_lsn, kMaxAppendBytes);
+    context_.send(connection, shard_id_, Append{epoch_, range.previous, commit_.lsn}, range.bytes);
+    stream.sent_lsn = range.last_lsn;
+    stream.announced_commit_lsn = commit_.lsn;
+  }
+  return true;
+}
+
+void Replicator::send_lead(Stream& stream, MonotonicTime now) {
+  const bool is_learner = streams_.size() > kMemberCount && &stream == &streams_.back();
+  context_.send(stream.connection.get_id(), shard_id_,
+                Lead{.epoch = epoch_,
+                     .proposer = proposer_,
+                     .leader_name = context_.get_options().node_name,
+                     .membership = membership_,
+                     .learner = is_learner ? stream.incarnation : 0,
+                     .base = buffer_.get_base(),
+                     .commit = commit_});
+  stream.catch_up_lsn = buffer_.get_base().lsn;
+  stream.deadline = now + kLeadInterval;
+}
+
+void Replicator::start_streaming(Stream& stream, Lsn lsn, MonotonicTime now) {
+  stream.state = StreamState::kStreaming;
+  stream.sent_lsn = lsn;
+  stream.announced_commit_lsn = 0;
+  stream.deadline = now + kAcknowledgementTimeout;
+}
+
+void Replicator::update_stream(Stream& stream, const AppendResult& result, MonotonicTime now) {
+  if (result.outcome == AppendOutcome::kRejected) [[unlikely]] {
+    if (stream.state != StreamState::kStreaming) return;
+    reach_injection_point("log_append_rejected");
+    stream.state = StreamState::kRestarting;
+    const int doublings = std::min(stream.restart_count++, kMaxRestartDelayDoublings);
+    stream.deadline = now + kMinRestartDelay * ((1 << doublings) - 1);
+    return;
+  }
+  if (result.durable_lsn > stream.durable_lsn) {
+    stream.durable_lsn = result.durable_lsn;
+    stream.restart_count = 0;
+    if (stream.durable_lsn > commit_.lsn || stream.state == StreamState::kCatchingUp) {
+      progress_time_ = now;
+    }
+    if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;
+  }
+  // A member that restarts loses what it had matched but not synced.
+  const bool is_lead_answer = result.outcome == AppendOutcome::kLeadAccepted;
+  stream.matched_lsn =
+      std::max(result.matched_lsn, is_lead_answer ? stream.durable_lsn : stream.matched_lsn);
+
+  if (stream.state == StreamState::kStreaming) {
+    stream.sent_lsn = std::max(stream.sent_lsn, stream.matched_lsn);
+    if (!is_lead_answer || result.matched_lsn >= stream.catch_up_lsn) [[likely]] return;
+  } else if (stream.state == StreamState::kRestarting && !is_lead_answer) {
+    return;
+  }
+  if (result.matched_lsn >= buffer_.get_base().lsn) {
+    start_streaming(stream, result.matched_lsn, now);
+    return;
+  }
+  if (stream.state == StreamState::kStreaming) stream.deadline = now + kLeadInterval;
+  stream.state = StreamState::kCatchingUp;
+  if (result.matched_lsn >= stream.catch_up_lsn) stream.deadline = now;
+}
+
+bool Replicator::advance_commit() {
+  std::array<Lsn, kMemberCount> durable_lsns{};
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    durable_lsns[index] = streams_[index].durable_lsn;
+  }
+  std::ranges::sort(durable_lsns, std::greater{});
+  const Lsn lsn = durable_lsns[reach_injection_point("bug_commit_on_one_site") ? 0 : kQuorumSize - 1];
+  // Adopted entries commit only with the epoch record: until then a rival log can still win. That
+  // record also makes a recovering member a voting one.
+  if (lsn <= commit_.lsn || lsn < epoch_record_lsn_) return false;
+  commit_ = buffer_.get_position(lsn);
+  retained_bytes_ = buffer_.get_bytes_after(buffer_.get_base().lsn) - buffer_.get_bytes_after(lsn);
+  return true;
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,102 @@
+// Streams a leader's entries to the members, and derives the commit position from their
+// acknowledgements. A member that needs entries which have left the buffer reads them from a peer.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "log/client/client_context.h"
+#include "log/client/entry_buffer.h"
+
+namespace keelkv::log {
+
+class Replicator {
+ public:
+  // `commit` is the end of the committed entries that the leader has applied.
+  Replicator(ClientContext& context, ShardId shard_id, ProposerId proposer, Position commit);
+
+  const EntryBuffer& get_buffer() const { return buffer_; }
+  Epoch get_epoch() const { return epoch_; }
+  const Membership& get_membership() const { return membership_; }
+  Position get_commit_position() const { return commit_; }
+  std::uint64_t get_backlog_bytes() const { return buffer_.get_bytes_after(buffer_.get_base().lsn) - retained_bytes_; }
+  // When a member last matched more of the log, or the log was last found fully committed.
+  MonotonicTime get_progress_time() const { return progress_time_; }
+  ConnectionId get_connection(std::size_t index) const { return streams_[index].connection.get_id(); }
+
+  // Adds an uncommitted entry of an earlier leader. Precondition: no epoch has started.
+  void adopt_entry(const EntryView& entry) { buffer_.append_entry(entry); }
+
+  // Appends the record of a won epoch, and restarts the streams to the members.
+  void start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now);
+
+  Lsn append(std::string_view record) {
+    buffer_.append_record(record);
+    if (buffer_.get_open_entry_bytes() >= kTargetEntryBytes) [[unlikely]] seal_entry();
+    return buffer_.get_last_lsn();
+  }
+  void seal_entry();
+
+  // A learner receives the log like a member, but does not count toward commits.
+  void set_learner(const NodeAddress& node, Incarnation incarnation);
+  bool is_learner_current() const;
+
+  // Returns whether the commit position has advanced.
+  bool handle_append_result(ConnectionId connection, const AppendResult& result, MonotonicTime now);
+  void handle_connection_change(ConnectionId connection);
+
+  // Sends new entries, repeats what seems lost, and returns when to call it again.
+  MonotonicTime poll(MonotonicTime now);
+
+  // Sends the commit position to every member that is not known to have it.
+  void announce_commit();
+  void forget_announcements();
+
+  // Drops the entries that no member needs. Adopted entries must have been applied first.
+  void release_entries();
+
+ private:
+  enum class StreamState : std::uint8_t {
+    kStreaming,
+    kRestarting,  // Waits for the answer to a Lead.
+    kCatchingUp,  // The member reads from a peer until it reaches the buffer.
+  };
+
+  struct Stream {
+    ConnectionHandle connection;
+    Incarnation incarnation = 0;
+    bool is_connected = false;
+    StreamState state = StreamState::kRestarting;
+    Lsn sent_lsn = 0;
+    Lsn matched_lsn = 0;
+    Lsn durable_lsn = 0;
+    Lsn announced_commit_lsn = 0;
+    Lsn catch_up_lsn = 0;  // Lead::base as last sent.
+    // While streaming, when the unacknowledged entries count as lost. Otherwise, the next Lead.
+    MonotonicTime deadline = MonotonicTime::min();
+    int restart_count = 0;  // Since the last progress.
+  };
+
+  Stream make_stream(const NodeAddress& node, Incarnation incarnation);
+  MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
+  bool send_entries(Stream& stream, MonotonicTime now);
+  void send_lead(Stream& stream, MonotonicTime now);
+  void start_streaming(Stream& stream, Lsn lsn, MonotonicTime now);
+  void update_stream(Stream& stream, const AppendResult& result, MonotonicTime now);
+  bool advance_commit();
+
+  ClientContext& context_;
+  const ShardId shard_id_;
+  const ProposerId proposer_;
+  EntryBuffer buffer_;
+  Position commit_;
+  std::uint64_t retained_bytes_ = 0;  // Of the committed entries in the buffer.
+  Epoch epoch_ = 0;
+  Lsn epoch_record_lsn_ = 0;
+  Membership membership_;
+  std::vector<Stream> streams_;  // By member index, followed by the learner.
+  MonotonicTime announcement_time_ = MonotonicTime::max();
+  MonotonicTime progress_time_;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,217 @@
+#include "log/client/session.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+
+namespace keelkv::log {
+namespace {
+
+// Repeating the watches refreshes the members' positions, and repairs lost messages.
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kPriorityDuration = 1s;
+constexpr Duration kForceDuration = 10s;
+
+}  // namespace
+
+Session::Session(ClientContext& context, SessionOwner& owner, SessionOptions options,
+                 SessionListener& listener)
+    : context_(context),
+      owner_(owner),
+      listener_(listener),
+      shard_id_(options.shard_id),
+      proposer_(context.generate_id()),
+      members_(context, shard_id_, std::move(options.seeds)),
+      feed_(context, shard_id_, members_),
+      is_eligible_(options.is_eligible),
+      election_rank_(options.election_rank),
+      open_time_(context.get_environment().get_time()) {}
+
+Session::~Session() {
+  if (leadership_) {
+    leadership_->release({});
+  } else if (candidacy_) {
+    candidacy_->release_promises();
+  }
+  owner_.remove_session(*this);
+}
+
+void Session::handle_message(ConnectionId connection, const Message& message) {
+  request_poll();
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to stand");
+  is_interrupted_ = false;
+  std::visit(
+      Overloaded{
+          [&](const AppendResult& body) { handle_append_result(connection, body); },
+          [&](const FeedData& body) { handle_feed_data(connection, body, message.payload); },
+          [&](const LogStatus& body) { members_.record_status(connection, body); },
+          [&](const PrepareResult& body) { handle_prepare_result(connection, body); },
+          [&](const ReadResult& body) { handle_read_result(connection, body, message.payload); },
+          [](const auto&) {},
+      },
+      message.body);
+}
+
+void Session::handle_connection_change(ConnectionId connection) {
+  members_.invalidate_status(connection);
+  if (feed_.is_source(connection)) feed_.stop();
+  if (replicator_ != nullptr) replicator_->handle_connection_change(connection);
+  request_poll();
+}
+
+void Session::request_poll() {
+  if (!std::exchange(is_poll_scheduled_, true)) owner_.schedule_poll(*this);
+}
+
+MonotonicTime Session::poll(MonotonicTime now) {
+  is_poll_scheduled_ = false;
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to stand");
+  is_interrupted_ = false;
+  if (now >= next_watch_time_) [[unlikely]] {
+    next_watch_time_ = get_next_tick(now, kWatchInterval);
+    members_.schedule_watches();
+    if (replicator_ != nullptr) replicator_->forget_announcements();
+  }
+  if (members_.update()) [[unlikely]] {
+    is_status_stale_ = true;
+    next_review_time_ = {};
+    if (leadership_) leadership_->handle_members_changed();
+  }
+  if (is_status_stale_) [[unlikely]] update_status();
+
+  const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
+  members_.send_watches(
+      [this](ConnectionId connection) { return feed_.make_watch(connection, applied_); });
+  return std::min(deadline, next_watch_time_);
+}
+
+Lsn Session::get_last_lsn() const {
+  return is_leader() ? replicator_->get_buffer().get_last_lsn() : applied_.lsn;
+}
+
+Epoch Session::get_epoch() const {
+  return is_leader() ? replicator_->get_epoch() : std::max(status_.leader_epoch, applied_.epoch);
+}
+
+Lsn Session::append(std::string_view record) {
+  KEELKV_CHECK(is_leader() && record.size() <= kMaxRecordBytes,
+               "append of {} bytes to shard {} with is_leader {}", record.size(), shard_id_,
+               is_leader());
+  request_poll();
+  return replicator_->append(record);
+}
+
+Position Session::seal_entry() {
+  if (!is_leader()) return applied_;
+  replicator_->seal_entry();
+  return replicator_->get_buffer().get_sealed_end();
+}
+
+std::uint64_t Session::get_backlog_bytes() const {
+  return is_leader() ? replicator_->get_backlog_bytes() : 0;
+}
+
+bool Session::is_backlog_full() const {
+  return get_backlog_bytes() >= context_.get_options().max_backlog_bytes;
+}
+
+MonotonicTime Session::get_confirmed_until() const {
+  return is_leader() ? leadership_->get_lease().get_confirmed_until() : MonotonicTime::min();
+}
+
+bool Session::has_quorum(MonotonicTime now) const {
+  return is_leader() && now - leadership_->get_lease().get_majority_contact_time() <
+                            context_.get_options().lease_duration;
+}
+
+void Session::request_confirmation() {
+  if (!is_leader()) return;
+  leadership_->request_confirmation();
+  request_poll();
+}
+
+void Session::release_leadership(std::string successor_name) {
+  if (!is_leader() || handover_) return;
+  handover_ = {std::move(successor_name),
+               context_.get_environment().get_time() + context_.get_options().lease_duration};
+  request_poll();
+}
+
+void Session::stand_now() {
+  priority_end_ = context_.get_environment().get_time() + kPriorityDuration;
+  request_review();
+}
+
+void Session::set_eligible(bool is_eligible) {
+  if (std::exchange(is_eligible_, is_eligible) == is_eligible) return;
+  if (!is_eligible && role_ != Role::kFollower) interrupt();
+  request_review();
+}
+
+void Session::set_election_rank(std::uint32_t election_rank) {
+  if (std::exchange(election_rank_, election_rank) != election_rank) request_review();
+}
+
+void Session::set_seeds(std::vector<NodeAddress> seeds) {
+  members_.set_seeds(std::move(seeds));
+  request_poll();
+}
+
+void Session::pause_feed() {
+  is_paused_ = true;
+  interrupt();
+}
+
+void Session::resume_feed() {
+  is_paused_ = false;
+  request_review();
+}
+
+void Session::restart_from(Position position) {
+  KEELKV_CHECK(!is_leader(), "restart_from on the leader of shard {}", shard_id_);
+  applied_ = position;
+  is_waiting_for_snapshot_ = false;
+  is_caught_up_ = false;
+  is_status_stale_ = true;
+  // Loading a snapshot does not use up the time that force_recover() granted.
+  if (force_end_ == MonotonicTime::max()) force_recover();
+  interrupt();
+}
+
+void Session::replace_member(NodeAddress node) {
+  if (!is_leader()) return;
+  leadership_->replace_member(std::move(node));
+  request_poll();
+}
+
+void Session::force_recover() {
+  force_end_ = context_.get_environment().get_time() + kForceDuration;
+  request_review();
+}
+
+void Session::update_status() {
+  is_status_stale_ = false;
+  SessionStatus status = members_.summarize();
+  if (is_leader()) {
+    status.leader_epoch = replicator_->get_epoch();
+    status.leader_name = context_.get_options().node_name;
+    status.has_live_leader = true;
+  } else {
+    if (status.leader_epoch < status_.leader_epoch) {
+      status.leader_epoch = status_.leader_epoch;
+      status.leader_name = status_.leader_name;
+      status.has_live_leader = false;
+    }
+    if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
+  }
+  status.is_caught_up = is_caught_up_;
+  if (status == status_) return;
+  status_ = std::move(status);
+  listener_.handle_status_changed();
+}
+
+void Session::request_review() {
+  next_review_time_ = {};
+  request_poll();
+}
+
+}  // namespace keelkv::log

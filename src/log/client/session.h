@@ -1,0 +1,139 @@
+// The implementation of LogSession: the transitions between its roles.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "log/client/candidacy.h"
+#include "log/client/feed_reader.h"
+#include "log/client/leadership.h"
+#include "log/client/log_session.h"
+#include "log/client/member_tracker.h"
+
+namespace keelkv::log {
+
+class Session;
+
+// Implemented by the LogClient.
+class SessionOwner {
+ public:
+  virtual ~SessionOwner() = default;
+  virtual void schedule_poll(Session& session) = 0;
+  virtual void remove_session(Session& session) = 0;
+};
+
+class Session final : public LogSession {
+ public:
+  Session(ClientContext& context, SessionOwner& owner, SessionOptions options,
+          SessionListener& listener);
+  ~Session() override;
+
+  ShardId get_shard_id() const { return shard_id_; }
+  void handle_message(ConnectionId connection, const Message& message);
+  void handle_connection_change(ConnectionId connection);
+  void request_poll();
+  // Returns when to call it again.
+  MonotonicTime poll(MonotonicTime now);
+
+  bool is_leader() const override { return role_ == Role::kLeader; }
+  Position get_commit_position() const override { return applied_; }
+  Lsn get_last_lsn() const override;
+  Epoch get_epoch() const override;
+  const SessionStatus& get_status() const override { return status_; }
+  Lsn append(std::string_view record) override;
+  Position seal_entry() override;
+  std::uint64_t get_backlog_bytes() const override;
+  bool is_backlog_full() const override;
+  MonotonicTime get_confirmed_until() const override;
+  bool has_quorum(MonotonicTime now) const override;
+  void request_confirmation() override;
+  void release_leadership(std::string successor_name) override;
+  void stand_now() override;
+  void set_eligible(bool is_eligible) override;
+  void set_election_rank(std::uint32_t election_rank) override;
+  void set_seeds(std::vector<NodeAddress> seeds) override;
+  void pause_feed() override;
+  void resume_feed() override;
+  void restart_from(Position position) override;
+  void replace_member(NodeAddress node) override;
+  void force_recover() override;
+
+ private:
+  enum class Role : std::uint8_t {
+    kFollower,
+    kCandidate,  // Waits for promises.
+    kAdopting,   // Has won, and reads the rest of the adopted log from the donor.
+    kStarting,   // Waits for its epoch record to commit.
+    kLeader,
+  };
+
+  struct Handover {
+    std::string successor_name;
+    MonotonicTime deadline;
+  };
+
+  // session_follower.cc
+  MonotonicTime poll_follower(MonotonicTime now);
+  void handle_feed_data(ConnectionId connection, const FeedData& data, std::string_view entries);
+  bool apply_entry(const EntryView& entry);
+  void require_snapshot(bool has_diverged);
+  bool can_stand() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
+  MonotonicTime consider_election(MonotonicTime now);
+  Duration get_election_delay() const;
+  void interrupt();
+
+  // session_proposer.cc
+  MonotonicTime poll_proposer(MonotonicTime now);
+  void handle_prepare_result(ConnectionId connection, const PrepareResult& result);
+  void handle_read_result(ConnectionId connection, const ReadResult& result,
+                          std::string_view entries);
+  void handle_append_result(ConnectionId connection, const AppendResult& result);
+  void continue_adoption(MonotonicTime now);
+  void start_serving();
+  void become_follower(std::string_view reason, const std::string& successor_name = {});
+
+  void update_status();
+  void request_review();
+
+  ClientContext& context_;
+  SessionOwner& owner_;
+  SessionListener& listener_;
+  const ShardId shard_id_;
+  const ProposerId proposer_;
+  MemberTracker members_;
+  FeedReader feed_;
+  SessionStatus status_;
+  Role role_ = Role::kFollower;
+  Position applied_;
+  bool is_poll_scheduled_ = false;
+  bool is_status_stale_ = false;
+  MonotonicTime next_watch_time_;
+  MonotonicTime next_review_time_;  // When a follower next checks its feed and the lease.
+
+  bool is_eligible_;
+  std::uint32_t election_rank_;
+  bool is_paused_ = false;
+  bool is_waiting_for_snapshot_ = false;
+  bool is_caught_up_ = false;
+  // The copy's state or eligibility has changed, which ends a batch of entries and a candidacy.
+  bool is_interrupted_ = false;
+
+  const MonotonicTime open_time_;
+  MonotonicTime vacancy_time_ = MonotonicTime::max();  // Since when an election has been possible.
+  MonotonicTime backoff_end_;
+  MonotonicTime priority_end_;  // Of stand_now().
+  MonotonicTime force_end_;     // Of force_recover().
+  int failed_election_count_ = 0;
+  Epoch last_used_epoch_ = 0;
+  std::vector<Epoch> own_epochs_;  // Of the last leadership that served.
+
+  std::optional<Candidacy> candidacy_;  // In kCandidate and kAdopting.
+  MonotonicTime candidacy_deadline_;
+  std::unique_ptr<Replicator> adopted_entries_;  // In kAdopting, from the first uncommitted entry.
+  std::optional<Leadership> leadership_;         // From kAdopting on.
+  Replicator* replicator_ = nullptr;             // From kStarting on.
+  std::optional<Handover> handover_;
+};
+
+}  // namespace keelkv::log

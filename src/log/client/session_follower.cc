@@ -1,0 +1,143 @@
+// The part of Session that follows the log and decides when to stand.
+#include <algorithm>
+
+#include "base/injection.h"
+#include "log/client/session.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kLagReviewInterval = 50ms;
+constexpr Duration kPromiseTimeout = 500ms;
+// Enough for the previous rank's promises to become visible: two round trips and a sync.
+constexpr Duration kRankDelay = 15ms;
+constexpr std::uint32_t kMaxRank = 8;
+constexpr Duration kSuccessorDelay = 150ms;
+// When a cluster starts, its data nodes do not start at the same moment.
+constexpr Duration kStartupRankDelay = 250ms;
+constexpr Duration kNewLogRankDelay = 1s;
+// A follower that lags stands once its feed has delivered nothing for this long.
+constexpr Duration kFeedWaitTimeout = 100ms;
+
+}  // namespace
+
+MonotonicTime Session::poll_follower(MonotonicTime now) {
+  if (now < next_review_time_) [[likely]] return next_review_time_;
+  next_review_time_ = MonotonicTime::max();
+  if (is_paused_ || is_waiting_for_snapshot_) return next_review_time_;
+
+  // Loading a snapshot is faster than replaying the entries that it covers.
+  const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;
+  if (prefers_snapshot || !feed_.update_source(applied_, now)) {
+    require_snapshot(false);
+    return next_review_time_;
+  }
+  if (applied_.lsn < status_.known_commit_lsn) next_review_time_ = now + kLagReviewInterval;
+  next_review_time_ = std::min(next_review_time_, consider_election(now));
+  return next_review_time_;
+}
+
+void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
+                               std::string_view entries) {
+  if (!feed_.accept_data(connection, data, applied_.lsn)) {
+    if (!feed_.is_source(connection)) request_review();
+    return;
+  }
+  const MonotonicTime now = context_.get_environment().get_time();
+  if (data.state == FeedState::kDiverged) return require_snapshot(true);
+  bool has_failed = data.state == FeedState::kTrimmed || data.state == FeedState::kUnreadable;
+
+  const std::size_t payload_bytes = entries.size();
+  while (!entries.empty() && !has_failed) {
+    const std::optional<EntryView> entry = take_verified_entry(entries);
+    has_failed = !entry || entry->header.first_lsn != applied_.lsn + 1;
+    if (!has_failed && !apply_entry(*entry)) return;
+  }
+  if (has_failed) {
+    // The member's next status shows whether it has trimmed. Until then the others are tried.
+    feed_.avoid_source(now);
+    members_.invalidate_status(connection);
+    return;
+  }
+  feed_.consume_data(data, payload_bytes, now);
+  if (data.state != FeedState::kCurrent) return;
+  if (!is_caught_up_ && applied_.lsn >= status_.known_commit_lsn) {
+    is_caught_up_ = is_status_stale_ = true;
+  }
+  if (vacancy_time_ != MonotonicTime::max()) request_review();
+}
+
+// Returns false if the listener has paused or restarted the feed.
+bool Session::apply_entry(const EntryView& entry) {
+  applied_ = entry.get_end();
+  listener_.apply_entry(entry, std::ranges::binary_search(own_epochs_, entry.header.epoch));
+  return !is_interrupted_;
+}
+
+void Session::require_snapshot(bool has_diverged) {
+  reach_injection_point(has_diverged ? "log_copy_diverged" : "log_snapshot_required");
+  feed_.stop();
+  is_waiting_for_snapshot_ = true;
+  is_caught_up_ = false;
+  if (force_end_ > context_.get_environment().get_time()) force_end_ = MonotonicTime::max();
+  members_.update();
+  update_status();
+  request_review();
+  listener_.handle_snapshot_required(has_diverged);
+}
+
+// Stands if it is this copy's turn. Otherwise returns when that will be.
+MonotonicTime Session::consider_election(MonotonicTime now) {
+  std::optional<Election> election;
+  if (can_stand() && members_.get_membership()) {
+    election = Election::plan({.proposer = proposer_,
+                               .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
+                               .membership = *members_.get_membership(),
+                               .reports = members_.get_reports(),
+                               .may_force = now < force_end_});
+  }
+  if (!election) {
+    if (status_.has_live_leader) failed_election_count_ = 0;
+    vacancy_time_ = MonotonicTime::max();
+    return vacancy_time_;
+  }
+  vacancy_time_ = std::min(vacancy_time_, now);
+
+  MonotonicTime stand_time = backoff_end_;
+  if (now >= priority_end_) {
+    const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
+    stand_time = std::max({stand_time, vacancy_time_ + get_election_delay(),
+                           open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
+  }
+  if (applied_.lsn < status_.known_commit_lsn) {
+    stand_time = std::max(stand_time, feed_.get_progress_time() + kFeedWaitTimeout);
+  }
+  if (now < stand_time) return stand_time;
+
+  feed_.stop();
+  role_ = Role::kCandidate;
+  vacancy_time_ = MonotonicTime::max();
+  last_used_epoch_ = election->get_epoch();
+  candidacy_.emplace(context_, shard_id_, *std::move(election), now);
+  candidacy_deadline_ = now + kPromiseTimeout;
+  return candidacy_deadline_;
+}
+
+Duration Session::get_election_delay() const {
+  const Duration rank_delay = std::min(election_rank_, kMaxRank) * kRankDelay;
+  for (const LogStatus* status : members_.get_reports()) {
+    if (status == nullptr || status->successor_name.empty()) continue;
+    if (status->successor_name == context_.get_options().node_name) return {};
+    return kSuccessorDelay + rank_delay;
+  }
+  return rank_delay;
+}
+
+void Session::interrupt() {
+  if (is_leader()) return;
+  is_interrupted_ = true;
+  feed_.stop();
+  request_review();
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,294 @@
+#include "log/protocol/acceptor.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/codec.h"
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr char kStateFormatVersion = 1;
+
+std::string encode_state(const AcceptorState& state) { return kStateFormatVersion + encode(state); }
+
+Result<AcceptorState> decode_state(ShardId shard_id, std::string_view bytes) {
+  if (!bytes.starts_with(kStateFormatVersion)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the acceptor state of shard {} is not of format version {}", shard_id,
+                      int{kStateFormatVersion});
+  }
+  return decode<AcceptorState>(bytes.substr(1));
+}
+
+}  // namespace
+
+Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, Duration lease_duration,
+                   LogStorage& storage)
+    : shard_id_(shard_id),
+      node_name_(node_name),
+      lease_duration_(lease_duration),
+      storage_(storage) {}
+
+Status Acceptor::load(MonotonicTime now) {
+  log_ = storage_.find_log(shard_id_);
+  KEELKV_ASSIGN_OR_RETURN(state_, decode_state(shard_id_, log_->get_state()));
+  if (storage_.is_damaged()) {
+    AcceptorState state = state_;
+    state.is_damaged = true;
+    write_state(state);
+  }
+  commit_lsn_ = std::clamp(log_->get_commit_hint(), log_->get_start().lsn, log_->get_end().lsn);
+  tenure_start_epoch_ = state_.promised_epoch;
+  // The previous process may have granted a lease just before it stopped.
+  if (state_.promised_epoch > 0) extend_lease(now);
+  return {};
+}
+
+LogStatus Acceptor::get_status(MonotonicTime now) const {
+  LogStatus status;
+  status.incarnation = storage_.get_incarnation();
+  if (log_ == nullptr) return status;
+  status.exists = true;
+  status.state = state_;
+  status.start = log_->get_start();
+  status.end = log_->get_end();
+  status.snapshot = log_->get_snapshot_position();
+  status.commit_lsn = commit_lsn_;
+  status.size_bytes = log_->get_size_bytes();
+  status.is_leased = now < lease_expiry_;
+  status.leader_epoch = leader_epoch_;
+  status.leader_name = leader_name_;
+  status.successor_name = successor_name_;
+  return status;
+}
+
+bool Acceptor::is_voting() const {
+  if (state_.is_damaged || state_.voting_incarnation != storage_.get_incarnation()) return false;
+  const Member* member = find_own_member(state_.membership);
+  return member != nullptr && member->generation == state_.voting_generation;
+}
+
+bool Acceptor::contains(Position position) const {
+  return position.lsn >= log_->get_start().lsn && position.lsn <= log_->get_end().lsn &&
+         log_->get_epoch_at(position.lsn) == position.epoch;
+}
+
+void Acceptor::create_log(const Membership& membership) {
+  if (log_ != nullptr || !find_member_index(membership, node_name_)) return;
+  // A node that has rebooted since the first attempt to create the log starts as recovering.
+  const Member* member = find_own_member(membership);
+  write_state({.membership = membership, .voting_incarnation = member ? member->incarnation : 0});
+}
+
+void Acceptor::delete_log(const DeleteLog& request) {
+  if (log_ == nullptr) return;
+  if (request.replacement) {
+    const std::optional<std::size_t> index = find_member_index(state_.membership, node_name_);
+    if (!index || !supersedes(*request.replacement, state_.membership[*index])) return;
+  }
+  discard_log();
+}
+
+bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
+  const Member* member = find_own_member(prepare.proposed_membership);
+  if (member == nullptr) return false;
+  const bool is_same_proposer = prepare.proposer == state_.promised_proposer;
+  if (prepare.epoch <= state_.promised_epoch) {
+    return prepare.epoch == state_.promised_epoch && is_same_proposer;
+  }
+  if (now < lease_expiry_ && !is_same_proposer) {
+    reach_injection_point("log_prepare_refused_by_lease");
+    return false;
+  }
+  // The proposer may be counting the promise of an incarnation that has been replaced.
+  if (has_newer_member(state_.membership, prepare.known_membership) &&
+      !reach_injection_point("bug_count_superseded_incarnation")) {
+    reach_injection_point("log_prepare_refused_by_membership");
+    return false;
+  }
+  record_promise(prepare.epoch, prepare.proposer, prepare.proposed_membership,
+                 member->discard_epoch);
+  extend_lease(now);
+  return true;
+}
+
+bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
+  const Member* member = find_own_member(lead.membership);
+  const bool is_learner = lead.learner == storage_.get_incarnation();
+  if (lead.epoch < state_.promised_epoch || (member == nullptr && !is_learner)) return false;
+
+  if (lead.epoch != get_accepted_epoch()) {
+    // A learner's data may stem from an earlier membership, and has no known relation to this log.
+    const bool must_discard = member == nullptr ? lead.epoch != state_.promised_epoch
+                                                : member->discard_epoch > state_.discard_epoch;
+    if (must_discard && log_ != nullptr) {
+      reach_injection_point("log_discarded_by_leader");
+      discard_log();
+    }
+    const Epoch discard_epoch = member ? member->discard_epoch : lead.epoch;
+    record_promise(lead.epoch, lead.proposer, lead.membership, discard_epoch);
+    leader_epoch_ = lead.epoch;
+    leader_name_ = lead.leader_name;
+    leader_commit_lsn_ = 0;
+    catch_up_lsn_ = 0;
+    matched_lsn_ = log_->get_end().epoch == lead.epoch ? log_->get_end().lsn : commit_lsn_;
+    extend_lease(now);
+  }
+  leader_commit_lsn_ = std::max(leader_commit_lsn_, lead.commit.lsn);
+  catch_up_lsn_ = std::max(catch_up_lsn_, lead.base.lsn);
+  match_position(lead.base);
+  match_position(lead.commit);
+  apply_match_progress();
+  return true;
+}
+
+bool Acceptor::append(const Append& request, std::string_view entries) {
+  if (request.epoch == 0 || request.epoch != get_accepted_epoch()) return false;
+  leader_commit_lsn_ = std::max(leader_commit_lsn_, request.commit_lsn);
+  match_position(request.previous);
+  bool is_accepted = request.previous.lsn <= matched_lsn_;
+  if (is_accepted && !entries.empty()) {
+    // An election must succeed on a full disk, or the shard could never snapshot and trim.
+    const bool has_room =
+        storage_.can_append(entries.size()) || log_->get_epoch_at(matched_lsn_) < request.epoch;
+    is_accepted = has_room && store_entries(entries, std::numeric_limits<Lsn>::max());
+  }
+  apply_match_progress();
+  return is_accepted;
+}
+
+bool Acceptor::append_from_peer(std::string_view entries) {
+  if (!storage_.can_append(entries.size())) return false;
+  const bool is_accepted = store_entries(entries, get_catch_up_lsn());
+  apply_match_progress();
+  return is_accepted;
+}
+
+void Acceptor::install_snapshot() {
+  if (matched_lsn_ >= get_catch_up_lsn()) return;
+  // A snapshot beyond this leader's commit LSN may belong to a later leader's log.
+  const Position snapshot = log_->get_snapshot_position();
+  if (snapshot.lsn <= matched_lsn_ || snapshot.lsn > leader_commit_lsn_) return;
+  if (!contains(snapshot)) {
+    reach_injection_point("log_reset_to_snapshot");
+    log_->reset(snapshot);
+  }
+  matched_lsn_ = snapshot.lsn;
+  apply_match_progress();
+}
+
+std::optional<LeaseClaim> Acceptor::renew_lease(LeaseClaim claim, MonotonicTime now) {
+  // A leader that raises its own epoch still claims the old one, which is only valid if no other
+  // proposer had a promise in between.
+  if (claim.proposer != state_.promised_proposer || claim.epoch < tenure_start_epoch_ ||
+      claim.epoch > state_.promised_epoch || claim.epoch <= released_epoch_) {
+    return std::nullopt;
+  }
+  if (claim.is_binding) extend_lease(now);
+  claim.is_binding = claim.is_binding && is_voting();
+  return claim;
+}
+
+bool Acceptor::release_lease(const Release& release) {
+  if (release.proposer != state_.promised_proposer || release.epoch < state_.promised_epoch) {
+    return false;
+  }
+  released_epoch_ = std::max(released_epoch_, release.epoch);
+  lease_expiry_ = MonotonicTime::min();
+  successor_name_ = release.successor_name;
+  return true;
+}
+
+const Member* Acceptor::find_own_member(const Membership& membership) const {
+  const auto member =
+      std::ranges::find(membership, storage_.get_incarnation(), &Member::incarnation);
+  return member == membership.end() ? nullptr : &*member;
+}
+
+void Acceptor::write_state(const AcceptorState& state) {
+  if (log_ == nullptr) {
+    log_ = &storage_.create_log(shard_id_, encode_state(state));
+  } else if (state != state_) {
+    log_->write_state(encode_state(state));
+  }
+  state_ = state;
+}
+
+void Acceptor::discard_log() {
+  storage_.delete_log(shard_id_);
+  log_ = nullptr;
+  ++deletion_count_;
+  state_ = {};
+  commit_lsn_ = 0;
+  matched_lsn_ = 0;
+  leader_epoch_ = 0;
+  lease_expiry_ = MonotonicTime::min();
+}
+
+void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
+                              Epoch discard_epoch) {
+  if (proposer != state_.promised_proposer) {
+    tenure_start_epoch_ = epoch;
+    released_epoch_ = 0;
+  }
+  successor_name_.clear();
+  AcceptorState state = state_;
+  state.promised_epoch = epoch;
+  state.promised_proposer = proposer;
+  state.membership = membership;
+  if (log_ == nullptr) {
+    state.is_damaged = true;
+    state.discard_epoch = discard_epoch;
+  }
+  write_state(state);
+}
+
+void Acceptor::extend_lease(MonotonicTime now) {
+  if (state_.promised_epoch > released_epoch_) lease_expiry_ = now + lease_duration_;
+}
+
+void Acceptor::match_position(Position position) {
+  if (position.lsn > matched_lsn_ && contains(position)) matched_lsn_ = position.lsn;
+}
+
+// Stores the entries, which belong to the leader's log, that continue the matched prefix.
+bool Acceptor::store_entries(std::string_view entries, Lsn max_lsn) {
+  while (!entries.empty() && matched_lsn_ < max_lsn) {
+    const std::optional<EntryView> entry = take_verified_entry(entries);
+    if (!entry || entry->header.epoch > leader_epoch_) return false;
+    if (entry->get_last_lsn() <= matched_lsn_) continue;
+    if (entry->header.first_lsn != matched_lsn_ + 1) return false;
+
+    if (matched_lsn_ == log_->get_end().lsn) {
+      log_->append(*entry);
+    } else if (!contains(entry->get_end())) {
+      reach_injection_point("log_truncated_at_epoch_mismatch");
+      log_->truncate_after(matched_lsn_);
+      log_->append(*entry);
+    }
+    matched_lsn_ = entry->get_last_lsn();
+  }
+  return true;
+}
+
+void Acceptor::apply_match_progress() {
+  const Lsn commit_lsn = std::min(leader_commit_lsn_, matched_lsn_);
+  if (commit_lsn > commit_lsn_) {
+    commit_lsn_ = commit_lsn;
+    log_->set_commit_hint(commit_lsn);
+  }
+  // With the leader's epoch record, the log holds all that an earlier incarnation acknowledged.
+  if (is_voting() || log_->get_epoch_at(matched_lsn_) != leader_epoch_) return;
+  const Member* member = find_own_member(state_.membership);
+  if (member == nullptr) return;
+  reach_injection_point("log_member_recovered");
+  AcceptorState state = state_;
+  state.voting_incarnation = member->incarnation;
+  state.voting_generation = member->generation;
+  state.is_damaged = false;
+  write_state(state);
+}
+
+}  // namespace keelkv::log

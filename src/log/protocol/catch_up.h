@@ -1,0 +1,49 @@
+// Copies committed entries from peers into the logs that lag behind what their leader can send.
+// The logs take turns, within one limit on concurrent reads and one on bytes per second.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "log/protocol/hosted_log.h"
+
+namespace keelkv::log {
+
+class CatchUp {
+ public:
+  explicit CatchUp(ServiceContext& context) : context_(context) {}
+
+  // Does nothing if `log` is already catching up.
+  void add_log(std::shared_ptr<HostedLog> log);
+
+  void handle_connected(ConnectionId connection) { open_connections_.insert(connection); }
+  void handle_disconnected(ConnectionId connection) { open_connections_.erase(connection); }
+  void handle_read_result(ShardId shard_id, const ReadResult& result, std::string_view entries);
+
+  // Starts reads, and returns when to call it again. Appends to `changed_logs` each log that it
+  // advanced by installing a snapshot.
+  MonotonicTime poll(MonotonicTime now, std::vector<std::shared_ptr<HostedLog>>& changed_logs);
+
+ private:
+  struct Task {
+    std::shared_ptr<HostedLog> log;
+    std::size_t peer_index = 0;
+    bool is_reading = false;
+    MonotonicTime deadline;  // Of the read, or of the delay before the next one.
+    std::size_t failure_count = 0;
+  };
+
+  void start_read(Task& task, MonotonicTime now);
+  void finish_read(Task& task);
+  void retry_with_next_peer(Task& task, MonotonicTime now);
+
+  ServiceContext& context_;
+  std::map<ShardId, Task> tasks_;
+  std::set<ConnectionId> open_connections_;
+  std::size_t read_count_ = 0;
+  MonotonicTime rate_limit_time_;  // The bytes received so far are paid for at this time.
+  MonotonicTime next_poll_time_ = MonotonicTime::max();
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,230 @@
+#include "log/protocol/hosted_log.h"
+
+#include <limits>
+
+#include "base/injection.h"
+#include "base/overloaded.h"
+
+namespace keelkv::log {
+namespace {
+
+// The receiver verifies and copies this much without interruption, in about half a millisecond.
+constexpr std::size_t kMaxReadBytes = 1 * kMiB;
+
+}  // namespace
+
+HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
+    : context_(context),
+      shard_id_(shard_id),
+      acceptor_(shard_id, context.options.node_name, context.options.lease_duration,
+                context.storage) {}
+
+void HostedLog::handle_message(ConnectionId connection, const Message& message) {
+  std::visit(Overloaded{
+                 [&](const Append& body) { handle_append(connection, body, message.payload); },
+                 [&](const Lead& body) { handle_lead(connection, body); },
+                 [&](const Prepare& body) { handle_prepare(connection, body); },
+                 [&](const Release& body) { is_status_due_ |= acceptor_.release_lease(body); },
+                 [&](const Watch& body) { handle_watch(connection, body); },
+                 [&](const Unwatch&) { remove_watcher(connection); },
+                 [&](const FeedCredit& body) { handle_feed_credit(connection, body); },
+                 [&](const ReadRequest& body) { handle_read(connection, body); },
+                 [&](const StatusRequest& body) {
+                   context_.sender.send(connection, shard_id_,
+                                        StatusResult{body.request_id, make_status()});
+                 },
+                 [&](const CreateLog& body) {
+                   acceptor_.create_log(body.membership);
+                   schedule_status();
+                 },
+                 [&](const DeleteLog& body) {
+                   acceptor_.delete_log(body);
+                   schedule_status();
+                 },
+                 [&](const auto&) { ++context_.counters.malformed_message_count; },
+             },
+             message.body);
+}
+
+void HostedLog::remove_watcher(ConnectionId connection) {
+  std::erase_if(watchers_, [&](const Watcher& watcher) { return watcher.connection == connection; });
+}
+
+void HostedLog::schedule_acknowledgement() {
+  if (acknowledged_epoch_ != acceptor_.get_accepted_epoch()) {
+    acknowledged_epoch_ = acceptor_.get_accepted_epoch();
+    unsynced_matches_.clear();
+    scheduled_lsn_ = 0;
+    durable_lsn_ = 0;
+  }
+  if (acknowledged_epoch_ == 0 || acceptor_.get_matched_lsn() <= scheduled_lsn_) return;
+  scheduled_lsn_ = acceptor_.get_matched_lsn();
+  const bool skips_sync = reach_injection_point("bug_acknowledge_before_sync");
+  unsynced_matches_.push_back(
+      {skips_sync ? 0 : context_.storage.get_write_sequence(), scheduled_lsn_});
+}
+
+void HostedLog::send_synced_replies() {
+  const std::uint64_t synced_sequence = context_.storage.get_synced_sequence();
+  if (unsynced_promise_ && unsynced_promise_->write_sequence <= synced_sequence) {
+    const auto [sequence, connection, epoch] = *std::exchange(unsynced_promise_, std::nullopt);
+    const bool is_promised = acceptor_.get_state().promised_epoch == epoch;
+    context_.sender.send(connection, shard_id_, PrepareResult{epoch, is_promised, make_status()});
+  }
+  const Lsn previous_durable_lsn = durable_lsn_;
+  while (!unsynced_matches_.empty() &&
+         unsynced_matches_.front().write_sequence <= synced_sequence) {
+    durable_lsn_ = unsynced_matches_.front().matched_lsn;
+    unsynced_matches_.pop_front();
+  }
+  if (durable_lsn_ != previous_durable_lsn &&
+      acknowledged_epoch_ == acceptor_.get_accepted_epoch()) {
+    send_append_result(AppendOutcome::kAcknowledged);
+  }
+}
+
+void HostedLog::send_feeds() {
+  fed_commit_lsn_ = acceptor_.get_commit_lsn();
+  for (const Watcher& watcher : watchers_) {
+    if (watcher.feed) send_feed(*watcher.feed);
+  }
+}
+
+void HostedLog::send_status_if_changed(MonotonicTime now) {
+  const bool is_leased = now < acceptor_.get_lease_expiry();
+  const bool is_voting = acceptor_.is_voting();
+  if (!is_status_due_ && is_leased == is_reported_leased_ && is_voting == is_reported_voting_) {
+    return;
+  }
+  is_status_due_ = false;
+  is_reported_leased_ = is_leased;
+  is_reported_voting_ = is_voting;
+  if (watchers_.empty()) return;
+  send_feeds();  // A follower that learns of a vacancy is then current, and can stand at once.
+  LogStatus status = make_status();
+  status.is_leased = is_leased;
+  const MessageBody body = std::move(status);
+  for (const Watcher& watcher : watchers_) context_.sender.send(watcher.connection, shard_id_, body);
+}
+
+void HostedLog::handle_append(ConnectionId connection, const Append& request,
+                              std::string_view entries) {
+  if (acceptor_.append(request, entries)) [[likely]] {
+    context_.counters.appended_entry_count += entries.empty() ? 0 : 1;
+    context_.counters.appended_bytes += entries.size();
+  } else {
+    ++context_.counters.rejected_append_count;
+    context_.sender.send(
+        connection, shard_id_,
+        AppendResult{request.epoch, context_.storage.get_incarnation(), AppendOutcome::kRejected});
+  }
+  schedule_acknowledgement();
+}
+
+void HostedLog::handle_lead(ConnectionId connection, const Lead& lead) {
+  const bool is_new_epoch = lead.epoch != acceptor_.get_accepted_epoch();
+  if (!acceptor_.accept_leader(lead, context_.environment.get_time())) {
+    context_.sender.send(connection, shard_id_, make_status());
+    return;
+  }
+  is_status_due_ |= is_new_epoch;
+  leader_connection_ = connection;
+  // A promise of this epoch to a candidate that lost must not be reported any more.
+  if (is_new_epoch) unsynced_promise_.reset();
+  schedule_acknowledgement();
+  send_append_result(AppendOutcome::kLeadAccepted);
+}
+
+void HostedLog::handle_prepare(ConnectionId connection, const Prepare& prepare) {
+  if (!acceptor_.promise(prepare, context_.environment.get_time())) {
+    context_.sender.send(connection, shard_id_, PrepareResult{prepare.epoch, false, make_status()});
+    return;
+  }
+  ++context_.counters.promise_count;
+  unsynced_promise_ = {context_.storage.get_write_sequence(), connection, prepare.epoch};
+  schedule_status();
+}
+
+void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
+  auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
+  if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
+  std::shared_ptr<FeedSender>& feed = watcher->feed;
+  if (watch.feed_id == 0) {
+    feed.reset();
+  } else if (feed && feed->get_feed_id() == watch.feed_id) {
+    feed->raise_byte_limit(watch.byte_limit);
+  } else {
+    feed = std::make_shared<FeedSender>(context_, acceptor_, shard_id_, connection, watch);
+  }
+  context_.sender.send(connection, shard_id_, make_status());
+  if (feed) send_feed(*feed);
+}
+
+void HostedLog::handle_feed_credit(ConnectionId connection, const FeedCredit& credit) {
+  const auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
+  if (watcher == watchers_.end() || !watcher->feed) return;
+  if (watcher->feed->get_feed_id() != credit.feed_id) return;
+  watcher->feed->raise_byte_limit(credit.byte_limit);
+  send_feed(*watcher->feed);
+}
+
+void HostedLog::handle_read(ConnectionId connection, const ReadRequest& request) {
+  const auto send_result = [connection, request](HostedLog& log, ReadOutcome outcome,
+                                                 std::string_view entries) {
+    log.context_.sender.send(connection, log.shard_id_,
+                             ReadResult{request.epoch, request.previous.lsn, outcome}, entries);
+  };
+  if (const ReadOutcome outcome = check_read(request); outcome != ReadOutcome::kSucceeded) {
+    return send_result(*this, outcome, {});
+  }
+  StoredLog& log = *acceptor_.get_log();
+  const Lsn first_lsn = request.previous.lsn + 1;
+  const Lsn last_lsn = std::min(
+      request.last_lsn, request.is_catch_up ? acceptor_.get_matched_lsn() : log.get_end().lsn);
+  if (const auto entries = log.read_cached(first_lsn, last_lsn, kMaxReadBytes); !entries.empty()) {
+    return send_result(*this, ReadOutcome::kSucceeded, entries);
+  }
+  log.read(first_lsn, last_lsn, kMaxReadBytes,
+           [weak_log = weak_from_this(), request, send_result](const Result<std::string>& entries) {
+             const std::shared_ptr<HostedLog> self = weak_log.lock();
+             if (!self) return;
+             // A later leader may have truncated the log during the read.
+             const ReadOutcome outcome = self->check_read(request);
+             if (outcome != ReadOutcome::kSucceeded) return send_result(*self, outcome, {});
+             if (!entries) return send_result(*self, ReadOutcome::kUnavailable, {});
+             send_result(*self, outcome, *entries);
+           });
+}
+
+ReadOutcome HostedLog::check_read(const ReadRequest& request) const {
+  const StoredLog* log = acceptor_.get_log();
+  const Epoch epoch =
+      request.is_catch_up ? acceptor_.get_accepted_epoch() : acceptor_.get_state().promised_epoch;
+  if (log == nullptr || epoch == 0 || request.epoch != epoch) return ReadOutcome::kUnavailable;
+  if (request.previous.lsn < log->get_start().lsn) return ReadOutcome::kTrimmed;
+  const Lsn readable_lsn = request.is_catch_up ? acceptor_.get_matched_lsn() : log->get_end().lsn;
+  if (request.previous.lsn >= std::min(readable_lsn, request.last_lsn)) {
+    return ReadOutcome::kUnavailable;
+  }
+  return acceptor_.contains(request.previous) ? ReadOutcome::kSucceeded : ReadOutcome::kDiverged;
+}
+
+void HostedLog::send_feed(FeedSender& feed) {
+  // Any value but the commit LSN makes the service call send_feeds() again.
+  if (!feed.send_entries()) fed_commit_lsn_ = std::numeric_limits<Lsn>::max();
+}
+
+void HostedLog::send_append_result(AppendOutcome outcome) {
+  context_.sender.send(leader_connection_, shard_id_,
+                       AppendResult{acknowledged_epoch_, context_.storage.get_incarnation(),
+                                    outcome, acceptor_.get_matched_lsn(), durable_lsn_});
+}
+
+LogStatus HostedLog::make_status() {
+  const MonotonicTime now = context_.environment.get_time();
+  LogStatus status = acceptor_.get_status(now);
+  status.sequence = context_.make_status_sequence(now);
+  return status;
+}
+
+}  // namespace keelkv::log

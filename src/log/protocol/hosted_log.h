@@ -1,0 +1,92 @@
+// One log on a log node: its acceptor, and the connections of its leader and its watchers.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "log/protocol/acceptor.h"
+#include "log/protocol/feed_sender.h"
+#include "log/protocol/service_context.h"
+
+namespace keelkv::log {
+
+// Owned by a shared_ptr. Handlers only record what is due; the service then calls the send_ methods
+// once per iteration, so that one acknowledgement covers all appends of a sync.
+class HostedLog : public std::enable_shared_from_this<HostedLog> {
+ public:
+  HostedLog(ServiceContext& context, ShardId shard_id);
+
+  ShardId get_shard_id() const { return shard_id_; }
+  Acceptor& get_acceptor() { return acceptor_; }
+  const Acceptor& get_acceptor() const { return acceptor_; }
+  bool is_unused() const { return acceptor_.get_log() == nullptr && watchers_.empty(); }
+  bool is_behind() const { return acceptor_.get_matched_lsn() < acceptor_.get_catch_up_lsn(); }
+
+  // Handles any message that a proposer, a follower or a lagging peer sends about one log.
+  void handle_message(ConnectionId connection, const Message& message);
+  void remove_watcher(ConnectionId connection);
+
+  // Call after the acceptor's matched LSN may have advanced.
+  void schedule_acknowledgement();
+  void schedule_status() { is_status_due_ = true; }
+
+  // Sends the promises and the acknowledgement that the synced sequence covers.
+  void send_synced_replies();
+  bool is_waiting_for_sync() const { return !unsynced_matches_.empty() || unsynced_promise_; }
+
+  bool has_unsent_commits() const { return acceptor_.get_commit_lsn() != fed_commit_lsn_; }
+  void send_feeds();
+
+  // Tells the watchers if the status has changed in a way that can start or end an election.
+  void send_status_if_changed(MonotonicTime now);
+  // When the lease that the watchers know of expires, or MonotonicTime::max().
+  MonotonicTime get_reported_lease_expiry() const {
+    return is_reported_leased_ ? acceptor_.get_lease_expiry() : MonotonicTime::max();
+  }
+
+ private:
+  struct Watcher {
+    ConnectionId connection = 0;
+    std::shared_ptr<FeedSender> feed;
+  };
+  struct UnsyncedMatch {
+    std::uint64_t write_sequence = 0;
+    Lsn matched_lsn = 0;
+  };
+  struct UnsyncedPromise {
+    std::uint64_t write_sequence = 0;
+    ConnectionId connection = 0;
+    Epoch epoch = 0;
+  };
+
+  void handle_append(ConnectionId connection, const Append& request, std::string_view entries);
+  void handle_lead(ConnectionId connection, const Lead& lead);
+  void handle_prepare(ConnectionId connection, const Prepare& prepare);
+  void handle_watch(ConnectionId connection, const Watch& watch);
+  void handle_feed_credit(ConnectionId connection, const FeedCredit& credit);
+  void handle_read(ConnectionId connection, const ReadRequest& request);
+  ReadOutcome check_read(const ReadRequest& request) const;
+  void send_feed(FeedSender& feed);
+  void send_append_result(AppendOutcome outcome);
+  LogStatus make_status();
+
+  ServiceContext& context_;
+  const ShardId shard_id_;
+  Acceptor acceptor_;
+
+  ConnectionId leader_connection_ = 0;
+  Epoch acknowledged_epoch_ = 0;  // The following three belong to this epoch.
+  std::deque<UnsyncedMatch> unsynced_matches_;
+  Lsn scheduled_lsn_ = 0;
+  Lsn durable_lsn_ = 0;
+  std::optional<UnsyncedPromise> unsynced_promise_;
+
+  std::vector<Watcher> watchers_;
+  Lsn fed_commit_lsn_ = 0;
+  bool is_status_due_ = false;
+  bool is_reported_leased_ = false;
+  bool is_reported_voting_ = false;
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,169 @@
+#include "log/protocol/log_service.h"
+
+#include <algorithm>
+#include <map>
+
+#include "log/protocol/catch_up.h"
+#include "log/protocol/hosted_log.h"
+
+namespace keelkv::log {
+namespace {
+
+class LogServiceImplementation final : public LogService {
+ public:
+  LogServiceImplementation(LogServiceOptions options, LogStorage& storage, Environment& environment)
+      : context_{std::move(options), storage, environment}, catch_up_(context_) {}
+
+  Status load_logs() {
+    const MonotonicTime now = context_.environment.get_time();
+    for (const ShardId shard_id : context_.storage.list_logs()) {
+      KEELKV_RETURN_IF_ERROR(activate_log(shard_id).log->get_acceptor().load(now));
+    }
+    // Each log's state now carries the damage, and a log that is missing counts as damaged.
+    if (context_.storage.is_damaged()) context_.storage.clear_damaged();
+    return {};
+  }
+
+  void handle_connected(ConnectionId connection) override {
+    catch_up_.handle_connected(connection);
+  }
+
+  void handle_disconnected(ConnectionId connection) override {
+    catch_up_.handle_disconnected(connection);
+    for (auto& [shard_id, slot] : slots_) {
+      slot.log->remove_watcher(connection);
+      if (slot.log->is_unused()) activate_slot(slot);
+    }
+  }
+
+  void handle_message(ConnectionId connection, std::string_view bytes) override {
+    const std::optional<Message> message = decode_message(bytes);
+    if (!message) {
+      ++context_.counters.malformed_message_count;
+    } else if (const auto* request = std::get_if<LeaseRequest>(&message->body)) {
+      renew_leases(connection, *request);
+    } else if (const auto* result = std::get_if<ReadResult>(&message->body)) {
+      activate_log(message->shard_id);
+      catch_up_.handle_read_result(message->shard_id, *result, message->payload);
+    } else {
+      const std::shared_ptr<HostedLog>& log = activate_log(message->shard_id).log;
+      log->handle_message(connection, *message);
+      if (log->is_behind()) catch_up_.add_log(log);
+    }
+  }
+
+  MonotonicTime poll() override {
+    const MonotonicTime now = context_.environment.get_time();
+    if (now >= lease_check_time_) find_expired_leases(now);
+
+    std::vector<std::shared_ptr<HostedLog>> changed_logs;
+    const MonotonicTime catch_up_time = catch_up_.poll(now, changed_logs);
+    for (const auto& log : changed_logs) activate_log(log->get_shard_id());
+
+    const bool is_feed_due = now >= next_feed_time_;
+    bool has_fed = false;
+    bool has_unsent_commits = false;
+    std::erase_if(active_slots_, [&](Slot* slot) {
+      HostedLog& log = *slot->log;
+      log.send_synced_replies();
+      log.send_status_if_changed(now);
+      lease_check_time_ = std::min(lease_check_time_, log.get_reported_lease_expiry());
+      if (is_feed_due && log.has_unsent_commits()) {
+        log.send_feeds();
+        has_fed = true;
+      }
+      has_unsent_commits |= log.has_unsent_commits();
+      if (log.is_waiting_for_sync() || log.has_unsent_commits()) return false;
+      slot->is_active = false;
+      if (log.is_unused()) slots_.erase(log.get_shard_id());
+      return true;
+    });
+    if (has_fed) next_feed_time_ = now + context_.options.feed_interval;
+    return std::min({lease_check_time_, catch_up_time,
+                     has_unsent_commits ? next_feed_time_ : MonotonicTime::max()});
+  }
+
+  void handle_snapshot_stored(ShardId shard_id) override {
+    activate_log(shard_id).log->schedule_status();
+    context_.environment.request_poll();
+  }
+
+  std::optional<LogStatus> get_status(ShardId shard_id) const override {
+    const auto slot = slots_.find(shard_id);
+    if (slot == slots_.end() || slot->second.log->get_acceptor().get_log() == nullptr) return {};
+    return slot->second.log->get_acceptor().get_status(context_.environment.get_time());
+  }
+
+  bool is_voting(ShardId shard_id) const override {
+    const auto slot = slots_.find(shard_id);
+    return slot != slots_.end() && slot->second.log->get_acceptor().is_voting();
+  }
+
+  const LogServiceCounters& get_counters() const override { return context_.counters; }
+
+ private:
+  struct Slot {
+    std::shared_ptr<HostedLog> log;
+    bool is_active = false;
+  };
+
+  // Returns the log's slot, and has poll() visit it. An absent log has one while it is watched.
+  Slot& activate_log(ShardId shard_id) {
+    Slot& slot = slots_[shard_id];
+    if (!slot.log) slot.log = std::make_shared<HostedLog>(context_, shard_id);
+    activate_slot(slot);
+    return slot;
+  }
+
+  void activate_slot(Slot& slot) {
+    if (!std::exchange(slot.is_active, true)) active_slots_.push_back(&slot);
+  }
+
+  void renew_leases(ConnectionId connection, const LeaseRequest& request) {
+    const MonotonicTime now = context_.environment.get_time();
+    LeaseResult result{request.send_time, context_.storage.get_incarnation(),
+                       context_.options.lease_duration};
+    for (const LeaseClaim& claim : request.claims) {
+      const auto slot = slots_.find(claim.shard_id);
+      if (slot == slots_.end()) continue;
+      HostedLog& log = *slot->second.log;
+      const std::optional<LeaseClaim> grant = log.get_acceptor().renew_lease(claim, now);
+      if (!grant) continue;
+      result.claims.push_back(*grant);
+      if (log.get_reported_lease_expiry() == MonotonicTime::max()) activate_slot(slot->second);
+    }
+    context_.sender.send(connection, 0, std::move(result));
+  }
+
+  void find_expired_leases(MonotonicTime now) {
+    lease_check_time_ = MonotonicTime::max();
+    for (auto& [shard_id, slot] : slots_) {
+      const MonotonicTime expiry = slot.log->get_reported_lease_expiry();
+      if (expiry <= now) {
+        activate_slot(slot);
+      } else {
+        lease_check_time_ = std::min(lease_check_time_, expiry);
+      }
+    }
+  }
+
+  ServiceContext context_;
+  std::map<ShardId, Slot> slots_;
+  std::vector<Slot*> active_slots_;
+  CatchUp catch_up_;
+  MonotonicTime lease_check_time_ = MonotonicTime::max();
+  MonotonicTime next_feed_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogService>> LogService::create(LogServiceOptions options,
+                                                       LogStorage& storage,
+                                                       Environment& environment) {
+  auto service =
+      std::make_unique<LogServiceImplementation>(std::move(options), storage, environment);
+  KEELKV_RETURN_IF_ERROR(service->load_logs());
+  return service;
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "log/protocol/log_service.h"
+
+namespace keelkv::log {
+
+// What the parts of one LogService share.
+struct ServiceContext {
+  LogServiceOptions options;
+  LogStorage& storage;
+  Environment& environment;
+  MessageSender sender{environment};
+  LogServiceCounters counters;
+  std::uint64_t last_status_sequence = 0;
+
+  // Based on the clock, so that it keeps rising across a restart within one incarnation.
+  std::uint64_t make_status_sequence(MonotonicTime now) {
+    last_status_sequence =
+        std::max<std::uint64_t>(last_status_sequence + 1, now.time_since_epoch().count());
+    return last_status_sequence;
+  }
+};
+
+}  // namespace keelkv::log
