@@ -35,9 +35,9 @@ EntryBuffer::Range EntryBuffer::read_after(Lsn lsn, std::size_t max_bytes) const
   const auto first = find_boundary(lsn);
   auto last = first;
   while (std::next(last) != boundaries_.end() && last->offset - first->offset < max_bytes) ++last;
-  return {first->position, last->position.lsn,
-          std::string_view(bytes_).substr(first->offset - start_offset_,
-                                          last->offset - first->offset)};
+  return {
+      first->position, last->position.lsn,
+      std::string_view(bytes_).substr(first->offset - start_offset_, last->offset - first->offset)};
 }
 
 void EntryBuffer::drop_entries(Lsn needed_lsn, Lsn max_lsn, std::uint64_t max_retained_bytes) {

@@ -27,7 +27,8 @@ bool FeedReader::update_source(Position applied, MonotonicTime now) {
   }
   if (has_later_entries && !has_next_entry) return false;
 
-  stall_time_ = has_later_entries && source_ != 0 ? std::min(stall_time_, now) : MonotonicTime::max();
+  stall_time_ =
+      has_later_entries && source_ != 0 ? std::min(stall_time_, now) : MonotonicTime::max();
   if (stall_time_ <= now - kStallTimeout) {
     reach_injection_point("log_feed_stalled");
     avoid_source(now);
@@ -60,7 +61,8 @@ void FeedReader::avoid_source(MonotonicTime now) {
 
 bool FeedReader::accept_data(ConnectionId connection, const FeedData& data, Lsn applied_lsn) {
   if (connection != source_ || data.feed_id != feed_id_) return false;
-  if (data.previous_lsn == applied_lsn) [[likely]] return true;
+  if (data.previous_lsn == applied_lsn) [[likely]]
+    return true;
   if (data.previous_lsn > applied_lsn) {
     reach_injection_point("log_feed_gap");
     stop();
@@ -100,11 +102,11 @@ const MemberTracker::Peer* FeedReader::choose_source(Lsn applied_lsn, bool is_st
     const ConnectionId connection = peer->connection.get_id();
     const bool is_avoided = connection == avoided_source_ && now < avoidance_end_;
     const bool was_stalled = is_stopped && now < avoidance_end_;
-    const auto score = std::tuple(!is_avoided, was_stalled && status.commit_lsn > applied_lsn,
-                                  get_member_health(member, &status) == MemberHealth::kVoting,
-                                  status.is_leased || connection == source_,
-                                  member.node.site == context_.get_options().site,
-                                  connection == source_);
+    const auto score =
+        std::tuple(!is_avoided, was_stalled && status.commit_lsn > applied_lsn,
+                   get_member_health(member, &status) == MemberHealth::kVoting,
+                   status.is_leased || connection == source_,
+                   member.node.site == context_.get_options().site, connection == source_);
     if (best_peer == nullptr || score > best_score) {
       best_peer = peer;
       best_score = score;

@@ -29,10 +29,10 @@ Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& 
       last_used_epoch_(won_epochs_.back()),
       connected_time_(won_candidacy.get_start_time()) {
   const LogClientOptions& options = context.get_options();
-  lease_ = std::make_shared<Lease>(
-      Lease::Options{shard_id, proposer_, options.use_quorum_reads, options.lease_duration,
-                     options.worker_stall_timeout},
-      won_candidacy.get_start_time());
+  lease_ =
+      std::make_shared<Lease>(Lease::Options{shard_id, proposer_, options.use_quorum_reads,
+                                             options.lease_duration, options.worker_stall_timeout},
+                              won_candidacy.get_start_time());
   lease_->set_membership(last_used_epoch_, membership_);
   context.get_lease_table().add_lease(lease_);
   for (const Member& member : membership_) connections_.emplace_back(context, member.node);
@@ -128,7 +128,8 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
     failure_ = "no majority of the log nodes has renewed its lease";
   } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
     failure_ = "it is not connected to a majority of the log nodes";
-  } else if (is_serving && replicator_->get_commit_position() < replicator_->get_buffer().get_sealed_end() &&
+  } else if (is_serving &&
+             replicator_->get_commit_position() < replicator_->get_buffer().get_sealed_end() &&
              now - replicator_->get_progress_time() > kCommitStallTimeout) {
     failure_ = "its records do not commit";
   }
@@ -149,7 +150,8 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
       failure_ = "another copy has been elected";
       return;
     }
-    needs_raise |= status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
+    needs_raise |=
+        status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
   }
   const bool is_move_ready = is_serving && update_move();
   if (!needs_raise && !is_move_ready) return;
@@ -158,7 +160,8 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
                       .last_used_epoch = last_used_epoch_,
                       .membership = *members_.get_membership(),
                       .reports = members_.get_reports()};
-  if (has_newer_member(membership_, input.membership)) merge_membership(input.membership, membership_);
+  if (has_newer_member(membership_, input.membership))
+    merge_membership(input.membership, membership_);
   std::optional<Election> election;
   if (is_move_ready) {
     ElectionInput move_input = input;

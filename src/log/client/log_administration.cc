@@ -43,14 +43,16 @@ MonotonicTime AdministrationTask::poll(MonotonicTime now) {
     return !context_.is_connected(target.connection.get_id());
   });
   if (now >= deadline_) {
-    result_ = make_error(ErrorCode::kTimeout, "cannot {} the log of shard {}: {}",
-                         kind_ == Kind::kCreate ? "create" : "delete", shard_id_,
-                         silent_target == targets_.end()
-                             ? "the log nodes did not answer"
-                             : fmt::format("log node {:?} is unreachable", silent_target->node.name));
+    result_ =
+        make_error(ErrorCode::kTimeout, "cannot {} the log of shard {}: {}",
+                   kind_ == Kind::kCreate ? "create" : "delete", shard_id_,
+                   silent_target == targets_.end()
+                       ? "the log nodes did not answer"
+                       : fmt::format("log node {:?} is unreachable", silent_target->node.name));
     return now;
   }
-  const bool is_connecting = silent_target != targets_.end() && now + kTaskTimeout < deadline_ + kRoundTimeout;
+  const bool is_connecting =
+      silent_target != targets_.end() && now + kTaskTimeout < deadline_ + kRoundTimeout;
   next_round_time_ = now + (is_connecting ? kConnectionPollInterval : kRoundTimeout);
   if (is_connecting) return next_round_time_;
 

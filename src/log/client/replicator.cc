@@ -70,8 +70,9 @@ bool Replicator::is_learner_current() const {
 bool Replicator::handle_append_result(ConnectionId connection, const AppendResult& result,
                                       MonotonicTime now) {
   if (result.epoch != epoch_ || result.matched_lsn > buffer_.get_sealed_end().lsn) return false;
-  const auto stream = std::ranges::find_if(
-      streams_, [connection](const Stream& other) { return other.connection.get_id() == connection; });
+  const auto stream = std::ranges::find_if(streams_, [connection](const Stream& other) {
+    return other.connection.get_id() == connection;
+  });
   if (stream == streams_.end() || stream->incarnation != result.incarnation) return false;
   update_stream(*stream, result, now);
   return advance_commit();
@@ -214,7 +215,8 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
 
   if (stream.state == StreamState::kStreaming) {
     stream.sent_lsn = std::max(stream.sent_lsn, stream.matched_lsn);
-    if (!is_lead_answer || result.matched_lsn >= stream.catch_up_lsn) [[likely]] return;
+    if (!is_lead_answer || result.matched_lsn >= stream.catch_up_lsn) [[likely]]
+      return;
   } else if (stream.state == StreamState::kRestarting && !is_lead_answer) {
     return;
   }
@@ -233,7 +235,8 @@ bool Replicator::advance_commit() {
     durable_lsns[index] = streams_[index].durable_lsn;
   }
   std::ranges::sort(durable_lsns, std::greater{});
-  const Lsn lsn = durable_lsns[reach_injection_point("bug_commit_on_one_site") ? 0 : kQuorumSize - 1];
+  const Lsn lsn =
+      durable_lsns[reach_injection_point("bug_commit_on_one_site") ? 0 : kQuorumSize - 1];
   // Adopted entries commit only with the epoch record: until then a rival log can still win. That
   // record also makes a recovering member a voting one.
   if (lsn <= commit_.lsn || lsn < epoch_record_lsn_) return false;

@@ -19,10 +19,14 @@ class Replicator {
   Epoch get_epoch() const { return epoch_; }
   const Membership& get_membership() const { return membership_; }
   Position get_commit_position() const { return commit_; }
-  std::uint64_t get_backlog_bytes() const { return buffer_.get_bytes_after(buffer_.get_base().lsn) - retained_bytes_; }
+  std::uint64_t get_backlog_bytes() const {
+    return buffer_.get_bytes_after(buffer_.get_base().lsn) - retained_bytes_;
+  }
   // When a member last matched more of the log, or the log was last found fully committed.
   MonotonicTime get_progress_time() const { return progress_time_; }
-  ConnectionId get_connection(std::size_t index) const { return streams_[index].connection.get_id(); }
+  ConnectionId get_connection(std::size_t index) const {
+    return streams_[index].connection.get_id();
+  }
 
   // Adds an uncommitted entry of an earlier leader. Precondition: no epoch has started.
   void adopt_entry(const EntryView& entry) { buffer_.append_entry(entry); }
@@ -32,7 +36,8 @@ class Replicator {
 
   Lsn append(std::string_view record) {
     buffer_.append_record(record);
-    if (buffer_.get_open_entry_bytes() >= kTargetEntryBytes) [[unlikely]] seal_entry();
+    if (buffer_.get_open_entry_bytes() >= kTargetEntryBytes) [[unlikely]]
+      seal_entry();
     return buffer_.get_last_lsn();
   }
   void seal_entry();

@@ -76,7 +76,8 @@ MonotonicTime Session::poll(MonotonicTime now) {
     next_review_time_ = {};
     if (leadership_) leadership_->handle_members_changed();
   }
-  if (is_status_stale_) [[unlikely]] update_status();
+  if (is_status_stale_) [[unlikely]]
+    update_status();
 
   const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
   members_.send_watches(

@@ -22,7 +22,8 @@ constexpr Duration kFeedWaitTimeout = 100ms;
 }  // namespace
 
 MonotonicTime Session::poll_follower(MonotonicTime now) {
-  if (now < next_review_time_) [[likely]] return next_review_time_;
+  if (now < next_review_time_) [[likely]]
+    return next_review_time_;
   next_review_time_ = MonotonicTime::max();
   if (is_paused_ || is_waiting_for_snapshot_) return next_review_time_;
 

@@ -65,7 +65,8 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
 
 void Session::continue_adoption(MonotonicTime now) {
   const Election& election = candidacy_->get_election();
-  const Position end = adopted_entries_ ? adopted_entries_->get_buffer().get_sealed_end() : applied_;
+  const Position end =
+      adopted_entries_ ? adopted_entries_->get_buffer().get_sealed_end() : applied_;
   const Position adopted_end = election.get_adopted_end();
   if (end.lsn < adopted_end.lsn) {
     context_.send(candidacy_->get_connection(election.get_donor_index()), shard_id_,

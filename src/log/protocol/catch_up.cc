@@ -41,8 +41,9 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
     task.failure_count = 0;
     task.log->schedule_acknowledgement();
     context_.counters.catch_up_bytes += entries.size();
-    rate_limit_time_ = std::max(rate_limit_time_, now - kMinRetryDelay) +
-                       Duration(1s) * entries.size() / context_.options.max_catch_up_bytes_per_second;
+    rate_limit_time_ =
+        std::max(rate_limit_time_, now - kMinRetryDelay) +
+        Duration(1s) * entries.size() / context_.options.max_catch_up_bytes_per_second;
     return;
   }
   if (result.outcome == ReadOutcome::kTrimmed && context_.options.request_snapshot) {

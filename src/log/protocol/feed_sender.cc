@@ -70,17 +70,17 @@ bool FeedSender::verify_position() {
 void FeedSender::start_disk_read() {
   reach_injection_point("log_feed_read_from_disk");
   is_reading_ = true;
-  acceptor_.get_log()->read(
-      position_.lsn + 1, acceptor_.get_commit_lsn(), kMaxDiskReadBytes,
-      [weak_feed = weak_from_this()](const Result<std::string>& entries) {
-        const std::shared_ptr<FeedSender> feed = weak_feed.lock();
-        if (!feed) return;
-        feed->is_reading_ = false;
-        if (!entries) return feed->end_feed(FeedState::kUnreadable);
-        feed->send_payload(*entries);
-        // If the connection is congested, the credit for this payload resumes the feed.
-        feed->send_entries();
-      });
+  acceptor_.get_log()->read(position_.lsn + 1, acceptor_.get_commit_lsn(), kMaxDiskReadBytes,
+                            [weak_feed = weak_from_this()](const Result<std::string>& entries) {
+                              const std::shared_ptr<FeedSender> feed = weak_feed.lock();
+                              if (!feed) return;
+                              feed->is_reading_ = false;
+                              if (!entries) return feed->end_feed(FeedState::kUnreadable);
+                              feed->send_payload(*entries);
+                              // If the connection is congested, the credit for this payload resumes
+                              // the feed.
+                              feed->send_entries();
+                            });
 }
 
 // Sends `entries` in messages of about kMaxPayloadBytes, or one empty message.

@@ -47,7 +47,8 @@ void HostedLog::handle_message(ConnectionId connection, const Message& message) 
 }
 
 void HostedLog::remove_watcher(ConnectionId connection) {
-  std::erase_if(watchers_, [&](const Watcher& watcher) { return watcher.connection == connection; });
+  std::erase_if(watchers_,
+                [&](const Watcher& watcher) { return watcher.connection == connection; });
 }
 
 void HostedLog::schedule_acknowledgement() {
@@ -104,7 +105,8 @@ void HostedLog::send_status_if_changed(MonotonicTime now) {
   LogStatus status = make_status();
   status.is_leased = is_leased;
   const MessageBody body = std::move(status);
-  for (const Watcher& watcher : watchers_) context_.sender.send(watcher.connection, shard_id_, body);
+  for (const Watcher& watcher : watchers_)
+    context_.sender.send(watcher.connection, shard_id_, body);
 }
 
 void HostedLog::handle_append(ConnectionId connection, const Append& request,
