@@ -83,6 +83,8 @@ struct SnapshotSettings {
   // A shard takes a snapshot once its log exceeds both min_log_bytes and log_ratio x its data size.
   std::uint64_t min_log_bytes = 64 * kMiB;
   double log_ratio = 0.5;
+  // Or once it has this many records, which bounds the replay time of a rebuild.
+  std::uint64_t max_log_record_count = 50'000'000;
   std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
   std::uint64_t max_read_bytes_per_second = 2 * kGiB;     // Per log node.
 };

@@ -14,13 +14,17 @@ void set_thread_name(std::string_view name) {
   pthread_setname_np(pthread_self(), std::string(name.substr(0, 15)).c_str());
 }
 
+void set_thread_priority(ThreadPriority priority) {
+  if (priority == ThreadPriority::kBackground) {
+    setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
+  }
+}
+
 ThreadPool::ThreadPool(const std::string& name, std::size_t thread_count, ThreadPriority priority) {
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, name, priority] {
       set_thread_name(name);
-      if (priority == ThreadPriority::kBackground) {
-        setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
-      }
+      set_thread_priority(priority);
       run_tasks();
     });
   }

@@ -20,6 +20,7 @@ bool DivergenceMonitor::take_digest_turn(Lsn last_lsn, MonotonicTime now) {
 
 Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn lsn,
                                        std::uint64_t digest) {
+  checked_lsn_ = lsn;
   if (record == encode_digest_record(digest) || epoch <= diverged_epoch_) return {};
   if (std::exchange(mismatch_lsn_, lsn) == lsn) {
     reach_injection_point("shard_primary_diverged");
@@ -31,6 +32,7 @@ Status DivergenceMonitor::check_digest(std::string_view record, Epoch epoch, Lsn
 }
 
 void DivergenceMonitor::report_rebuild(const Error& cause) {
+  checked_lsn_ = 0;
   ++rebuild_count_;
   rebuild_cause_ = cause.message;
 }

@@ -42,6 +42,9 @@ class DivergenceMonitor {
   // the shard over; as a replica it then finds the difference and is rebuilt.
   bool has_primary_diverged(Epoch epoch) const { return epoch != 0 && epoch == diverged_epoch_; }
 
+  // The LSN of the last digest record that this copy's state has passed.
+  Lsn get_checked_lsn() const { return checked_lsn_; }
+
   std::uint64_t get_rebuild_count() const { return rebuild_count_; }
 
   // For operators. Empty if nothing is wrong in `epoch`.
@@ -50,6 +53,7 @@ class DivergenceMonitor {
  private:
   Lsn last_digest_lsn_ = 0;
   MonotonicTime next_digest_time_ = MonotonicTime::min();
+  Lsn checked_lsn_ = 0;
   Lsn mismatch_lsn_ = 0;
   Epoch diverged_epoch_ = 0;
   std::uint64_t rebuild_count_ = 0;

@@ -152,6 +152,9 @@ class Shard final : private log::SessionListener, private MoveContext {
   // An ineligible copy never stands for election. For shutdown.
   void set_eligible(bool is_eligible) { session_->set_eligible(is_eligible); }
 
+  // Rebuilds this copy, after a handover if it is the primary, because its memory is damaged.
+  void report_corruption(const Error& cause);
+
   // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
   void install_database(std::unique_ptr<store::Database> database, log::Position position);
 
@@ -245,6 +248,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   bool is_accepting_commands_ = false;  // A primary that is not handing over.
   bool has_unresolved_term_ = false;    // The log has yet to show which of its records committed.
   bool is_backlog_blocking_ = false;
+  bool must_rebuild_after_term_ = false;
   bool is_expiry_due_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
   Lsn applied_lsn_ = 0;      // Of the committed state.

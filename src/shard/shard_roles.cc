@@ -15,9 +15,7 @@ constexpr Duration kMinRebuildInterval = 1s;
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   if (rebuild_state_ != RebuildState::kNone) return;
   if (const Status status = apply_records(entry); !status) {
-    log_error("shard {}: rebuilding this copy: {}", get_id(), status.error().message);
-    divergence_.report_rebuild(status.error());
-    schedule_rebuild();
+    report_corruption(status.error());
     return;
   }
   applied_lsn_ = entry.get_last_lsn();
@@ -91,6 +89,18 @@ void Shard::handle_leadership_ended() {
   update_role();
   host_.handle_rollback();
   log_info("shard {}: no longer primary, at LSN {}", get_id(), applied_lsn_);
+  if (std::exchange(must_rebuild_after_term_, false)) schedule_rebuild();
+}
+
+void Shard::report_corruption(const Error& cause) {
+  log_error("shard {}: rebuilding this copy: {}", get_id(), cause.message);
+  divergence_.report_rebuild(cause);
+  if (session_->is_leader()) {
+    must_rebuild_after_term_ = true;
+    hand_over({});
+  } else {
+    schedule_rebuild();
+  }
 }
 
 void Shard::handle_snapshot_required(bool has_diverged) {
@@ -133,7 +143,7 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
 }
 
 void Shard::replace_database(std::unique_ptr<store::Database> database) {
-  database_->set_observer(nullptr);
+  database_->detach_listeners();
   host_.dispose_database(std::exchange(database_, std::move(database)));
   database_->set_observer(key_observer_);
   database_->set_served_slots(slots_.get_served_slots());

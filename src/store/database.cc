@@ -18,6 +18,8 @@ Database::~Database() = default;
 
 void Database::set_observer(KeyObserver* observer) { state_->observer = observer; }
 
+void Database::detach_listeners() { state_->detach_listeners(); }
+
 Transaction& Database::begin(const TransactionOptions& options) {
   transaction_.reset(options);
   return transaction_;
@@ -58,11 +60,20 @@ Status Database::load_snapshot_section(std::string_view effects) {
   return transaction_.replay(effects, /*is_snapshot=*/true);
 }
 
-void Database::absorb(Database& other) {
+Status Database::absorb(Database& other) {
   KEELKV_CHECK(other.state_->undo_log.is_empty() && other.state_->listeners.empty());
+  const Keyspace& keyspace = state_->keyspace;
+  for (std::size_t id = 0; (id = keyspace.find_nonempty_table(id, kTableCount)) < kTableCount;
+       ++id) {
+    const Table* table = other.state_->keyspace.find_table(id);
+    if (table != nullptr && table->keys.get_memory_bytes() > 0) {
+      return make_error(ErrorCode::kCorruption, "table {} is in two lanes of the snapshot", id);
+    }
+  }
   DetachedTables tables = other.state_->detach_tables(0, kTableCount - 1);
   state_->allocator.adopt_all(other.state_->allocator);
   state_->attach_tables(std::move(tables));
+  return {};
 }
 
 void Database::prefetch(std::span<const std::string_view> names) const {

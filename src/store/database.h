@@ -50,6 +50,9 @@ class Database {
 
   // `observer` may be null, which is faster.
   void set_observer(KeyObserver* observer);
+  // Removes the observer and aborts snapshots and exports. Call it before passing the database to
+  // another thread.
+  void detach_listeners();
 
   // The reference is the same for every transaction. End it with Transaction::finish().
   Transaction& begin(const TransactionOptions& options);
@@ -67,8 +70,9 @@ class Database {
 
   // Applies one section of a SnapshotWriter. The sections of a lane must be loaded in order.
   Status load_snapshot_section(std::string_view effects);
-  // Moves all data of `other` here. No slot may have keys in both, as with the lanes of a snapshot.
-  void absorb(Database& other);
+  // Moves all data of `other` here. Fails if a slot has keys in both, which the lanes of a valid
+  // snapshot never have.
+  Status absorb(Database& other);
 
   // Starts loading the table slots and entries of keys that are about to be opened. Best with 8 to
   // 32 names.

@@ -21,10 +21,13 @@ void apply_inverse(DatabaseState& state, const KeyLocation& location, const Undo
 
 }  // namespace
 
+void DatabaseState::detach_listeners() {
+  observer = nullptr;
+  for (MutationListener* listener : std::exchange(listeners, {})) listener->detach();
+}
+
 DatabaseState::~DatabaseState() {
-  for (MutationListener* listener : std::exchange(listeners, {})) {
-    listener->before_database_destruction();
-  }
+  detach_listeners();
   while (!undo_log.is_empty()) commit_oldest();
   allocator.release(detach_tables(0, kTableCount - 1));
 }

@@ -26,7 +26,8 @@ class MutationListener {
   // Only for a transaction that has written. Not for replay.
   virtual void after_transaction(std::string_view /*effects*/) {}
   virtual void before_undo(std::uint64_t undo_sequence) = 0;
-  virtual void before_database_destruction() = 0;
+  // The last call. The listener must not use the database afterwards.
+  virtual void detach() = 0;
 };
 
 struct DatabaseState {
@@ -56,6 +57,8 @@ struct DatabaseState {
 
   DetachedTables detach_tables(TableId first, TableId last);
   void attach_tables(DetachedTables tables);
+
+  void detach_listeners();
 
   void commit_oldest();
   void undo_newest();

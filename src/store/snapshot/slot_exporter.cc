@@ -61,10 +61,10 @@ class SlotExporter::Implementation final : public MutationListener {
     if (undo_sequence < exported_undo_sequence_) is_invalid_ = true;
   }
 
-  void before_database_destruction() override { state_ = nullptr; }
+  void detach() override { state_ = nullptr; }
 
  private:
-  // Null after the database was destroyed.
+  // Null after detach().
   DatabaseState* state_;
   const SlotSet slots_;
   SnapshotWriter writer_;

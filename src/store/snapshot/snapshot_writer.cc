@@ -133,7 +133,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     if (undo_sequence < cut_undo_sequence_) abort();
   }
 
-  void before_database_destruction() override {
+  void detach() override {
     abort();
     state_ = nullptr;
   }
@@ -240,7 +240,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     queue_ = {};
   }
 
-  // Null after the database was destroyed.
+  // Null after detach().
   DatabaseState* state_;
   const SnapshotOptions options_;
   const std::uint64_t digest_;

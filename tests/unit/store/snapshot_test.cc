@@ -25,7 +25,7 @@ void load_sections(const std::vector<SnapshotSection>& sections, std::uint64_t d
     const Status verified = verifier.add_section(section.effects);
     ASSERT_TRUE(verified) << verified.error().message;
   }
-  for (auto& [index, lane] : lanes) database.absorb(lane);
+  for (auto& [index, lane] : lanes) ASSERT_TRUE(database.absorb(lane));
   EXPECT_TRUE(verifier.finish(digest));
   EXPECT_EQ(database.get_digest(), digest);
 }

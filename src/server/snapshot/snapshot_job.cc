@@ -1,0 +1,111 @@
+#include "server/snapshot/snapshot_job.h"
+
+#include <algorithm>
+
+#include "base/injection.h"
+#include "shard/snapshot_format.h"
+
+namespace keelkv::server {
+namespace {
+
+// The scan pauses while this much is waiting for the upload.
+constexpr std::size_t kPauseQueuedBytes = 4 * kMiB;
+// Writes produce sections even then. The job fails if the upload falls this far behind them.
+constexpr std::size_t kMaxQueuedBytes = 1 * kGiB;
+constexpr Duration kPollInterval = 2ms;
+// A primary logs its digest every second, so this expires only while the shard has none.
+constexpr Duration kDigestTimeout = 10s;
+
+// A slice is one step, or on a busy worker this fraction of the time since the previous slice.
+constexpr int kSliceDivisor = 8;
+constexpr Duration kMaxSliceDuration = 1ms;
+
+log::Position select_cut(log::LogSession& session) {
+  return session.is_leader() ? session.seal_entry() : session.get_commit_position();
+}
+
+}  // namespace
+
+SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options,
+                         Callback callback)
+    : shard_(shard),
+      callback_(std::move(callback)),
+      position_(select_cut(shard.get_log_session())),
+      epoch_at_cut_(shard.get_epoch()),
+      is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
+      writer_(shard.get_database(), {.lane_count = shard::kSnapshotLaneCount}),
+      uploader_(std::move(options)),
+      slice_hook_(loop, [this] { resume(); }),
+      poll_timer_(loop, [this] { resume(); }) {
+  reach_injection_point("snapshot_started");
+  slice_hook_.schedule_next_iteration();
+}
+
+void SnapshotJob::resume() {
+  if (auto result = uploader_.poll()) return finish(*std::move(result));
+  if (Status status = check_cut(); !status) return finish(std::unexpected(status.error()));
+
+  const bool may_scan = !writer_.is_complete() && uploader_.get_queued_bytes() < kPauseQueuedBytes;
+  if (may_scan) scan_for_one_slice();
+  while (auto section = writer_.take_section()) uploader_.add_section(*std::move(section));
+  if (Status status = publish_when_confirmed(); !status)
+    return finish(std::unexpected(status.error()));
+
+  if (may_scan) {
+    slice_hook_.schedule_next_iteration();
+  } else {
+    poll_timer_.start_after(kPollInterval);
+    if (!writer_.is_complete()) last_slice_end_ = poll_timer_.get_deadline();
+  }
+}
+
+Status SnapshotJob::check_cut() {
+  if (writer_.is_aborted() || shard_.get_role() == shard::Role::kLoading) {
+    return make_error(ErrorCode::kCancelled, "the copy was flushed, rolled back or rebuilt");
+  }
+  if (!is_cut_committed_) {
+    // Under another leadership, the cut's LSN could commit with other records.
+    if (!shard_.get_log_session().is_leader() || shard_.get_epoch() != epoch_at_cut_) {
+      return make_error(ErrorCode::kCancelled, "the epoch ended before LSN {} committed",
+                        position_.lsn);
+    }
+    is_cut_committed_ = shard_.get_commit_lsn() >= position_.lsn;
+  }
+  if (uploader_.get_queued_bytes() > kMaxQueuedBytes) {
+    return make_error(ErrorCode::kTimeout, "the upload is more than {} bytes behind the writes",
+                      kMaxQueuedBytes);
+  }
+  return {};
+}
+
+void SnapshotJob::scan_for_one_slice() {
+  const MonotonicTime start = MonotonicClock::now();
+  const MonotonicTime end =
+      start + std::min((start - last_slice_end_) / kSliceDivisor, kMaxSliceDuration);
+  do {
+    writer_.run_step();
+    last_slice_end_ = MonotonicClock::now();
+  } while (last_slice_end_ < end && !writer_.is_complete());
+}
+
+Status SnapshotJob::publish_when_confirmed() {
+  if (is_publishing_ || !writer_.is_complete()) return {};
+  const bool is_state_confirmed =
+      shard_.get_role() == shard::Role::kPrimary ||
+      shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
+  if (is_cut_committed_ && is_state_confirmed) {
+    is_publishing_ = true;
+    uploader_.publish(position_, timestamp_, writer_.get_digest());
+  } else if (MonotonicClock::now() > last_slice_end_ + kDigestTimeout) {
+    return make_error(ErrorCode::kCancelled, "no primary has confirmed the state at LSN {}",
+                      position_.lsn);
+  }
+  return {};
+}
+
+void SnapshotJob::finish(Result<std::uint64_t> size_bytes) {
+  const Callback callback = callback_;
+  callback(std::move(size_bytes));
+}
+
+}  // namespace keelkv::server

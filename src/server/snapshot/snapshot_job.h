@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "io/event_loop.h"
+#include "server/snapshot/snapshot_transfers.h"
+#include "shard/shard.h"
+#include "store/snapshot/snapshot_writer.h"
+
+namespace keelkv::server {
+
+// Takes one snapshot of a replica or a primary, in slices between the worker's I/O.
+//
+// It is published only once the cut is committed and, on a replica, once a digest of the primary at
+// or after the cut has matched. Otherwise trimming could make a diverged state permanent.
+class SnapshotJob {
+ public:
+  // Receives the stored size in bytes. May destroy the job.
+  using Callback = std::function<void(Result<std::uint64_t> size_bytes)>;
+
+  SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options, Callback callback);
+
+  log::Position get_position() const { return position_; }
+  UnixMilliseconds get_timestamp() const { return timestamp_; }
+  MonotonicTime get_start_time() const { return start_time_; }
+
+ private:
+  void resume();
+  Status check_cut();
+  void scan_for_one_slice();
+  Status publish_when_confirmed();
+  void finish(Result<std::uint64_t> size_bytes);
+
+  shard::Shard& shard_;
+  const Callback callback_;
+  const MonotonicTime start_time_ = MonotonicClock::now();
+  const UnixMilliseconds timestamp_ = get_unix_milliseconds();
+  const log::Position position_;
+  const Epoch epoch_at_cut_;
+  bool is_cut_committed_;
+  bool is_publishing_ = false;
+  MonotonicTime last_slice_end_ = start_time_;
+
+  store::SnapshotWriter writer_;
+  SnapshotUploader uploader_;
+  io::IterationHook slice_hook_;
+  io::Timer poll_timer_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,172 @@
+#include "shard/snapshot_format.h"
+
+#include <zstd.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/injection.h"
+
+namespace keelkv::shard {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr int kCompressionLevel = 1;
+// Smaller snapshots get fewer threads.
+constexpr std::uint64_t kMinBytesPerThread = 1 * kMiB;
+
+struct Lane {
+  std::vector<std::size_t> section_indexes;
+  std::uint64_t size_bytes = 0;
+};
+
+// Returns the largest lane first, so that it does not start last.
+std::vector<Lane> group_sections(const log::SnapshotIndex& index) {
+  std::map<std::uint64_t, Lane> lanes_by_tag;
+  for (std::size_t section_index = 0; section_index < index.sections.size(); ++section_index) {
+    Lane& lane = lanes_by_tag[index.sections[section_index].tag];
+    lane.section_indexes.push_back(section_index);
+    lane.size_bytes += index.sections[section_index].size_bytes;
+  }
+  std::vector<Lane> lanes;
+  lanes.reserve(lanes_by_tag.size());
+  for (auto& [tag, lane] : lanes_by_tag) lanes.push_back(std::move(lane));
+  std::ranges::sort(lanes, std::greater(), &Lane::size_bytes);
+  return lanes;
+}
+
+// Each thread loads whole lanes into a Database of its own, so they share no data structure.
+class ParallelLoader {
+ public:
+  ParallelLoader(log::SnapshotDownload& download, std::atomic<std::uint32_t>& percent,
+                 std::stop_token stop_token)
+      : download_(download),
+        lanes_(group_sections(download.get_index())),
+        percent_(percent),
+        stop_token_(std::move(stop_token)) {
+    for (const Lane& lane : lanes_) total_bytes_ += lane.size_bytes;
+  }
+
+  Status load(store::Database& database, std::size_t thread_count) {
+    thread_count = std::min({thread_count, lanes_.size(), total_bytes_ / kMinBytesPerThread + 1});
+    std::vector<store::Database> parts(thread_count);
+    std::vector<std::future<Status>> results;
+    results.reserve(parts.size());
+    for (store::Database& part : parts) {
+      results.push_back(std::async(std::launch::async, [this, &part] { return load_lanes(part); }));
+    }
+    for (std::future<Status>& result : results) KEELKV_RETURN_IF_ERROR(result.get());
+    if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
+    for (store::Database& part : parts) KEELKV_RETURN_IF_ERROR(database.absorb(part));
+    return {};
+  }
+
+ private:
+  Status load_lanes(store::Database& database) {
+    std::string effects;
+    for (std::size_t lane_index = 0; (lane_index = next_lane_index_++) < lanes_.size();) {
+      for (const std::size_t section_index : lanes_[lane_index].section_indexes) {
+        if (has_failed_ || stop_token_.stop_requested()) return {};
+        if (Status status = load_section(section_index, effects, database); !status) {
+          has_failed_ = true;
+          return status;
+        }
+      }
+    }
+    return {};
+  }
+
+  Status load_section(std::size_t section_index, std::string& effects, store::Database& database) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string section, download_.read_section(section_index));
+    KEELKV_RETURN_IF_ERROR(decompress_section(section, effects));
+    KEELKV_RETURN_IF_ERROR(database.load_snapshot_section(effects));
+    reach_injection_point("snapshot_section_loaded");
+    percent_ = (loaded_bytes_ += section.size()) * 100 / total_bytes_;
+    return {};
+  }
+
+  log::SnapshotDownload& download_;
+  const std::vector<Lane> lanes_;
+  std::atomic<std::uint32_t>& percent_;
+  const std::stop_token stop_token_;
+  std::uint64_t total_bytes_ = 0;
+  std::atomic<std::uint64_t> loaded_bytes_ = 0;
+  std::atomic<std::size_t> next_lane_index_ = 0;
+  std::atomic<bool> has_failed_ = false;
+};
+
+}  // namespace
+
+std::string encode_snapshot_metadata(std::uint64_t digest) {
+  std::string metadata;
+  ByteWriter writer(metadata);
+  writer.write_varint(kFormatVersion);
+  writer.write_fixed(digest);
+  return metadata;
+}
+
+Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata) {
+  ByteReader reader(metadata);
+  if (const std::uint64_t version = reader.read_varint(); version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "snapshot has format version {}, expected {}",
+                      version, kFormatVersion);
+  }
+  const auto digest = reader.read_fixed<std::uint64_t>();
+  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "snapshot has no digest");
+  return digest;
+}
+
+void compress_section(std::string_view effects, std::string& output) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  // The frame's checksum covers the compressor as well as the storage.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  output.clear();
+  output.resize_and_overwrite(
+      ZSTD_compressBound(effects.size()), [&](char* bytes, std::size_t capacity) {
+        const std::size_t size =
+            ZSTD_compress2(context.get(), bytes, capacity, effects.data(), effects.size());
+        KEELKV_CHECK(ZSTD_isError(size) == 0, "{}", ZSTD_getErrorName(size));
+        return size;
+      });
+}
+
+Status decompress_section(std::string_view section, std::string& output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  // The error values of this call are larger than the limit.
+  const std::uint64_t size = ZSTD_getFrameContentSize(section.data(), section.size());
+  if (size > log::kMaxSnapshotSectionBytes) {
+    return make_error(ErrorCode::kCorruption, "snapshot section has an invalid frame header");
+  }
+  output.resize(size);
+  const std::size_t result =
+      ZSTD_decompressDCtx(context.get(), output.data(), size, section.data(), section.size());
+  if (ZSTD_isError(result) == 0) return {};
+  return make_error(ErrorCode::kCorruption, "cannot decompress a snapshot section: {}",
+                    ZSTD_getErrorName(result));
+}
+
+Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
+                                                       std::size_t thread_count,
+                                                       std::atomic<std::uint32_t>& percent,
+                                                       const std::stop_token& stop_token) {
+  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t expected_digest,
+                          decode_snapshot_digest(download.get_index().description.metadata));
+  auto database = std::make_unique<store::Database>();
+  KEELKV_RETURN_IF_ERROR(
+      ParallelLoader(download, percent, stop_token).load(*database, thread_count));
+  if (database->get_digest() != expected_digest) {
+    return make_error(ErrorCode::kCorruption,
+                      "loaded snapshot has digest {:016x}, expected {:016x}",
+                      database->get_digest(), expected_digest);
+  }
+  return database;
+}
+
+}  // namespace keelkv::shard
