@@ -71,7 +71,10 @@ def start_keelkv(shard_count: int = 1, worker_count: int = 1, **options: Any) ->
         with LocalCluster(directory / "cluster", shard_count, worker_count, **options) as cluster:
             primary = cluster.wait_for_primary()["node"]
             nodes = [node for node in cluster.get_status()["nodes"] if node["role"] != "relay"]
-            pids = [node["pid"] for node in sorted(nodes, key=lambda node: node["name"] != primary)]
+            pids = [
+                node["pid"]
+                for node in sorted(nodes, key=lambda node: bool(node["name"] != primary))
+            ]
             yield Server(cluster.seed_addresses, pids, directory, cluster)
 
 

@@ -21,7 +21,7 @@ from harness import Connection, find_tool
 from harness.processes import read_cpu_seconds, read_resident_bytes
 
 LARGE_ITEM_COUNT = 5_000_000
-UNIFORM_STRINGS = {"workload": "strings", "skew": 0}
+UNIFORM_STRINGS: dict[str, Any] = {"workload": "strings", "skew": 0}
 PIPELINED = {"connections": 200, "pipeline": 64}
 
 

@@ -134,8 +134,8 @@ class LocalCluster:
     def wipe_nodes(self, *targets: str) -> None:
         self._inject_fault("wipe", *targets)
 
-    def isolate_site(self, site: str) -> None:
-        self._inject_fault("isolate", site)
+    def isolate_site(self, site: str, *options: str) -> None:
+        self._inject_fault("isolate", site, *options)
 
     def heal_network(self) -> None:
         self.run_local("heal")

@@ -1,0 +1,47 @@
+# The history checker
+
+**Problem.** The fault tests need an oracle that knows only the promises. Three things make a stock
+linearizability checker a poor fit: failovers leave many writes of unknown outcome, each of which
+doubles the search; replica reads are deliberately not linearizable; and a pipelined read must see
+the write before it on its connection, although the two overlap in time.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Append-only lists, checked by version order (as Elle does) | Polynomial | Never overwrites, deletes or expires, which is where undo and committed-version reads can go wrong |
+| Porcupine | Widely used | Needs Go on every test machine; has no order within a connection and no stale reads |
+| Our own search over registers with unique values | Covers all three cases; standard library only | Must itself be checked |
+
+We chose the third. Only it was built. Every data type implements the same register
+(`tests/history/registers.py`), so one model covers strings, hashes, sorted sets, blocking lists,
+transactions and scripts. Expiry is an operation of unknown outcome that removes one given value.
+A replica read is a read with no lower time bound that is ordered after its connection's previous
+read; that states "stale, but committed, and never backwards" with no second checker.
+
+Four rules keep the search close to linear, which is why Python is enough (a history of 48,000
+operations against Valkey took 0.43 s):
+
+- An enabled operation that leaves the state unchanged is linearized at once.
+- A value is never replaced while an operation that returned it is still outstanding.
+- An unknown store whose value nobody saw is dropped. If it has a TTL it must stay, as a deletion:
+  it can replace a value and then expire.
+- Unknown increments, and unknown deletions, are interchangeable, so only one order is tried.
+
+## Checking the checker
+
+| Check | Histories | Result |
+|---|---|---|
+| Hand-written, one per broken promise | 13 wrong, 6 right | All as expected (`test_linearizability.py`) |
+| Search over every order, with no pruning | 3,000 random, 9 operations each | Same verdict on all (`test_linearizability.py`) |
+| Porcupine (commit 97cd067), generated histories | 20,000 of 10-60 operations: 13,453 right, 6,547 wrong | Same verdict on all |
+
+Porcupine ran outside the repository with an independently written model. It cannot express replica
+reads or connection order, so those histories had neither.
+
+## What the clients must do
+
+A checker finds only what the clients provoke. Ordinary clients leave a paused primary after their
+timeout, so all their requests to it overlap the successor's writes and any answer is linearizable.
+The recorder therefore has one probe per shard copy that keeps sending without waiting, and it
+records a reply however late it arrives.
