@@ -1,0 +1,57 @@
+// Helpers shared by the sorted-set and geo command families.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "commands/command_context.h"
+#include "commands/key_access.h"
+#include "store/types/sorted_set.h"
+
+namespace keelkv::commands {
+
+using store::ScoredMember;
+
+inline store::SortedSetView open_sorted_set_view(CommandContext& context, std::string_view name) {
+  return check_view_type(context.transaction.open_sorted_set(name));
+}
+
+// Writes an array of members, in one of the three layouts that sorted-set replies have.
+class MemberArrayWriter {
+ public:
+  enum class Layout : std::uint8_t { kMembers, kFlatPairs, kNestedPairs };
+
+  // The layout of commands with a WITHSCORES option.
+  static Layout select_layout(const resp::ReplyWriter& reply, bool includes_scores) {
+    if (!includes_scores) return Layout::kMembers;
+    return reply.is_resp3() ? Layout::kNestedPairs : Layout::kFlatPairs;
+  }
+
+  // Writes the header. The caller then writes `member_count` members.
+  MemberArrayWriter(resp::ReplyWriter& reply, Layout layout, std::size_t member_count)
+      : reply_(reply), layout_(layout) {
+    reply.write_array_header(layout == Layout::kFlatPairs ? 2 * member_count : member_count);
+  }
+
+  void write_member(std::string_view member, double score) const {
+    if (layout_ == Layout::kNestedPairs) reply_.write_array_header(2);
+    reply_.write_bulk_string(member);
+    if (layout_ != Layout::kMembers) reply_.write_double(score);
+  }
+
+ private:
+  resp::ReplyWriter& reply_;
+  Layout layout_;
+};
+
+void sort_members(std::vector<ScoredMember>& members);
+
+// Replaces key `destination` with distinct `members`, or deletes it if there are none. Reports
+// `event` and replies with their number.
+void store_members(CommandContext& context, std::string_view destination,
+                   std::vector<ScoredMember> members, std::string_view event);
+
+// Executes ZADD with `arguments`, which start after the key.
+void add_scored_members(CommandContext& context, Arguments arguments);
+
+}  // namespace keelkv::commands
