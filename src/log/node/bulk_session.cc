@@ -75,7 +75,12 @@ Result<std::vector<LogExtent>> BulkSession::handle_request(const ListLogs& /*req
 }
 
 Result<std::string> BulkSession::handle_request(const ReadEntries& request) {
-  return resources_.catalog.read_entries(request.shard, request.first_lsn, request.last_lsn);
+  return resources_.catalog.read_entries(request);
+}
+
+Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) {
+  resources_.catalog.hold_trimming(request);
+  return std::monostate();
 }
 
 std::unexpected<Error> BulkSession::report_read_error(const Error& error) {

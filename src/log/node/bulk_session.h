@@ -24,6 +24,7 @@ class BulkSession {
   Result<std::string_view> handle_request(const ReadSection& request);
   Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
   Result<std::string> handle_request(const ReadEntries& request);
+  Result<std::monostate> handle_request(const HoldTrimming& request);
 
   std::unexpected<Error> report_read_error(const Error& error);
 

@@ -8,13 +8,6 @@ namespace {
 constexpr Duration kSyncTimeout = 10s;
 constexpr std::size_t kMaxReadBytes = 512 * kKiB;
 
-LogExtent get_extent(ShardId shard, const DiskLog& log) {
-  return {.shard = shard,
-          .trim_lsn = log.get_start().lsn,
-          .snapshot = log.has_intact_snapshot() ? log.get_snapshot_position() : Position(),
-          .commit_lsn = log.get_commit_hint()};
-}
-
 LogDescription describe(const DiskLog& log) {
   const LogContents& contents = log.get_contents();
   const Lsn first_unwritten_lsn =
@@ -52,6 +45,24 @@ std::invoke_result_t<Function, DiskLog&> LogCatalog::run_on_log(ShardId shard, F
   });
 }
 
+LogExtent LogCatalog::get_extent(ShardId shard) const {
+  const DiskLog& log = *storage_.find_log(shard);
+  return {.shard = shard,
+          .trim_lsn = log.get_start().lsn,
+          .snapshot = log.has_intact_snapshot() ? log.get_snapshot_position() : Position(),
+          .commit_lsn = log.get_commit_hint(),
+          .last_lsn = log.get_end().lsn,
+          .is_voting = service_.is_voting(shard)};
+}
+
+bool LogCatalog::is_trim_held(ShardId shard, Lsn lsn) const {
+  const auto hold = trim_hold_.archived_lsns.find(shard);
+  if (hold == trim_hold_.archived_lsns.end() || hold->second >= lsn) return false;
+  const StorageStatistics statistics = storage_.get_statistics();
+  return MonotonicClock::now() < trim_hold_deadline_ && !statistics.is_disk_full &&
+         statistics.space.free_bytes >= 2 * statistics.headroom_bytes;
+}
+
 void LogCatalog::handle_sync() {
   while (!sync_waiters_.empty() && sync_waiters_.begin()->first <= storage_.get_synced_sequence()) {
     sync_waiters_.extract(sync_waiters_.begin()).mapped().set_value();
@@ -73,7 +84,7 @@ Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
   std::vector<LogExtent> extents;
   run_on_loop([&] {
     for (const ShardId shard : storage_.list_logs()) {
-      extents.push_back(get_extent(shard, *storage_.find_log(shard)));
+      extents.push_back(get_extent(shard));
     }
   });
   KEELKV_RETURN_IF_ERROR(wait_until_synced());
@@ -86,7 +97,7 @@ std::vector<LogOverview> LogCatalog::list_logs() {
     for (const ShardId shard : storage_.list_logs()) {
       const std::optional<LogStatus> status = service_.get_status(shard);
       if (!status) continue;
-      LogOverview& log = logs.emplace_back(get_extent(shard, *storage_.find_log(shard)));
+      LogOverview& log = logs.emplace_back(get_extent(shard));
       for (const Member& member : status->state.membership) {
         if (member.node.site != site_) log.peers.push_back(get_peer_address(member.node));
       }
@@ -106,14 +117,20 @@ bool LogCatalog::contains(ShardId shard, Position position) {
   return run_on_log(shard, test).value_or(false);
 }
 
-Result<std::string> LogCatalog::read_entries(ShardId shard, Lsn first_lsn, Lsn last_lsn) {
+Result<std::string> LogCatalog::read_entries(const ReadEntries& request) {
   const auto entries = std::make_shared<std::promise<Result<std::string>>>();
   std::future<Result<std::string>> result = entries->get_future();
-  KEELKV_RETURN_IF_ERROR(run_on_log(shard, [&](DiskLog& log) -> Status {
-    const Lsn end_lsn = std::min(last_lsn, log.get_end().lsn);
+  KEELKV_RETURN_IF_ERROR(run_on_log(request.shard, [&](DiskLog& log) -> Status {
+    const Lsn first_lsn = request.previous.lsn + 1;
+    const Lsn end_lsn = std::min(request.last_lsn, log.get_end().lsn);
     if (first_lsn <= log.get_start().lsn || first_lsn > end_lsn) {
       return make_error(ErrorCode::kNotFound, "lsn {} of shard {} is not in ({}, {}]", first_lsn,
-                        shard, log.get_start().lsn, end_lsn);
+                        request.shard, log.get_start().lsn, end_lsn);
+    }
+    if (!log.get_contents().contains(request.previous)) {
+      return make_error(ErrorCode::kInvalidArgument, "lsn {} of shard {} has epoch {}, not {}",
+                        request.previous.lsn, request.shard, log.get_epoch_at(request.previous.lsn),
+                        request.previous.epoch);
     }
     log.read(first_lsn, end_lsn, kMaxReadBytes,
              [entries](Result<std::string> bytes) { entries->set_value(std::move(bytes)); });
@@ -150,10 +167,18 @@ Status LogCatalog::store_snapshot(ShardId shard, const SnapshotDescriptor& snaps
 
 Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
   return run_on_log(shard, [&](DiskLog& log) -> Status {
-    if (log.get_snapshot_position().lsn <= attested_lsn && log.trim_to_snapshot()) {
+    const Lsn lsn = log.get_snapshot_position().lsn;
+    if (lsn <= attested_lsn && !is_trim_held(shard, lsn) && log.trim_to_snapshot()) {
       service_.handle_snapshot_stored(shard);
     }
     return {};
+  });
+}
+
+void LogCatalog::hold_trimming(const HoldTrimming& request) {
+  run_on_loop([&] {
+    trim_hold_ = request;
+    trim_hold_deadline_ = MonotonicClock::now() + kTrimHoldDuration;
   });
 }
 

@@ -38,7 +38,7 @@ class LogCatalog {
   std::vector<LogOverview> list_logs();
   Result<LogDescription> describe_log(ShardId shard);
   bool contains(ShardId shard, Position position);
-  Result<std::string> read_entries(ShardId shard, Lsn first_lsn, Lsn last_lsn);
+  Result<std::string> read_entries(const ReadEntries& request);
 
   // See OpenSnapshot.
   Result<SnapshotHandle> open_snapshot(ShardId shard, std::optional<std::uint64_t> index_checksum);
@@ -48,8 +48,9 @@ class LogCatalog {
   Status wait_until_synced();
 
   // Trims the log to its snapshot, if that is at or below `attested_lsn`, at which two sites hold a
-  // snapshot. Does nothing yet if the log has not committed that far.
+  // snapshot. Does nothing yet if the log has not committed that far, or a backup holds it.
   Status trim_log(ShardId shard, Lsn attested_lsn);
+  void hold_trimming(const HoldTrimming& request);
 
   void report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error);
 
@@ -67,12 +68,17 @@ class LogCatalog {
   template <typename Function>
   std::invoke_result_t<Function, DiskLog&> run_on_log(ShardId shard, Function function);
 
+  LogExtent get_extent(ShardId shard) const;
+  bool is_trim_held(ShardId shard, Lsn lsn) const;
+
   io::EventLoop& loop_;
   DiskStorage& storage_;
   LogService& service_;
   const std::string site_;
   const std::function<void()> request_poll_;
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
+  HoldTrimming trim_hold_;
+  MonotonicTime trim_hold_deadline_;
 };
 
 }  // namespace keelkv::log

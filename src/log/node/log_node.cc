@@ -88,7 +88,7 @@ class LogNode final : private Endpoint {
   }
 
   Status open_storage() {
-    KEELKV_ASSIGN_OR_RETURN(file_system_, open_posix_file_system(node_.directory));
+    KEELKV_ASSIGN_OR_RETURN(file_system_, open_data_directory(node_.directory));
     if (node_.max_disk_bytes != 0) {
       KEELKV_ASSIGN_OR_RETURN(file_system_,
                               apply_quota(std::move(file_system_), node_.max_disk_bytes));

@@ -25,12 +25,16 @@ class EntryCollector {
     std::string failures;
     for (std::size_t failure_count = 0; first_lsn <= last_lsn;) {
       const Status status = read_from_source(first_lsn, last_lsn, entries);
-      failure_count = status ? 0 : failure_count + 1;
-      failures = status ? "" : failures + "; " + status.error().message;
-      if (failure_count > peers_.size()) {
+      if (status) {
+        failure_count = 0;
+        failures.clear();
+        continue;
+      }
+      failures.append("; ").append(status.error().message);
+      if (++failure_count > peers_.size()) {
         return make_error(ErrorCode::kUnavailable, "no member has lsn {}{}", first_lsn, failures);
       }
-      if (!status) select_next_source();
+      select_next_source();
     }
     return entries;
   }
@@ -43,15 +47,14 @@ class EntryCollector {
   }
 
   Result<std::string> request_entries(Lsn first_lsn, Lsn last_lsn) {
-    if (source_index_ == peers_.size()) {
-      return resources_.catalog.read_entries(log_.shard, first_lsn, last_lsn);
-    }
+    const ReadEntries request{
+        log_.shard, {log_.get_epoch_at(first_lsn - 1), first_lsn - 1}, last_lsn};
+    if (source_index_ == peers_.size()) return resources_.catalog.read_entries(request);
     if (!client_) {
       client_.emplace(resources_.context, peers_[source_index_]);
       KEELKV_RETURN_IF_ERROR(client_->call(ListLogs{}));  // Detects a dark site quickly.
     }
-    return client_->call(ReadEntries{log_.shard, first_lsn, last_lsn},
-                         BulkClient::kTransferTimeout);
+    return client_->call(request, BulkClient::kTransferTimeout);
   }
 
   // Appends at least one entry to `output` and advances `next_lsn`.

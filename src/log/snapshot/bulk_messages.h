@@ -5,6 +5,7 @@
 // request's Response or an Error. The first error is also the connection's last response.
 #pragma once
 
+#include <map>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -74,23 +75,35 @@ struct LogExtent {
   Lsn trim_lsn = 0;
   Position snapshot;  // {0, 0} if the node has no intact snapshot.
   Lsn commit_lsn = 0;
+  Lsn last_lsn = 0;
+  bool is_voting = false;
 };
 
 struct ListLogs {
   using Response = std::vector<LogExtent>;
 };
 
-// Returns one or more encoded entries from `first_lsn`, none beyond `last_lsn`. Entries above the
-// commit LSN may be uncommitted. Fails with kNotFound if the log does not hold `first_lsn`.
+// Returns one or more encoded entries after `previous`, none beyond `last_lsn`. Entries above the
+// commit LSN may be uncommitted. Fails with kNotFound if the log does not hold the next entry, and
+// with kInvalidArgument if it has another epoch at previous.lsn.
 struct ReadEntries {
   using Response = std::string;
   ShardId shard = 0;
-  Lsn first_lsn = 0;
+  Position previous;
   Lsn last_lsn = 0;
 };
 
+// Asks the node not to trim entries that a backup has yet to read. The node obeys for
+// kTrimHoldDuration, and only while its disk has room for two more snapshots.
+struct HoldTrimming {
+  using Response = std::monostate;
+  std::map<ShardId, Lsn> archived_lsns;
+};
+
+inline constexpr Duration kTrimHoldDuration = 60s;
+
 using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
-                                 ReadSection, ListLogs, ReadEntries>;
+                                 ReadSection, ListLogs, ReadEntries, HoldTrimming>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {

@@ -45,6 +45,7 @@ class File {
 struct OpenOptions {
   bool create = false;  // Otherwise a missing file is kNotFound.
   bool direct = false;  // Bypasses the page cache; all I/O must be aligned to kBlockBytes.
+  bool read_only = false;
 };
 
 struct DiskSpace {

@@ -90,8 +90,8 @@ class PosixFileSystem final : public FileSystem {
       : descriptor_(std::move(descriptor)), directory_(std::move(directory)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
-    const int flags =
-        O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0) | (options.direct ? O_DIRECT : 0);
+    const int flags = (options.read_only ? O_RDONLY : O_RDWR) | O_CLOEXEC |
+                      (options.create ? O_CREAT : 0) | (options.direct ? O_DIRECT : 0);
     FileDescriptor file(openat(descriptor_.get(), name.c_str(), flags, S_IRUSR | S_IWUSR));
     if (file.get() < 0) {
       return make_path_error(options.direct ? "open with O_DIRECT" : "open", directory_ / name);
@@ -137,7 +137,8 @@ Result<FileDescriptor> open_directory(const std::filesystem::path& directory) {
   return descriptor;
 }
 
-// Creates `directory`, an absolute path, and its missing ancestors, and syncs each new entry.
+}  // namespace
+
 Status create_directory_durably(const std::filesystem::path& directory) {
   if (access(directory.c_str(), F_OK) == 0) return {};
   const std::filesystem::path parent = directory.parent_path();
@@ -149,9 +150,12 @@ Status create_directory_durably(const std::filesystem::path& directory) {
   return check_call(fsync(descriptor.get()), "fsync", parent);
 }
 
-}  // namespace
-
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory) {
+  KEELKV_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_directory(directory));
+  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory);
+}
+
+Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory) {
   KEELKV_RETURN_IF_ERROR(create_directory_durably(std::filesystem::absolute(directory)));
   KEELKV_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_directory(directory));
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {

@@ -1,0 +1,41 @@
+// Where an archive's objects are kept: a directory or an S3-compatible bucket.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace keelkv::backup {
+
+// Names are relative paths of letters, digits, '-' and '/'. Blocks. Thread-safe.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Creates or replaces the object, atomically and durably.
+  virtual Status put_object(const std::string& name, std::string_view bytes) = 0;
+
+  // Fails with kNotFound if there is no such object.
+  virtual Result<std::string> get_object(const std::string& name) = 0;
+
+  // Returns, sorted, the names of the objects in `directory`, which ends with '/'.
+  virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
+
+  // Succeeds if there is no such object.
+  virtual Status delete_object(const std::string& name) = 0;
+};
+
+struct ArchiveLocation {
+  std::string url;          // A directory, or s3://BUCKET[/PREFIX].
+  std::string s3_endpoint;  // http[s]://HOST[:PORT]
+  std::string s3_region = "us-east-1";
+  std::string s3_ca_file;  // Empty for the system's certificate authorities.
+};
+
+// S3 credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+Result<std::unique_ptr<ObjectStore>> open_object_store(const ArchiveLocation& location);
+
+}  // namespace keelkv::backup
