@@ -1,6 +1,7 @@
 #include "config/configuration.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <fstream>
@@ -36,6 +37,12 @@ Result<NodeConfiguration> find_node(const Configuration& configuration, std::str
   return make_error(ErrorCode::kNotFound,
                     "the configuration has no {0} node {1:?}; its {0} nodes are: {2}",
                     get_role_name(role), name, fmt::join(names, ", "));
+}
+
+std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node) {
+  constexpr std::uint64_t kDefaultPercent = 80;
+  if (node.max_memory_bytes != 0) return node.max_memory_bytes;
+  return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 100 * kDefaultPercent;
 }
 
 Result<std::string> read_password_file(const std::filesystem::path& path) {

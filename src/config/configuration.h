@@ -133,6 +133,9 @@ Result<Configuration> parse_configuration(std::string_view text, const std::file
 Result<NodeConfiguration> find_node(const Configuration& configuration, std::string_view name,
                                     NodeRole role);
 
+// Returns node.max_memory_bytes, or its default on this machine.
+std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node);
+
 inline constexpr std::size_t kMaxSmallFileBytes = 4 * kMiB;
 
 // Returns the contents of `path`. Fails above kMaxSmallFileBytes.

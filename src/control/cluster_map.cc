@@ -82,6 +82,14 @@ std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const Lo
   return addresses;
 }
 
+Status check_shard_count(std::uint32_t shard_count) {
+  if (shard_count == 0 || shard_count > kMaxShardCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the shard count {} is not from 1 to {}",
+                      shard_count, kMaxShardCount);
+  }
+  return {};
+}
+
 std::size_t count_slots(const std::vector<SlotRange>& ranges) {
   std::size_t count = 0;
   for (const SlotRange& range : ranges) count += range.last - range.first + 1;

@@ -55,7 +55,6 @@ struct CopyRecord {
 enum class ShardState : std::uint8_t {
   kCreating,  // Its log may not exist yet, so no copy runs.
   kActive,
-  kDeleting,  // It owns no slot, and no copy runs.
 };
 
 struct ShardRecord {
@@ -103,7 +102,7 @@ struct EraseNode {
   std::string name;
 };
 
-// Erases the shard's LogRecord too.
+// Erases the shard's LogRecord too. The controller then deletes the log wherever it finds it.
 struct EraseShard {
   ShardId id = 0;
 };
@@ -149,6 +148,7 @@ log::NodeAddress make_node_address(const NodeRecord& node);
 // Returns the addresses of `log.nodes`, followed by that of `log.incoming_node` if it is set.
 std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const LogRecord& log);
 
+Status check_shard_count(std::uint32_t shard_count);
 std::size_t count_slots(const std::vector<SlotRange>& ranges);
 
 }  // namespace keelkv::control

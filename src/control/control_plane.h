@@ -82,6 +82,9 @@ class ControlPlane {
   // Sends `payload` to every other connected data node, in order and at most once.
   virtual void broadcast(std::string payload) = 0;
 
+  // Passes a slot move's `message` to the primary of `shard_id`, in order and at most once.
+  virtual void send_to_shard(ShardId shard_id, std::string message) = 0;
+
   // Call on SIGTERM, before handing the primaries over: gives up the controller role, and tells
   // the other nodes not to hand shards to this one.
   virtual void begin_shutdown() = 0;

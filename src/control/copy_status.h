@@ -37,8 +37,9 @@ struct CopyStatus {
   std::vector<log::MemberStatus> log_members;  // From log::SessionStatus.
   std::vector<SlotRange> owned_slots;          // As committed in the shard's log.
   std::uint64_t finished_move_id =
-      0;                // The last slot move from this shard whose outcome committed.
-  std::string problem;  // For `cluster status`, such as a digest mismatch.
+      0;                              // The last slot move from this shard whose outcome committed.
+  std::string problem;                // For `cluster status`, such as a digest mismatch.
+  bool has_primary_diverged = false;  // From the copy's DivergenceMonitor, for `epoch`.
 
   // Set by the control thread.
   std::uint64_t commands_per_second = 0;

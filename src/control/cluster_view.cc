@@ -1,0 +1,81 @@
+#include "control/cluster_view.h"
+
+#include <algorithm>
+
+namespace keelkv::control {
+namespace {
+
+// Two reports can be 250 ms apart, so a current replica of a hot shard appears this far behind.
+constexpr Lsn kMaxHandoverLagRecords = 100'000;
+
+}  // namespace
+
+void NodeView::set_reachable(bool is_now_reachable, MonotonicTime now) {
+  if (is_reachable == is_now_reachable) return;
+  has_failed = has_failed || is_reachable;
+  is_reachable = is_now_reachable;
+  change_time = now;
+}
+
+const NodeView& ClusterView::get_node(std::string_view name) const {
+  static const NodeView kUnknownNode;
+  const auto node = nodes.find(name);
+  return node == nodes.end() ? kUnknownNode : node->second;
+}
+
+bool ClusterView::is_available(std::string_view node) const {
+  const NodeView& view = get_node(node);
+  return view.is_reachable && !view.is_shutting_down;
+}
+
+const CopyStatus* ClusterView::find_copy(std::string_view node, ShardId shard_id) const {
+  const NodeView& view = get_node(node);
+  const auto copy = view.copies.find(shard_id);
+  return view.is_reachable && copy != view.copies.end() ? &copy->second : nullptr;
+}
+
+std::vector<LocatedCopy> ClusterView::list_copies(ShardId shard_id) const {
+  std::vector<LocatedCopy> copies;
+  for (const auto& [name, node] : nodes) {
+    const auto copy = node.copies.find(shard_id);
+    if (node.is_reachable && copy != node.copies.end()) copies.push_back({name, &copy->second});
+  }
+  return copies;
+}
+
+std::optional<LocatedCopy> ClusterView::find_primary(ShardId shard_id) const {
+  const std::vector<LocatedCopy> copies = list_copies(shard_id);
+  std::optional<LocatedCopy> primary;
+  Epoch highest_epoch = 0;
+  for (const LocatedCopy& copy : copies) {
+    highest_epoch = std::max(highest_epoch, copy.status->epoch);
+  }
+  for (const LocatedCopy& copy : copies) {
+    const CopyStatus& status = *copy.status;
+    if (status.role == CopyRole::kPrimary && status.epoch == highest_epoch) primary = copy;
+  }
+  return primary;
+}
+
+std::optional<LocatedCopy> ClusterView::find_newest_copy(ShardId shard_id) const {
+  if (auto primary = find_primary(shard_id)) return primary;
+  const std::vector<LocatedCopy> copies = list_copies(shard_id);
+  if (copies.empty()) return std::nullopt;
+  return std::ranges::max(copies, {}, [](const LocatedCopy& copy) {
+    return std::pair(copy.status->commit_lsn, count_voting_members(*copy.status));
+  });
+}
+
+bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary) const {
+  const CopyStatus* copy = find_copy(node, primary.shard_id);
+  return copy != nullptr && is_available(node) && copy->role == CopyRole::kReplica &&
+         !copy->is_stalled && count_voting_members(*copy) >= log::kQuorumSize &&
+         copy->applied_lsn + kMaxHandoverLagRecords >= primary.commit_lsn;
+}
+
+std::size_t count_voting_members(const CopyStatus& copy) {
+  return std::ranges::count(copy.log_members, log::MemberHealth::kVoting,
+                            &log::MemberStatus::health);
+}
+
+}  // namespace keelkv::control

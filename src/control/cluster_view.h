@@ -1,0 +1,56 @@
+// What one data node currently observes of the others. Unlike the ClusterMap, it is not replicated.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "control/copy_status.h"
+
+namespace keelkv::control {
+
+struct NodeView {
+  bool is_reachable = false;
+  bool has_failed = false;    // It was reachable, and then unreachable, at least once.
+  MonotonicTime change_time;  // When is_reachable last changed.
+  bool is_shutting_down = false;
+  std::string version;
+  std::string problem;
+  std::uint64_t capacity_bytes = 0;      // Memory of a data node, disk of a log node.
+  std::uint64_t disk_used_bytes = 0;     // Log nodes only.
+  std::vector<ShardId> stored_logs;      // Log nodes only.
+  std::map<ShardId, CopyStatus> copies;  // Includes the system shard. Kept while unreachable.
+
+  void set_reachable(bool is_now_reachable, MonotonicTime now);
+};
+
+struct LocatedCopy {
+  std::string node;
+  const CopyStatus* status = nullptr;
+};
+
+struct ClusterView {
+  std::map<std::string, NodeView, std::less<>> nodes;
+
+  // Returns an unreachable node if `name` is unknown.
+  const NodeView& get_node(std::string_view name) const;
+
+  // The node is reachable and not shutting down.
+  bool is_available(std::string_view node) const;
+
+  // These see only the copies on reachable nodes.
+  const CopyStatus* find_copy(std::string_view node, ShardId shard_id) const;
+  std::vector<LocatedCopy> list_copies(ShardId shard_id) const;
+  // Returns the primary, unless another copy knows of a higher epoch.
+  std::optional<LocatedCopy> find_primary(ShardId shard_id) const;
+  // Returns the primary, or else the copy that has applied the most.
+  std::optional<LocatedCopy> find_newest_copy(ShardId shard_id) const;
+
+  // The copy on `node` is a replica that could take over from `primary` within milliseconds.
+  bool can_take_over(std::string_view node, const CopyStatus& primary) const;
+};
+
+std::size_t count_voting_members(const CopyStatus& copy);
+
+}  // namespace keelkv::control

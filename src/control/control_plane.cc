@@ -1,0 +1,88 @@
+#include "control/control_plane.h"
+
+#include <atomic>
+#include <thread>
+
+#include "control/admin_commands.h"
+#include "control/control_node.h"
+#include "io/thread_pool.h"
+
+namespace keelkv::control {
+namespace {
+
+// Broadcasts that wait for the control thread. Further ones are dropped.
+constexpr std::size_t kMaxPendingBroadcastBytes = 256 * kMiB;
+constexpr std::size_t kBroadcastOverheadBytes = 128;
+
+class ControlThread final : public ControlPlane {
+ public:
+  ControlThread(const config::Configuration& configuration, const config::NodeConfiguration& node,
+                const io::PeerContext& context, log::LeaseTable& lease_table, DataNodeHost& host)
+      : node_(loop_, configuration, node, context, lease_table, host) {}
+
+  ~ControlThread() override { loop_.stop(); }
+
+  Status run(const io::PeerContext& context, const io::Endpoint& endpoint) {
+    KEELKV_RETURN_IF_ERROR(node_.listen(context, endpoint));
+    thread_ = std::jthread([this] {
+      io::set_thread_name("control");
+      loop_.run();
+    });
+    return {};
+  }
+
+  void report_copies(std::vector<CopyStatus> copies) override {
+    post(&ControlNode::report_copies, std::move(copies));
+  }
+
+  void execute_command(std::vector<std::string> arguments, ReplyCallback callback) override {
+    post(execute_admin_command, std::move(arguments), std::move(callback));
+  }
+
+  void write_shared_entry(SharedEntryWrite write, StatusCallback callback) override {
+    post(&ControlNode::submit_request, std::move(write), std::move(callback));
+  }
+
+  void broadcast(std::string payload) override {
+    if (pending_broadcast_bytes_ >= kMaxPendingBroadcastBytes) return;
+    const std::size_t size_bytes = payload.size() + kBroadcastOverheadBytes;
+    pending_broadcast_bytes_ += size_bytes;
+    loop_.post([this, size_bytes, payload = std::move(payload)]() mutable {
+      node_.broadcast(std::move(payload));
+      pending_broadcast_bytes_ -= size_bytes;
+    });
+  }
+
+  void send_to_shard(ShardId shard_id, std::string message) override {
+    post(&ControlNode::send_to_shard, shard_id, std::move(message));
+  }
+
+  void begin_shutdown() override { post(&ControlNode::begin_shutdown); }
+
+ private:
+  // Calls `function(node_, arguments...)` on the control thread.
+  template <typename Function, typename... Arguments>
+  void post(Function function, Arguments... arguments) {
+    loop_.post([this, function, ... arguments = std::move(arguments)]() mutable {
+      std::invoke(function, node_, std::move(arguments)...);
+    });
+  }
+
+  io::EventLoop loop_;
+  ControlNode node_;
+  std::atomic<std::size_t> pending_broadcast_bytes_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ControlPlane>> ControlPlane::start(
+    const config::Configuration& configuration, const config::NodeConfiguration& node,
+    const io::PeerContext& peer_context, log::LeaseTable& lease_table, DataNodeHost& host) {
+  auto thread =
+      std::make_unique<ControlThread>(configuration, node, peer_context, lease_table, host);
+  KEELKV_RETURN_IF_ERROR(thread->run(peer_context, {node.bind_host, node.peer_port}));
+  return thread;
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,193 @@
+#include "control/controller.h"
+
+#include <fmt/ranges.h>
+
+#include "base/injection.h"
+#include "base/logging.h"
+#include "base/overloaded.h"
+#include "control/planning/map_requests.h"
+#include "control/planning/planner.h"
+
+namespace keelkv::control {
+namespace {
+
+constexpr Duration kStepInterval = 250ms;
+// Lets the reports of one event, such as a site's failover, arrive before planning.
+constexpr Duration kStepDelay = 2ms;
+constexpr std::size_t kMaxQueuedRequests = 4096;
+constexpr std::size_t kMaxRunningLogOperations = 64;
+constexpr std::size_t kMaxHandoversPerStep = 16;
+// Bounds the outage that a successor which keeps failing to take over can cause.
+constexpr Duration kMinHandoverInterval = 5s;
+
+// Describes a change that the planner made to `map`, for the operator.
+void log_planned_change(const ClusterMap& map, const MapChange& change) {
+  const auto log_shard = [&map](const ShardRecord& shard) {
+    if (shard.copies == map.shards.at(shard.id).copies) return;
+    std::vector<std::string> copies;
+    copies.reserve(shard.copies.size());
+    for (const CopyRecord& copy : shard.copies) {
+      copies.push_back(copy.node + (copy.is_leaving ? " (leaving)" : ""));
+    }
+    log_info("controller: shard {} has copies on [{}]", shard.id, fmt::join(copies, ", "));
+  };
+  const auto log_move = [](const SlotMove& move) {
+    log_info("controller: moving {} slots from shard {} to shard {}", count_slots(move.slots),
+             move.source, move.target);
+  };
+  const auto log_member_move = [](const LogRecord& log) {
+    if (log.incoming_node.empty()) return;
+    log_info("controller: moving a member of log {} to {}", log.id, log.incoming_node);
+  };
+  const auto log_removal = [](const EraseNode& erase) {
+    log_info("controller: node {} has left the cluster", erase.name);
+  };
+  std::visit(Overloaded{log_shard, log_move, log_member_move, log_removal, [](const auto&) {}},
+             change);
+}
+
+}  // namespace
+
+Controller::Controller(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      step_timer_(dependencies_.loop, [this] { run_step(); }) {
+  schedule_step();
+}
+
+Controller::~Controller() {
+  for (const auto& [request, callback] : requests_) {
+    callback(make_error(ErrorCode::kCancelled, "the controller changed"));
+  }
+}
+
+void Controller::submit_request(MapRequest request, CommitCallback callback) {
+  if (requests_.size() >= kMaxQueuedRequests) {
+    return callback(make_error(ErrorCode::kUnavailable, "the controller has {} requests queued",
+                               requests_.size()));
+  }
+  requests_.emplace_back(std::move(request), std::move(callback));
+  schedule_step();
+}
+
+void Controller::schedule_step() {
+  const MonotonicTime deadline = MonotonicClock::now() + kStepDelay;
+  if (!step_timer_.is_running() || step_timer_.get_deadline() > deadline) {
+    step_timer_.start_at(deadline);
+  }
+}
+
+void Controller::run_step() {
+  step_timer_.start_after(kStepInterval);
+  if (!dependencies_.system_log.can_propose() || propose_next_request()) return;
+  const ClusterMap& map = dependencies_.system_log.get_map();
+  if (!map.is_initialized()) return;
+
+  const PlanningInput input{dependencies_.view, dependencies_.settings, MonotonicClock::now(),
+                            start_time_, last_change_time_};
+  send_commands(input);
+  create_logs();
+  delete_orphaned_logs();
+  std::vector<MapChange> changes = activate_created_shards();
+  if (changes.empty()) changes = plan_map_changes(map, input);
+  if (changes.empty()) return;
+  for (const MapChange& change : changes) log_planned_change(map, change);
+  reach_injection_point("controller_before_planned_change");
+  last_change_time_ = input.now;
+  dependencies_.system_log.propose(std::move(changes), [](const Result<Lsn>&) {});
+}
+
+bool Controller::propose_next_request() {
+  while (!requests_.empty()) {
+    auto [request, callback] = std::move(requests_.front());
+    requests_.pop_front();
+    MapEditor editor(dependencies_.system_log.get_map());
+    if (const Status status = apply_map_request(editor, dependencies_.view, request); !status) {
+      callback(std::unexpected(status.error()));
+      continue;
+    }
+    dependencies_.system_log.propose(editor.get_changes(), std::move(callback));
+    return true;
+  }
+  return false;
+}
+
+std::vector<MapChange> Controller::activate_created_shards() {
+  const ClusterMap& map = dependencies_.system_log.get_map();
+  std::vector<MapChange> changes;
+  for (const ShardId id : std::exchange(created_logs_, {})) {
+    const auto entry = map.shards.find(id);
+    if (entry == map.shards.end()) continue;
+    ShardRecord shard = entry->second;
+    shard.state = ShardState::kActive;
+    changes.emplace_back(std::move(shard));
+  }
+  return changes;
+}
+
+void Controller::create_logs() {
+  const ClusterMap& map = dependencies_.system_log.get_map();
+  for (const auto& [id, shard] : map.shards) {
+    if (shard.state != ShardState::kCreating || created_logs_.contains(id)) continue;
+    if (auto callback = begin_operation({id, {}})) {
+      const std::vector<log::NodeAddress> nodes = list_log_addresses(map, map.logs.at(id));
+      dependencies_.log_client.create_log(id, {nodes.at(0), nodes.at(1), nodes.at(2)},
+                                          std::move(callback));
+    }
+  }
+}
+
+// Shard ids are never reused, so an id that was allocated and is now absent stays absent. This is
+// therefore safe on a deposed controller too.
+void Controller::delete_orphaned_logs() {
+  const ClusterMap& map = dependencies_.system_log.get_map();
+  for (const auto& [name, node] : map.nodes) {
+    if (!dependencies_.view.is_available(name)) continue;
+    for (const ShardId id : dependencies_.view.get_node(name).stored_logs) {
+      if (id >= map.cluster.next_shard_id || map.logs.contains(id)) continue;
+      if (auto callback = begin_operation({id, name})) {
+        dependencies_.log_client.delete_log(id, make_node_address(node), std::move(callback));
+      }
+    }
+  }
+}
+
+log::LogClient::StatusCallback Controller::begin_operation(const LogOperation& operation) {
+  if (running_operations_.size() >= kMaxRunningLogOperations ||
+      !running_operations_.insert(operation).second) {
+    return nullptr;
+  }
+  return [weak_self = std::weak_ptr(self_), operation](const Status& status) {
+    if (weak_self.expired()) return;
+    Controller& self = **weak_self.lock();
+    self.running_operations_.erase(operation);
+    const auto& [id, node] = operation;
+    if (!status) {
+      log_warning("controller: cannot {} log {} yet: {}", node.empty() ? "create" : "delete", id,
+                  status.error().message);
+    } else if (node.empty()) {
+      self.created_logs_.insert(id);
+      self.schedule_step();
+    }
+  };
+}
+
+void Controller::send_commands(const PlanningInput& input) {
+  std::erase_if(handover_times_, [&input](const auto& entry) {
+    return input.now - entry.second >= kMinHandoverInterval;
+  });
+  std::size_t handover_count = 0;
+  for (const CopyCommand& command : plan_copy_commands(dependencies_.system_log.get_map(), input)) {
+    if (const auto* handover = std::get_if<HandOver>(&command.operation)) {
+      if (handover_count == kMaxHandoversPerStep ||
+          !handover_times_.emplace(command.shard_id, input.now).second) {
+        continue;
+      }
+      ++handover_count;
+      log_info("controller: handing shard {} over from {} to {}", command.shard_id, command.node,
+               handover->successor_node);
+    }
+    dependencies_.send_command(command);
+  }
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,234 @@
+#include "control/diagnosis.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+namespace keelkv::control {
+namespace {
+
+using config::NodeRole;
+using log::MemberHealth;
+
+constexpr std::size_t kMaxListedShards = 8;
+constexpr double kWarningFillRatio = 0.9;
+
+std::string describe_shards(const std::vector<ShardId>& ids) {
+  std::vector<std::string> names;
+  for (const ShardId id : std::span(ids).first(std::min(ids.size(), kMaxListedShards))) {
+    names.push_back(id == kSystemShardId ? "system" : std::to_string(id));
+  }
+  const std::size_t omitted_count = ids.size() - names.size();
+  return fmt::format("shard{} {}{}", ids.size() > 1 ? "s" : "", fmt::join(names, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
+
+class Diagnosis {
+ public:
+  explicit Diagnosis(const ClusterState& state) : state_(state), view_(state.view) {}
+
+  std::vector<Problem> run() {
+    for (const NodeRecord& node : state_.nodes) check_node(node);
+    if (state_.map.is_initialized()) {
+      if (state_.map.find_node(state_.reporting_node) == nullptr) {
+        add_problem(fmt::format("node {} is not in the cluster map", state_.reporting_node),
+                    "run `keelkv cluster add-node`, or stop it if it was removed");
+      }
+      for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
+      check_log(kSystemShardId);
+    } else {
+      explain_missing_map();
+    }
+    for (const auto& [problem, ids] : shard_problems_) {
+      add_problem(describe_shards(ids) + ": " + problem.first, problem.second);
+    }
+    return std::move(problems_);
+  }
+
+ private:
+  void add_problem(std::string message, std::string advice) {
+    problems_.push_back({std::move(message), std::move(advice)});
+  }
+
+  void add_shard_problem(ShardId id, std::string message, std::string advice) {
+    shard_problems_[{std::move(message), std::move(advice)}].push_back(id);
+  }
+
+  void explain_missing_map() {
+    const auto stores_logs = [](const auto& entry) { return !entry.second.stored_logs.empty(); };
+    if (std::ranges::none_of(view_.nodes, stores_logs)) {
+      return add_problem("no reachable log node stores the cluster map",
+                         "for a new cluster, start every node and run `keelkv cluster init`; "
+                         "otherwise start the log nodes with their directories");
+    }
+    add_problem("this node has not read the cluster map",
+                "wait for the system shard, or repeat an interrupted `keelkv cluster init`");
+    check_log(kSystemShardId);
+  }
+
+  bool has_spare_node(const NodeRecord& node) const {
+    return std::ranges::any_of(state_.nodes, [&](const NodeRecord& other) {
+      return other.role == node.role && other.site == node.site && !other.is_leaving &&
+             view_.is_available(other.name);
+    });
+  }
+
+  void report_unreachable_node(const NodeRecord& node) {
+    const Duration silence = state_.now - view_.get_node(node.name).change_time;
+    const Duration replace_after = state_.configuration.controller.replace_node_after;
+    add_problem(
+        fmt::format("{} node {} in site {} has been unreachable for {:.0f} s",
+                    config::get_role_name(node.role), node.name, node.site, to_seconds(silence)),
+        has_spare_node(node)
+            ? fmt::format("start it, or run `keelkv cluster remove-node`; after {:.0f} s "
+                          "its shards move to the site's other nodes, if they have room",
+                          to_seconds(replace_after))
+            : "start it, or add another node to its site with `keelkv cluster add-node`");
+  }
+
+  void check_node(const NodeRecord& node) {
+    const NodeView& view = view_.get_node(node.name);
+    if (!view.is_reachable) return report_unreachable_node(node);
+    const std::string advice =
+        fmt::format("give it more {}, or add a node to site {}",
+                    node.role == NodeRole::kLog ? "disk" : "memory", node.site);
+    if (!view.problem.empty()) {
+      return add_problem(
+          fmt::format("node {}: {}", node.name, view.problem),
+          "see its log. If its disk is full, run `keelkv cluster snapshot`, " + advice);
+    }
+    std::uint64_t used_bytes = view.disk_used_bytes;
+    for (const auto& [id, copy] : view.copies) used_bytes += copy.memory_bytes;
+    if (used_bytes > kWarningFillRatio * view.capacity_bytes) {
+      add_problem(fmt::format("node {} uses {} of {} bytes; at the limit it refuses writes",
+                              node.name, used_bytes, view.capacity_bytes),
+                  advice);
+    }
+  }
+
+  void check_shard(const ShardRecord& shard) {
+    if (shard.state == ShardState::kCreating) {
+      return add_shard_problem(shard.id, "the log is not created yet",
+                               "creation needs the log node of every site; start them");
+    }
+    for (const auto& [node, copy] : view_.list_copies(shard.id)) {
+      if (copy->is_stalled) {
+        add_shard_problem(shard.id, fmt::format("the worker on {} does not respond", node),
+                          "look for a long command in SLOWLOG, or restart the node");
+      } else if (!copy->problem.empty()) {
+        add_shard_problem(shard.id, fmt::format("on {}: {}", node, copy->problem),
+                          "see that node's log");
+      } else if (copy->role == CopyRole::kLoading) {
+        add_shard_problem(shard.id, fmt::format("the copy on {} is loading", node), "wait");
+      }
+    }
+    check_log(shard.id);
+  }
+
+  void check_log(ShardId id) {
+    const std::vector<log::MemberStatus> members = list_log_members(view_, id);
+    if (!view_.find_primary(id)) return explain_missing_primary(id, members);
+    for (const log::MemberStatus& member : members) {
+      // An unreachable node is reported once, as a node.
+      if (member.health == MemberHealth::kVoting || !view_.is_available(member.node.name)) continue;
+      add_shard_problem(id,
+                        fmt::format("the log member on {} is {}", member.node.name,
+                                    get_health_name(member.health)),
+                        "restart no other log node until it has caught up");
+    }
+  }
+
+  void explain_missing_primary(ShardId id, const std::vector<log::MemberStatus>& members) {
+    if (view_.list_copies(id).empty()) {
+      return add_shard_problem(id, "no primary, and no reachable copy", "start a data node");
+    }
+    std::vector<std::string> descriptions;
+    std::map<MemberHealth, std::vector<std::string>> nodes;
+    for (const log::MemberStatus& member : members) {
+      nodes[member.health].push_back(member.node.name);
+      descriptions.push_back(member.node.name + " " + std::string(get_health_name(member.health)));
+    }
+    const std::vector<std::string>& missing_nodes = nodes[MemberHealth::kUnreachable];
+    std::string advice = "wait for the election";
+    if (members.empty()) {
+      descriptions = {"none found"};
+      advice = "start the log nodes; if all three have lost the log, restore a backup";
+    } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize && !missing_nodes.empty()) {
+      advice = fmt::format(
+          "start or reconnect {}; only if that is impossible, see `keelkv cluster "
+          "force-recover`",
+          fmt::join(missing_nodes, " and "));
+    } else if (nodes[MemberHealth::kDamaged].size() > 1) {
+      advice = "more than one member has lost data; see `keelkv cluster force-recover`";
+    }
+    add_shard_problem(id, fmt::format("no primary; log members: {}", fmt::join(descriptions, ", ")),
+                      advice);
+  }
+
+  const ClusterState& state_;
+  const ClusterView& view_;
+  std::vector<Problem> problems_;
+  std::map<std::pair<std::string, std::string>, std::vector<ShardId>> shard_problems_;
+};
+
+bool can_spare_log_node(const ClusterView& view, const LogRecord& log, const std::string& node) {
+  bool is_member = std::ranges::count(log.nodes, node) > 0;
+  std::size_t other_voter_count = 0;
+  for (const log::MemberStatus& member : list_log_members(view, log.id)) {
+    is_member |= member.node.name == node;
+    other_voter_count += member.node.name != node && member.health == MemberHealth::kVoting;
+  }
+  return !is_member || other_voter_count >= log::kQuorumSize;
+}
+
+bool can_spare_data_node(const ClusterView& view, const ShardRecord& shard,
+                         const std::string& node) {
+  return shard.find_copy(node) == nullptr ||
+         std::ranges::any_of(view.list_copies(shard.id), [&](const LocatedCopy& copy) {
+           return copy.node != node && view.is_available(copy.node) &&
+                  copy.status->role != CopyRole::kLoading && !copy.status->is_stalled;
+         });
+}
+
+}  // namespace
+
+std::vector<Problem> find_problems(const ClusterState& state) { return Diagnosis(state).run(); }
+
+bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node) {
+  if (!state.map.is_initialized()) return false;
+  if (node.role == NodeRole::kLog) {
+    return std::ranges::all_of(state.map.logs, [&](const auto& entry) {
+      return can_spare_log_node(state.view, entry.second, node.name);
+    });
+  }
+  return std::ranges::all_of(state.map.shards, [&](const auto& entry) {
+    return can_spare_data_node(state.view, entry.second, node.name);
+  });
+}
+
+std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id) {
+  const std::optional<LocatedCopy> copy = view.find_newest_copy(shard_id);
+  if (!copy) return {};
+  std::vector<log::MemberStatus> members = copy->status->log_members;
+  for (log::MemberStatus& member : members) {
+    if (!view.is_available(member.node.name)) member.health = MemberHealth::kUnreachable;
+  }
+  return members;
+}
+
+std::string_view get_health_name(MemberHealth health) {
+  switch (health) {
+    case MemberHealth::kVoting:
+      return "voting";
+    case MemberHealth::kRecovering:
+      return "recovering";
+    case MemberHealth::kDamaged:
+      return "damaged";
+    case MemberHealth::kUnreachable:
+      break;
+  }
+  return "unreachable";
+}
+
+}  // namespace keelkv::control

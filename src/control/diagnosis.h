@@ -1,0 +1,40 @@
+// Says what is wrong with a cluster and what an operator can do about it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/cluster_map.h"
+#include "control/cluster_view.h"
+
+namespace keelkv::control {
+
+// What one data node knows at one moment.
+struct ClusterState {
+  const config::Configuration& configuration;
+  std::string reporting_node;
+  std::vector<NodeRecord> nodes;
+  const ClusterMap& map;
+  const ClusterView& view;
+  MonotonicTime now;
+  UnixMilliseconds unix_time = 0;
+};
+
+struct Problem {
+  std::string message;
+  std::string advice;
+};
+
+// Shards with the same problem share one entry.
+std::vector<Problem> find_problems(const ClusterState& state);
+
+// Whether every shard would keep a serving copy and two voting log members without `node`.
+bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
+
+// Returns the members of a log as its newest copy sees them. One on an unreachable node does not
+// count as voting.
+std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id);
+
+std::string_view get_health_name(log::MemberHealth health);
+
+}  // namespace keelkv::control

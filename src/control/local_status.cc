@@ -1,0 +1,98 @@
+#include "control/local_status.h"
+
+namespace keelkv::control {
+namespace {
+
+constexpr Duration kRateInterval = 1s;
+constexpr Duration kStallTimeout = 2s;
+
+// Returns whether the change is urgent.
+bool store_copy(NodeView& node, CopyStatus copy) {
+  const auto [entry, is_new] = node.copies.try_emplace(copy.shard_id);
+  CopyStatus& stored = entry->second;
+  const bool is_urgent = is_new || stored.role != copy.role || stored.epoch != copy.epoch ||
+                         stored.finished_move_id != copy.finished_move_id;
+  stored = std::move(copy);
+  return is_urgent;
+}
+
+}  // namespace
+
+bool LocalStatus::update_copy(CopyStatus copy, MonotonicTime now) {
+  if (!assigned_shards_.contains(copy.shard_id)) return false;
+  ReportHistory& history = histories_[copy.shard_id];
+  history.report_time = now;
+  if (const Duration elapsed = now - history.sample_time; elapsed >= kRateInterval) {
+    const std::uint64_t count = std::max(copy.command_count, history.sampled_command_count);
+    history.commands_per_second = (count - history.sampled_command_count) / to_seconds(elapsed);
+    history.sampled_command_count = copy.command_count;
+    history.sample_time = now;
+  }
+  copy.commands_per_second = history.commands_per_second;
+
+  const auto stored = node_.copies.find(copy.shard_id);
+  if (stored != node_.copies.end() && stored->second == copy) return false;
+  changed_shards_.insert(copy.shard_id);
+  return store_copy(node_, std::move(copy));
+}
+
+void LocalStatus::set_assignments(const std::vector<CopyAssignment>& assignments) {
+  std::set<ShardId> assigned_shards = {kSystemShardId};
+  for (const CopyAssignment& assignment : assignments) assigned_shards.insert(assignment.shard_id);
+  for (const ShardId id : assigned_shards_) {
+    if (assigned_shards.contains(id)) continue;
+    node_.copies.erase(id);
+    histories_.erase(id);
+    changed_shards_.insert(id);
+  }
+  assigned_shards_ = std::move(assigned_shards);
+}
+
+void LocalStatus::mark_stalled_copies(MonotonicTime now) {
+  for (auto& [id, copy] : node_.copies) {
+    if (now - histories_[id].report_time >= kStallTimeout &&
+        !std::exchange(copy.is_stalled, true)) {
+      changed_shards_.insert(id);
+    }
+  }
+}
+
+void LocalStatus::mark_shutting_down() {
+  node_.is_shutting_down = true;
+  has_node_changed_ = true;
+}
+
+NodeStatus LocalStatus::make_complete_status() const {
+  NodeStatus status = make_empty_status();
+  for (const auto& [id, copy] : node_.copies) status.changed_copies.push_back(copy);
+  return status;
+}
+
+std::optional<NodeStatus> LocalStatus::take_changes() {
+  if (!std::exchange(has_node_changed_, false) && changed_shards_.empty()) return std::nullopt;
+  NodeStatus status = make_empty_status();
+  for (const ShardId id : std::exchange(changed_shards_, {})) {
+    if (const auto copy = node_.copies.find(id); copy != node_.copies.end()) {
+      status.changed_copies.push_back(copy->second);
+    } else {
+      status.removed_copies.push_back(id);
+    }
+  }
+  return status;
+}
+
+NodeStatus LocalStatus::make_empty_status() const {
+  return {node_.version, node_.capacity_bytes, node_.is_shutting_down};
+}
+
+bool apply_node_status(NodeView& node, NodeStatus status) {
+  bool is_urgent = node.is_shutting_down != status.is_shutting_down;
+  node.version = std::move(status.version);
+  node.capacity_bytes = status.memory_capacity_bytes;
+  node.is_shutting_down = status.is_shutting_down;
+  for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
+  for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;
+  return is_urgent;
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,51 @@
+// Maintains this node's entry in the ClusterView, and collects its changes for the other nodes.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/cluster_view.h"
+#include "control/messages.h"
+#include "control/topology.h"
+
+namespace keelkv::control {
+
+class LocalStatus {
+ public:
+  // `node` must outlive this object.
+  explicit LocalStatus(NodeView& node) : node_(node) {}
+
+  // Returns whether routing or planning should see the change at once.
+  bool update_copy(CopyStatus copy, MonotonicTime now);
+
+  // Forgets the copies that are not in `assignments`, and ignores their late reports.
+  void set_assignments(const std::vector<CopyAssignment>& assignments);
+
+  void mark_stalled_copies(MonotonicTime now);
+  void mark_shutting_down();
+
+  NodeStatus make_complete_status() const;
+  // Returns what has changed since the previous call, if anything.
+  std::optional<NodeStatus> take_changes();
+
+ private:
+  struct ReportHistory {
+    MonotonicTime report_time;
+    MonotonicTime sample_time;
+    std::uint64_t sampled_command_count = 0;
+    std::uint64_t commands_per_second = 0;
+  };
+
+  NodeStatus make_empty_status() const;
+
+  NodeView& node_;
+  std::set<ShardId> assigned_shards_ = {kSystemShardId};
+  std::map<ShardId, ReportHistory> histories_;
+  std::set<ShardId> changed_shards_;
+  bool has_node_changed_ = false;
+};
+
+// Applies `status` to `node`. Returns whether routing or planning should see it at once.
+bool apply_node_status(NodeView& node, NodeStatus status);
+
+}  // namespace keelkv::control

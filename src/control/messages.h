@@ -1,0 +1,110 @@
+// Messages between the control threads of data nodes, encoded with base/codec.h. New variant
+// alternatives go at the end.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/cluster_map.h"
+#include "control/copy_status.h"
+
+namespace keelkv::control {
+
+inline constexpr const char* kControlServiceName = "control";
+
+// Requests to change the cluster map, which only the controller executes.
+struct InitializeCluster {
+  std::string cluster_id;
+  std::vector<NodeRecord> nodes;
+  std::uint32_t shard_count = 0;
+};
+
+// Also updates the addresses of a known node, and cancels its removal.
+struct AddNode {
+  NodeRecord node;
+};
+
+struct RemoveNode {
+  std::string name;
+};
+
+struct SetShardCount {
+  std::uint32_t shard_count = 0;
+};
+
+struct SetPreferredNodes {
+  std::map<ShardId, std::string> node_by_shard;
+};
+
+struct StartRebalancing {};
+
+using MapRequest = std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount,
+                                SetPreferredNodes, StartRebalancing, SharedEntryWrite>;
+
+// Commands to one shard copy. Each is idempotent, unacknowledged and safe at any time, so the
+// sender repeats it until the copy's status shows the effect.
+struct HandOver {
+  Epoch epoch = 0;  // Ignored by the primary of any other epoch.
+  std::string successor_node;
+};
+
+struct ReplaceLogMember {
+  log::NodeAddress node;
+};
+
+struct StartSlotMove {
+  SlotMove move;
+};
+
+// From the other shard of a slot move, which repeats it if needed.
+struct DeliverMoveMessage {
+  std::string message;
+};
+
+struct TakeSnapshot {};
+
+// The exception: it may discard writes, so only an operator's request sends it.
+struct ForceRecover {};
+
+using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, DeliverMoveMessage,
+                                   TakeSnapshot, ForceRecover>;
+
+struct CopyCommand {
+  std::string node;
+  ShardId shard_id = 0;
+  CopyOperation operation;
+};
+
+// From the connecting side of a channel.
+struct Request {
+  std::uint64_t id = 0;
+  // Without one, the peer sends fresh status and then replies.
+  std::optional<MapRequest> map_request;
+};
+
+struct Broadcast {
+  std::string payload;
+};
+
+using ClientMessage = std::variant<Request, CopyCommand, Broadcast>;
+
+// From the accepting side. The first NodeStatus lists every copy, and later ones the changes.
+struct NodeStatus {
+  std::string version;
+  std::uint64_t memory_capacity_bytes = 0;
+  bool is_shutting_down = false;
+  std::vector<CopyStatus> changed_copies;
+  std::vector<ShardId> removed_copies;
+};
+
+struct Reply {
+  std::uint64_t request_id = 0;
+  std::optional<Error> error;
+  Lsn map_lsn = 0;  // Of the record that a map request committed.
+};
+
+using ServerMessage = std::variant<NodeStatus, Reply>;
+
+}  // namespace keelkv::control

@@ -1,0 +1,176 @@
+#include "control/peer_connections.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "control/local_status.h"
+#include "log/node/node_status.h"
+
+namespace keelkv::control {
+namespace {
+
+using config::NodeRole;
+
+// Failover does not depend on this timeout; it only drives routing, repair and status.
+constexpr Duration kPeerTimeout = 1200ms;
+constexpr Duration kLogNodePollInterval = 1s;
+constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
+
+std::string describe_log_node_problem(const log::LogNodeStatus& status) {
+  if (status.is_disk_full) return "its disk is full, so it refuses appends";
+  if (status.damaged_file_count == 0) return {};
+  return fmt::format("{} damaged files wait for repair", status.damaged_file_count);
+}
+
+}  // namespace
+
+PeerConnections::PeerConnections(io::EventLoop& loop, io::PeerContext context, ClusterView& view,
+                                 std::function<void()> handle_view_change)
+    : loop_(loop),
+      context_(std::move(context)),
+      view_(view),
+      handle_view_change_(std::move(handle_view_change)),
+      log_node_timer_(loop, [this] {
+        for (const auto& [name, peer] : peers_) poll_log_node(name);
+      }) {
+  log_node_timer_.start_periodic(kLogNodePollInterval);
+}
+
+void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
+  std::vector<std::string> obsolete_names;
+  for (const auto& [name, peer] : peers_) {
+    const auto node = std::ranges::find(nodes, name, &NodeRecord::name);
+    if (node == nodes.end() || node->role != peer.record.role ||
+        make_node_address(*node) != make_node_address(peer.record)) {
+      obsolete_names.push_back(name);
+    }
+  }
+  for (const std::string& name : obsolete_names) {
+    peers_.erase(name);
+    handle_close(name);
+    view_.nodes.erase(name);
+  }
+  for (const NodeRecord& node : nodes) {
+    if (node.name != context_.node && !peers_.contains(node.name)) connect(node);
+  }
+}
+
+void PeerConnections::send_request(const std::string& node, std::optional<MapRequest> map_request,
+                                   Duration timeout, CommitCallback callback) {
+  io::PeerChannel* channel = find_channel(node, NodeRole::kData);
+  const bool asks_log_node = !map_request && find_channel(node, NodeRole::kLog) != nullptr;
+  if (channel == nullptr && !asks_log_node) {
+    return callback(make_error(ErrorCode::kCancelled, "node {} is unreachable", node));
+  }
+  const std::uint64_t id = next_request_id_++;
+  PendingRequest& request = requests_[id];
+  request.node = node;
+  request.callback = std::move(callback);
+  request.timeout.emplace(loop_, [this, id] {
+    finish_request(id, make_error(ErrorCode::kTimeout,
+                                  "the request timed out, and may or may not have been applied"));
+  });
+  request.timeout->start_after(timeout);
+  if (asks_log_node) return poll_log_node(node);
+  channel->send_message(ClientMessage(Request{id, std::move(map_request)}));
+}
+
+void PeerConnections::send_command(CopyCommand command) {
+  if (io::PeerChannel* channel = find_channel(command.node, NodeRole::kData)) {
+    channel->send_message(ClientMessage(std::move(command)));
+  }
+}
+
+void PeerConnections::broadcast(std::string payload) {
+  const std::string frame = encode(ClientMessage(Broadcast{std::move(payload)}));
+  for (const auto& [name, peer] : peers_) {
+    if (io::PeerChannel* channel = find_channel(name, NodeRole::kData)) channel->send_frame(frame);
+  }
+}
+
+void PeerConnections::connect(const NodeRecord& node) {
+  const bool is_data_node = node.role == NodeRole::kData;
+  const std::string& name = node.name;
+  io::PeerChannel::Callbacks callbacks{
+      .handle_frame =
+          [this, name, is_data_node](std::string_view frame) {
+            is_data_node ? handle_data_node_frame(name, frame) : handle_log_node_frame(name, frame);
+          },
+      .handle_close = [this, name](const Error&) { handle_close(name); },
+      .handle_open = [this, name] { poll_log_node(name); }};
+  const std::string_view service = is_data_node ? kControlServiceName : log::kLogNodeStatusService;
+  peers_[name] = {
+      node, std::make_unique<io::PeerLink>(
+                loop_, context_, io::PeerAddress{name, node.site, {node.host, node.peer_port}},
+                std::string(service), std::move(callbacks), kPeerTimeout)};
+  view_.nodes[name].change_time = MonotonicClock::now();
+}
+
+io::PeerChannel* PeerConnections::find_channel(const std::string& node, NodeRole role) {
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end() || peer->second.record.role != role) return nullptr;
+  io::PeerChannel* channel = peer->second.link->get_channel();
+  return channel != nullptr && channel->get_queued_bytes() < kMaxQueuedBytes ? channel : nullptr;
+}
+
+void PeerConnections::handle_data_node_frame(const std::string& node, std::string_view frame) {
+  Result<ServerMessage> message = decode<ServerMessage>(frame);
+  if (!message) return log_warning("control message from {}: {}", node, message.error().message);
+  if (const Reply* reply = std::get_if<Reply>(&*message)) {
+    return finish_request(reply->request_id, reply->error ? std::unexpected(*reply->error)
+                                                          : Result<Lsn>(reply->map_lsn));
+  }
+  NodeView& view = view_.nodes[node];
+  if (!view.is_reachable) view.copies.clear();
+  if (apply_node_status(view, std::get<NodeStatus>(*std::move(message)))) handle_view_change_();
+  set_reachable(node, true);
+}
+
+void PeerConnections::handle_log_node_frame(const std::string& node, std::string_view frame) {
+  Result<log::LogNodeStatus> status = decode<log::LogNodeStatus>(frame);
+  if (!status) return log_warning("status from {}: {}", node, status.error().message);
+  NodeView& view = view_.nodes[node];
+  view.disk_used_bytes = status->disk_used_bytes;
+  view.capacity_bytes = status->disk_capacity_bytes;
+  view.problem = describe_log_node_problem(*status);
+  view.stored_logs = std::move(status->shards);
+  set_reachable(node, true);
+  finish_requests_to(node, Lsn{0});
+}
+
+void PeerConnections::handle_close(const std::string& node) {
+  set_reachable(node, false);
+  finish_requests_to(node, make_error(ErrorCode::kTimeout,
+                                      "the connection to {} closed; the request may or may not "
+                                      "have been applied",
+                                      node));
+}
+
+void PeerConnections::set_reachable(const std::string& node, bool is_reachable) {
+  NodeView& view = view_.nodes[node];
+  if (view.is_reachable == is_reachable) return;
+  view.set_reachable(is_reachable, MonotonicClock::now());
+  handle_view_change_();
+}
+
+void PeerConnections::finish_request(std::uint64_t request_id, Result<Lsn> result) {
+  if (const auto request = requests_.extract(request_id)) {
+    request.mapped().callback(std::move(result));
+  }
+}
+
+void PeerConnections::finish_requests_to(const std::string& node, const Result<Lsn>& result) {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, request] : requests_) {
+    if (request.node == node) ids.push_back(id);
+  }
+  for (const std::uint64_t id : ids) finish_request(id, result);
+}
+
+void PeerConnections::poll_log_node(const std::string& node) {
+  if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
+    channel->send_message(log::LogNodeStatusRequest{});
+  }
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,170 @@
+#include "control/planning/map_requests.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "control/planning/placement.h"
+#include "control/planning/resharding.h"
+
+namespace keelkv::control {
+namespace {
+
+using config::NodeRole;
+
+Status set_target_shard_count(MapEditor& editor, std::uint32_t shard_count) {
+  KEELKV_RETURN_IF_ERROR(check_shard_count(shard_count));
+  ClusterRecord cluster = editor.get_map().cluster;
+  cluster.target_shard_count = shard_count;
+  editor.apply_change(cluster);
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView& view, const InitializeCluster& request) {
+  if (editor.get_map().is_initialized()) {
+    return make_error(ErrorCode::kAlreadyExists, "the cluster is already initialized");
+  }
+  editor.apply_change(ClusterRecord{.id = request.cluster_id});
+  KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
+  for (const NodeRecord& node : request.nodes) editor.apply_change(node);
+  // The controller fills in the members from its own session.
+  editor.apply_change(LogRecord{.id = kSystemShardId});
+  Placement placement(editor, view);
+  for (std::size_t index = 0; index < request.shard_count; ++index) {
+    KEELKV_RETURN_IF_ERROR(placement.add_shard({get_slot_share(index, request.shard_count)}));
+  }
+  return {};
+}
+
+Status check_node_update(const ClusterMap& map, const NodeRecord& known, const NodeRecord& node) {
+  if (known.role != node.role || known.site != node.site) {
+    return make_error(ErrorCode::kAlreadyExists, "{} is already a {} node in site {}", known.name,
+                      config::get_role_name(known.role), known.site);
+  }
+  if (node.role == NodeRole::kLog && make_node_address(known) != make_node_address(node)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "log node {} has address {}:{}, which its logs record; add a node with a new "
+                      "name and remove this one",
+                      known.name, known.host, known.peer_port);
+  }
+  for (const auto& [id, shard] : map.shards) {
+    const CopyRecord* copy = shard.find_copy(node.name);
+    if (copy != nullptr && copy->port_index >= node.client_port_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "client_port_count {} excludes port index {}, which shard {} uses",
+                        node.client_port_count, copy->port_index, id);
+    }
+  }
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const AddNode& request) {
+  const ClusterMap& map = editor.get_map();
+  const NodeRecord& node = request.node;
+  if (const auto sites = list_sites(map, node.role); !sites.contains(node.site)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "site {:?} is not one of the sites with {} nodes: {}", node.site,
+                      config::get_role_name(node.role), fmt::join(sites, ", "));
+  }
+  for (const auto& [name, other] : map.nodes) {
+    if (name == node.name) {
+      KEELKV_RETURN_IF_ERROR(check_node_update(map, other, node));
+    } else if (other.host == node.host && other.peer_port == node.peer_port) {
+      return make_error(ErrorCode::kAlreadyExists, "node {} already has address {}:{}", name,
+                        node.host, node.peer_port);
+    }
+  }
+  editor.apply_change(node);
+  editor.set_rebalancing(true);
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const RemoveNode& request) {
+  const ClusterMap& map = editor.get_map();
+  if (map.find_node(request.name) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no node {:?}", request.name);
+  }
+  NodeRecord node = map.nodes.at(request.name);
+  std::size_t remaining_node_count = 0;
+  std::size_t remaining_port_count = 0;
+  for (const auto& [name, other] : map.nodes) {
+    if (name == node.name || other.is_leaving) continue;
+    if (other.role != node.role || other.site != node.site) continue;
+    ++remaining_node_count;
+    remaining_port_count += other.client_port_count;
+  }
+  if (remaining_node_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is the last {} node in site {}; add its replacement first", node.name,
+                      config::get_role_name(node.role), node.site);
+  }
+  if (node.role == NodeRole::kData && remaining_port_count < map.shards.size()) {
+    return make_error(ErrorCode::kNoSpace,
+                      "the other data nodes in site {} have {} client ports for {} shards",
+                      node.site, remaining_port_count, map.shards.size());
+  }
+  node.is_leaving = true;
+  editor.apply_change(node);
+  editor.set_rebalancing(true);
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardCount& request) {
+  KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
+  Placement placement(editor, view);
+  while (editor.get_map().shards.size() < request.shard_count) {
+    KEELKV_RETURN_IF_ERROR(placement.add_shard({}));
+  }
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const SetPreferredNodes& request) {
+  for (const auto& [id, node] : request.node_by_shard) {
+    const auto entry = editor.get_map().shards.find(id);
+    const CopyRecord* copy =
+        entry == editor.get_map().shards.end() ? nullptr : entry->second.find_copy(node);
+    if (copy == nullptr || copy->is_leaving) {
+      return make_error(ErrorCode::kNotFound, "node {:?} keeps no copy of shard {}", node, id);
+    }
+    ShardRecord shard = entry->second;
+    shard.preferred_node = node;
+    editor.apply_change(shard);
+  }
+  // Otherwise a rebalancing that waits for an unreachable node would later undo the choice.
+  editor.set_rebalancing(false);
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const StartRebalancing&) {
+  editor.set_rebalancing(true);
+  return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView&, const SharedEntryWrite& write) {
+  const SharedTable& table = editor.get_map().get_table(write.table);
+  const auto entry = table.find(write.key);
+  if (write.expected_value !=
+      (entry == table.end() ? std::nullopt : std::optional(entry->second))) {
+    return make_error(ErrorCode::kAlreadyExists, "entry {:?} was changed concurrently", write.key);
+  }
+  editor.apply_change(SharedEntry{write.table, write.key, write.new_value});
+  std::size_t size_bytes = 0;
+  for (const auto& [key, value] : table) size_bytes += key.size() + value.size();
+  if (size_bytes > kMaxSharedTableBytes) {
+    return make_error(ErrorCode::kNoSpace, "the table would have {} bytes, and the limit is {}",
+                      size_bytes, kMaxSharedTableBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRequest& request) {
+  if (!editor.get_map().is_initialized() && !std::holds_alternative<InitializeCluster>(request)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the cluster is not initialized; run `keelkv cluster init`");
+  }
+  return std::visit([&](const auto& body) { return apply_request(editor, view, body); }, request);
+}
+
+}  // namespace keelkv::control

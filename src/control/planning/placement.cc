@@ -1,0 +1,213 @@
+#include "control/planning/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace keelkv::control {
+namespace {
+
+using config::NodeRole;
+
+// A node receives nothing that would fill more than this part of its memory or disk.
+constexpr double kMaxFillRatio = 0.9;
+
+// Returns the node of `site` that passes `is_candidate` and has the lowest `get_cost`, or nullptr.
+const NodeRecord* find_cheapest_node(const ClusterMap& map, const std::string& site,
+                                     const auto& is_candidate, const auto& get_cost) {
+  const NodeRecord* cheapest = nullptr;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.site != site || node.is_leaving || !is_candidate(node)) continue;
+    if (cheapest == nullptr || get_cost(node) < get_cost(*cheapest)) cheapest = &node;
+  }
+  return cheapest;
+}
+
+std::uint64_t get_largest_size(const ClusterView& view, ShardId shard_id,
+                               std::uint64_t CopyStatus::* size) {
+  std::uint64_t largest = 0;
+  for (const LocatedCopy& copy : view.list_copies(shard_id)) {
+    largest = std::max(largest, copy.status->*size);
+  }
+  return largest;
+}
+
+}  // namespace
+
+Placement::Placement(MapEditor& editor, const ClusterView& view)
+    : editor_(editor), map_(editor.get_map()), view_(view) {
+  for (const auto& [name, node] : map_.nodes) {
+    totals_[name].size_bytes = view.get_node(name).disk_used_bytes;
+  }
+  for (const auto& [id, shard] : map_.shards) {
+    for (const CopyRecord& copy : shard.copies) count_copy(shard, copy);
+  }
+  for (const auto& [id, log] : map_.logs) {
+    // The system log is small, and would skew the counts.
+    for (const std::string& node : log.nodes) totals_[node].item_count += id != kSystemShardId;
+    if (log.incoming_node.empty()) continue;
+    ++totals_[log.incoming_node].item_count;
+    ++totals_[log.incoming_node].incoming_count;
+  }
+}
+
+Status Placement::add_shard(const std::vector<SlotRange>& initial_slots) {
+  ClusterRecord cluster = map_.cluster;
+  ShardRecord shard{
+      .id = cluster.next_shard_id++, .initial_slots = initial_slots, .slots = initial_slots};
+  LogRecord log{.id = shard.id};
+  const std::string primary_site = choose_primary_site();
+  for (const std::string& site : list_sites(map_, NodeRole::kData)) {
+    KEELKV_RETURN_IF_ERROR(place_copy(shard, site, site == primary_site));
+  }
+  for (const std::string& site : list_sites(map_, NodeRole::kLog)) {
+    KEELKV_RETURN_IF_ERROR(place_log_member(log, site));
+  }
+  for (const CopyRecord& copy : shard.copies) count_copy(shard, copy);
+  for (const std::string& node : log.nodes) ++totals_[node].item_count;
+  editor_.apply_change(cluster);
+  editor_.apply_change(shard);
+  editor_.apply_change(log);
+  return {};
+}
+
+bool Placement::can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const {
+  return shard.find_copy(node.name) == nullptr && has_free_port(node) &&
+         can_receive(node, NodeRole::kData, get_memory_bytes(shard.id));
+}
+
+bool Placement::can_receive_log(const NodeRecord& node, ShardId shard_id) const {
+  return std::ranges::count(map_.logs.at(shard_id).nodes, node.name) == 0 &&
+         can_receive(node, NodeRole::kLog, get_log_bytes(shard_id));
+}
+
+const NodeRecord* Placement::find_copy_destination(const std::string& site,
+                                                   const ShardRecord& shard) const {
+  return find_cheapest_node(
+      map_, site, [&](const NodeRecord& node) { return can_receive_copy(node, shard); },
+      [this](const NodeRecord& node) { return totals_.at(node.name).item_count; });
+}
+
+const NodeRecord* Placement::find_log_destination(const std::string& site, ShardId shard_id) const {
+  return find_cheapest_node(
+      map_, site, [&](const NodeRecord& node) { return can_receive_log(node, shard_id); },
+      [this](const NodeRecord& node) { return totals_.at(node.name).item_count; });
+}
+
+void Placement::move_copy(ShardId shard_id, const std::string& source_node,
+                          const NodeRecord& destination) {
+  ShardRecord shard = map_.shards.at(shard_id);
+  std::ranges::find(shard.copies, source_node, &CopyRecord::node)->is_leaving = true;
+  if (shard.preferred_node == source_node) shard.preferred_node = destination.name;
+  shard.copies.push_back(make_copy(destination));
+  count_copy(shard, shard.copies.back());
+  editor_.apply_change(shard);
+}
+
+void Placement::move_log_member(ShardId shard_id, const NodeRecord& destination) {
+  LogRecord log = map_.logs.at(shard_id);
+  log.incoming_node = destination.name;
+  NodeTotals& totals = totals_[destination.name];
+  ++totals.item_count;
+  ++totals.incoming_count;
+  totals.size_bytes += get_log_bytes(shard_id);
+  editor_.apply_change(log);
+}
+
+std::uint64_t Placement::get_memory_bytes(ShardId shard_id) const {
+  return get_largest_size(view_, shard_id, &CopyStatus::memory_bytes);
+}
+
+std::uint64_t Placement::get_log_bytes(ShardId shard_id) const {
+  return get_largest_size(view_, shard_id, &CopyStatus::log_bytes);
+}
+
+void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
+  NodeTotals& totals = totals_[copy.node];
+  totals.port_indexes.insert(copy.port_index);
+  totals.size_bytes += get_memory_bytes(shard.id);
+  if (copy.is_leaving) return;
+  ++totals.item_count;
+  if (copy.node == shard.preferred_node) ++totals.preferred_count;
+  const CopyStatus* status = view_.find_copy(copy.node, shard.id);
+  if (status == nullptr || status->role == CopyRole::kLoading) ++totals.incoming_count;
+}
+
+bool Placement::can_receive(const NodeRecord& node, NodeRole role, std::uint64_t size_bytes) const {
+  const NodeTotals& totals = totals_.at(node.name);
+  const double limit_bytes = kMaxFillRatio * view_.get_node(node.name).capacity_bytes;
+  return node.role == role && !node.is_leaving && view_.is_available(node.name) &&
+         totals.incoming_count < kMaxIncomingTransfersPerNode &&
+         totals.size_bytes + size_bytes <= limit_bytes;
+}
+
+bool Placement::has_free_port(const NodeRecord& node) const {
+  return totals_.at(node.name).port_indexes.size() < node.client_port_count;
+}
+
+CopyRecord Placement::make_copy(const NodeRecord& node) const {
+  CopyRecord copy{.node = node.name};
+  for (const std::uint16_t used_index : totals_.at(node.name).port_indexes) {
+    if (used_index == copy.port_index) ++copy.port_index;
+  }
+  return copy;
+}
+
+std::string Placement::choose_primary_site() const {
+  std::map<std::string, std::size_t> preferred_counts;
+  for (const auto& [name, node] : map_.nodes) {
+    if (node.role != NodeRole::kData) continue;
+    preferred_counts[node.site] += totals_.at(name).preferred_count;
+  }
+  return std::ranges::min_element(preferred_counts, {},
+                                  [](const auto& entry) { return entry.second; })
+      ->first;
+}
+
+Status Placement::place_copy(ShardRecord& shard, const std::string& site, bool is_preferred) const {
+  // Among nodes with equally many copies, a primary goes to the one with the fewest primaries, and
+  // a replica to the one with the most.
+  const auto get_cost = [&](const NodeRecord& node) {
+    const NodeTotals& totals = totals_.at(node.name);
+    const auto preferred_count = static_cast<std::int64_t>(totals.preferred_count);
+    return std::tuple(!view_.is_available(node.name), totals.item_count,
+                      is_preferred ? preferred_count : -preferred_count);
+  };
+  const NodeRecord* node = find_cheapest_node(
+      map_, site, [this](const NodeRecord& candidate) { return has_free_port(candidate); },
+      get_cost);
+  if (node == nullptr) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no data node in site {} has a free client port; raise client_port_count or "
+                      "add a data node",
+                      site);
+  }
+  shard.copies.push_back(make_copy(*node));
+  if (is_preferred) shard.preferred_node = node->name;
+  return {};
+}
+
+Status Placement::place_log_member(LogRecord& log, const std::string& site) const {
+  const NodeRecord* node = find_cheapest_node(
+      map_, site,
+      [this](const NodeRecord& candidate) {
+        return candidate.role == NodeRole::kLog && view_.is_available(candidate.name);
+      },
+      [this](const NodeRecord& candidate) { return totals_.at(candidate.name).item_count; });
+  if (node == nullptr) {
+    return make_error(ErrorCode::kUnavailable,
+                      "a new shard needs a reachable log node in every site, and site {} has none",
+                      site);
+  }
+  log.nodes.push_back(node->name);
+  return {};
+}
+
+std::set<std::string> list_sites(const ClusterMap& map, NodeRole role) {
+  std::set<std::string> sites;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role == role) sites.insert(node.site);
+  }
+  return sites;
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,66 @@
+// Chooses nodes for shard copies, primaries and log members.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "control/planning/map_editor.h"
+
+namespace keelkv::control {
+
+// Rebuilds and log transfers that one node receives at a time, so that they leave room for commits.
+inline constexpr std::size_t kMaxIncomingTransfersPerNode = 4;
+
+// Edits the map through `editor`, and keeps per-node totals that later choices see.
+class Placement {
+ public:
+  Placement(MapEditor& editor, const ClusterView& view);
+
+  // Adds a shard in state kCreating, with a copy and a log member in each site. Fails, and changes
+  // nothing, if a site has no free client port or no reachable log node.
+  Status add_shard(const std::vector<SlotRange>& initial_slots);
+
+  // Whether `node` is reachable and staying, and has room for the copy or log member now.
+  bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
+  bool can_receive_log(const NodeRecord& node, ShardId shard_id) const;
+
+  // Each returns the least loaded such node of `site`, or nullptr.
+  const NodeRecord* find_copy_destination(const std::string& site, const ShardRecord& shard) const;
+  const NodeRecord* find_log_destination(const std::string& site, ShardId shard_id) const;
+
+  // Adds a copy on `destination`, and marks the one on `source_node` as leaving.
+  void move_copy(ShardId shard_id, const std::string& source_node, const NodeRecord& destination);
+  void move_log_member(ShardId shard_id, const NodeRecord& destination);
+
+  // The largest size that any reachable copy reports.
+  std::uint64_t get_memory_bytes(ShardId shard_id) const;
+  std::uint64_t get_log_bytes(ShardId shard_id) const;
+
+ private:
+  struct NodeTotals {
+    std::set<std::uint16_t> port_indexes;
+    std::size_t item_count = 0;  // Copies or log members.
+    std::size_t preferred_count = 0;
+    std::size_t incoming_count = 0;
+    std::uint64_t size_bytes = 0;
+  };
+
+  void count_copy(const ShardRecord& shard, const CopyRecord& copy);
+  bool can_receive(const NodeRecord& node, config::NodeRole role, std::uint64_t size_bytes) const;
+  bool has_free_port(const NodeRecord& node) const;
+  CopyRecord make_copy(const NodeRecord& node) const;
+  std::string choose_primary_site() const;
+  Status place_copy(ShardRecord& shard, const std::string& site, bool is_preferred) const;
+  Status place_log_member(LogRecord& log, const std::string& site) const;
+
+  MapEditor& editor_;
+  const ClusterMap& map_;
+  const ClusterView& view_;
+  std::map<std::string, NodeTotals> totals_;
+};
+
+// Returns the sites that have a node with `role`.
+std::set<std::string> list_sites(const ClusterMap& map, config::NodeRole role);
+
+}  // namespace keelkv::control

@@ -1,0 +1,90 @@
+#include "control/planning/planner.h"
+
+#include "control/planning/rebalancing.h"
+#include "control/planning/repair.h"
+#include "control/planning/resharding.h"
+
+namespace keelkv::control {
+namespace {
+
+bool should_return_to_preferred_node(const ShardRecord& shard, const CopyStatus& primary,
+                                     const PlanningInput& input) {
+  const NodeView& node = input.view.get_node(shard.preferred_node);
+  const bool is_stable =
+      !node.has_failed || input.now - node.change_time >= input.settings.spread_primaries_after;
+  return input.settings.spread_primaries && is_stable &&
+         input.view.can_take_over(shard.preferred_node, primary);
+}
+
+std::optional<CopyCommand> plan_handover(const ShardRecord& shard, const PlanningInput& input) {
+  const std::optional<LocatedCopy> primary = input.view.find_primary(shard.id);
+  if (!primary) return std::nullopt;
+  for (const auto& [node, status] : input.view.list_copies(shard.id)) {
+    if (status->has_primary_diverged && status->epoch == primary->status->epoch &&
+        input.view.can_take_over(node, *primary->status)) {
+      return CopyCommand{primary->node, shard.id, HandOver{status->epoch, node}};
+    }
+  }
+  if (primary->node == shard.preferred_node) return std::nullopt;
+  const CopyRecord* copy = shard.find_copy(primary->node);
+  const bool is_leaving = copy == nullptr || copy->is_leaving;
+  if (!is_leaving && !should_return_to_preferred_node(shard, *primary->status, input)) {
+    return std::nullopt;
+  }
+  // A leaving primary waits for a preferred copy that is loading, to hand over only once.
+  if (!input.view.can_take_over(shard.preferred_node, *primary->status) &&
+      input.view.is_available(shard.preferred_node)) {
+    return std::nullopt;
+  }
+  const CopyRecord* successor = choose_successor(shard, *primary->status, input.view);
+  if (successor == nullptr) return std::nullopt;
+  return CopyCommand{primary->node, shard.id, HandOver{primary->status->epoch, successor->node}};
+}
+
+}  // namespace
+
+std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInput& input) {
+  MapEditor editor(map);
+  plan_repairs(editor, input);
+  plan_resharding(editor, input);
+  plan_rebalancing(editor, input);
+  return editor.get_changes();
+}
+
+std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const PlanningInput& input) {
+  std::vector<CopyCommand> commands;
+  const auto send_to_primary = [&](ShardId shard_id, CopyOperation operation) {
+    if (const std::optional<LocatedCopy> primary = input.view.find_primary(shard_id)) {
+      commands.push_back({primary->node, shard_id, std::move(operation)});
+    }
+  };
+  for (const auto& [id, shard] : map.shards) {
+    if (shard.state != ShardState::kActive) continue;
+    if (auto handover = plan_handover(shard, input)) commands.push_back(std::move(*handover));
+  }
+  for (const auto& [id, log] : map.logs) {
+    if (const NodeRecord* node = map.find_node(log.incoming_node)) {
+      send_to_primary(id, ReplaceLogMember{make_node_address(*node)});
+    }
+  }
+  for (const auto& [id, move] : map.slot_moves) send_to_primary(move.source, StartSlotMove{move});
+  return commands;
+}
+
+const CopyRecord* choose_successor(const ShardRecord& shard, const CopyStatus& primary,
+                                   const ClusterView& view,
+                                   const std::map<std::string, std::size_t>& primary_counts) {
+  const auto get_cost = [&](const CopyRecord& copy) {
+    const auto count = primary_counts.find(copy.node);
+    return std::pair(copy.node != shard.preferred_node,
+                     count == primary_counts.end() ? 0 : count->second);
+  };
+  const CopyRecord* successor = nullptr;
+  for (const CopyRecord& copy : shard.copies) {
+    if (copy.is_leaving || !view.can_take_over(copy.node, primary)) continue;
+    if (successor == nullptr || get_cost(copy) < get_cost(*successor)) successor = &copy;
+  }
+  return successor;
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,146 @@
+#include "control/planning/repair.h"
+
+#include <algorithm>
+
+#include "control/planning/placement.h"
+
+namespace keelkv::control {
+namespace {
+
+class RepairPlanner {
+ public:
+  RepairPlanner(MapEditor& editor, const PlanningInput& input)
+      : editor_(editor), map_(editor.get_map()), input_(input), placement_(editor, input.view) {}
+
+  void plan() {
+    for (const auto& [id, shard] : map_.shards) {
+      if (shard.state != ShardState::kActive) continue;
+      erase_replaced_copies(shard);
+      replace_copy(shard);
+      repair_log(map_.logs.at(id));
+    }
+    repair_log(map_.logs.at(kSystemShardId));
+    erase_empty_nodes();
+  }
+
+ private:
+  const std::string& get_site(const std::string& node) const { return map_.nodes.at(node).site; }
+
+  bool must_evacuate(const std::string& node) const {
+    const NodeView& view = input_.view.get_node(node);
+    const MonotonicTime silent_since = std::max(view.change_time, input_.leadership_start_time);
+    return map_.nodes.at(node).is_leaving ||
+           (!view.is_reachable && input_.now - silent_since >= input_.settings.replace_node_after);
+  }
+
+  bool is_replaced(const ShardRecord& shard, const CopyRecord& copy) const {
+    if (!copy.is_leaving) return false;
+    if (!input_.view.get_node(copy.node).is_reachable) return must_evacuate(copy.node);
+    const std::optional<LocatedCopy> primary = input_.view.find_primary(shard.id);
+    if (!primary || primary->node == copy.node) return false;
+    return std::ranges::any_of(shard.copies, [&](const CopyRecord& other) {
+      return !other.is_leaving && get_site(other.node) == get_site(copy.node) &&
+             (other.node == primary->node ||
+              input_.view.can_take_over(other.node, *primary->status));
+    });
+  }
+
+  void erase_replaced_copies(const ShardRecord& shard) {
+    if (std::ranges::none_of(shard.copies, &CopyRecord::is_leaving)) return;
+    ShardRecord changed = shard;
+    std::erase_if(changed.copies, [&](const CopyRecord& copy) { return is_replaced(shard, copy); });
+    if (changed != shard) editor_.apply_change(changed);
+  }
+
+  // Reverses a move whose destination has failed. Returns false if `copy` is no such destination.
+  bool cancel_copy_move(const ShardRecord& shard, const CopyRecord& copy) {
+    ShardRecord changed = shard;
+    const auto source = std::ranges::find_if(changed.copies, [&](const CopyRecord& other) {
+      return other.is_leaving && get_site(other.node) == get_site(copy.node) &&
+             !must_evacuate(other.node);
+    });
+    if (source == changed.copies.end()) return false;
+    source->is_leaving = false;
+    if (changed.preferred_node == copy.node) changed.preferred_node = source->node;
+    std::ranges::find(changed.copies, copy.node, &CopyRecord::node)->is_leaving = true;
+    editor_.apply_change(changed);
+    return true;
+  }
+
+  // Changes at most one copy, which invalidates `shard.copies`.
+  void replace_copy(const ShardRecord& shard) {
+    for (const CopyRecord& copy : shard.copies) {
+      if (copy.is_leaving || !must_evacuate(copy.node)) continue;
+      if (cancel_copy_move(shard, copy)) return;
+      if (const NodeRecord* node = placement_.find_copy_destination(get_site(copy.node), shard)) {
+        placement_.move_copy(shard.id, copy.node, *node);
+        return editor_.set_rebalancing(true);
+      }
+    }
+  }
+
+  // Copies the membership from the log's primary, and ends a move that finished or cannot finish.
+  void follow_membership(const LogRecord& log, const CopyStatus& primary) {
+    LogRecord changed{.id = log.id, .incoming_node = log.incoming_node};
+    for (const log::MemberStatus& member : primary.log_members) {
+      const std::string& name = member.node.name;
+      if (map_.find_node(name) == nullptr) return;
+      // The old node stays in the map, and so in the cluster, until the new member votes.
+      if (name == log.incoming_node && member.health != log::MemberHealth::kVoting &&
+          !must_evacuate(name)) {
+        return;
+      }
+      if (name == log.incoming_node) changed.incoming_node.clear();
+      changed.nodes.push_back(name);
+    }
+    if (!changed.incoming_node.empty() && must_evacuate(changed.incoming_node)) {
+      changed.incoming_node.clear();
+    }
+    if (changed.nodes.size() == log::kMemberCount && changed != log) editor_.apply_change(changed);
+  }
+
+  void repair_log(const LogRecord& log) {
+    const std::optional<LocatedCopy> primary = input_.view.find_primary(log.id);
+    if (!primary) return;
+    follow_membership(log, *primary->status);
+    if (!log.incoming_node.empty()) return;
+    for (const std::string& member : log.nodes) {
+      if (!must_evacuate(member)) continue;
+      if (const NodeRecord* node = placement_.find_log_destination(get_site(member), log.id)) {
+        placement_.move_log_member(log.id, *node);
+        return editor_.set_rebalancing(true);
+      }
+    }
+  }
+
+  bool is_empty(const std::string& node) const {
+    for (const auto& [id, shard] : map_.shards) {
+      if (shard.find_copy(node) != nullptr) return false;
+    }
+    for (const auto& [id, log] : map_.logs) {
+      if (log.incoming_node == node || std::ranges::count(log.nodes, node) > 0) return false;
+    }
+    return true;
+  }
+
+  void erase_empty_nodes() {
+    std::vector<std::string> names;
+    for (const auto& [name, node] : map_.nodes) {
+      if (node.is_leaving && is_empty(name)) names.push_back(name);
+    }
+    for (std::string& name : names) editor_.apply_change(EraseNode{std::move(name)});
+  }
+
+  MapEditor& editor_;
+  const ClusterMap& map_;
+  const PlanningInput& input_;
+  Placement placement_;
+};
+
+}  // namespace
+
+void plan_repairs(MapEditor& editor, const PlanningInput& input) {
+  RepairPlanner(editor, input).plan();
+}
+
+}  // namespace keelkv::control

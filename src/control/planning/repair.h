@@ -1,0 +1,11 @@
+#pragma once
+
+#include "control/planning/map_editor.h"
+
+namespace keelkv::control {
+
+// Moves copies and log members off nodes that are leaving or have been unreachable for
+// replace_node_after, records finished moves, and erases leaving nodes that hold nothing.
+void plan_repairs(MapEditor& editor, const PlanningInput& input);
+
+}  // namespace keelkv::control

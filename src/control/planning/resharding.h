@@ -1,0 +1,20 @@
+// Moves slots until ClusterRecord::target_shard_count shards own equal shares. Those are the shards
+// with the lowest ids; the others are emptied and deleted.
+#pragma once
+
+#include "control/planning/map_editor.h"
+
+namespace keelkv::control {
+
+// Returns share `index` of `share_count` equal, contiguous shares of all slots.
+SlotRange get_slot_share(std::size_t index, std::size_t share_count);
+
+// Returns how many slots have yet to move.
+std::size_t count_misplaced_slots(const ClusterMap& map);
+
+bool is_resharding(const ClusterMap& map);
+
+// Records the outcome of finished slot moves, starts new ones, and erases emptied shards.
+void plan_resharding(MapEditor& editor, const PlanningInput& input);
+
+}  // namespace keelkv::control

@@ -1,0 +1,154 @@
+#include "control/status_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "control/planning/resharding.h"
+#include "io/endpoint.h"
+
+namespace keelkv::control {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe_node(const ClusterState& state, const NodeRecord& node) {
+  const NodeView& view = state.view.get_node(node.name);
+  Json json = {{"name", node.name},
+               {"role", config::get_role_name(node.role)},
+               {"site", node.site},
+               {"peer_address", io::format_endpoint({node.host, node.peer_port})},
+               {"is_reachable", view.is_reachable},
+               {"is_leaving", node.is_leaving},
+               {"is_safe_to_restart", is_safe_to_restart(state, node)},
+               {"capacity_bytes", view.capacity_bytes}};
+  if (node.role == config::NodeRole::kLog) {
+    json["used_bytes"] = view.disk_used_bytes;
+    json["shard_count"] = std::ranges::count_if(state.map.logs, [&node](const auto& entry) {
+      return entry.first != kSystemShardId && std::ranges::count(entry.second.nodes, node.name) > 0;
+    });
+    return json;
+  }
+  std::uint64_t memory_bytes = 0;
+  std::size_t primary_count = 0;
+  for (const auto& [id, copy] : view.copies) {
+    if (id == kSystemShardId || !view.is_reachable) continue;
+    memory_bytes += copy.memory_bytes;
+    primary_count += copy.role == CopyRole::kPrimary;
+  }
+  json["used_bytes"] = memory_bytes;
+  json["shard_count"] = std::ranges::count_if(
+      state.map.shards, [&node](const auto& entry) { return entry.second.find_copy(node.name); });
+  json["primary_count"] = primary_count;
+  json["address"] = io::format_endpoint({node.client_host, node.client_port});
+  json["version"] = view.version;
+  return json;
+}
+
+Json describe_log_members(const ClusterView& view, ShardId shard_id) {
+  Json members = Json::array();
+  for (const log::MemberStatus& member : list_log_members(view, shard_id)) {
+    members.push_back({{"node", member.node.name},
+                       {"health", get_health_name(member.health)},
+                       {"last_lsn", member.end.lsn},
+                       {"snapshot_lsn", member.snapshot_lsn}});
+  }
+  return members;
+}
+
+// Adds "primary", "replicas" and "loading". A deposed primary that still runs is in none of them.
+void describe_copies(const ClusterState& state, const ShardRecord& shard, Json& json) {
+  const std::optional<LocatedCopy> primary = state.view.find_primary(shard.id);
+  json["primary"] = nullptr;
+  json["replicas"] = Json::array();
+  json["loading"] = Json::array();
+  for (const CopyRecord& copy : shard.copies) {
+    const CopyStatus* status = state.view.find_copy(copy.node, shard.id);
+    if (status == nullptr) continue;
+    const NodeRecord& node = state.map.nodes.at(copy.node);
+    const auto port = static_cast<std::uint16_t>(node.client_port + copy.port_index);
+    Json description = {{"node", copy.node},
+                        {"address", io::format_endpoint({node.client_host, port})},
+                        {"applied_lsn", status->applied_lsn}};
+    if (primary && primary->node == copy.node) {
+      json["primary"] = description;
+    } else if (status->role == CopyRole::kReplica) {
+      json["replicas"].push_back(description);
+    } else if (status->role == CopyRole::kLoading) {
+      description["percent"] = status->load_percent;
+      json["loading"].push_back(description);
+    }
+  }
+}
+
+// Returns the newest copy's status, with what any other copy knows about snapshots.
+CopyStatus summarize_copies(const ClusterView& view, ShardId shard_id) {
+  const std::optional<LocatedCopy> newest = view.find_newest_copy(shard_id);
+  CopyStatus summary = newest ? *newest->status : CopyStatus{};
+  for (const auto& [node, copy] : view.list_copies(shard_id)) {
+    summary.epoch = std::max(summary.epoch, copy->epoch);
+    summary.snapshot_lsn = std::max(summary.snapshot_lsn, copy->snapshot_lsn);
+    summary.snapshot_time = std::max(summary.snapshot_time, copy->snapshot_time);
+    summary.is_taking_snapshot |= copy->is_taking_snapshot;
+  }
+  return summary;
+}
+
+Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
+  const CopyStatus summary = summarize_copies(state.view, shard.id);
+  Json json = {{"id", shard.id},
+               {"epoch", summary.epoch},
+               {"commit_lsn", summary.commit_lsn},
+               {"snapshot_lsn", summary.snapshot_lsn},
+               {"trim_lsn", summary.trim_lsn}};
+  describe_copies(state, shard, json);
+  json["preferred_node"] = shard.preferred_node;
+  json["log_members"] = describe_log_members(state.view, shard.id);
+  json["slot_count"] = count_slots(shard.slots);
+  json["slots"] = Json::array();
+  for (const SlotRange& range : shard.slots) json["slots"].push_back({range.first, range.last});
+  json["key_count"] = summary.key_count;
+  json["memory_bytes"] = summary.memory_bytes;
+  json["log_bytes"] = summary.log_bytes;
+  json["commands_per_second"] = summary.commands_per_second;
+  json["commit_latency_p99_ms"] = to_milliseconds(summary.commit_latency_p99);
+  json["is_taking_snapshot"] = summary.is_taking_snapshot;
+  json["snapshot_age_seconds"] = nullptr;
+  if (summary.snapshot_time != 0) {
+    const std::chrono::milliseconds age(state.unix_time - summary.snapshot_time);
+    json["snapshot_age_seconds"] = to_seconds(age);
+  }
+  return json;
+}
+
+Json describe_cluster(const ClusterState& state) {
+  const ClusterMap& map = state.map;
+  const std::optional<LocatedCopy> controller = state.view.find_primary(kSystemShardId);
+  return {{"name", state.configuration.cluster.name},
+          {"reported_by", state.reporting_node},
+          {"is_initialized", map.is_initialized()},
+          {"controller", controller ? Json(controller->node) : Json()},
+          {"log_members", describe_log_members(state.view, kSystemShardId)},
+          {"target_shard_count", map.cluster.target_shard_count},
+          {"is_resharding", is_resharding(map)},
+          {"slots_to_move", count_misplaced_slots(map)},
+          {"is_rebalancing", map.cluster.is_rebalancing}};
+}
+
+}  // namespace
+
+std::string make_status_report(const ClusterState& state) {
+  Json report = {{"cluster", describe_cluster(state)},
+                 {"nodes", Json::array()},
+                 {"shards", Json::array()},
+                 {"problems", Json::array()}};
+  for (const NodeRecord& node : state.nodes) report["nodes"].push_back(describe_node(state, node));
+  for (const auto& [id, shard] : state.map.shards) {
+    report["shards"].push_back(describe_shard(state, shard));
+  }
+  for (const Problem& problem : find_problems(state)) {
+    report["problems"].push_back({{"message", problem.message}, {"advice", problem.advice}});
+  }
+  return report.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,95 @@
+#include "control/topology_builder.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace keelkv::control {
+namespace {
+
+constexpr std::size_t kClusterNodeIdLength = 40;
+
+Endpoint make_endpoint(const std::string& cluster_name, const NodeRecord& node,
+                       std::uint16_t port_index) {
+  const auto port = static_cast<std::uint16_t>(node.client_port + port_index);
+  const std::string identity = fmt::format("{}/{}/{}", cluster_name, node.name, port);
+  std::string id = fmt::format("{:016x}{:016x}{:016x}", compute_checksum(identity, 0),
+                               compute_checksum(identity, 1), compute_checksum(identity, 2));
+  id.resize(kClusterNodeIdLength);
+  return {node.name, node.site, node.client_host, port, std::move(id)};
+}
+
+void select_primary(ShardRoute& route, const ShardRecord& shard, const ClusterView& view,
+                    const ShardRoute* previous) {
+  std::string node = shard.preferred_node;
+  if (previous != nullptr) {
+    route.epoch = previous->epoch;
+    const std::string& previous_node = previous->get_primary().node_name;
+    if (previous->epoch > 0 && shard.find_copy(previous_node) != nullptr) node = previous_node;
+  }
+  const std::optional<LocatedCopy> primary = view.find_primary(shard.id);
+  if (primary && primary->status->epoch >= route.epoch &&
+      shard.find_copy(primary->node) != nullptr) {
+    node = primary->node;
+    route.epoch = primary->status->epoch;
+    route.has_live_primary = true;
+  }
+  route.primary_index = shard.find_copy(node) - shard.copies.data();
+}
+
+ShardRoute build_route(const std::string& cluster_name, const ClusterMap& map,
+                       const ClusterView& view, const ShardRecord& shard) {
+  ShardRoute route{.id = shard.id, .slots = shard.slots};
+  for (const CopyRecord& copy : shard.copies) {
+    Endpoint endpoint = make_endpoint(cluster_name, map.nodes.at(copy.node), copy.port_index);
+    const CopyStatus* status = view.find_copy(copy.node, shard.id);
+    endpoint.is_reachable = view.get_node(copy.node).is_reachable;
+    endpoint.is_serving = status != nullptr && status->role != CopyRole::kLoading;
+    route.copies.push_back(std::move(endpoint));
+  }
+  return route;
+}
+
+// The order of the other copies alternates from shard to shard, so that the primaries of a failed
+// site are divided between the two others.
+std::uint32_t get_election_rank(const ShardRecord& shard, const std::string& node) {
+  std::vector<const CopyRecord*> order;
+  order.reserve(shard.copies.size());
+  for (const CopyRecord& copy : shard.copies) order.push_back(&copy);
+  if (shard.id % 2 == 1) std::ranges::reverse(order);
+  std::ranges::stable_sort(order, {}, [&shard](const CopyRecord* copy) {
+    return std::pair(copy->node != shard.preferred_node, copy->is_leaving);
+  });
+  return std::ranges::find(order, shard.find_copy(node)) - order.begin();
+}
+
+}  // namespace
+
+Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
+                        const ClusterView& view, const NodeRecord& self, const Topology& previous) {
+  Topology topology{.idle_endpoint = make_endpoint(cluster_name, self, 0)};
+  topology.idle_endpoint.is_reachable = true;
+  if (!map.is_initialized()) return topology;
+  topology.is_initialized = true;
+  topology.cluster_id = map.cluster.id;
+  topology.users = map.users;
+  topology.settings = map.settings;
+
+  for (const auto& [id, shard] : map.shards) {
+    for (const SlotRange& range : shard.slots) {
+      std::fill_n(topology.shard_index_by_slot.begin() + range.first, range.last - range.first + 1,
+                  topology.shards.size());
+    }
+    ShardRoute& route = topology.shards.emplace_back(build_route(cluster_name, map, view, shard));
+    select_primary(route, shard, view, previous.find_shard(id));
+
+    const CopyRecord* copy = shard.find_copy(self.name);
+    if (copy == nullptr || shard.state != ShardState::kActive) continue;
+    topology.local_copies.push_back({id, copy->port_index, get_election_rank(shard, self.name),
+                                     list_log_addresses(map, map.logs.at(id)),
+                                     shard.initial_slots});
+  }
+  return topology;
+}
+
+}  // namespace keelkv::control
