@@ -106,8 +106,8 @@ MetadataEntries MoveSource::read_metadata() {
   context_.execute_internal(
       [&](store::Transaction& transaction) {
         for (const std::string_view name : transaction.list_metadata_names({})) {
-          if (name != kSlotStateName)
-            entries.emplace(name, transaction.open_metadata(name).get_string());
+          const store::Key key = transaction.open_metadata(name);
+          if (name != kSlotStateName && key.get_type() == store::ValueType::kString) entries.emplace(name, key.get_string());
         }
       },
       nullptr);
