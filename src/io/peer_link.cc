@@ -46,12 +46,11 @@ void PeerLink::handle_close(const Error& error) {
       std::exchange(last_logged_error_, error.message) != error.message) {
     log_warning("{} connection to node {:?} closed: {}", service_, peer_.node, error.message);
   }
-  const Error reason = error;  // `error` may belong to the channel.
-  channel_.reset();
+  const std::unique_ptr<PeerChannel> closed_channel = std::move(channel_);  // May own `error`.
   reconnect_timer_.start_after(is_refusal ? kRefusedReconnectDelay : reconnect_delay_);
   reconnect_delay_ = std::min(2 * reconnect_delay_, kMaxReconnectDelay);
   if (!std::exchange(is_open_, false)) return;
-  if (const auto callback = callbacks_.handle_close) callback(reason);
+  if (const auto callback = callbacks_.handle_close) callback(error);
 }
 
 }  // namespace keelkv::io

@@ -107,7 +107,8 @@ MetadataEntries MoveSource::read_metadata() {
       [&](store::Transaction& transaction) {
         for (const std::string_view name : transaction.list_metadata_names({})) {
           const store::Key key = transaction.open_metadata(name);
-          if (name != kSlotStateName && key.get_type() == store::ValueType::kString) entries.emplace(name, key.get_string());
+          if (name != kSlotStateName && key.get_type() == store::ValueType::kString)
+            entries.emplace(name, key.get_string());
         }
       },
       nullptr);
