@@ -43,6 +43,8 @@ struct CommandSettings {
   std::size_t max_string_bytes = std::size_t{512} << 20;
   // A command whose reply would be larger is undone and gets an error.
   std::size_t max_reply_bytes = std::size_t{1} << 30;
+  // Approximate trimming removes stream entries in multiples of this (stream-node-max-entries).
+  std::size_t stream_trim_batch_entries = 100;
   // A script that runs longer, or whose log record grows larger, is stopped and undone.
   std::chrono::milliseconds script_timeout{2000};
   std::size_t max_effects_bytes = std::size_t{64} << 20;

@@ -11,6 +11,7 @@ namespace keelkv::commands {
 std::span<const CommandSpec> get_bitfield_commands();
 std::span<const CommandSpec> get_bitmap_commands();
 std::span<const CommandSpec> get_expiry_commands();
+std::span<const CommandSpec> get_geo_commands();
 std::span<const CommandSpec> get_hash_commands();
 std::span<const CommandSpec> get_hash_expiry_commands();
 std::span<const CommandSpec> get_hyperloglog_commands();
@@ -22,6 +23,10 @@ std::span<const CommandSpec> get_sort_commands();
 std::span<const CommandSpec> get_sorted_set_algebra_commands();
 std::span<const CommandSpec> get_sorted_set_commands();
 std::span<const CommandSpec> get_sorted_set_range_commands();
+std::span<const CommandSpec> get_stream_commands();
+std::span<const CommandSpec> get_stream_group_commands();
+std::span<const CommandSpec> get_stream_info_commands();
+std::span<const CommandSpec> get_stream_read_commands();
 std::span<const CommandSpec> get_string_commands();
 std::span<const CommandSpec> get_function_commands();
 std::span<const CommandSpec> get_script_commands();
