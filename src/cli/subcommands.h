@@ -15,11 +15,13 @@ void set_action(CLI::App& command, std::function<Status()> action);
 using AddCommand = void (*)(CLI::App& application);
 
 void add_bench_command(CLI::App& application);
+void add_data_node_command(CLI::App& application);
 void add_log_node_command(CLI::App& application);
 void add_relay_command(CLI::App& application);
 
 inline constexpr std::initializer_list<AddCommand> kSubcommands = {
     add_bench_command,
+    add_data_node_command,
     add_log_node_command,
     add_relay_command,
 };

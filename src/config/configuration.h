@@ -75,7 +75,8 @@ struct ServerSettings {
   Duration script_timeout = 1s;
   std::uint64_t max_clients = 100'000;
   std::uint64_t max_request_bytes = 512 * kMiB;
-  std::uint64_t max_output_bytes = 1 * kGiB;  // Unsent replies of one connection.
+  std::uint64_t max_output_bytes = 1 * kGiB;         // Unsent replies of one connection.
+  std::uint64_t max_client_buffer_bytes = 2 * kGiB;  // Large buffers of all connections.
 };
 
 // [snapshots]

@@ -49,6 +49,7 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_integer("max_clients", settings.max_clients, 1, 10'000'000);
   reader.read_byte_count("max_request_size", settings.max_request_bytes, 64 * kKiB);
   reader.read_byte_count("max_output_size", settings.max_output_bytes, 64 * kKiB);
+  reader.read_byte_count("max_client_buffer_size", settings.max_client_buffer_bytes, kMiB);
 }
 
 void read_snapshots(TableReader& reader, SnapshotSettings& settings) {

@@ -1,0 +1,55 @@
+// `keelkv log-node` and `keelkv data-node`.
+#include <memory>
+
+#include "cli/subcommands.h"
+#include "config/configuration.h"
+#include "log/node/log_node.h"
+#include "server/data_node.h"
+
+namespace keelkv::cli {
+namespace {
+
+using RunNode = Status (*)(const config::Configuration&, const config::NodeConfiguration&);
+
+struct NodeArguments {
+  std::string configuration_path;
+  std::string node_name;
+};
+
+Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode run_node) {
+  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+                          config::load_configuration(arguments.configuration_path));
+  KEELKV_ASSIGN_OR_RETURN(const config::NodeConfiguration node,
+                          config::find_node(configuration, arguments.node_name, role));
+  set_log_level(configuration.cluster.log_level);
+  return run_node(configuration, node);
+}
+
+void configure_node_command(CLI::App& command, config::NodeRole role, RunNode run_node) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  command.add_option("--config", arguments->configuration_path, "The cluster's configuration file")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--name", arguments->node_name, "This node's name in the configuration file")
+      ->type_name("NAME")
+      ->required();
+  set_action(command, [=] { return start_node(*arguments, role, run_node); });
+}
+
+}  // namespace
+
+void add_data_node_command(CLI::App& application) {
+  configure_node_command(
+      *application.add_subcommand(
+          "data-node", "Run a data node, which holds shard copies in memory and serves clients"),
+      config::NodeRole::kData, server::run_data_node);
+}
+
+void add_log_node_command(CLI::App& application) {
+  configure_node_command(
+      *application.add_subcommand(
+          "log-node", "Run a log node, which stores the shards' logs and snapshots on disk"),
+      config::NodeRole::kLog, log::run_log_node);
+}
+
+}  // namespace keelkv::cli

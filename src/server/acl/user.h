@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "commands/command_table.h"
+
+namespace keelkv::server {
+
+// The cause of a refused request.
+struct Denial {
+  enum class Reason { kCommand, kKey, kChannel };
+
+  Reason reason = Reason::kCommand;
+  std::string object;  // The name of the command, key or channel.
+};
+
+// An ACL user: credentials, and the commands, keys and channels that it may use. A new user is
+// disabled and may use nothing.
+class User {
+ public:
+  // `table` must outlive the user.
+  User(std::string name, const commands::CommandTable& table);
+
+  // Builds a user from the output of describe_rules().
+  static Result<User> parse(std::string name, std::string_view rules,
+                            const commands::CommandTable& table);
+
+  // Applies one ACL SETUSER rule. A failed call changes nothing.
+  Status apply_rule(std::string_view rule);
+
+  // Returns space-separated rules that rebuild this user. Passwords appear only as hashes.
+  std::string describe_rules() const;
+  std::string describe_command_rules() const;
+  std::string describe_key_rules() const;
+  std::string describe_channel_rules() const;
+
+  const std::string& get_name() const { return name_; }
+  const std::set<std::string>& get_password_hashes() const { return password_hashes_; }
+  bool is_enabled() const { return is_enabled_; }
+  bool accepts_any_password() const { return accepts_any_password_; }
+  bool accepts_password(std::string_view password) const;
+
+  // If true, check_request() allows every request.
+  bool is_unrestricted() const { return is_unrestricted_; }
+
+  // `arguments` satisfy the arity of `spec`.
+  std::optional<Denial> check_request(const commands::CommandSpec& spec,
+                                      commands::Arguments arguments) const;
+
+  // A subscription pattern must equal one of the user's patterns; a channel must match one.
+  bool may_use_channel(std::string_view channel, bool is_pattern) const;
+
+ private:
+  struct KeyPattern {
+    std::string pattern;
+    bool allows_write = true;
+
+    bool operator==(const KeyPattern&) const = default;
+  };
+
+  bool apply_keyword_rule(std::string_view keyword);
+  Status apply_prefixed_rule(std::string_view rule);
+  Status apply_password_rule(std::string_view rule);
+  Status apply_key_rule(std::string_view rule);
+  Status apply_command_rule(std::string_view rule);
+  void set_all_commands(bool is_allowed);
+  bool may_use_all_keys() const;
+  bool may_use_key(std::string_view key, bool is_write) const;
+  std::optional<Denial> check_keys(const commands::CommandSpec& spec,
+                                   commands::Arguments arguments) const;
+  std::optional<Denial> check_channels(const commands::CommandSpec& spec,
+                                       commands::Arguments arguments) const;
+
+  std::string name_;
+  const commands::CommandTable* table_;
+  bool is_enabled_ = false;
+  bool accepts_any_password_ = false;
+  bool is_unrestricted_ = false;
+  std::set<std::string> password_hashes_;  // SHA-256, in lowercase hexadecimal.
+  std::vector<KeyPattern> key_patterns_;
+  std::set<std::string, std::less<>> channel_patterns_;
+  std::vector<std::string> command_rules_;  // The first is "+@all" or "-@all".
+  std::vector<bool> allowed_commands_;      // Indexed by CommandSpec::index.
+};
+
+// Returns the bit of CommandSpec::categories that `name` stands for, in any letter case.
+std::optional<std::uint32_t> find_acl_category(std::string_view name);
+
+// Returns the error reply for `denial`.
+std::string describe_denial(const Denial& denial, std::string_view user_name);
+
+}  // namespace keelkv::server

@@ -1,0 +1,195 @@
+#include "server/commands/session_commands.h"
+#include "server/commands/shared_entry_update.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+constexpr std::size_t kMaxUserNameBytes = 256;
+constexpr std::size_t kMaxUserRuleBytes = 64 * kKiB;
+
+const User* find_user(const ClientPort& port, std::string_view name) {
+  const auto entry = port.get_users().find(name);
+  return entry == port.get_users().end() ? nullptr : &entry->second;
+}
+
+std::string compute_user_rules(const ClientPort& port, const std::string& name,
+                               const std::vector<std::string>& rules) {
+  const User* const existing_user = find_user(port, name);
+  User user = existing_user == nullptr ? User(name, port.get_node().commands) : *existing_user;
+  for (const std::string& rule : rules) {
+    const Status status = user.apply_rule(rule);
+    if (status) continue;
+    const bool is_password = rule.starts_with('<');
+    throw_error("ERR Error in ACL SETUSER modifier '{:.128}': {}", is_password ? "<" : rule,
+                status.error().message);
+  }
+  std::string description = user.describe_rules();
+  if (description.size() > kMaxUserRuleBytes) {
+    throw_error("ERR the user's rules of {} bytes exceed {} bytes", description.size(),
+                kMaxUserRuleBytes);
+  }
+  return description;
+}
+
+void execute_setuser(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  const std::string name(arguments[2]);
+  const auto is_separator = [](unsigned char byte) { return byte <= ' '; };
+  if (name.empty() || name.size() > kMaxUserNameBytes || std::ranges::any_of(name, is_separator)) {
+    throw_error("ERR Usernames have 1 to {} bytes and can't contain spaces or control characters",
+                kMaxUserNameBytes);
+  }
+  const std::vector<std::string> rules(arguments.begin() + 3, arguments.end());
+  update_shared_entry(
+      session, {.table = control::SharedTableId::kUsers,
+                .key = name,
+                .compute_value =
+                    [=](const ClientPort& port) { return compute_user_rules(port, name, rules); },
+                .finish = [](Session& resumed) { resumed.get_reply().write_ok(); }});
+}
+
+// Deletes the users one after another, because each is its own entry.
+void delete_users(Session& session, std::vector<std::string> names, std::size_t deleted_count) {
+  std::erase_if(names,
+                [&](const std::string& name) { return !find_user(session.get_port(), name); });
+  if (names.empty()) {
+    session.get_reply().write_integer(deleted_count);
+    return;
+  }
+  update_shared_entry(
+      session,
+      {.table = control::SharedTableId::kUsers,
+       .key = names.front(),
+       .compute_value = [](const ClientPort&) { return std::nullopt; },
+       .finish = [=](Session& resumed) { delete_users(resumed, names, deleted_count + 1); }});
+}
+
+void execute_deluser(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  std::vector<std::string> names(arguments.begin() + 2, arguments.end());
+  if (std::ranges::count(names, kDefaultUserName) > 0) {
+    throw_error("ERR The 'default' user cannot be removed");
+  }
+  if (!session.get_port().get_topology().is_initialized) throw_error("{}", kUninitializedError);
+  delete_users(session, std::move(names), 0);
+}
+
+void execute_getuser(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const User* const user = find_user(session.get_port(), arguments[2]);
+  if (user == nullptr) {
+    reply.write_null();
+    return;
+  }
+  reply.write_map_header(6);
+  reply.write_bulk_string("flags");
+  reply.write_set_header(user->accepts_any_password() ? 2 : 1);
+  reply.write_bulk_string(user->is_enabled() ? "on" : "off");
+  if (user->accepts_any_password()) reply.write_bulk_string("nopass");
+  reply.write_bulk_string("passwords");
+  reply.write_bulk_string_array(user->get_password_hashes());
+  write_field(reply, "commands", user->describe_command_rules());
+  write_field(reply, "keys", user->describe_key_rules());
+  write_field(reply, "channels", user->describe_channel_rules());
+  reply.write_bulk_string("selectors");
+  reply.write_array_header(0);
+}
+
+template <bool kShowsRules>
+void execute_list(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_array_header(session.get_port().get_users().size());
+  for (const auto& [name, user] : session.get_port().get_users()) {
+    reply.write_bulk_string(kShowsRules ? fmt::format("user {} {}", name, user.describe_rules())
+                                        : name);
+  }
+}
+
+void execute_whoami(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_bulk_string(session.get_user()->get_name());
+}
+
+void execute_cat(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 3) throw_syntax_error();
+  if (arguments.size() == 2) {
+    reply.write_bulk_string_array(kAclCategoryNames);
+    return;
+  }
+  const std::optional<std::uint32_t> category = find_acl_category(arguments[2]);
+  if (!category) throw_error("ERR Unknown category '{:.128}'", arguments[2]);
+  std::vector<std::string_view> names;
+  for (const CommandSpec& spec : session.get_command_table().get_commands()) {
+    if ((spec.categories & *category) != 0) names.push_back(spec.name);
+  }
+  reply.write_bulk_string_array(names);
+}
+
+void execute_genpass(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 3) throw_syntax_error();
+  const std::int64_t bit_count =
+      arguments.size() == 2 ? 256 : parse_integer_in_range(arguments[2], 1, 4096);
+  reply.write_bulk_string(generate_random_hex((bit_count + 3) / 4));
+}
+
+void execute_dryrun(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const User* const user = find_user(session.get_port(), arguments[2]);
+  if (user == nullptr) throw_error("ERR User '{:.128}' not found", arguments[2]);
+  const Arguments request = arguments.subspan(3);
+  const CommandSpec* const spec = session.get_command_table().resolve_command(request);
+  if (spec == nullptr) throw_error("{}", session.get_command_table().describe_rejection(request));
+  if (const std::optional<Denial> denial = user->check_request(*spec, request)) {
+    const std::string error = describe_denial(*denial, user->get_name());
+    reply.write_bulk_string(error.substr(error.find(' ') + 1));
+  } else {
+    reply.write_ok();
+  }
+}
+
+void execute_log(Session& session, Arguments arguments, ReplyWriter& reply) {
+  AclLog& log = session.get_port().get_acl_log();
+  if (arguments.size() > 3) throw_syntax_error();
+  if (arguments.size() == 3 && is_keyword(arguments[2], "reset")) {
+    log.clear();
+    reply.write_ok();
+    return;
+  }
+  const std::size_t count =
+      std::min(log.get_entries().size(), arguments.size() == 3 ? parse_count(arguments[2]) : 10);
+  reply.write_array_header(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const AclLog::Entry& entry = log.get_entries()[index];
+    reply.write_map_header(6);
+    write_field(reply, "count", entry.count);
+    write_field(reply, "reason", entry.reason);
+    write_field(reply, "object", entry.object);
+    write_field(reply, "username", entry.user_name);
+    reply.write_bulk_string("age-seconds");
+    reply.write_double(to_seconds((get_unix_milliseconds() - entry.time) * 1ms));
+    write_field(reply, "client-info", "addr=" + entry.client_address);
+  }
+}
+
+constexpr std::uint32_t kOpen = kAnyRole | kNoScript;
+constexpr std::uint32_t kRestricted = kOpen | kAdmin;
+
+constexpr std::array kCommands{
+    make_session_row<execute_setuser>("acl|setuser", -3, kRestricted | kSuspends | kSkipSlowLog, 0,
+                                      "username [rule ...]"),
+    make_session_row<execute_deluser>("acl|deluser", -3, kRestricted | kSuspends, 0,
+                                      "username [username ...]"),
+    make_session_row<execute_getuser>("acl|getuser", 3, kRestricted, 0, "username"),
+    make_session_row<execute_list<true>>("acl|list", 2, kRestricted, 0),
+    make_session_row<execute_list<false>>("acl|users", 2, kRestricted, 0),
+    make_session_row<execute_dryrun>("acl|dryrun", -4, kRestricted | kSkipSlowLog, 0,
+                                     "username command [arg ...]"),
+    make_session_row<execute_log>("acl|log", -2, kRestricted, 0, "[count | RESET]"),
+    make_session_row<reply_ok>("acl|save", 2, kRestricted, 0),
+    make_session_row<execute_whoami>("acl|whoami", 2, kOpen, 0),
+    make_session_row<execute_cat>("acl|cat", -2, kOpen, 0, "[category]"),
+    make_session_row<execute_genpass>("acl|genpass", -2, kOpen, 0, "[bits]"),
+    make_help_command("acl|help", 0),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_acl_commands() { return kCommands; }
+
+}  // namespace keelkv::server

@@ -1,0 +1,146 @@
+// CONFIG, SLOWLOG, LATENCY, HOTKEYS and KEELKV.
+#include "base/codec.h"
+#include "base/glob.h"
+#include "server/commands/session_commands.h"
+#include "server/commands/shared_entry_update.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+constexpr std::size_t kDefaultEntryCount = 10;
+
+void execute_config_get(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const std::size_t reply_begin = reply.get_position();
+  std::size_t match_count = 0;
+  for (const auto& parameter : session.get_port().get_settings().values) {
+    const auto matches = [&parameter](std::string_view pattern) {
+      return match_glob(pattern, parameter.first, /*ignore_case=*/true);
+    };
+    if (std::ranges::none_of(arguments.subspan(2), matches)) continue;
+    write_field(reply, parameter.first, parameter.second);
+    ++match_count;
+  }
+  reply.insert_map_header(reply_begin, match_count);
+}
+
+ParameterValues parse_parameter_changes(Arguments pairs) {
+  if (pairs.size() % 2 != 0) throw_arity_error("config|set");
+  ParameterValues changes;
+  for (std::size_t index = 0; index < pairs.size(); index += 2) {
+    const Status status = set_parameter(changes, pairs[index], pairs[index + 1]);
+    if (status) continue;
+    if (status.error().code == ErrorCode::kNotFound) {
+      throw_error("ERR Unknown option or number of arguments for CONFIG SET - '{:.128}'",
+                  pairs[index]);
+    }
+    throw_error("ERR CONFIG SET failed (possibly related to argument '{}') - {}", pairs[index],
+                status.error().message);
+  }
+  return changes;
+}
+
+void execute_config_set(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  const auto compute_value =
+      [changes = parse_parameter_changes(arguments.subspan(2))](const ClientPort& port) {
+        ParameterValues overrides = port.get_settings().overrides;
+        for (const auto& [name, value] : changes) overrides[name] = value;
+        return encode(overrides);
+      };
+  update_shared_entry(session,
+                      {.table = control::SharedTableId::kSettings,
+                       .key = std::string(kParameterOverridesKey),
+                       .compute_value = compute_value,
+                       .finish = [](Session& resumed) { resumed.get_reply().write_ok(); }});
+}
+
+void execute_config_resetstat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  session.get_port().reset_statistics();
+  reply.write_ok();
+}
+
+void execute_slowlog_get(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 3) throw_syntax_error();
+  const std::deque<SlowLog::Entry>& entries = session.get_port().get_slow_log().get_entries();
+  // The count -1 converts to the largest size, and selects all entries.
+  const std::size_t max_count =
+      arguments.size() == 2
+          ? kDefaultEntryCount
+          : parse_integer_in_range(arguments[2], -1, std::numeric_limits<std::int64_t>::max(),
+                                   "ERR count should be greater than or equal to -1");
+  const std::size_t count = std::min(max_count, entries.size());
+  reply.write_array_header(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    const SlowLog::Entry& entry = entries[index];
+    reply.write_array_header(6);
+    reply.write_integer(entry.id);
+    reply.write_integer(entry.time / 1000);
+    reply.write_integer(entry.duration / 1us);
+    reply.write_bulk_string_array(entry.arguments);
+    reply.write_bulk_string(entry.client_address);
+    reply.write_bulk_string(entry.client_name);
+  }
+}
+
+void execute_slowlog_len(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_integer(session.get_port().get_slow_log().get_entries().size());
+}
+
+void execute_slowlog_reset(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  session.get_port().get_slow_log().clear();
+  reply.write_ok();
+}
+
+void execute_latency_histogram(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_map_header(0);
+}
+
+void execute_hotkeys(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 2) throw_syntax_error();
+  const std::vector<HotKeys::Estimate> estimates = session.get_port().get_hot_keys().get_estimates(
+      arguments.size() == 2 ? parse_count(arguments[1]) : kDefaultEntryCount,
+      MonotonicClock::now());
+  reply.write_array_header(estimates.size());
+  for (const HotKeys::Estimate& estimate : estimates) {
+    reply.write_array_header(2);
+    write_field(reply, estimate.key, std::llround(estimate.accesses_per_second));
+  }
+}
+
+void execute_keelkv(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  session.get_port().get_node().control_plane->execute_command(
+      std::vector<std::string>(arguments.begin() + 1, arguments.end()),
+      [resume = session.suspend()](Result<std::string> json) {
+        resume([json = std::move(json)](Session&, ReplyWriter& reply) {
+          json ? reply.write_bulk_string(*json) : reply.write_error("ERR " + json.error().message);
+        });
+      });
+}
+
+constexpr std::uint32_t kFlags = kAnyRole | kAdmin | kNoScript;
+
+constexpr std::array kCommands{
+    make_session_row<execute_config_get>("config|get", -3, kFlags, 0, "pattern [pattern ...]"),
+    make_session_row<execute_config_set>("config|set", -4, kFlags | kSuspends | kSkipSlowLog, 0,
+                                         "parameter value [parameter value ...]"),
+    make_session_row<execute_config_resetstat>("config|resetstat", 2, kFlags, 0),
+    make_session_row<reply_ok>("config|rewrite", 2, kFlags, 0),
+    make_help_command("config|help", 0),
+    make_session_row<execute_slowlog_get>("slowlog|get", -2, kFlags, 0, "[count]"),
+    make_session_row<execute_slowlog_len>("slowlog|len", 2, kFlags, 0),
+    make_session_row<execute_slowlog_reset>("slowlog|reset", 2, kFlags, 0),
+    make_help_command("slowlog|help", 0),
+    make_session_row<reply_empty_array>("latency|latest", 2, kFlags, 0),
+    make_session_row<execute_latency_histogram>("latency|histogram", -2, kFlags, 0,
+                                                "[command ...]"),
+    make_help_command("latency|help", 0),
+    make_session_row<execute_hotkeys>("hotkeys", -1, kFlags, 0, "[count]"),
+    make_session_row<execute_keelkv>("keelkv", -2, kFlags | kSuspends, 0, "subcommand [arg ...]"),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_administration_commands() { return kCommands; }
+
+}  // namespace keelkv::server

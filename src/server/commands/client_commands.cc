@@ -1,0 +1,230 @@
+// The CLIENT command. As on a Redis node, it sees the connections of one port.
+#include <functional>
+
+#include "server/commands/session_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+constexpr std::size_t kMaxAttributeBytes = 1024;
+
+using SessionFilter = std::function<bool(Session&)>;
+
+SessionFilter parse_type_filter(std::string_view type) {
+  if (is_keyword(type, "normal") || is_keyword(type, "pubsub")) {
+    return [is_subscriber = is_keyword(type, "pubsub")](Session& session) {
+      return session.has_subscriptions() == is_subscriber;
+    };
+  }
+  for (const std::string_view replication_type : {"master", "primary", "slave", "replica"}) {
+    if (is_keyword(type, replication_type)) return [](Session&) { return false; };
+  }
+  throw_error("ERR Unknown client type '{:.128}'", type);
+}
+
+SessionFilter parse_id_filter(ArgumentReader& reader) {
+  std::set<std::int64_t> ids = {reader.read_integer()};
+  while (reader.has_next() && resp::parse_int64(reader.get_remaining().front())) {
+    ids.insert(reader.read_integer());
+  }
+  return [ids](Session& session) { return ids.contains(session.get_id()); };
+}
+
+SessionFilter parse_filter(ArgumentReader& reader) {
+  if (reader.accept_keyword("id", 1)) return parse_id_filter(reader);
+  if (reader.accept_keyword("type", 1)) return parse_type_filter(reader.read_next());
+  if (reader.accept_keyword("user", 1)) {
+    return [name = reader.read_next()](Session& session) {
+      return session.get_user() != nullptr && session.get_user()->get_name() == name;
+    };
+  }
+  if (reader.accept_keyword("maxage", 1)) {
+    return [seconds = reader.read_integer(), now = MonotonicClock::now()](Session& session) {
+      return (now - session.get_info().created_at) / 1s >= seconds;
+    };
+  }
+  constexpr std::pair<std::string_view, std::string ClientInfo::*> kAttributes[] = {
+      {"addr", &ClientInfo::address},
+      {"name", &ClientInfo::name},
+      {"lib-name", &ClientInfo::library_name},
+      {"lib-ver", &ClientInfo::library_version}};
+  for (const auto& [keyword, attribute] : kAttributes) {
+    if (!reader.accept_keyword(keyword, 1)) continue;
+    return [member = attribute, value = reader.read_next()](Session& session) {
+      return session.get_info().*member == value;
+    };
+  }
+  throw_syntax_error();
+}
+
+// `skips_caller` is the default of the option SKIPME.
+std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bool skips_caller) {
+  std::vector<SessionFilter> filters;
+  while (reader.has_next()) {
+    if (reader.accept_keyword("skipme", 1)) {
+      skips_caller = reader.accept_keyword("yes");
+      if (!skips_caller && !reader.accept_keyword("no")) throw_syntax_error();
+    } else {
+      filters.push_back(parse_filter(reader));
+    }
+  }
+  std::vector<Session*> sessions;
+  for (const auto& entry : caller.get_port().get_sessions()) {
+    Session& session = *entry.second;
+    const auto accepts = [&session](const SessionFilter& filter) { return filter(session); };
+    if ((!skips_caller || &session != &caller) && std::ranges::all_of(filters, accepts)) {
+      sessions.push_back(&session);
+    }
+  }
+  return sessions;
+}
+
+void execute_list(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const MonotonicTime now = MonotonicClock::now();
+  std::string text;
+  for (const Session* selected : select_sessions(session, {arguments, 2}, false)) {
+    text += selected->describe(now) + '\n';
+  }
+  reply.write_verbatim_string(text);
+}
+
+void execute_kill(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const bool is_address_form = arguments.size() == 3;
+  const std::array<std::string_view, 2> address_filter{"addr", arguments[2]};
+  const std::vector<Session*> sessions = is_address_form
+                                             ? select_sessions(session, {address_filter, 0}, false)
+                                             : select_sessions(session, {arguments, 2}, true);
+  if (is_address_form && sessions.empty()) throw_error("ERR No such client");
+  for (Session* selected : sessions) {
+    selected == &session ? selected->close_after_replies() : selected->abort();
+  }
+  is_address_form ? reply.write_ok() : reply.write_integer(sessions.size());
+}
+
+void execute_info(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_verbatim_string(session.describe(MonotonicClock::now()) + '\n');
+}
+
+void execute_id(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_integer(session.get_id());
+}
+
+void execute_getname(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  const std::string& name = session.get_info().name;
+  name.empty() ? reply.write_null() : reply.write_bulk_string(name);
+}
+
+void execute_setname(Session& session, Arguments arguments, ReplyWriter& reply) {
+  validate_client_attribute("Client names", arguments[2]);
+  session.get_info().name = arguments[2];
+  reply.write_ok();
+}
+
+void execute_setinfo(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const bool is_name = is_keyword(arguments[2], "lib-name");
+  if (!is_name && !is_keyword(arguments[2], "lib-ver")) {
+    throw_error("ERR Unrecognized option '{:.128}'", arguments[2]);
+  }
+  validate_client_attribute(arguments[2], arguments[3]);
+  ClientInfo& info = session.get_info();
+  (is_name ? info.library_name : info.library_version) = arguments[3];
+  reply.write_ok();
+}
+
+void execute_reply(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (is_keyword(arguments[2], "on")) {
+    session.set_reply_mode(Session::ReplyMode::kOn);
+    reply.write_ok();
+  } else if (is_keyword(arguments[2], "off")) {
+    session.set_reply_mode(Session::ReplyMode::kOff);
+  } else if (!is_keyword(arguments[2], "skip")) {
+    throw_syntax_error();
+  } else if (session.get_reply_mode() != Session::ReplyMode::kOff) {
+    session.set_reply_mode(Session::ReplyMode::kSkipNext);
+  }
+}
+
+void execute_unblock(Session& session, Arguments arguments, ReplyWriter& reply) {
+  ArgumentReader reader(arguments, 2);
+  Session* const target = session.get_port().find_session(reader.read_integer());
+  const bool sends_error = reader.accept_keyword("error");
+  if (!sends_error) reader.accept_keyword("timeout");
+  if (reader.has_next()) throw_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+  const bool is_blocked = target != nullptr && target->is_blocked();
+  if (is_blocked)
+    target->unblock(sends_error ? "UNBLOCKED client unblocked via CLIENT UNBLOCK" : "");
+  reply.write_integer(is_blocked ? 1 : 0);
+}
+
+void execute_pause(Session& session, Arguments arguments, ReplyWriter& reply) {
+  constexpr std::int64_t kMaxPauseMilliseconds = std::chrono::years(1) / 1ms;
+  ArgumentReader reader(arguments, 2);
+  const std::int64_t timeout_ms =
+      parse_timeout_milliseconds(reader.read_next(), get_unix_milliseconds());
+  const bool pauses_reads = !reader.accept_keyword("write");
+  if (pauses_reads) reader.accept_keyword("all");
+  if (reader.has_next()) throw_error("ERR CLIENT PAUSE mode must be WRITE or ALL");
+  session.get_port().pause_clients(std::min(timeout_ms, kMaxPauseMilliseconds) * 1ms, pauses_reads);
+  reply.write_ok();
+}
+
+void execute_unpause(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  session.get_port().resume_clients();
+  reply.write_ok();
+}
+
+// There is no eviction, so these switches change nothing.
+void execute_ignored_switch(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  if (!is_keyword(arguments[2], "on") && !is_keyword(arguments[2], "off")) throw_syntax_error();
+  reply.write_ok();
+}
+
+void execute_tracking(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  if (!is_keyword(arguments[2], "off")) throw_error("ERR client-side caching is not supported");
+  reply.write_ok();
+}
+
+constexpr std::uint32_t kOwn = kAnyRole | kNoScript;
+constexpr std::uint32_t kOthers = kOwn | kAdmin;
+constexpr std::uint32_t kCategory = kConnectionCategory;
+
+constexpr std::array kCommands{
+    make_session_row<execute_id>("client|id", 2, kOwn, kCategory),
+    make_session_row<execute_info>("client|info", 2, kOwn, kCategory),
+    make_session_row<execute_getname>("client|getname", 2, kOwn, kCategory),
+    make_session_row<execute_setname>("client|setname", 3, kOwn, kCategory, "name"),
+    make_session_row<execute_setinfo>("client|setinfo", 4, kOwn, kCategory,
+                                      "LIB-NAME name | LIB-VER version"),
+    make_session_row<execute_reply>("client|reply", 3, kOwn | kNoMulti, kCategory,
+                                    "ON | OFF | SKIP"),
+    make_session_row<reply_ok>("client|capa", -3, kOwn, kCategory, "capability [capability ...]"),
+    make_session_row<execute_ignored_switch>("client|no-evict", 3, kOthers, kCategory, "ON | OFF"),
+    make_session_row<execute_ignored_switch>("client|no-touch", 3, kOwn, kCategory, "ON | OFF"),
+    make_session_row<execute_tracking>("client|tracking", -3, kOwn, kCategory, "OFF"),
+    make_session_row<execute_list>("client|list", -2, kOthers, kCategory, "[filter value ...]"),
+    make_session_row<execute_kill>("client|kill", -3, kOthers, kCategory,
+                                   "address | filter value [filter value ...]"),
+    make_session_row<execute_unblock>("client|unblock", -3, kOthers, kCategory,
+                                      "id [TIMEOUT | ERROR]"),
+    make_session_row<execute_pause>("client|pause", -3, kOthers, kCategory,
+                                    "milliseconds [WRITE | ALL]"),
+    make_session_row<execute_unpause>("client|unpause", 2, kOthers, kCategory),
+    make_help_command("client|help", kCategory),
+};
+
+}  // namespace
+
+void validate_client_attribute(std::string_view subject, std::string_view value) {
+  if (std::ranges::any_of(value, [](char byte) { return byte < '!' || byte > '~'; })) {
+    throw_error("ERR {} cannot contain spaces, newlines or special characters.", subject);
+  }
+  if (value.size() > kMaxAttributeBytes) {
+    throw_error("ERR {} cannot exceed {} bytes", subject, kMaxAttributeBytes);
+  }
+}
+
+std::span<const CommandSpec> get_client_commands() { return kCommands; }
+
+}  // namespace keelkv::server

@@ -1,0 +1,115 @@
+#include "server/commands/session_commands.h"
+#include "server/topology_view.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+TopologyView make_view(const Session& session) {
+  const ClientPort& port = session.get_port();
+  const shard::Shard* const shard = port.find_shard();
+  return {port.get_topology(), port.get_self(), shard == nullptr ? 0 : shard->get_commit_lsn()};
+}
+
+// An error makes a client ask another node, whereas it would accept an empty map.
+TopologyView make_initialized_view(const Session& session) {
+  if (!session.get_port().get_topology().is_initialized) throw_error("{}", kUninitializedError);
+  return make_view(session);
+}
+
+Slot parse_slot(std::string_view argument) {
+  return parse_integer_in_range(argument, 0, kSlotCount - 1, "ERR Invalid or out of range slot");
+}
+
+void execute_slots(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  make_initialized_view(session).write_slots(reply);
+}
+
+void execute_shards(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  make_initialized_view(session).write_shards(reply);
+}
+
+void execute_nodes(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_verbatim_string(make_initialized_view(session).describe_nodes());
+}
+
+void execute_info(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_verbatim_string(make_view(session).describe_state());
+}
+
+void execute_myid(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_bulk_string(session.get_port().get_self().cluster_node_id);
+}
+
+void execute_myshardid(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  const TopologyView view = make_initialized_view(session);
+  const control::ShardRoute* const shard = view.find_own_shard();
+  reply.write_bulk_string(shard == nullptr ? view.self.cluster_node_id
+                                           : fmt::format("{:040x}", shard->id));
+}
+
+void execute_keyslot(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  reply.write_integer(get_key_slot(arguments[2]));
+}
+
+void execute_replicas(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const TopologyView view = make_initialized_view(session);
+  for (const control::ShardRoute& shard : view.topology.shards) {
+    if (shard.get_primary().cluster_node_id != arguments[2]) continue;
+    reply.write_array_header(shard.copies.size() - 1);
+    for (const control::Endpoint& copy : shard.copies) {
+      if (&copy != &shard.get_primary()) reply.write_bulk_string(view.describe_node(copy, &shard));
+    }
+    return;
+  }
+  throw_error("ERR Unknown primary node {:.128}", arguments[2]);
+}
+
+// A copy also holds the keys of slots that are being moved in or deleted, which it must not show.
+bool is_slot_served(const CommandContext& context, Slot slot) {
+  return get_session(context).get_port().owns_slot(slot);
+}
+
+void execute_countkeysinslot(CommandContext& context) {
+  const Slot slot = parse_slot(context.arguments[2]);
+  context.reply.write_integer(
+      is_slot_served(context, slot) ? context.transaction.count_keys_in_slot(slot) : 0);
+}
+
+void execute_getkeysinslot(CommandContext& context) {
+  const Slot slot = parse_slot(context.arguments[2]);
+  const std::size_t count = parse_count(context.arguments[3], "ERR Invalid number of keys");
+  std::vector<store::ScannedKey> keys;
+  for (std::uint64_t cursor = 0; is_slot_served(context, slot) && keys.size() < count;) {
+    cursor = context.transaction.scan_keys(cursor, count - keys.size(), keys, slot);
+    if (cursor == 0) break;
+  }
+  keys.resize(std::min(keys.size(), count));
+  context.reply.write_array_header(keys.size());
+  for (const store::ScannedKey& key : keys) context.reply.write_bulk_string(key.name);
+}
+
+constexpr RowFactory make_row{};
+
+constexpr std::array kCommands{
+    make_session_row<execute_slots>("cluster|slots", 2, kAnyRole, 0),
+    make_session_row<execute_shards>("cluster|shards", 2, kAnyRole, 0),
+    make_session_row<execute_nodes>("cluster|nodes", 2, kAnyRole, 0),
+    make_session_row<execute_info>("cluster|info", 2, kAnyRole, 0),
+    make_session_row<execute_myid>("cluster|myid", 2, kAnyRole, 0),
+    make_session_row<execute_myshardid>("cluster|myshardid", 2, kAnyRole, 0),
+    make_session_row<execute_keyslot>("cluster|keyslot", 3, kAnyRole, 0, "key"),
+    make_session_row<execute_replicas>("cluster|replicas", 3, kAnyRole, 0, "node-id"),
+    make_session_row<execute_replicas>("cluster|slaves", 3, kAnyRole, 0, "node-id"),
+    make_session_row<reply_empty_array>("cluster|links", 2, kAnyRole, 0),
+    make_row("cluster|countkeysinslot", 3, kAllowStale, kNoKeys, execute_countkeysinslot, "slot"),
+    make_row("cluster|getkeysinslot", 4, kAllowStale, kNoKeys, execute_getkeysinslot, "slot count"),
+    make_help_command("cluster|help", 0),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_cluster_commands() { return kCommands; }
+
+}  // namespace keelkv::server

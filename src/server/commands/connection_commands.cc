@@ -1,0 +1,188 @@
+#include "base/logging.h"
+#include "server/commands/info_commands.h"
+#include "server/commands/session_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+const User& authenticate(Session& session, std::string_view name, std::string_view password) {
+  ClientPort& port = session.get_port();
+  const auto entry = port.get_users().find(name);
+  if (entry != port.get_users().end() && entry->second.is_enabled() &&
+      entry->second.accepts_password(password)) {
+    return entry->second;
+  }
+  if (!port.get_topology().is_initialized && name != kDefaultUserName) {
+    throw_error("LOADING This node has not read the users yet");
+  }
+  ++port.get_statistics().authentication_failure_count;
+  port.get_acl_log().add_authentication_failure(name, session.get_info().address);
+  throw_error("WRONGPASS invalid username-password pair or user is disabled.");
+}
+
+void execute_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 3) throw_syntax_error();
+  const bool has_name = arguments.size() == 3;
+  const User& default_user = session.get_port().get_users().find(kDefaultUserName)->second;
+  if (!has_name && default_user.accepts_any_password()) {
+    throw_error(
+        "ERR AUTH <password> called without any password configured for the default user. Are you "
+        "sure your configuration is correct?");
+  }
+  session.set_user(
+      &authenticate(session, has_name ? arguments[1] : kDefaultUserName, arguments.back()));
+  reply.write_ok();
+}
+
+void write_hello_reply(const Session& session, ReplyWriter& reply) {
+  const ClientPort& port = session.get_port();
+  reply.write_map_header(8);
+  write_field(reply, "server", "redis");
+  write_field(reply, "version", kRedisVersion);
+  write_field(reply, "proto", std::to_underlying(reply.get_protocol()));
+  write_field(reply, "id", session.get_id());
+  write_field(reply, "mode", "cluster");
+  write_field(reply, "role", is_shown_as_replica(port) ? "replica" : "master");
+  reply.write_bulk_string("modules");
+  reply.write_array_header(0);
+  write_field(reply, "availability_zone", port.get_node().self.site);
+}
+
+void execute_hello(Session& session, Arguments arguments, ReplyWriter& reply) {
+  ArgumentReader reader(arguments, 1);
+  std::int64_t version = std::to_underlying(reply.get_protocol());
+  if (reader.has_next()) {
+    version =
+        parse_integer(reader.read_next(), "ERR Protocol version is not an integer or out of range");
+    if (version != 2 && version != 3) throw_error("NOPROTO unsupported protocol version");
+  }
+  const User* user = session.get_user();
+  std::optional<std::string_view> client_name;
+  while (reader.has_next()) {
+    if (reader.accept_keyword("auth", 2)) {
+      const std::string_view user_name = reader.read_next();
+      user = &authenticate(session, user_name, reader.read_next());
+    } else if (reader.accept_keyword("setname", 1)) {
+      client_name = reader.read_next();
+      validate_client_attribute("Client names", *client_name);
+    } else {
+      throw_error("ERR Syntax error in HELLO option '{:.128}'", reader.read_next());
+    }
+  }
+  if (user == nullptr) {
+    throw_error(
+        "NOAUTH HELLO must be called with the client already authenticated, or with the option "
+        "AUTH <user> <password>");
+  }
+  session.set_user(user);
+  if (client_name) session.get_info().name = *client_name;
+  reply.set_protocol(static_cast<resp::Protocol>(version));
+  write_hello_reply(session, reply);
+}
+
+void execute_ping(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 2) throw_arity_error("ping");
+  const bool has_message = arguments.size() == 2;
+  if (session.has_subscriptions() && !reply.is_resp3()) {
+    reply.write_bulk_string_array(
+        std::array<std::string_view, 2>{"pong", has_message ? arguments[1] : ""});
+  } else {
+    has_message ? reply.write_bulk_string(arguments[1]) : reply.write_raw("+PONG\r\n");
+  }
+}
+
+void execute_echo(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  reply.write_bulk_string(arguments[1]);
+}
+
+void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  if (parse_integer(arguments[1]) != 0) throw_error("ERR DB index is out of range");
+  reply.write_ok();
+}
+
+void execute_time(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
+  reply.write_array_header(2);
+  reply.write_bulk_integer(elapsed / 1s);
+  reply.write_bulk_integer(elapsed % 1s / 1us);
+}
+
+void execute_quit(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_ok();
+  session.close_after_replies();
+}
+
+void execute_reset(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  session.reset();
+  reply.write_simple_string("RESET");
+}
+
+template <bool kIsReadOnly>
+void execute_read_mode(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  session.set_read_only(kIsReadOnly);
+  reply.write_ok();
+}
+
+// A web page can make a browser send an HTTP request here, whose body would run as inline commands.
+void reject_http_request(Session& session, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
+  log_debug("closing client {}, which sent an HTTP request", session.get_info().address);
+  session.close_after_replies();
+}
+
+// Every write is durable in two sites before its reply, and every replica will apply it. So these
+// two wait only for the writes in flight, and report the replicas that follow the log.
+std::size_t wait_for_writes(CommandContext& context) {
+  for (const std::string_view argument : context.arguments.subspan(1)) parse_integer(argument);
+  if (parse_integer(context.arguments.back()) < 0) throw_error("ERR timeout is negative");
+  if (context.transaction.is_read_only()) {
+    throw_error("ERR {} cannot be used with replica instances", context.arguments[0]);
+  }
+  context.transaction.depend_on_all_writes();
+  return list_replicas(get_session(context).get_port()).size();
+}
+
+void execute_wait(CommandContext& context) {
+  context.reply.write_integer(wait_for_writes(context));
+}
+
+void execute_waitaof(CommandContext& context) {
+  const std::size_t replica_count = wait_for_writes(context);
+  context.reply.write_array_header(2);
+  context.reply.write_integer(1);
+  context.reply.write_integer(replica_count);
+}
+
+constexpr std::uint32_t kHandshake = kAnyRole | kFast | kNoAuth | kNoScript;
+constexpr std::uint32_t kAlwaysAllowed = kHandshake | kNotQueued | kAllowSubscribed;
+constexpr std::uint32_t kCategory = kConnectionCategory;
+constexpr RowFactory make_row{kConnectionCategory | kBlockingCategory};
+
+constexpr std::array kCommands{
+    make_session_row<execute_auth>("auth", -2, kHandshake | kSkipSlowLog | kNoMulti, kCategory,
+                                   "[username] password"),
+    make_session_row<execute_hello>("hello", -1, kHandshake | kSkipSlowLog, kCategory,
+                                    "[protover [AUTH username password] [SETNAME name]]"),
+    make_session_row<execute_ping>("ping", -1, kFast | kAllowSubscribed, kCategory, "[message]"),
+    make_session_row<execute_echo>("echo", 2, kAnyRole | kFast, kCategory, "message"),
+    make_session_row<execute_select>("select", 2, kAnyRole | kFast, kCategory, "0"),
+    make_session_row<execute_time>("time", 1, kAnyRole | kFast, 0),
+    make_session_row<execute_quit>("quit", -1, kAlwaysAllowed, kCategory),
+    make_session_row<execute_reset>("reset", 1, kAlwaysAllowed, kCategory),
+    make_session_row<execute_read_mode<true>>("readonly", 1, kAnyRole | kFast | kNoScript,
+                                              kCategory),
+    make_session_row<execute_read_mode<false>>("readwrite", 1, kAnyRole | kFast | kNoScript,
+                                               kCategory),
+    make_session_row<reply_ok>("asking", 1, kFast, kCategory),
+    make_session_row<reject_http_request>("post", -1, kAlwaysAllowed, 0),
+    make_session_row<reject_http_request>("host:", -1, kAlwaysAllowed, 0),
+    make_row("wait", 3, 0, kNoKeys, execute_wait, "numreplicas timeout"),
+    make_row("waitaof", 4, 0, kNoKeys, execute_waitaof, "numlocal numreplicas timeout"),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_connection_commands() { return kCommands; }
+
+}  // namespace keelkv::server

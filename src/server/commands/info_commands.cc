@@ -1,0 +1,290 @@
+// INFO and ROLE. They show only committed state, so they need no gate and work during an outage.
+#include "server/commands/info_commands.h"
+
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "server/commands/session_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+class InfoText {
+ public:
+  void add_section(std::string_view title) {
+    fmt::format_to(std::back_inserter(text_), "{}# {}\r\n", text_.empty() ? "" : "\r\n", title);
+  }
+  void add_field(std::string_view name, const auto& value) {
+    fmt::format_to(std::back_inserter(text_), "{}:{}\r\n", name, value);
+  }
+  const std::string& get_text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+const control::ShardRoute* find_own_route(const ClientPort& port) {
+  const shard::Shard* const shard = port.find_shard();
+  return shard == nullptr ? nullptr : port.get_topology().find_shard(shard->get_id());
+}
+
+Lsn get_commit_lsn(const ClientPort& port) {
+  return port.find_shard() == nullptr ? 0 : port.find_shard()->get_commit_lsn();
+}
+
+// Returns the last known primary if there is none now.
+const control::Endpoint& get_primary(const ClientPort& port) {
+  const control::ShardRoute* const route = find_own_route(port);
+  if (route == nullptr) return port.get_self();
+  const control::Endpoint* const primary = route->find_copy(port.find_shard()->get_primary_node());
+  return primary == nullptr ? route->get_primary() : *primary;
+}
+
+ShardCopy::DataStatistics get_data_statistics(const ClientPort& port) {
+  return port.find_copy() == nullptr ? ShardCopy::DataStatistics()
+                                     : port.get_copy().get_committed_statistics();
+}
+
+std::string format_size(std::size_t bytes) {
+  return fmt::format("{:.2f}M", static_cast<double>(bytes) / kMiB);
+}
+
+void add_server_fields(ClientPort& port, InfoText& info) {
+  const NodeContext& node = port.get_node();
+  const Duration uptime = MonotonicClock::now() - node.start_time;
+  info.add_field("redis_version", kRedisVersion);
+  info.add_field("server_name", "keelkv");
+  info.add_field("keelkv_version", KEELKV_VERSION);
+  info.add_field("redis_mode", "cluster");
+  info.add_field("server_mode", "cluster");
+  info.add_field("os", "Linux");
+  info.add_field("arch_bits", 64);
+  info.add_field("multiplexing_api",
+                 node.loop_options.backend == io::BackendKind::kEpoll ? "epoll" : "io_uring");
+  info.add_field("process_id", getpid());
+  info.add_field("run_id", node.run_id);
+  info.add_field("tcp_port", port.get_self().port);
+  info.add_field("server_time_usec", std::chrono::system_clock::now().time_since_epoch() / 1us);
+  info.add_field("uptime_in_seconds", uptime / 1s);
+  info.add_field("uptime_in_days", uptime / 24h);
+  info.add_field("availability_zone", node.self.site);
+  info.add_field("node_name", node.self.name);
+  info.add_field("worker_index", port.get_worker().get_index());
+}
+
+void add_client_fields(ClientPort& port, InfoText& info) {
+  info.add_field("connected_clients", port.get_sessions().size());
+  info.add_field("maxclients", port.get_node().configuration.server.max_clients);
+  info.add_field("blocked_clients", port.get_blocked_sessions().get_session_count());
+  info.add_field("total_blocking_keys", port.get_blocked_sessions().count_keys());
+  info.add_field("total_watched_keys", port.get_watches().count_keys());
+  info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
+}
+
+void add_memory_fields(ClientPort& port, InfoText& info) {
+  const ShardCopy::DataStatistics statistics = get_data_statistics(port);
+  info.add_field("used_memory", statistics.memory_bytes);
+  info.add_field("used_memory_human", format_size(statistics.memory_bytes));
+  info.add_field("used_memory_rss", read_resident_bytes());
+  info.add_field("maxmemory", port.get_settings().max_memory_bytes);
+  info.add_field("maxmemory_human", format_size(port.get_settings().max_memory_bytes));
+  info.add_field("maxmemory_policy", "noeviction");
+  info.add_field("mem_allocator", KEELKV_USE_JEMALLOC ? "jemalloc" : "libc");
+  info.add_field("lazyfree_pending_objects", statistics.database.pending_free_count);
+}
+
+void add_persistence_fields(ClientPort& port, InfoText& info) {
+  // ioredis would withhold all commands from a port that is loading, although it redirects them.
+  info.add_field("loading", 0);
+  info.add_field("aof_enabled", 1);
+  info.add_field("rdb_bgsave_in_progress", 0);
+  info.add_field("aof_rewrite_in_progress", 0);
+  if (ShardCopy* copy = port.find_copy()) {
+    const control::CopyStatus status = copy->get_status();
+    info.add_field("rdb_last_save_time", status.snapshot_time / 1000);
+    info.add_field("snapshot_lsn", status.snapshot_lsn);
+    info.add_field("log_bytes", status.log_bytes);
+    info.add_field("commit_latency_p99_usec", status.commit_latency_p99 / 1us);
+  }
+}
+
+void add_statistics_fields(ClientPort& port, InfoText& info) {
+  const PortStatistics& statistics = port.get_statistics();
+  const store::DatabaseStatistics database = get_data_statistics(port).database;
+  const auto count_names = [&port](SubscriptionKind kind) {
+    return port.get_subscriptions().get_subscribers(kind).size();
+  };
+  info.add_field("total_connections_received", statistics.accepted_connection_count);
+  info.add_field("total_commands_processed", statistics.command_count);
+  info.add_field("instantaneous_ops_per_sec", port.get_commands_per_second());
+  info.add_field("total_net_input_bytes", statistics.input_bytes);
+  info.add_field("total_net_output_bytes", statistics.output_bytes);
+  info.add_field("rejected_connections", statistics.rejected_connection_count);
+  info.add_field("expired_keys", database.expired_key_count);
+  info.add_field("expired_fields", database.expired_field_count);
+  info.add_field("evicted_keys", 0);
+  info.add_field("pubsub_channels", count_names(SubscriptionKind::kChannel));
+  info.add_field("pubsub_patterns", count_names(SubscriptionKind::kPattern));
+  info.add_field("pubsubshard_channels", count_names(SubscriptionKind::kShardChannel));
+  info.add_field("total_error_replies", statistics.error_count);
+  info.add_field("client_output_buffer_limit_disconnections",
+                 statistics.buffer_limit_disconnection_count);
+  info.add_field("acl_access_denied_auth", statistics.authentication_failure_count);
+  info.add_field("replayed_idempotency_tokens", statistics.replayed_token_count);
+}
+
+void add_replication_fields(ClientPort& port, InfoText& info) {
+  const bool is_replica = is_shown_as_replica(port);
+  info.add_field("role", is_replica ? "slave" : "master");
+  if (is_replica) {
+    info.add_field("master_host", get_primary(port).host);
+    info.add_field("master_port", get_primary(port).port);
+    info.add_field("master_link_status",
+                   port.find_shard()->get_primary_node().empty() ? "down" : "up");
+    info.add_field("master_sync_in_progress", int{port.get_role() == shard::Role::kLoading});
+    info.add_field("slave_repl_offset", get_commit_lsn(port));
+    info.add_field("slave_read_only", 1);
+  }
+  info.add_field("connected_slaves", is_replica ? 0 : list_replicas(port).size());
+  info.add_field("master_repl_offset", get_commit_lsn(port));
+}
+
+void add_cpu_fields(ClientPort& /*port*/, InfoText& info) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto format_time = [](timeval time) {
+    return fmt::format("{}.{:06}", time.tv_sec, time.tv_usec);
+  };
+  info.add_field("used_cpu_sys", format_time(usage.ru_stime));
+  info.add_field("used_cpu_user", format_time(usage.ru_utime));
+}
+
+void add_command_fields(ClientPort& port, InfoText& info) {
+  for (const CommandSpec& spec : port.get_node().commands.get_commands()) {
+    const CommandStatistics& command = port.get_statistics().commands[spec.index];
+    if (command.call_count == 0 && command.rejected_count == 0) continue;
+    const double microseconds = 1000 * to_milliseconds(command.total_duration);
+    info.add_field(
+        fmt::format("cmdstat_{}", spec.name.substr(0, spec.name.find(':'))),
+        fmt::format("calls={},usec={:.0f},usec_per_call={:.2f},rejected_calls={},failed_calls={}",
+                    command.call_count, microseconds,
+                    microseconds / std::max<std::uint64_t>(command.call_count, 1),
+                    command.rejected_count, command.failed_count));
+  }
+}
+
+void add_error_fields(ClientPort& port, InfoText& info) {
+  for (const auto& [code, count] : port.get_statistics().error_counts) {
+    info.add_field("errorstat_" + code, fmt::format("count={}", count));
+  }
+}
+
+void add_cluster_fields(ClientPort& port, InfoText& info) {
+  info.add_field("cluster_enabled", 1);
+  if (const shard::Shard* shard = port.find_shard()) {
+    info.add_field("shard_id", shard->get_id());
+    info.add_field("shard_epoch", shard->get_epoch());
+  }
+}
+
+void add_keyspace_fields(ClientPort& port, InfoText& info) {
+  const store::DatabaseStatistics database = get_data_statistics(port).database;
+  if (database.key_count == 0) return;
+  info.add_field("db0", fmt::format("keys={},expires={},avg_ttl=0", database.key_count,
+                                    database.key_with_deadline_count));
+}
+
+struct Section {
+  std::string_view keyword;
+  std::string_view title;
+  void (*add_fields)(ClientPort&, InfoText&);
+  bool is_default = true;
+};
+
+constexpr std::array kSections{
+    Section{"server", "Server", add_server_fields},
+    Section{"clients", "Clients", add_client_fields},
+    Section{"memory", "Memory", add_memory_fields},
+    Section{"persistence", "Persistence", add_persistence_fields},
+    Section{"stats", "Stats", add_statistics_fields},
+    Section{"replication", "Replication", add_replication_fields},
+    Section{"cpu", "CPU", add_cpu_fields},
+    Section{"commandstats", "Commandstats", add_command_fields, false},
+    Section{"errorstats", "Errorstats", add_error_fields},
+    Section{"cluster", "Cluster", add_cluster_fields},
+    Section{"keyspace", "Keyspace", add_keyspace_fields},
+};
+
+void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
+  InfoText info;
+  for (const Section& section : kSections) {
+    const auto selects_section = [&section](std::string_view argument) {
+      return is_keyword(argument, section.keyword) || is_keyword(argument, "all") ||
+             is_keyword(argument, "everything") ||
+             (section.is_default && is_keyword(argument, "default"));
+    };
+    if (arguments.size() == 1 ? section.is_default
+                              : std::ranges::any_of(arguments.subspan(1), selects_section)) {
+      info.add_section(section.title);
+      section.add_fields(session.get_port(), info);
+    }
+  }
+  reply.write_verbatim_string(info.get_text());
+}
+
+void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  const ClientPort& port = session.get_port();
+  if (is_shown_as_replica(port)) {
+    reply.write_array_header(5);
+    reply.write_bulk_string("slave");
+    reply.write_bulk_string(get_primary(port).host);
+    reply.write_integer(get_primary(port).port);
+    reply.write_bulk_string(port.get_role() == shard::Role::kLoading ? "sync" : "connected");
+    reply.write_integer(get_commit_lsn(port));
+    return;
+  }
+  reply.write_array_header(3);
+  reply.write_bulk_string("master");
+  reply.write_integer(get_commit_lsn(port));
+  const std::vector<const control::Endpoint*> replicas = list_replicas(port);
+  reply.write_array_header(replicas.size());
+  for (const control::Endpoint* replica : replicas) {
+    reply.write_bulk_string_array(
+        std::array<std::string, 3>{replica->host, fmt::to_string(replica->port), "0"});
+  }
+}
+
+constexpr std::array kCommands{
+    make_session_row<execute_info>("info", -1, kAnyRole, kDangerousCategory, "[section ...]"),
+    make_session_row<execute_role>("role", 1, kAnyRole | kFast | kNoScript, kDangerousCategory),
+};
+
+}  // namespace
+
+bool is_shown_as_replica(const ClientPort& port) {
+  return port.find_copy() != nullptr && port.get_role() != shard::Role::kPrimary;
+}
+
+std::vector<const control::Endpoint*> list_replicas(const ClientPort& port) {
+  std::vector<const control::Endpoint*> replicas;
+  if (const control::ShardRoute* route = find_own_route(port)) {
+    for (const control::Endpoint& copy : route->copies) {
+      if (copy.is_serving && copy.node_name != port.get_node().self.name) replicas.push_back(&copy);
+    }
+  }
+  return replicas;
+}
+
+std::size_t read_resident_bytes() {
+  std::size_t virtual_page_count = 0;
+  std::size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+std::span<const CommandSpec> get_info_commands() { return kCommands; }
+
+}  // namespace keelkv::server

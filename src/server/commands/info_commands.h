@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "server/client_port.h"
+
+namespace keelkv::server {
+
+// Clients select features by this version. Valkey reports the same.
+inline constexpr std::string_view kRedisVersion = "7.2.4";
+
+// A port without a copy appears as a primary without slots.
+bool is_shown_as_replica(const ClientPort& port);
+
+// Returns the other copies of the port's shard that are serving.
+std::vector<const control::Endpoint*> list_replicas(const ClientPort& port);
+
+// Returns the resident set size of this process, or 0 if it is unknown.
+std::size_t read_resident_bytes();
+
+}  // namespace keelkv::server

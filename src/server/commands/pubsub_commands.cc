@@ -1,0 +1,107 @@
+#include "base/glob.h"
+#include "server/commands/session_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+using enum SubscriptionKind;
+
+// Below the size of a frame between nodes, and of a subscriber's output limit.
+constexpr std::size_t kMaxMessageBytes = 16 * kMiB;
+
+template <SubscriptionKind kKind>
+void execute_subscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  for (const std::string_view name : arguments.subspan(1)) {
+    session.get_port().subscribe(session, kKind, name);
+  }
+}
+
+template <SubscriptionKind kKind>
+void execute_unsubscribe(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
+  ClientPort& port = session.get_port();
+  for (const std::string_view name : arguments.subspan(1)) port.unsubscribe(session, kKind, name);
+  if (arguments.size() > 1) return;
+  const Subscriber::NameSet& names = session.get_subscriptions(kKind);
+  if (names.empty()) write_subscription_reply(session, kKind, false, std::nullopt);
+  while (!names.empty()) port.unsubscribe(session, kKind, *names.begin());
+}
+
+// As in Redis Cluster, the reply counts only the receivers on this port.
+template <MessageScope kScope>
+void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const std::size_t message_bytes = arguments[1].size() + arguments[2].size();
+  if (message_bytes > kMaxMessageBytes) {
+    throw_error("ERR message of {} bytes exceeds {} bytes", message_bytes, kMaxMessageBytes);
+  }
+  ClientPort& port = session.get_port();
+  port.queue_message({kScope, std::string(arguments[1]), std::string(arguments[2])});
+  reply.write_integer(port.get_subscriptions().count_receivers(kScope, arguments[1]));
+}
+
+const SubscriptionRegistry::SubscribersByName& get_subscribers(const Session& session,
+                                                               SubscriptionKind kind) {
+  return session.get_port().get_subscriptions().get_subscribers(kind);
+}
+
+template <SubscriptionKind kKind>
+void execute_pubsub_channels(Session& session, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 3) throw_syntax_error();
+  std::vector<std::string_view> channels;
+  for (const auto& [channel, subscribers] : get_subscribers(session, kKind)) {
+    if (arguments.size() == 2 || match_glob(arguments[2], channel)) channels.push_back(channel);
+  }
+  reply.write_bulk_string_array(channels);
+}
+
+template <SubscriptionKind kKind>
+void execute_pubsub_numsub(Session& session, Arguments arguments, ReplyWriter& reply) {
+  const SubscriptionRegistry::SubscribersByName& subscribers = get_subscribers(session, kKind);
+  reply.write_array_header(2 * (arguments.size() - 2));
+  for (const std::string_view channel : arguments.subspan(2)) {
+    const auto entry = subscribers.find(channel);
+    write_field(reply, channel, entry == subscribers.end() ? 0 : entry->second.size());
+  }
+}
+
+void execute_pubsub_numpat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_integer(get_subscribers(session, kPattern).size());
+}
+
+constexpr std::uint32_t kQuery = kPubSub | kAnyRole;
+constexpr std::uint32_t kSubscription = kQuery | kNoScript | kAllowSubscribed | kIgnoresReplyMode;
+
+constexpr std::array kCommands{
+    make_session_row<execute_subscribe<kChannel>>("subscribe", -2, kSubscription, 0,
+                                                  "channel [channel ...]"),
+    make_session_row<execute_subscribe<kPattern>>("psubscribe", -2, kSubscription, 0,
+                                                  "pattern [pattern ...]"),
+    make_session_row<execute_subscribe<kShardChannel>>(
+        "ssubscribe", -2, kSubscription | kChannelKeys, 0, "channel [channel ...]", kAllKeys),
+    make_session_row<execute_unsubscribe<kChannel>>("unsubscribe", -1, kSubscription, 0,
+                                                    "[channel ...]"),
+    make_session_row<execute_unsubscribe<kPattern>>("punsubscribe", -1, kSubscription, 0,
+                                                    "[pattern ...]"),
+    make_session_row<execute_unsubscribe<kShardChannel>>(
+        "sunsubscribe", -1, kSubscription | kChannelKeys, 0, "[channel ...]", kAllKeys),
+    make_session_row<execute_publish<MessageScope::kCluster>>("publish", 3, kQuery | kFast, 0,
+                                                              "channel message"),
+    make_session_row<execute_publish<MessageScope::kShard>>(
+        "spublish", 3, kQuery | kFast | kChannelKeys, 0, "channel message", kOneKey),
+    make_session_row<execute_pubsub_channels<kChannel>>("pubsub|channels", -2, kQuery, 0,
+                                                        "[pattern]"),
+    make_session_row<execute_pubsub_channels<kShardChannel>>("pubsub|shardchannels", -2, kQuery, 0,
+                                                             "[pattern]"),
+    make_session_row<execute_pubsub_numsub<kChannel>>("pubsub|numsub", -2, kQuery, 0,
+                                                      "[channel ...]"),
+    make_session_row<execute_pubsub_numsub<kShardChannel>>("pubsub|shardnumsub", -2, kQuery, 0,
+                                                           "[channel ...]"),
+    make_session_row<execute_pubsub_numpat>("pubsub|numpat", 2, kQuery, 0),
+    make_help_command("pubsub|help", 0),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_pubsub_commands() { return kCommands; }
+
+}  // namespace keelkv::server

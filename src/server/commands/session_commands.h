@@ -1,0 +1,73 @@
+// The rows of the command table that concern a session, a port or the cluster instead of keys.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "commands/argument_parsing.h"
+#include "commands/command_spec.h"
+#include "commands/help.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+
+using commands::ArgumentReader;
+using commands::Arguments;
+using commands::CommandSpec;
+using commands::is_keyword;
+using commands::throw_error;
+using resp::ReplyWriter;
+
+// Served whatever the role of the port's copy.
+inline constexpr std::uint32_t kAnyRole = commands::kAllowLoading | commands::kAllowStale;
+// For a handler that calls Session::suspend(), which needs the session to itself.
+inline constexpr std::uint32_t kSuspends = commands::kNoMulti | commands::kNoScript;
+
+template <void (*kHandler)(Session&, Arguments, ReplyWriter&)>
+constexpr CommandSpec make_session_row(std::string_view name, int arity, std::uint32_t flags,
+                                       std::uint32_t categories, std::string_view syntax = {},
+                                       commands::KeySpec keys = commands::kNoKeys) {
+  const auto handler = [](commands::Environment& environment, Arguments arguments,
+                          ReplyWriter& reply) {
+    kHandler(static_cast<Session&>(environment), arguments, reply);
+  };
+  return {name, arity, flags, keys, categories, nullptr, handler, syntax};
+}
+
+inline Session& get_session(const commands::CommandContext& context) {
+  return static_cast<Session&>(context.environment);
+}
+
+inline void reply_ok(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_ok();
+}
+
+inline void reply_empty_array(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_array_header(0);
+}
+
+// Each writes one name and value of a map.
+inline void write_field(ReplyWriter& reply, std::string_view name, std::string_view value) {
+  reply.write_bulk_string(name);
+  reply.write_bulk_string(value);
+}
+inline void write_field(ReplyWriter& reply, std::string_view name, std::integral auto value) {
+  reply.write_bulk_string(name);
+  reply.write_integer(value);
+}
+
+// Throws unless `value` can be a field of CLIENT LIST. `subject` starts the error's text.
+void validate_client_attribute(std::string_view subject, std::string_view value);
+
+std::span<const CommandSpec> get_acl_commands();
+std::span<const CommandSpec> get_administration_commands();
+std::span<const CommandSpec> get_client_commands();
+std::span<const CommandSpec> get_cluster_commands();
+std::span<const CommandSpec> get_connection_commands();
+std::span<const CommandSpec> get_info_commands();
+std::span<const CommandSpec> get_pubsub_commands();
+std::span<const CommandSpec> get_transaction_commands();
+
+std::vector<CommandSpec> collect_session_commands();
+
+}  // namespace keelkv::server

@@ -1,0 +1,222 @@
+#include "server/data_node.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "base/codec.h"
+#include "base/logging.h"
+#include "config/peer_context.h"
+#include "io/tls.h"
+#include "io/watcher.h"
+#include "server/client_port.h"
+#include "server/commands/session_commands.h"
+#include "server/monitoring.h"
+#include "server/port_placement.h"
+#include "store/types/key_hash.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr double kDefaultMemoryFraction = 0.8;
+
+config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
+  if (node.worker_count == 0) {
+    cpu_set_t cpus{};
+    node.worker_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  }
+  if (node.max_memory_bytes == 0) {
+    node.max_memory_bytes = static_cast<std::uint64_t>(
+        kDefaultMemoryFraction * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  }
+  return node;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status load_credentials(NodeContext& node) {
+  const config::SecuritySettings& security = node.configuration.security;
+  KEELKV_ASSIGN_OR_RETURN(node.peer_context,
+                          config::make_peer_context(node.configuration, node.self));
+  if (!security.password_file.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(node.password, config::read_password_file(security.password_file));
+  }
+  if (const auto& tls = security.client_tls) {
+    KEELKV_ASSIGN_OR_RETURN(
+        node.client_tls,
+        io::TlsContext::load({.certificate_file = tls->certificate_file,
+                              .key_file = tls->key_file,
+                              .ca_file = tls->ca_file,
+                              .require_client_certificate = !tls->ca_file.empty()}));
+  }
+  return {};
+}
+
+Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
+  if (configuration.cluster.io_backend != config::IoBackend::kIoUring) return {};
+  KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
+  return io::EventLoopOptions{.backend = io::BackendKind::kIoUring};
+}
+
+// Owns the threads of the node, and connects the control thread with the workers.
+class DataNode final : public control::DataNodeHost {
+ public:
+  explicit DataNode(NodeContext& node)
+      : node_(node),
+        state_(make_shared_state(node, {}, std::make_shared<control::Topology>())),
+        placement_(node.self.worker_count),
+        lease_thread_(node.peer_context, node.configuration.log.lease_duration),
+        workers_created_(node.self.worker_count),
+        workers_stopped_(node.self.worker_count) {
+    node_.lease_table = &lease_thread_.get_lease_table();
+    node_.workers.resize(node.self.worker_count);
+    for (std::size_t index = 0; index < node.self.worker_count; ++index) {
+      threads_.emplace_back(&DataNode::run_worker, this, index);
+    }
+    workers_created_.wait();
+  }
+
+  // The control thread and the workers post to each other, so all stop before any is destroyed.
+  ~DataNode() override {
+    for (Worker* worker : node_.workers) worker->get_loop().stop();
+    if (node_.control_plane == nullptr) may_run_workers_.count_down();
+    workers_stopped_.wait();
+    control_plane_.reset();
+    may_destroy_workers_.count_down();
+  }
+
+  Status start() {
+    std::promise<Status> port_status;
+    node_.workers[0]->post([&] { port_status.set_value(node_.workers[0]->open_port(0)); });
+    KEELKV_ASSIGN_OR_RETURN(control_plane_, control::ControlPlane::start(
+                                                node_.configuration, node_.self, node_.peer_context,
+                                                *node_.lease_table, *this));
+    node_.control_plane = control_plane_.get();
+    may_run_workers_.count_down();
+    return port_status.get_future().get();
+  }
+
+  void shut_down() {
+    control_plane_->begin_shutdown();
+    const auto finished = std::make_shared<std::latch>(std::ssize(node_.workers));
+    for (Worker* worker : node_.workers) {
+      worker->post(
+          [worker, finished] { worker->shut_down([finished] { finished->count_down(); }); });
+    }
+    finished->wait();
+  }
+
+ private:
+  void run_worker(std::size_t index) {
+    io::set_thread_name(fmt::format("worker-{}", index));
+    Worker worker(node_, index, state_);
+    node_.workers[index] = &worker;
+    workers_created_.count_down();
+    may_run_workers_.wait();
+    if (node_.control_plane != nullptr) worker.get_loop().run();
+    workers_stopped_.count_down();
+    may_destroy_workers_.wait();
+  }
+
+  void apply_topology(std::shared_ptr<const control::Topology> topology) override {
+    state_ = make_shared_state(node_, state_, std::move(topology));
+    auto assignments = placement_.assign_copies(state_.topology->local_copies);
+    for (Worker* worker : node_.workers) {
+      worker->post([worker, state = state_, copies = std::move(assignments[worker->get_index()])] {
+        worker->apply_state(state, copies);
+      });
+    }
+  }
+
+  void run_on_copy(ShardId shard_id, CopyTask task) override {
+    run_on_port(shard_id, [task = std::move(task)](ClientPort* port) {
+      task(port == nullptr ? nullptr : port->find_shard());
+    });
+  }
+
+  void request_snapshot(ShardId shard_id) override {
+    run_on_port(shard_id, [](ClientPort* port) {
+      if (port != nullptr) port->get_copy().request_snapshot();
+    });
+  }
+
+  void request_reports(std::function<void()> callback) override {
+    run_on_workers(node_, &Worker::report_copies, std::move(callback));
+  }
+
+  void deliver_broadcast(std::string payload) override {
+    Result<std::vector<Message>> messages = decode<std::vector<Message>>(payload);
+    if (!messages) {
+      log_warning("dropping the Pub/Sub messages of a peer: {}", messages.error().message);
+      return;
+    }
+    const auto shared = std::make_shared<const std::vector<Message>>(*std::move(messages));
+    for (Worker* worker : node_.workers) worker->post_messages(shared, payload.size());
+  }
+
+  void run_on_port(ShardId shard_id, std::function<void(ClientPort*)> task) {
+    Worker* const worker = node_.workers[placement_.find_worker_index(shard_id).value_or(0)];
+    worker->post([worker, shard_id, task = std::move(task)] { task(worker->find_port(shard_id)); });
+  }
+
+  NodeContext& node_;
+  SharedState state_;        // Belongs to the control thread.
+  PortPlacement placement_;  // Belongs to the control thread.
+  log::LeaseThread lease_thread_;
+  std::latch workers_created_;
+  std::latch may_run_workers_{1};
+  std::latch workers_stopped_;
+  std::latch may_destroy_workers_{1};
+  std::unique_ptr<control::ControlPlane> control_plane_;
+  std::vector<std::jthread> threads_;
+};
+
+void reload_certificates(const NodeContext& node) {
+  for (const std::shared_ptr<io::TlsContext>& tls : {node.client_tls, node.peer_context.tls}) {
+    if (!tls) continue;
+    const Status status = tls->reload();
+    status ? log_info("reloaded a TLS certificate")
+           : log_error("keeping the previous TLS certificate: {}", status.error().message);
+  }
+}
+
+}  // namespace
+
+Status run_data_node(const config::Configuration& configuration,
+                     const config::NodeConfiguration& self) {
+  io::block_signals({SIGTERM, SIGINT, SIGHUP});
+  raise_descriptor_limit();
+  store::key_hash_seed = generate_random_integer();
+  NodeContext node{.configuration = configuration,
+                   .self = resolve_defaults(self),
+                   .commands = commands::CommandTable(collect_session_commands())};
+  KEELKV_RETURN_IF_ERROR(load_credentials(node));
+  KEELKV_ASSIGN_OR_RETURN(node.loop_options, make_loop_options(configuration));
+
+  DataNode data_node(node);
+  KEELKV_RETURN_IF_ERROR(data_node.start());
+  io::EventLoop loop;
+  KEELKV_ASSIGN_OR_RETURN(const auto monitoring_server, open_monitoring_server(loop, node));
+  const io::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&](int signal) {
+    signal == SIGHUP ? reload_certificates(node) : loop.stop();
+  });
+  log_info("data node {} runs {} workers, and its client ports start at {}:{}", self.name,
+           node.self.worker_count, node.self.bind_host, node.self.client_port);
+  loop.run();
+  log_info("data node {} is shutting down", self.name);
+  data_node.shut_down();
+  // Freeing tens of gigabytes key by key would delay the exit by minutes.
+  node.is_exiting = true;
+  return {};
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,211 @@
+#include "server/monitoring.h"
+
+#include <mutex>
+
+#include "io/prometheus.h"
+#include "server/client_port.h"
+#include "server/commands/info_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using io::HttpServer;
+using io::MetricSet;
+
+// What the workers add up for one scrape. Totals by command and error are per node, because a
+// series for each shard would multiply their number by up to 512.
+struct Scrape {
+  std::mutex mutex;
+  MetricSet metrics;
+  Histogram commit_latency;
+  std::vector<CommandStatistics> commands;
+  std::map<std::string, std::uint64_t> error_counts;
+  PortStatistics totals;
+  std::uint64_t dropped_message_count = 0;
+};
+
+void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
+  const control::CopyStatus status = port.get_copy().get_status();
+  shard::Shard& shard = *port.find_shard();
+  const log::LogSession& log_session = shard.get_log_session();
+  const Lsn known_commit_lsn = log_session.get_status().known_commit_lsn;
+  const MetricSet::Labels labels = {{"shard", fmt::to_string(status.shard_id)}};
+  const auto add_gauge = [&](std::string_view name, std::string_view help, double value) {
+    metrics.add_gauge(name, help, value, labels);
+  };
+  add_gauge("keelkv_shard_primary", "1 if this copy is the primary.",
+            status.role == control::CopyRole::kPrimary);
+  add_gauge("keelkv_shard_loading", "1 while this copy loads a snapshot or replays the log.",
+            status.role == control::CopyRole::kLoading);
+  add_gauge("keelkv_shard_problem", "1 if `cluster status` shows a problem of this copy.",
+            !status.problem.empty());
+  add_gauge("keelkv_shard_epoch", "Highest epoch that this copy knows.", status.epoch);
+  add_gauge("keelkv_shard_commit_lsn", "Last committed record in this copy.", status.commit_lsn);
+  add_gauge("keelkv_shard_lag_records", "Committed records that this copy has not applied.",
+            known_commit_lsn - std::min(known_commit_lsn, status.commit_lsn));
+  add_gauge("keelkv_shard_backlog_bytes", "Uncommitted records.", log_session.get_backlog_bytes());
+  add_gauge("keelkv_shard_voting_log_members", "Log members that count toward a quorum.",
+            std::ranges::count(status.log_members, log::MemberHealth::kVoting,
+                               &log::MemberStatus::health));
+  add_gauge("keelkv_shard_log_bytes", "Size of the untrimmed log.", status.log_bytes);
+  add_gauge("keelkv_shard_snapshot_timestamp_seconds", "Time of the newest snapshot, or 0.",
+            status.snapshot_time / 1000.0);
+  add_gauge("keelkv_shard_keys", "Keys.", status.key_count);
+  add_gauge("keelkv_shard_memory_bytes", "Memory of this copy's data.", status.memory_bytes);
+  add_gauge("keelkv_shard_commit_p99_seconds", "99th percentile of the commit wait, over 5 s.",
+            to_seconds(status.commit_latency_p99));
+  add_gauge("keelkv_shard_connections", "Client connections.", port.get_sessions().size());
+  metrics.add_counter("keelkv_shard_commands_total", "Executed commands.", status.command_count,
+                      labels);
+}
+
+struct PortCounter {
+  std::string_view name;
+  std::string_view help;
+  std::uint64_t PortStatistics::* member;
+};
+
+constexpr std::array kPortCounters{
+    PortCounter{"keelkv_input_bytes_total", "Bytes received from clients.",
+                &PortStatistics::input_bytes},
+    PortCounter{"keelkv_output_bytes_total", "Bytes sent to clients.",
+                &PortStatistics::output_bytes},
+    PortCounter{"keelkv_connections_accepted_total", "Accepted client connections.",
+                &PortStatistics::accepted_connection_count},
+    PortCounter{"keelkv_connections_rejected_total", "Connections refused at max_clients.",
+                &PortStatistics::rejected_connection_count},
+    PortCounter{"keelkv_buffer_limit_disconnections_total", "Clients closed at a buffer limit.",
+                &PortStatistics::buffer_limit_disconnection_count},
+    PortCounter{"keelkv_authentication_failures_total", "Failed AUTH and HELLO commands.",
+                &PortStatistics::authentication_failure_count},
+    PortCounter{"keelkv_replayed_tokens_total", "Requests answered from an idempotency token.",
+                &PortStatistics::replayed_token_count},
+};
+
+void add_port_totals(const PortStatistics& statistics, Scrape& scrape) {
+  for (const PortCounter& counter : kPortCounters) {
+    scrape.totals.*counter.member += statistics.*counter.member;
+  }
+  for (const auto& [code, count] : statistics.error_counts) scrape.error_counts[code] += count;
+  for (std::size_t index = 0; index < statistics.commands.size(); ++index) {
+    scrape.commands[index].call_count += statistics.commands[index].call_count;
+    scrape.commands[index].total_duration += statistics.commands[index].total_duration;
+  }
+}
+
+void scrape_worker(Worker& worker, Scrape& scrape) {
+  MetricSet metrics;
+  metrics.add_counter("keelkv_worker_idle_seconds_total", "Time that a worker waited for events.",
+                      to_seconds(worker.get_loop().get_idle_duration()),
+                      {{"worker", fmt::to_string(worker.get_index())}});
+  for (const auto& [index, port] : worker.get_ports()) {
+    if (port->find_copy() != nullptr) add_copy_metrics(*port, metrics);
+  }
+  const std::lock_guard lock(scrape.mutex);
+  scrape.metrics.merge(metrics);
+  scrape.commit_latency.merge(worker.get_commit_latency());
+  scrape.dropped_message_count += worker.get_dropped_message_count();
+  for (const auto& [index, port] : worker.get_ports()) {
+    add_port_totals(port->get_statistics(), scrape);
+  }
+  if (worker.get_index() == 0) {
+    scrape.metrics.add_gauge("keelkv_memory_limit_bytes", "Writes are refused at this size.",
+                             worker.get_settings().max_memory_bytes);
+  }
+}
+
+void add_node_metrics(const NodeContext& node, Scrape& scrape) {
+  MetricSet& metrics = scrape.metrics;
+  metrics.add_gauge(
+      "keelkv_node_info", "Identity of this data node.", 1,
+      {{"node", node.self.name}, {"site", node.self.site}, {"version", KEELKV_VERSION}});
+  metrics.add_gauge("keelkv_memory_bytes", "Memory of the data of all copies.", node.data_bytes);
+  metrics.add_gauge("process_resident_memory_bytes", "Resident set size.", read_resident_bytes());
+  metrics.add_gauge("keelkv_connections", "Client connections.", node.client_count);
+  metrics.add_gauge("keelkv_connections_limit", "The setting max_clients.",
+                    node.configuration.server.max_clients);
+  metrics.add_latency_histogram("keelkv_commit_seconds", "Sampled wait from execution to commit.",
+                                scrape.commit_latency);
+  metrics.add_counter("keelkv_dropped_messages_total",
+                      "Pub/Sub messages dropped by a lagging worker.",
+                      scrape.dropped_message_count);
+  for (const PortCounter& counter : kPortCounters) {
+    metrics.add_counter(counter.name, counter.help, scrape.totals.*counter.member);
+  }
+  for (const auto& [code, count] : scrape.error_counts) {
+    metrics.add_counter("keelkv_errors_total", "Error replies.", count, {{"code", code}});
+  }
+  for (const commands::CommandSpec& spec : node.commands.get_commands()) {
+    const CommandStatistics& command = scrape.commands[spec.index];
+    if (command.call_count == 0) continue;
+    const MetricSet::Labels labels = {{"command", std::string(spec.name)}};
+    metrics.add_counter("keelkv_commands_total", "Executed commands.", command.call_count, labels);
+    metrics.add_counter("keelkv_command_seconds_total", "Execution time, without the commit wait.",
+                        to_seconds(command.total_duration), labels);
+  }
+}
+
+// The text is rendered on `loop`, to keep that work away from the workers.
+void serve_metrics(io::EventLoop& loop, NodeContext& node, const HttpServer::Responder& respond) {
+  const auto scrape = std::make_shared<Scrape>();
+  scrape->commands.resize(node.commands.get_commands().size());
+  const auto render = [&node, scrape, respond] {
+    add_node_metrics(node, *scrape);
+    respond({.body = scrape->metrics.render_text(),
+             .content_type = std::string(io::kPrometheusContentType)});
+  };
+  run_on_workers(
+      node, [scrape](Worker& worker) { scrape_worker(worker, *scrape); },
+      [mailbox = loop.get_mailbox(), render] { mailbox->post(render); });
+}
+
+void serve_health(const NodeContext& node, const HttpServer::Responder& respond) {
+  const MonotonicTime limit = MonotonicClock::now() - node.configuration.log.worker_stall_timeout;
+  for (Worker* worker : node.workers) {
+    if (worker->get_loop().get_busy_since() >= limit) continue;
+    respond({.status_code = 503, .body = fmt::format("worker {} is stuck\n", worker->get_index())});
+    return;
+  }
+  respond({.body = "ok\n"});
+}
+
+std::string describe_readiness_problems(const Worker& worker) {
+  if (!worker.get_state().topology->is_initialized) {
+    return worker.get_index() == 0 ? "the cluster map has not been read\n" : "";
+  }
+  std::string problems;
+  for (const auto& [index, port] : worker.get_ports()) {
+    if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
+    if (port->find_copy() != nullptr && port->get_role() == shard::Role::kLoading) {
+      problems += fmt::format("shard {} is loading\n", port->find_shard()->get_id());
+    }
+  }
+  return problems;
+}
+
+void serve_readiness(NodeContext& node, const HttpServer::Responder& respond) {
+  const auto problems = std::make_shared<std::vector<std::string>>(node.workers.size());
+  run_on_workers(
+      node,
+      [problems](Worker& worker) {
+        (*problems)[worker.get_index()] = describe_readiness_problems(worker);
+      },
+      [problems, respond] {
+        std::string text = fmt::to_string(fmt::join(*problems, ""));
+        respond(text.empty() ? io::HttpResponse{.body = "ready\n"}
+                             : io::HttpResponse{.status_code = 503, .body = std::move(text)});
+      });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> open_monitoring_server(io::EventLoop& loop, NodeContext& node) {
+  if (node.self.metrics_port == 0) return nullptr;
+  return HttpServer::open(
+      loop, {node.self.bind_host, node.self.metrics_port},
+      {{"/metrics", std::bind_front(serve_metrics, std::ref(loop), std::ref(node))},
+       {"/health", std::bind_front(serve_health, std::cref(node))},
+       {"/ready", std::bind_front(serve_readiness, std::ref(node))}});
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "commands/command_table.h"
+#include "config/configuration.h"
+#include "io/peer_channel.h"
+#include "io/thread_pool.h"
+#include "log/client/lease_table.h"
+
+namespace keelkv::control {
+class ControlPlane;
+}
+
+namespace keelkv::server {
+
+class Worker;
+
+// What the threads of one data node share. Only the atomics change once the workers serve.
+struct NodeContext {
+  config::Configuration configuration;
+  config::NodeConfiguration self;  // With `worker_count` and `max_memory_bytes` resolved.
+  commands::CommandTable commands;
+  io::PeerContext peer_context;
+  std::shared_ptr<io::TlsContext> client_tls;
+  std::string password;  // Of the default user. Empty: none.
+  io::EventLoopOptions loop_options;
+
+  MonotonicTime start_time = MonotonicClock::now();
+  std::string run_id = generate_random_hex(40);
+  log::LeaseTable* lease_table = nullptr;
+  control::ControlPlane* control_plane = nullptr;
+  std::vector<Worker*> workers = {};
+  io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
+
+  // Read by every write command, so it has its own cache line.
+  alignas(64) std::atomic<std::int64_t> data_bytes = 0;
+  alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
+  std::atomic<std::uint64_t> client_count = 0;
+  std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
+  // Of the sessions whose buffers exceed Session::kLargeBufferBytes.
+  std::atomic<std::int64_t> large_buffer_bytes = 0;
+  std::atomic<std::int64_t> large_buffer_count = 0;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "resp/request_parser.h"
+
+namespace keelkv::server {
+
+// A copy of a request's words that outlives the input buffer. Moving it keeps views valid.
+class OwnedArguments {
+ public:
+  template <typename Range>
+  explicit OwnedArguments(const Range& words) {
+    for (const std::string_view word : words) byte_count_ += word.size();
+    bytes_ = std::make_unique_for_overwrite<char[]>(byte_count_);
+    words_.reserve(std::size(words));
+    char* destination = bytes_.get();
+    for (const std::string_view word : words) {
+      words_.emplace_back(destination, word.size());
+      destination += word.copy(destination, word.size());
+    }
+  }
+
+  resp::Arguments get() const { return words_; }
+
+  std::size_t get_memory_bytes() const {
+    return sizeof(*this) + byte_count_ + (words_.size() * sizeof(std::string_view));
+  }
+
+ private:
+  std::size_t byte_count_ = 0;
+  std::unique_ptr<char[]> bytes_;
+  std::vector<std::string_view> words_;
+};
+
+}  // namespace keelkv::server

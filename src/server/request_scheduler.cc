@@ -1,0 +1,117 @@
+#include "server/request_scheduler.h"
+
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
+
+}  // namespace
+
+RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
+    : table_(table), hook_(loop, [this] { run_slice(); }) {}
+
+void RequestScheduler::run_slice() {
+  run_wakeups();
+  if (!ready_sessions_.empty()) {
+    MonotonicTime now = MonotonicClock::now();
+    const MonotonicTime deadline = now + kMaxSliceDuration;
+    while (!ready_sessions_.empty() && now < deadline) run_batch(now);
+    run_wakeups();
+  }
+  hook_.cancel();
+  if (!ready_sessions_.empty()) hook_.schedule_next_iteration();
+}
+
+void RequestScheduler::run_wakeups() {
+  while (!woken_sessions_.empty()) {
+    Session& session = woken_sessions_.front();
+    woken_sessions_.pop_front();
+    session.handle_wakeup();
+  }
+}
+
+void RequestScheduler::run_batch(MonotonicTime& now) {
+  while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
+    Session& session = ready_sessions_.front();
+    ready_sessions_.pop_front();
+    parse_turn(session);
+  }
+  prefetched_request_count_ = 0;
+  refreshed_port_ = nullptr;
+  now = MonotonicClock::now();
+  for (const Turn& turn : turns_) execute_turn(turn, now);
+  turns_.clear();
+  requests_.clear();
+  arguments_.clear();
+  if (arguments_.capacity() > kMaxRetainedArgumentCount) arguments_.shrink_to_fit();
+}
+
+void RequestScheduler::parse_turn(Session& session) {
+  Turn turn{.session = &session, .first_request_index = requests_.size()};
+  RequestBuffer& input = session.get_input();
+  shard::Shard* const shard = session.get_port().find_shard();
+  store::Database* const database = shard == nullptr ? nullptr : &shard->get_database();
+  // AUTH raises the size limits of the requests that follow it.
+  std::size_t remaining_count = session.get_user() == nullptr ? 1 : kMaxTurnRequestCount;
+  if (!session.can_execute()) remaining_count = 0;
+  for (; remaining_count > 0 && input.has_unparsed_bytes(); --remaining_count) {
+    const std::size_t first_index = arguments_.size();
+    const resp::ParseResult result = input.parse_next(arguments_);
+    turn.next_status = result.status;
+    if (result.status != resp::ParseStatus::kComplete) break;
+    const commands::Arguments arguments = std::span(arguments_).subspan(first_index);
+    const commands::CommandSpec* spec =
+        arguments.empty() ? nullptr : table_.resolve_command(arguments);
+    const bool has_key = spec != nullptr && spec->keys.first == 1 && spec->handler != nullptr;
+    requests_.push_back(
+        {spec, has_key ? database : nullptr, first_index, arguments.size(), result.byte_count});
+  }
+  if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
+  turn.end_request_index = requests_.size();
+  turns_.push_back(turn);
+}
+
+void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
+  Session& session = *turn.session;
+  if (std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
+    session.get_port().refresh_shard_time();
+  }
+  const MonotonicTime deadline = now + kMaxTurnDuration;
+  std::size_t index = turn.first_request_index;
+  for (; index < turn.end_request_index && now < deadline && session.can_execute(); ++index) {
+    if (index >= prefetched_request_count_) prefetch_keys(index);
+    const Request& request = requests_[index];
+    const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
+                                        request.argument_count);
+    if (!arguments.empty() && !session.execute_request(request.spec, arguments, now)) break;
+    session.get_input().consume(request.byte_count);
+  }
+  if (now >= deadline) refreshed_port_ = nullptr;
+  const bool is_complete = index == turn.end_request_index;
+  if (is_complete && turn.next_status == resp::ParseStatus::kError && session.can_execute()) {
+    session.reject_input();
+  }
+  session.finish_turn(is_complete && turn.next_status == resp::ParseStatus::kIncomplete);
+}
+
+void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
+  prefetched_request_count_ =
+      std::min(requests_.size(), first_request_index + kPrefetchRequestCount);
+  const std::span<Request> window(requests_.begin() + first_request_index,
+                                  requests_.begin() + prefetched_request_count_);
+  for (const Request& first_request : window) {
+    store::Database* const database = first_request.database;
+    if (database == nullptr) continue;
+    prefetched_keys_.clear();
+    for (Request& request : window) {
+      if (request.database != database) continue;
+      request.database = nullptr;
+      prefetched_keys_.push_back(arguments_[request.first_argument_index + 1]);
+    }
+    if (prefetched_keys_.size() > 1) database->prefetch(prefetched_keys_);
+  }
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <string_view>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "server/session.h"
+
+namespace keelkv::server {
+
+// Executes the requests of one worker's sessions, round-robin, after the loop has read their
+// sockets. It parses requests of several sessions before it executes any, so that the cache misses
+// of their lookups overlap also when no client pipelines.
+class RequestScheduler {
+ public:
+  // A session's turn ends after this many requests or this much time.
+  static constexpr std::size_t kMaxTurnRequestCount = 64;
+  static constexpr Duration kMaxTurnDuration = 200us;
+  // After this long the loop sends its output and polls, even if sessions are still waiting.
+  static constexpr Duration kMaxSliceDuration = 400us;
+  static constexpr std::size_t kPrefetchRequestCount = 32;
+
+  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table);
+
+  // Both are idempotent, and only queue the session.
+  void schedule_turn(Session& session) {
+    if (!session.ready_hook.is_linked()) ready_sessions_.push_back(session);
+    hook_.schedule();
+  }
+  void schedule_wakeup(Session& session) {
+    if (!session.wakeup_hook.is_linked()) woken_sessions_.push_back(session);
+    hook_.schedule();
+  }
+
+ private:
+  template <Session::ListHook Session::* kHook>
+  using SessionList =
+      boost::intrusive::list<Session, boost::intrusive::constant_time_size<false>,
+                             boost::intrusive::member_hook<Session, Session::ListHook, kHook>>;
+
+  struct Request {
+    const commands::CommandSpec* spec = nullptr;
+    store::Database* database = nullptr;  // Null if there is nothing to prefetch.
+    std::size_t first_argument_index = 0;
+    std::size_t argument_count = 0;
+    std::size_t byte_count = 0;
+  };
+
+  struct Turn {
+    Session* session = nullptr;
+    std::size_t first_request_index = 0;
+    std::size_t end_request_index = 0;
+    // What follows the turn's requests. kComplete: possibly more requests.
+    resp::ParseStatus next_status = resp::ParseStatus::kComplete;
+  };
+
+  void run_slice();
+  void run_wakeups();
+  void run_batch(MonotonicTime& now);
+  void parse_turn(Session& session);
+  void execute_turn(const Turn& turn, MonotonicTime& now);
+  void prefetch_keys(std::size_t first_request_index);
+
+  const commands::CommandTable& table_;
+  io::IterationHook hook_;
+  SessionList<&Session::ready_hook> ready_sessions_;
+  SessionList<&Session::wakeup_hook> woken_sessions_;
+
+  // The batch.
+  std::vector<Turn> turns_;
+  std::vector<Request> requests_;
+  std::vector<std::string_view> arguments_;
+  std::vector<std::string_view> prefetched_keys_;
+  std::size_t prefetched_request_count_ = 0;
+  const ClientPort* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,45 @@
+// The parameters of CONFIG GET and CONFIG SET. Values that CONFIG SET changes are stored in the
+// system shard, so they apply to the whole cluster and survive restarts.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "commands/environment.h"
+#include "config/configuration.h"
+
+namespace keelkv::server {
+
+// By lowercase parameter name.
+using ParameterValues = std::map<std::string, std::string, std::less<>>;
+
+// The key in control::Topology::settings of the encoded ParameterValues that CONFIG SET stored. One
+// entry for all makes a CONFIG SET of several parameters atomic.
+inline constexpr std::string_view kParameterOverridesKey = "parameters.v1";
+
+struct RuntimeSettings {
+  commands::CommandSettings commands;
+  bool publishes_keyspace_channel = false;  // K in notify-keyspace-events.
+  bool publishes_keyevent_channel = false;  // E in notify-keyspace-events.
+  Duration slow_log_threshold{};
+  std::size_t slow_log_max_entry_count = 0;
+  Duration idle_timeout{};  // 0: none.
+  std::uint64_t max_memory_bytes = 0;
+  std::uint64_t max_request_bytes = 0;
+
+  ParameterValues overrides;
+  ParameterValues values;  // All parameters, as CONFIG GET shows them.
+};
+
+// `node.max_memory_bytes` must be resolved to a positive value.
+RuntimeSettings make_runtime_settings(const config::Configuration& configuration,
+                                      const config::NodeConfiguration& node,
+                                      ParameterValues overrides);
+
+// Validates `value` and stores its canonical form in `overrides`. Fails with kNotFound if `name` is
+// unknown, and with kInvalidArgument if the value is invalid or the parameter is read-only.
+Status set_parameter(ParameterValues& overrides, std::string_view name, std::string_view value);
+
+}  // namespace keelkv::server

@@ -1,0 +1,269 @@
+#include "server/session.h"
+
+#include "base/logging.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+
+Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
+    : Environment(port.get_settings().commands),
+      port_(port),
+      id_(id),
+      last_request_time_(MonotonicClock::now()),
+      gate_(*this),
+      reply_(gate_.get_buffer()),
+      connection_(port.get_worker().get_loop(), std::move(socket), *this,
+                  {.tls = port.get_node().client_tls}),
+      info_{.created_at = last_request_time_} {
+  reset();
+}
+
+Session::~Session() {
+  stop_blocking();
+  clear_watches();
+  port_.unsubscribe_all(*this);
+  account_buffers(0);
+}
+
+void Session::reset() {
+  command_queue_.reset();
+  clear_watches();
+  port_.unsubscribe_all(*this);
+  reply_.set_protocol(resp::Protocol::kResp2);
+  reply_mode_ = ReplyMode::kOn;
+  is_read_only_ = false;
+  info_.name.clear();
+  const User& default_user = port_.get_users().find(kDefaultUserName)->second;
+  set_user(default_user.is_enabled() && default_user.accepts_any_password() ? &default_user
+                                                                            : nullptr);
+}
+
+void Session::set_user(const User* user) {
+  user_ = user;
+  user_name_ = user == nullptr ? kDefaultUserName : user->get_name();
+  refresh_input_limits();
+}
+
+void Session::refresh_user(bool must_authenticate_again) {
+  if (user_ == nullptr) return;
+  const auto entry = port_.get_users().find(user_name_);
+  user_ = entry == port_.get_users().end() || must_authenticate_again ? nullptr : &entry->second;
+  const auto may_stay_subscribed = [this](SubscriptionKind kind) {
+    return std::ranges::all_of(get_subscriptions(kind), [&](const std::string& name) {
+      return user_->may_use_channel(name, kind == SubscriptionKind::kPattern);
+    });
+  };
+  if (user_ == nullptr || !std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed)) {
+    close_after_replies();
+  }
+}
+
+void Session::refresh_input_limits() {
+  const RuntimeSettings& settings = port_.get_settings();
+  input_.set_limits(user_ == nullptr
+                        ? resp::kUnauthenticatedRequestLimits
+                        : resp::RequestLimits{.max_bulk_bytes = settings.commands.max_string_bytes,
+                                              .max_request_bytes = settings.max_request_bytes});
+}
+
+void Session::add_watch(std::string_view key, bool key_exists) {
+  const auto [stored_key, is_new] = watched_keys_.emplace(key);
+  if (!is_new) return;
+  // Two tree nodes refer to each key.
+  constexpr std::size_t kOverheadBytes = 160;
+  watched_key_bytes_ += key.size() + kOverheadBytes;
+  port_.get_watches().add_watch(*stored_key, *this, key_exists);
+  port_.update_key_observer();
+}
+
+void Session::clear_watches() {
+  are_watches_invalid_ = false;
+  if (watched_keys_.empty()) return;
+  for (const std::string& key : watched_keys_) port_.get_watches().remove_watch(key, *this);
+  watched_keys_.clear();
+  watched_key_bytes_ = 0;
+}
+
+std::size_t Session::handle_input(std::string_view input) {
+  port_.get_statistics().input_bytes += input.size();
+  if (is_closing_ || has_input_ended_) return input.size();
+  input_.append(input);
+  port_.get_worker().get_scheduler().schedule_turn(*this);
+  if (input_.get_size() > kMaxWaitingInputBytes) [[unlikely]] {
+    update_flow_control(!has_waiting_requests_);
+  }
+  return input.size();
+}
+
+void Session::handle_close(const Error& /*error*/) { port_.destroy_session(id_); }
+
+bool Session::handle_end_of_input() {
+  close_after_input();
+  return true;
+}
+
+void Session::wake() { port_.get_worker().get_scheduler().schedule_wakeup(*this); }
+
+void Session::handle_wakeup() {
+  if (blocked_command_ && blocked_command_->needs_retry) {
+    retry_blocked_command();
+    port_.serve_blocked_sessions();
+  }
+  release_replies();
+  if (has_waiting_requests_ || has_input_ended_) {
+    port_.get_worker().get_scheduler().schedule_turn(*this);
+  }
+  update_flow_control(!has_waiting_requests_);
+}
+
+void Session::finish_turn(bool is_input_exhausted) {
+  input_.rewind();
+  has_waiting_requests_ = !is_input_exhausted;
+  // An element popped for a client that has left would be lost.
+  if (has_input_ended_ && ((is_input_exhausted && !is_suspended_) || is_blocked())) {
+    stop_blocking();
+    is_closing_ = true;
+  }
+  release_replies();
+  if (!is_input_exhausted && can_execute() && !is_request_deferred_) {
+    port_.get_worker().get_scheduler().schedule_turn(*this);
+  }
+  update_flow_control(is_input_exhausted);
+}
+
+void Session::release_replies() {
+  if (is_aborted_) return;
+  if (!gate_.is_empty()) {
+    std::string& output = connection_.get_output();
+    const std::size_t previous_bytes = output.size();
+    gate_.release_replies(output);
+    port_.get_statistics().output_bytes += output.size() - previous_bytes;
+  }
+  socket_queued_bytes_ = connection_.get_queued_bytes();
+  if (!gate_.is_empty()) return;
+  held_message_bytes_ = 0;
+  if (is_closing_) connection_.close_after_flush();
+}
+
+void Session::update_flow_control(bool is_input_exhausted) {
+  // The socket then has so much of the output that only its progress lets the session continue.
+  const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
+  const std::size_t max_input_bytes =
+      is_output_stalled ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
+  connection_.set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
+  if (is_output_stalled) [[unlikely]] {
+    watch_output_stall();
+  }
+  const std::size_t buffer_bytes = input_.get_size() + get_unsent_bytes() + watched_key_bytes_ +
+                                   get_subscription_bytes() +
+                                   (command_queue_ ? command_queue_->memory_bytes : 0);
+  if (buffer_bytes > kLargeBufferBytes || accounted_buffer_bytes_ > 0) [[unlikely]] {
+    account_buffers(buffer_bytes > kLargeBufferBytes ? buffer_bytes : 0);
+  }
+}
+
+void Session::watch_output_stall() {
+  const std::uint64_t max_output_bytes = port_.get_node().configuration.server.max_output_bytes;
+  if (get_unsent_bytes() > max_output_bytes) {
+    abort_at_limit(fmt::format("its unsent replies exceed max_output_size {}", max_output_bytes));
+    return;
+  }
+  connection_.request_drain_notification();
+  if (output_stall_timer_ && output_stall_timer_->is_running()) return;
+  const auto check_progress = [this, sent_bytes = connection_.get_total_sent_bytes()] {
+    if (connection_.get_total_sent_bytes() != sent_bytes) {
+      wake();
+      return;
+    }
+    abort_at_limit(fmt::format("it has read none of {} reply bytes for {} s", get_unsent_bytes(),
+                               kOutputStallTimeout / 1s));
+  };
+  output_stall_timer_ = std::make_unique<io::Timer>(port_.get_worker().get_loop(), check_progress);
+  output_stall_timer_->start_after(kOutputStallTimeout);
+}
+
+// At the node's limit, a session that grows is disconnected unless it is smaller than the mean.
+void Session::account_buffers(std::size_t buffer_bytes) {
+  const auto new_bytes = static_cast<std::int64_t>(buffer_bytes);
+  const auto old_bytes =
+      static_cast<std::int64_t>(std::exchange(accounted_buffer_bytes_, buffer_bytes));
+  if (new_bytes == old_bytes) return;
+  NodeContext& node = port_.get_node();
+  const std::int64_t total_bytes = node.large_buffer_bytes += new_bytes - old_bytes;
+  const std::int64_t count = node.large_buffer_count += int{new_bytes > 0} - int{old_bytes > 0};
+  const std::uint64_t max_bytes = node.configuration.server.max_client_buffer_bytes;
+  if (new_bytes > old_bytes && std::cmp_greater(total_bytes, max_bytes) &&
+      new_bytes * count >= total_bytes) {
+    abort_at_limit(fmt::format("it buffers {} bytes, and the node is at max_client_buffer_size {}",
+                               new_bytes, max_bytes));
+  } else if (new_bytes > 0 && socket_queued_bytes_ > 0) {
+    connection_.request_drain_notification();
+  }
+}
+
+void Session::abort_at_limit(std::string_view cause) {
+  if (is_aborted_) return;
+  log_warning("disconnecting client {} at {}: {}", id_, info_.address, cause);
+  ++port_.get_statistics().buffer_limit_disconnection_count;
+  abort();
+}
+
+void Session::reject_input() {
+  reply_.write_error(input_.get_error());
+  port_.get_statistics().record_error(input_.get_error());
+  close_after_replies();
+}
+
+void Session::close_after_input() {
+  has_input_ended_ = true;
+  wake();
+}
+
+void Session::close_after_replies() {
+  is_closing_ = true;
+  wake();
+}
+
+void Session::abort() {
+  is_closing_ = is_aborted_ = true;
+  port_.schedule_session_destruction(id_);
+}
+
+void Session::receive_message(const Message& message, const std::string* pattern) {
+  if (is_closing_) return;
+  if (gate_.get_held_bytes() + connection_.get_queued_bytes() > kMaxSubscriberBytes) {
+    abort_at_limit(fmt::format("its unsent messages exceed {} bytes", kMaxSubscriberBytes));
+    return;
+  }
+  write_message(reply_, message, pattern);
+  wake();
+}
+
+std::string Session::describe(MonotonicTime now) const {
+  std::string flags;
+  const std::pair<bool, char> flag_letters[] = {
+      {has_subscriptions(), 'P'}, {command_queue_ != nullptr, 'x'},
+      {is_blocked(), 'b'},        {are_watches_invalid_, 'd'},
+      {is_closing_, 'c'},         {is_read_only_, 'r'}};
+  for (const auto& [is_set, letter] : flag_letters) {
+    if (is_set) flags += letter;
+  }
+  const std::size_t queued_bytes = command_queue_ ? command_queue_->memory_bytes : 0;
+  const std::size_t output_bytes = gate_.get_held_bytes() + connection_.get_queued_bytes();
+  return fmt::format(
+      "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} "
+      "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir=-1 resp={} "
+      "lib-name={} lib-ver={}",
+      id_, info_.address, port_.get_self().host, port_.get_self().port, info_.name,
+      (now - info_.created_at) / 1s, (now - last_request_time_) / 1s, flags.empty() ? "N" : flags,
+      get_subscriptions(SubscriptionKind::kChannel).size(),
+      get_subscriptions(SubscriptionKind::kPattern).size(),
+      get_subscriptions(SubscriptionKind::kShardChannel).size(),
+      command_queue_ ? std::ssize(command_queue_->commands) : -1, watched_keys_.size(),
+      input_.get_size(), queued_bytes, output_bytes,
+      sizeof(Session) + input_.get_size() + queued_bytes + output_bytes,
+      last_command_ == nullptr ? "NULL" : last_command_->name, user_name_,
+      std::to_underlying(reply_.get_protocol()), info_.library_name, info_.library_version);
+}
+
+}  // namespace keelkv::server

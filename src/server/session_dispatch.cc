@@ -1,0 +1,305 @@
+#include "server/client_port.h"
+#include "server/session.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+constexpr std::uint32_t kWriteFlags = commands::kWrite | commands::kMayWrite;
+
+}  // namespace
+
+bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional<Slot>& slot) {
+  const auto merge_slot = [&](std::uint32_t index) {
+    const Slot key_slot = get_key_slot(arguments[index]);
+    return std::exchange(slot, key_slot).value_or(key_slot) == key_slot;
+  };
+  if (spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys()) [[likely]] {
+    return merge_slot(1);
+  }
+  return !spec.has_keys() ||
+         std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_slot);
+}
+
+bool Session::execute_request(const CommandSpec* spec, Arguments arguments, MonotonicTime& now) {
+  is_request_deferred_ = false;
+  const std::size_t reply_begin = reply_.get_position();
+  last_request_time_ = now;
+  last_command_ = spec;
+  const bool was_executed =
+      spec == nullptr ? reject_request(nullptr, get_command_table().describe_rejection(arguments))
+                      : dispatch_request(*spec, arguments);
+  if (is_request_deferred_) [[unlikely]] {
+    return false;
+  }
+  now = MonotonicClock::now();
+  if (was_executed) [[likely]] {
+    record_call(*spec, arguments, reply_begin, now - last_request_time_);
+  } else if (reply_.get_bytes_since(reply_begin).starts_with('-')) {
+    port_.get_statistics().record_error(reply_.get_bytes_since(reply_begin + 1));
+    if (spec != nullptr) ++port_.get_statistics().commands[spec->index].rejected_count;
+  }
+  finish_request(reply_begin);
+  port_.serve_blocked_sessions();
+  return true;
+}
+
+bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
+  if (user_ == nullptr || !user_->is_unrestricted() || has_subscriptions()) [[unlikely]] {
+    if (const auto error = check_session_state(spec, arguments)) {
+      return reject_request(&spec, *error);
+    }
+  }
+  if (port_.has_client_pause()) [[unlikely]] {
+    const bool is_exec = command_queue_ && spec.name == "exec";
+    const bool is_write = ((is_exec ? command_queue_->flags : spec.flags) & kWriteFlags) != 0;
+    is_request_deferred_ = port_.is_paused_for(is_write);
+    if (is_request_deferred_) return false;
+  }
+  std::optional<Slot> slot;
+  if (!merge_key_slots(spec, arguments, slot)) [[unlikely]] {
+    return reject_request(&spec, kCrossSlotError);
+  }
+  if (spec.has_flag(commands::kChannelKeys) && slot && !port_.owns_slot(*slot)) [[unlikely]] {
+    return reject_request(&spec, port_.describe_refusal(slot));
+  }
+  if (command_queue_ && !spec.has_flag(kNotQueued)) return queue_command(spec, arguments, slot);
+  if (spec.handler != nullptr) [[likely]] {
+    return execute_data_command(spec, arguments, slot);
+  }
+  commands::execute_session_command(spec, *this, arguments, reply_);
+  // A message must not overtake the writes that this client sent before it.
+  if (port_.get_queued_message_count() > 0) {
+    finish_transaction(gate_.get_held_reply_count() > 0 ? last_dependency_ : shard::Dependency{});
+  }
+  return true;
+}
+
+bool Session::reject_request(const CommandSpec* spec, std::string_view error) {
+  if (command_queue_ && spec != nullptr && spec->name == "exec") {
+    command_queue_.reset();
+    clear_watches();
+    reply_.write_error(fmt::format("EXECABORT Transaction discarded because of: {}", error));
+    return false;
+  }
+  if (command_queue_) command_queue_->has_rejected_command = true;
+  reply_.write_error(error);
+  return false;
+}
+
+std::optional<std::string> Session::check_session_state(const CommandSpec& spec,
+                                                        Arguments arguments) {
+  if (auto error = check_permissions(spec, arguments)) return error;
+  if (has_subscriptions() && !reply_.is_resp3() && !spec.has_flag(kAllowSubscribed)) {
+    return fmt::format(
+        "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
+        "allowed in this context",
+        spec.name);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> Session::check_permissions(const CommandSpec& spec,
+                                                      Arguments arguments) {
+  if (spec.has_flag(commands::kNoAuth)) return std::nullopt;
+  if (user_ == nullptr) return "NOAUTH Authentication required.";
+  const std::optional<Denial> denial = user_->check_request(spec, arguments);
+  if (!denial) return std::nullopt;
+  port_.get_acl_log().add_denial(*denial, user_name_, info_.address);
+  return describe_denial(*denial, user_name_);
+}
+
+// Returns false, because the command is counted when EXEC runs it.
+bool Session::queue_command(const CommandSpec& spec, Arguments arguments,
+                            std::optional<Slot> slot) {
+  CommandQueue& queue = *command_queue_;
+  if (spec.has_flag(commands::kNoMulti)) {
+    return reject_request(
+        &spec, fmt::format("ERR Command '{}' not allowed inside a transaction", spec.name));
+  }
+  if (queue.memory_bytes > port_.get_settings().max_request_bytes) {
+    return reject_request(&spec, fmt::format("ERR transaction exceeds {} bytes",
+                                             port_.get_settings().max_request_bytes));
+  }
+  // Clients expect the redirection in the reply to the first command with a key.
+  if (slot && !spec.has_flag(commands::kChannelKeys) &&
+      !admit(make_shard_request(spec.flags, slot))) {
+    if (!is_request_deferred_) queue.has_rejected_command = true;
+    return false;
+  }
+  if (slot && std::exchange(queue.slot, slot).value_or(*slot) != *slot) {
+    queue.has_several_slots = true;
+  }
+  queue.flags |= spec.flags;
+  queue.commands.push_back({&spec, OwnedArguments(arguments)});
+  queue.memory_bytes += queue.commands.back().arguments.get_memory_bytes();
+  reply_.write_raw("+QUEUED\r\n");
+  return false;
+}
+
+bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
+                                   std::optional<Slot> slot) {
+  shard::Request request = make_shard_request(spec.flags, slot);
+  if (!admit(request)) [[unlikely]] {
+    return false;
+  }
+  if (spec.has_flag(commands::kDenyOom) && is_memory_limit_reached()) [[unlikely]] {
+    return reject_request(&spec, kOutOfMemoryError);
+  }
+  // After WATCH, an older version of a key would hide a write that precedes the watch.
+  request.may_read_committed =
+      (spec.flags & (commands::kReadOnly | commands::kBlocking | kWriteFlags)) ==
+          commands::kReadOnly &&
+      (spec.categories & commands::kScriptingCategory) == 0 && watched_keys_.empty();
+  execute_transaction(
+      request, [&](store::Transaction& transaction) { run_handler(spec, arguments, transaction); });
+  if (blocking_request_) [[unlikely]] {
+    start_blocking(spec, arguments, slot);
+  }
+  return true;
+}
+
+void Session::run_handler(const CommandSpec& spec, Arguments arguments,
+                          store::Transaction& transaction) {
+  if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
+  first_script_message_index_ = port_.get_queued_message_count();
+  commands::CommandContext context{transaction, arguments, reply_, *this};
+  commands::execute_command(spec, context);
+}
+
+void Session::execute_nested_command(const CommandSpec& spec, Arguments arguments,
+                                     store::Transaction* transaction) {
+  const std::size_t reply_begin = reply_.get_position();
+  is_in_nested_command_ = true;
+  if (spec.handler != nullptr) {
+    run_handler(spec, arguments, *transaction);
+  } else {
+    commands::execute_session_command(spec, *this, arguments, reply_);
+  }
+  is_in_nested_command_ = false;
+  // The enclosing command is timed as a whole.
+  port_.record_call(spec, reply_.get_bytes_since(reply_begin), Duration::zero());
+}
+
+shard::Request Session::make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
+  if (slot) [[likely]] {
+    if ((flags & kWriteFlags) != 0) return {.access = shard::Access::kWrite, .slot = slot};
+    return {.access = is_read_only_ ? shard::Access::kReplicaRead : shard::Access::kRead,
+            .slot = slot};
+  }
+  // A command without keys addresses this copy, so a replica answers it. The exception is a client
+  // that connected while the copy was the primary, and may rely on that.
+  const bool is_replica = port_.get_role() == shard::Role::kReplica;
+  if (is_replica && (flags & commands::kWrite) == 0 &&
+      (is_read_only_ || info_.created_at > port_.get_demotion_time())) {
+    return {.access = shard::Access::kReplicaRead};
+  }
+  return {.access = (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead};
+}
+
+bool Session::admit(const shard::Request& request) {
+  if (port_.may_serve_slot(request.slot)) [[likely]] {
+    const shard::Admission admission = get_shard().admit(gate_, request);
+    if (admission == shard::Admission::kExecute) [[likely]] {
+      return true;
+    }
+    is_request_deferred_ = admission == shard::Admission::kWait;
+  }
+  if (!is_request_deferred_) reply_.write_error(port_.describe_refusal(request.slot));
+  return false;
+}
+
+void Session::write_refusal(std::string& output, std::optional<Slot> slot) {
+  const std::string error = port_.describe_refusal(slot);
+  port_.get_statistics().record_error(error);
+  resp::ReplyWriter(output).write_error(error);
+}
+
+shard::Shard& Session::get_shard() const { return *port_.find_shard(); }
+
+void Session::finish_transaction(const shard::Dependency& dependency) {
+  if (dependency.wrote_record) port_.get_copy().update_memory_accounting();
+  if (dependency.lsn != 0 &&
+      (dependency.term_id != last_dependency_.term_id || dependency.lsn > last_dependency_.lsn)) {
+    last_dependency_ = {dependency.lsn, dependency.term_id, dependency.wrote_record};
+  }
+  if (port_.get_queued_message_count() > 0) [[unlikely]] {
+    held_message_bytes_ += port_.publish_queued_messages(dependency);
+  }
+}
+
+void Session::finish_request(std::size_t reply_begin) {
+  if (reply_mode_ == ReplyMode::kOn) [[likely]] {
+    return;
+  }
+  discard_muted_reply(reply_begin);
+  if (is_blocked() || is_suspended_ || reply_mode_ == ReplyMode::kOff) return;
+  reply_mode_ = reply_mode_ == ReplyMode::kSkipNext ? ReplyMode::kSkipCurrent : ReplyMode::kOn;
+}
+
+void Session::discard_muted_reply(std::size_t reply_begin) {
+  if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
+    reply_.truncate(reply_begin);
+  }
+}
+
+void Session::record_call(const CommandSpec& spec, Arguments arguments, std::size_t reply_begin,
+                          Duration duration) {
+  port_.record_call(spec, reply_.get_bytes_since(reply_begin), duration);
+  const RuntimeSettings& settings = port_.get_settings();
+  if (duration < settings.slow_log_threshold) [[likely]] {
+    return;
+  }
+  // The arguments of a command flagged kSkipSlowLog can hold a password.
+  const Arguments logged_arguments =
+      spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
+  port_.get_slow_log().add_entry({.time = get_unix_milliseconds(),
+                                  .duration = duration,
+                                  .client_address = info_.address,
+                                  .client_name = info_.name},
+                                 logged_arguments, settings.slow_log_max_entry_count);
+}
+
+const commands::CommandTable& Session::get_command_table() const {
+  return port_.get_node().commands;
+}
+
+commands::ScriptEngine& Session::get_script_engine() {
+  return port_.get_worker().get_script_engine();
+}
+
+void Session::publish_keyspace_event(commands::EventClass /*event_class*/, std::string_view event,
+                                     std::string_view key) {
+  port_.queue_keyspace_event(event, key);
+}
+
+std::optional<std::string> Session::check_script_command(const CommandSpec& spec,
+                                                         Arguments arguments) {
+  if (auto error = check_permissions(spec, arguments)) return error;
+  if (spec.has_flag(commands::kWrite) && port_.get_role() != shard::Role::kPrimary) {
+    return std::string(kReadOnlyError);
+  }
+  std::optional<Slot> slot;
+  if (!merge_key_slots(spec, arguments, slot)) {
+    return "ERR Command in script attempted to access keys that don't hash to the same slot";
+  }
+  if (slot && !get_shard().get_slot_ownership().is_served(*slot)) {
+    return "ERR Script attempted to access a non local key in a cluster node";
+  }
+  port_.record_call(spec, {}, Duration::zero());
+  return std::nullopt;
+}
+
+bool Session::is_memory_limit_reached() const {
+  return std::cmp_greater_equal(port_.get_node().data_bytes.load(std::memory_order_relaxed),
+                                port_.get_settings().max_memory_bytes);
+}
+
+void Session::discard_script_messages() {
+  port_.discard_queued_messages(first_script_message_index_);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,153 @@
+#include "server/shard_copy.h"
+
+#include <absl/debugging/leak_check.h>
+
+#include "base/logging.h"
+#include "control/control_plane.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+shard::ShardOptions make_shard_options(const ClientPort& port,
+                                       const control::CopyAssignment& assignment) {
+  return {.node_name = port.get_node().self.name,
+          .session = {.shard_id = assignment.shard_id,
+                      .seeds = assignment.log_seeds,
+                      .is_eligible = !port.get_worker().is_shutting_down(),
+                      .election_rank = assignment.election_rank},
+          .initial_slots = assignment.initial_slots,
+          .reply_timeout = port.get_node().configuration.server.write_timeout};
+}
+
+control::CopyRole get_copy_role(shard::Role role) {
+  if (role == shard::Role::kLoading) return control::CopyRole::kLoading;
+  return role == shard::Role::kPrimary ? control::CopyRole::kPrimary : control::CopyRole::kReplica;
+}
+
+}  // namespace
+
+ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment)
+    : port_(port),
+      assignment_(assignment),
+      state_hook_(port.get_worker().get_loop(), [this] { publish_state(); }),
+      background_hook_(port.get_worker().get_loop(), [this] { run_background_step(); }),
+      shard_(make_shard_options(port, assignment), port.get_worker().get_log_client(), *this) {}
+
+ShardCopy::~ShardCopy() {
+  shard_.set_key_observer(nullptr);
+  account_memory(0);
+}
+
+void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
+  if (assignment == assignment_) return;
+  assignment_ = assignment;
+  shard_.get_log_session().set_election_rank(assignment.election_rank);
+  shard_.get_log_session().set_seeds(assignment.log_seeds);
+}
+
+void ShardCopy::tick(MonotonicTime now) {
+  shard_.tick();
+  account_memory(static_cast<std::int64_t>(shard_.get_database().get_memory_bytes()));
+  if (now - latency_window_start_ < kLatencyWindow) return;
+  latency_window_start_ = now;
+  commit_latency_p99_ = {};
+  if (Histogram& latency = shard_.get_commit_latency(); latency.get_count() > 0) {
+    commit_latency_p99_ = Duration(latency.get_quantile(0.99));
+    port_.get_worker().get_commit_latency().merge(std::exchange(latency, {}));
+  }
+}
+
+void ShardCopy::request_snapshot() {
+  log_warning("shard {}: this version takes no snapshots", shard_.get_id());
+}
+
+void ShardCopy::load_snapshot(Lsn min_lsn) {
+  log_error("shard {}: this version cannot load the snapshot at LSN {}", shard_.get_id(), min_lsn);
+}
+
+const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
+  const store::Database& database = shard_.get_database();
+  const UncommittedStatistics current{shard_.get_applied_lsn(),
+                                      {database.get_statistics(), database.get_memory_bytes()}};
+  if (!uncommitted_statistics_ || current.lsn <= shard_.get_commit_lsn()) {
+    uncommitted_statistics_ = current;
+  }
+  if (uncommitted_statistics_->lsn <= shard_.get_commit_lsn()) {
+    committed_statistics_ = std::exchange(*uncommitted_statistics_, current).statistics;
+  }
+  return committed_statistics_;
+}
+
+control::CopyStatus ShardCopy::get_status() {
+  const log::SessionStatus& log_status = shard_.get_log_session().get_status();
+  const DataStatistics& statistics = get_committed_statistics();
+  const shard::SlotState& slots = shard_.get_slot_ownership().get_state();
+  control::CopyStatus status;
+  status.shard_id = shard_.get_id();
+  status.role = get_copy_role(shard_.get_role());
+  status.epoch = shard_.get_epoch();
+  status.applied_lsn = shard_.get_applied_lsn();
+  status.commit_lsn = shard_.get_commit_lsn();
+  status.snapshot_lsn = log_status.snapshot.lsn;
+  status.trim_lsn = log_status.trim_lsn;
+  status.log_bytes = log_status.log_bytes;
+  status.key_count = statistics.database.key_count;
+  status.memory_bytes = statistics.memory_bytes;
+  status.command_count = port_.get_statistics().command_count;
+  status.commit_latency_p99 = commit_latency_p99_;
+  if (status.role == control::CopyRole::kLoading && log_status.known_commit_lsn > 0) {
+    status.load_percent = std::min<Lsn>(99, 100 * status.applied_lsn / log_status.known_commit_lsn);
+  }
+  status.log_members = log_status.members;
+  status.owned_slots = slots.owned_slots;
+  status.finished_move_id = slots.finished.attempt.move_id;
+  status.problem = port_.get_listener_problem().empty()
+                       ? shard_.get_divergence_monitor().describe_problem(status.epoch)
+                       : port_.get_listener_problem();
+  return status;
+}
+
+void ShardCopy::handle_state_change() {
+  const bool was_primary = std::exchange(is_primary_, shard_.get_role() == shard::Role::kPrimary);
+  if (was_primary && !is_primary_) demotion_time_ = MonotonicClock::now();
+  // Keys can change without notice while their slot is in another shard.
+  port_.get_watches().invalidate_all_keys();
+  state_hook_.schedule();
+}
+
+void ShardCopy::handle_rollback() {
+  uncommitted_statistics_.reset();
+  port_.get_watches().invalidate_all_keys();
+  state_hook_.schedule();
+}
+
+void ShardCopy::publish_state() {
+  port_.get_node().control_plane->report_copies({get_status()});
+  port_.handle_shard_change();
+}
+
+void ShardCopy::handle_expiry(const shard::Dependency& dependency) {
+  if (port_.get_queued_message_count() > 0) port_.publish_queued_messages(dependency);
+}
+
+void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
+  if (port_.get_node().is_exiting) {
+    absl::IgnoreLeak(database.release());
+    return;
+  }
+  port_.get_node().disposal_pool.submit([database = std::move(database)] {});
+}
+
+void ShardCopy::run_background_step() {
+  if (!shard_.run_background_step()) return;
+  background_hook_.cancel();
+  background_hook_.schedule_next_iteration();
+}
+
+void ShardCopy::account_memory(std::int64_t bytes) {
+  if (bytes == accounted_bytes_) return;
+  port_.get_node().data_bytes += bytes - std::exchange(accounted_bytes_, bytes);
+}
+
+}  // namespace keelkv::server

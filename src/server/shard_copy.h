@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+
+#include "control/copy_status.h"
+#include "control/topology.h"
+#include "io/event_loop.h"
+#include "shard/shard.h"
+
+namespace keelkv::server {
+
+class ClientPort;
+
+// Runs a shard::Shard on a worker: supplies its clocks, schedules its background work, and reports
+// its status.
+class ShardCopy final : private shard::ShardHost {
+ public:
+  // Sizes at a committed LSN, which may be shown without passing the reply gate.
+  struct DataStatistics {
+    store::DatabaseStatistics database;
+    std::size_t memory_bytes = 0;
+  };
+
+  ShardCopy(ClientPort& port, const control::CopyAssignment& assignment);
+  ~ShardCopy() override;
+
+  shard::Shard& get_shard() { return shard_; }
+
+  void apply_assignment(const control::CopyAssignment& assignment);
+  // Call every shard::Shard::kTickInterval.
+  void tick(MonotonicTime now);
+  void request_snapshot();
+
+  // Current if no write is in flight, and otherwise as of an earlier call.
+  const DataStatistics& get_committed_statistics();
+  control::CopyStatus get_status();
+  // When this copy last stopped being the primary.
+  MonotonicTime get_demotion_time() const { return demotion_time_; }
+
+  // Adds the database's growth to NodeContext::data_bytes, once it is large enough to be worth a
+  // write to memory that all workers share.
+  void update_memory_accounting() {
+    constexpr std::int64_t kMinDifferenceBytes = 64 * kKiB;
+    const auto bytes = static_cast<std::int64_t>(shard_.get_database().get_memory_bytes());
+    if (std::abs(bytes - accounted_bytes_) >= kMinDifferenceBytes) account_memory(bytes);
+  }
+
+ private:
+  static constexpr Duration kLatencyWindow = 5s;
+
+  struct UncommittedStatistics {
+    Lsn lsn = 0;
+    DataStatistics statistics;
+  };
+
+  // shard::ShardHost
+  MonotonicTime read_monotonic_clock() override { return MonotonicClock::now(); }
+  UnixMilliseconds read_wall_clock() override { return get_unix_milliseconds(); }
+  void handle_state_change() override;
+  void handle_rollback() override;
+  void schedule_background_work() override { background_hook_.schedule(); }
+  void handle_expiry(const shard::Dependency& dependency) override;
+  void load_snapshot(Lsn min_lsn) override;
+  void dispose_database(std::unique_ptr<store::Database> database) override;
+
+  void publish_state();
+  void run_background_step();
+  void account_memory(std::int64_t bytes);
+
+  ClientPort& port_;
+  control::CopyAssignment assignment_;
+  io::IterationHook state_hook_;
+  io::IterationHook background_hook_;
+  std::int64_t accounted_bytes_ = 0;
+  DataStatistics committed_statistics_;
+  std::optional<UncommittedStatistics> uncommitted_statistics_;
+  bool is_primary_ = false;
+  MonotonicTime demotion_time_ = MonotonicTime::min();
+  MonotonicTime latency_window_start_ = MonotonicClock::now();
+  Duration commit_latency_p99_{};
+  shard::Shard shard_;
+};
+
+}  // namespace keelkv::server

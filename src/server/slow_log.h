@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "resp/request_parser.h"
+
+namespace keelkv::server {
+
+// The most recent commands whose execution exceeded a threshold. Not thread-safe.
+class SlowLog {
+ public:
+  static constexpr std::size_t kMaxArgumentCount = 32;
+  static constexpr std::size_t kMaxArgumentBytes = 128;
+
+  struct Entry {
+    std::uint64_t id = 0;
+    UnixMilliseconds time = 0;
+    Duration duration{};
+    std::vector<std::string> arguments;
+    std::string client_address;
+    std::string client_name;
+  };
+
+  // Sets `entry.id`, copies `arguments` into it within the limits above, and keeps the newest
+  // `max_entry_count` entries.
+  void add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count);
+
+  // Newest first.
+  const std::deque<Entry>& get_entries() const { return entries_; }
+  void clear() { entries_.clear(); }
+
+ private:
+  std::deque<Entry> entries_;
+  std::uint64_t next_id_ = 0;
+};
+
+}  // namespace keelkv::server

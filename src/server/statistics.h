@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace keelkv::server {
+
+struct CommandStatistics {
+  std::uint64_t call_count = 0;
+  Duration total_duration{};
+  std::uint64_t rejected_count = 0;  // Refused before execution.
+  std::uint64_t failed_count = 0;    // Executed, with an error reply.
+};
+
+// The counters of one client port.
+struct PortStatistics {
+  static constexpr std::size_t kMaxErrorCodeCount = 128;
+  static constexpr std::size_t kMaxErrorCodeBytes = 32;
+
+  // `message` starts with its code. Scripts choose codes freely, so their number is limited.
+  void record_error(std::string_view message) {
+    ++error_count;
+    const std::size_t code_size = message.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_");
+    const std::string code(
+        code_size == 0 ? "ERR" : message.substr(0, std::min(code_size, kMaxErrorCodeBytes)));
+    if (error_counts.size() < kMaxErrorCodeCount || error_counts.contains(code)) {
+      ++error_counts[code];
+    }
+  }
+
+  std::vector<CommandStatistics> commands;  // Indexed by CommandSpec::index.
+  std::uint64_t command_count = 0;
+  std::uint64_t input_bytes = 0;
+  std::uint64_t output_bytes = 0;
+  std::uint64_t accepted_connection_count = 0;
+  std::uint64_t rejected_connection_count = 0;
+  std::uint64_t buffer_limit_disconnection_count = 0;
+  std::uint64_t authentication_failure_count = 0;
+  std::uint64_t replayed_token_count = 0;
+  std::uint64_t error_count = 0;
+  std::map<std::string, std::uint64_t> error_counts = {};  // By error code.
+};
+
+}  // namespace keelkv::server

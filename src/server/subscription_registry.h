@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "resp/reply_writer.h"
+
+namespace keelkv::server {
+
+enum class SubscriptionKind : std::uint8_t { kChannel, kPattern, kShardChannel };
+inline constexpr std::array kSubscriptionKinds{
+    SubscriptionKind::kChannel, SubscriptionKind::kPattern, SubscriptionKind::kShardChannel};
+
+enum class MessageScope : std::uint8_t {
+  kCluster,  // PUBLISH: channel and pattern subscribers of every port.
+  kShard,    // SPUBLISH: shard channel subscribers of the shard's copies.
+  kPort,     // A keyspace event: channel and pattern subscribers of this port.
+};
+
+struct Message {
+  MessageScope scope = MessageScope::kCluster;
+  std::string channel;
+  std::string payload;
+};
+
+class Subscriber {
+ public:
+  using NameSet = std::set<std::string, std::less<>>;
+
+  virtual ~Subscriber() = default;
+
+  // `pattern` is null for a channel subscription. Must not change any subscription.
+  virtual void receive_message(const Message& message, const std::string* pattern) = 0;
+
+  const NameSet& get_subscriptions(SubscriptionKind kind) const {
+    return subscriptions_[static_cast<std::size_t>(kind)];
+  }
+  bool has_subscriptions() const { return subscription_bytes_ > 0; }
+  // An estimate of the memory that the subscriptions use.
+  std::size_t get_subscription_bytes() const { return subscription_bytes_; }
+
+ private:
+  friend class SubscriptionRegistry;
+
+  std::size_t subscription_bytes_ = 0;
+  std::array<NameSet, kSubscriptionKinds.size()> subscriptions_;
+};
+
+// The Pub/Sub subscriptions of one client port. Not thread-safe.
+class SubscriptionRegistry {
+ public:
+  using SubscribersByName = std::map<std::string, std::set<Subscriber*>, std::less<>>;
+
+  // Both are idempotent.
+  void subscribe(Subscriber& subscriber, SubscriptionKind kind, std::string_view name);
+  void unsubscribe(Subscriber& subscriber, SubscriptionKind kind, std::string_view name);
+
+  // Must precede the destruction of `subscriber`.
+  void unsubscribe_all(Subscriber& subscriber);
+
+  bool is_empty() const { return subscriber_count_ == 0; }
+  std::size_t get_subscriber_count() const { return subscriber_count_; }
+
+  void deliver_message(const Message& message) const;
+  std::size_t count_receivers(MessageScope scope, std::string_view channel) const;
+
+  const SubscribersByName& get_subscribers(SubscriptionKind kind) const {
+    return subscribers_[static_cast<std::size_t>(kind)];
+  }
+
+ private:
+  // Calls `visit(subscribers, pattern)` for each subscription that matches `channel`.
+  template <typename Visitor>
+  void visit_receivers(MessageScope scope, std::string_view channel, Visitor visit) const;
+
+  std::array<SubscribersByName, kSubscriptionKinds.size()> subscribers_;
+  std::size_t subscriber_count_ = 0;
+};
+
+// Writes the "message", "pmessage" or "smessage" push.
+void write_message(resp::ReplyWriter& reply, const Message& message, const std::string* pattern);
+
+}  // namespace keelkv::server

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "control/topology.h"
+#include "resp/reply_writer.h"
+
+namespace keelkv::server {
+
+// Describes a Topology in Redis Cluster's terms, from the viewpoint of one endpoint. Each shard
+// copy is a cluster node, and so is an endpoint without a copy: a primary with no slots.
+struct TopologyView {
+  const control::Topology& topology;
+  const control::Endpoint& self;
+  Lsn applied_lsn = 0;  // The replication offset of `self`. Those of other nodes are shown as 0.
+
+  // Returns the shard that `self` is a copy of, or nullptr.
+  const control::ShardRoute* find_own_shard() const;
+
+  void write_slots(resp::ReplyWriter& reply) const;
+  void write_shards(resp::ReplyWriter& reply) const;
+  std::string describe_nodes() const;
+  // One line of CLUSTER NODES, without its line ending. `shard` is null for a node without one.
+  std::string describe_node(const control::Endpoint& node, const control::ShardRoute* shard) const;
+  std::string describe_state() const;
+};
+
+}  // namespace keelkv::server

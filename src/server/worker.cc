@@ -1,0 +1,226 @@
+#include "server/worker.h"
+
+#include "base/codec.h"
+#include "base/logging.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr Duration kReportInterval = 250ms;
+constexpr std::size_t kMaxIncomingMessageBytes = 64 * kMiB;
+
+log::LogClientOptions make_log_client_options(const NodeContext& node) {
+  const config::LogSettings& settings = node.configuration.log;
+  return {.node_name = node.self.name,
+          .site = node.self.site,
+          .use_quorum_reads = settings.read_mode == config::ReadMode::kQuorum,
+          .lease_duration = settings.lease_duration,
+          .worker_stall_timeout = settings.worker_stall_timeout,
+          .max_backlog_bytes = settings.max_backlog_bytes};
+}
+
+}  // namespace
+
+// Each phase ends at its deadline at the latest, because the other nodes may be stopping too.
+class Worker::Shutdown {
+ public:
+  Shutdown(Worker& worker, io::Task on_finished)
+      : worker_(worker),
+        on_finished_(std::move(on_finished)),
+        timer_(worker.loop_, [this] { advance(); }),
+        deadline_(MonotonicClock::now() + kHandoverTimeout) {
+    for (const auto& [index, port] : worker_.ports_) {
+      if (shard::Shard* shard = port->find_shard()) shard->set_eligible(false);
+    }
+    advance();
+  }
+
+ private:
+  enum class Phase { kHandingOver, kRedirecting, kClosing };
+
+  static constexpr Duration kPollInterval = 2ms;
+  static constexpr Duration kHandoverTimeout = 1s;
+  // Lets active clients receive MOVED, which unlike a closed connection they all handle safely.
+  static constexpr Duration kRedirectionDuration = 200ms;
+
+  void advance() {
+    const MonotonicTime now = MonotonicClock::now();
+    if (phase_ == Phase::kHandingOver && (hand_over_primaries() || now >= deadline_)) {
+      phase_ = Phase::kRedirecting;
+      deadline_ = now + kRedirectionDuration;
+    }
+    if (phase_ == Phase::kRedirecting && (!has_sessions() || now >= deadline_)) {
+      phase_ = Phase::kClosing;
+      deadline_ = now + worker_.node_.configuration.server.write_timeout;
+      for (const auto& [index, port] : worker_.ports_) port->close_sessions();
+    }
+    if (phase_ == Phase::kClosing && (!has_sessions() || now >= deadline_)) {
+      on_finished_();
+      return;
+    }
+    timer_.start_after(kPollInterval);
+  }
+
+  // Returns whether no copy is a primary, and all that have clients know where to redirect them.
+  bool hand_over_primaries() const {
+    bool is_finished = true;
+    for (const auto& [index, port] : worker_.ports_) {
+      shard::Shard* const shard = port->find_shard();
+      if (shard == nullptr) continue;
+      shard->hand_over({});
+      is_finished &= shard->get_role() != shard::Role::kPrimary &&
+                     (port->get_sessions().empty() || !shard->get_primary_node().empty());
+    }
+    return is_finished;
+  }
+
+  bool has_sessions() const {
+    return std::ranges::any_of(
+        worker_.ports_, [](const auto& entry) { return !entry.second->get_sessions().empty(); });
+  }
+
+  Worker& worker_;
+  io::Task on_finished_;
+  io::Timer timer_;
+  Phase phase_ = Phase::kHandingOver;
+  MonotonicTime deadline_;
+};
+
+Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
+    : node_(node),
+      index_(index),
+      state_(std::move(state)),
+      settings_(*state_.settings),
+      loop_(node.loop_options),
+      log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
+      scheduler_(loop_, node.commands),
+      tick_timer_(loop_, [this] { tick(); }),
+      broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {}
+
+Worker::~Worker() = default;
+
+Status Worker::open_port(std::uint16_t port_index) {
+  if (!tick_timer_.is_running()) tick_timer_.start_periodic(shard::Shard::kTickInterval);
+  std::unique_ptr<ClientPort>& port = ports_[port_index];
+  port = std::make_unique<ClientPort>(*this, port_index);
+  return port->open_listener();
+}
+
+void Worker::apply_state(SharedState state,
+                         const std::vector<control::CopyAssignment>& assignments) {
+  const SharedState previous = std::exchange(state_, std::move(state));
+  if (state_.settings != previous.settings) settings_ = *state_.settings;
+  // Until the map was read, clients authenticated with the password of the configuration file.
+  const bool must_authenticate_again =
+      !previous.topology->is_initialized && state_.topology->users.contains(kDefaultUserName);
+  for (const control::CopyAssignment& assignment : assignments) {
+    if (ports_.contains(assignment.port_index)) continue;
+    const Status status = open_port(assignment.port_index);
+    if (!status) log_error("shard {}: {}", assignment.shard_id, status.error().message);
+  }
+  const auto find_assignment = [&assignments](std::uint16_t port_index) {
+    const auto entry =
+        std::ranges::find(assignments, port_index, &control::CopyAssignment::port_index);
+    return entry == assignments.end() ? nullptr : &*entry;
+  };
+  // Copies stop first, because a shard may continue on another port.
+  for (const auto& [port_index, port] : ports_) {
+    if (state_.users != previous.users) port->apply_users(must_authenticate_again);
+    if (state_.settings != previous.settings) port->apply_settings();
+    const control::CopyAssignment* const assignment = find_assignment(port_index);
+    const shard::Shard* const shard = port->find_shard();
+    if (assignment == nullptr || (shard != nullptr && shard->get_id() != assignment->shard_id)) {
+      port->apply_assignment(nullptr);
+    }
+  }
+  for (const control::CopyAssignment& assignment : assignments) {
+    ports_.at(assignment.port_index)->apply_assignment(&assignment);
+  }
+}
+
+void Worker::shut_down(io::Task on_finished) {
+  shutdown_ = std::make_unique<Shutdown>(*this, std::move(on_finished));
+}
+
+ClientPort* Worker::find_port(ShardId shard_id) const {
+  for (const auto& [port_index, port] : ports_) {
+    const shard::Shard* const shard = port->find_shard();
+    if (shard != nullptr && shard->get_id() == shard_id) return port.get();
+  }
+  return nullptr;
+}
+
+void Worker::tick() {
+  const MonotonicTime now = MonotonicClock::now();
+  for (const auto& [port_index, port] : ports_) port->tick(now);
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kReportInterval - (shard::Shard::kTickInterval / 2);
+  report_copies();
+}
+
+void Worker::report_copies() {
+  std::vector<control::CopyStatus> copies;
+  for (const auto& [port_index, port] : ports_) {
+    if (ShardCopy* copy = port->find_copy()) copies.push_back(copy->get_status());
+  }
+  if (!copies.empty()) node_.control_plane->report_copies(std::move(copies));
+}
+
+void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
+  if (has_subscribers) {
+    ports_with_subscribers_.insert(&port);
+  } else {
+    ports_with_subscribers_.erase(&port);
+  }
+  has_subscribers_ = !ports_with_subscribers_.empty();
+}
+
+void Worker::broadcast_message(Message message) {
+  for (const ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
+  outgoing_messages_.push_back(std::move(message));
+  broadcast_hook_.schedule();
+}
+
+void Worker::flush_broadcasts() {
+  const auto messages =
+      std::make_shared<const std::vector<Message>>(std::exchange(outgoing_messages_, {}));
+  std::string payload = encode(*messages);
+  for (Worker* worker : node_.workers) {
+    if (worker != this) worker->post_messages(messages, payload.size());
+  }
+  node_.control_plane->broadcast(std::move(payload));
+}
+
+void Worker::post_messages(const std::shared_ptr<const std::vector<Message>>& messages,
+                           std::size_t byte_count) {
+  if (!has_subscribers_) return;
+  if (incoming_message_bytes_ > kMaxIncomingMessageBytes) {
+    dropped_message_count_ += messages->size();
+    return;
+  }
+  incoming_message_bytes_ += byte_count;
+  post([this, messages, byte_count] {
+    incoming_message_bytes_ -= byte_count;
+    deliver_messages(*messages);
+  });
+}
+
+void Worker::deliver_messages(const std::vector<Message>& messages) const {
+  for (const ClientPort* port : ports_with_subscribers_) {
+    for (const Message& message : messages) port->deliver_message(message);
+  }
+}
+
+void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
+                    const std::function<void()>& on_finished) {
+  const auto remaining_count = std::make_shared<std::atomic<std::size_t>>(node.workers.size());
+  for (Worker* worker : node.workers) {
+    worker->post([=] {
+      task(*worker);
+      if (--*remaining_count == 0) on_finished();
+    });
+  }
+}
+
+}  // namespace keelkv::server

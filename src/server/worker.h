@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/histogram.h"
+#include "commands/script_engine.h"
+#include "control/control_plane.h"
+#include "io/event_loop.h"
+#include "log/client/network_log_client.h"
+#include "server/node_context.h"
+#include "server/request_scheduler.h"
+#include "server/shared_state.h"
+
+namespace keelkv::server {
+
+class ClientPort;
+
+// One event loop, with the client ports and shard copies that it owns and their connection to the
+// log. Created, run and destroyed on one thread; only the methods marked so are thread-safe.
+class Worker {
+ public:
+  using PortMap = std::map<std::uint16_t, std::unique_ptr<ClientPort>>;  // By port index.
+
+  Worker(NodeContext& node, std::size_t index, SharedState state);
+  ~Worker();
+
+  // Thread-safe.
+  void post(io::Task task) { loop_.post(std::move(task)); }
+  // Thread-safe. Delivers `messages` to this worker's subscribers, or drops them if it lags.
+  void post_messages(const std::shared_ptr<const std::vector<Message>>& messages,
+                     std::size_t byte_count);
+
+  // Opens the port, which then listens even without a copy.
+  Status open_port(std::uint16_t port_index);
+  // Runs the copies `assignments`, and stops all others.
+  void apply_state(SharedState state, const std::vector<control::CopyAssignment>& assignments);
+
+  // Sends the status of all copies to the control thread.
+  void report_copies();
+
+  // Hands the primaries over, answers the requests already received and closes the connections.
+  // Then calls `on_finished`.
+  void shut_down(io::Task on_finished);
+  bool is_shutting_down() const { return shutdown_ != nullptr; }
+
+  // Sends `message` to the subscribers of all workers and nodes at the end of the iteration.
+  void broadcast_message(Message message);
+  void set_has_subscribers(ClientPort& port, bool has_subscribers);
+
+  NodeContext& get_node() const { return node_; }
+  std::size_t get_index() const { return index_; }
+  io::EventLoop& get_loop() { return loop_; }
+  log::LogClient& get_log_client() { return log_client_.get_client(); }
+  RequestScheduler& get_scheduler() { return scheduler_; }
+  commands::ScriptEngine& get_script_engine() { return script_engine_; }
+  const SharedState& get_state() const { return state_; }
+  // The address is stable, and the value follows get_state().
+  const RuntimeSettings& get_settings() const { return settings_; }
+  const PortMap& get_ports() const { return ports_; }
+  ClientPort* find_port(ShardId shard_id) const;
+  // Nanoseconds, of all primaries that this worker has run.
+  Histogram& get_commit_latency() { return commit_latency_; }
+  std::uint64_t get_dropped_message_count() const { return dropped_message_count_; }
+
+ private:
+  class Shutdown;
+
+  void tick();
+  void flush_broadcasts();
+  void deliver_messages(const std::vector<Message>& messages) const;
+
+  NodeContext& node_;
+  const std::size_t index_;
+  SharedState state_;
+  RuntimeSettings settings_;
+  io::EventLoop loop_;
+  log::NetworkLogClient log_client_;
+  RequestScheduler scheduler_;
+  commands::ScriptEngine script_engine_;
+  io::Timer tick_timer_;
+  MonotonicTime next_report_time_;
+  Histogram commit_latency_;
+
+  io::IterationHook broadcast_hook_;
+  std::vector<Message> outgoing_messages_;
+  std::set<ClientPort*> ports_with_subscribers_;
+  std::atomic<bool> has_subscribers_ = false;
+  std::atomic<std::size_t> incoming_message_bytes_ = 0;
+  std::atomic<std::uint64_t> dropped_message_count_ = 0;
+
+  PortMap ports_;
+  std::unique_ptr<Shutdown> shutdown_;
+};
+
+// Runs `task` on every worker, and then `on_finished` on the last of them.
+void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
+                    const std::function<void()>& on_finished);
+
+}  // namespace keelkv::server
