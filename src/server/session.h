@@ -28,11 +28,13 @@ namespace keelkv::server {
 class ClientPort;
 
 // Bits of CommandSpec::flags that only the server's own rows use.
-enum ServerCommandFlag : std::uint32_t {
-  kNotQueued = 1U << 24,         // Executes at once between MULTI and EXEC.
-  kAllowSubscribed = 1U << 25,   // Allowed on a RESP2 connection that has subscriptions.
-  kIgnoresReplyMode = 1U << 26,  // Replies also after CLIENT REPLY OFF.
-};
+//
+// Executes at once between MULTI and EXEC.
+inline constexpr std::uint32_t kNotQueued = 1U << 24;
+// Allowed on a RESP2 connection that has subscriptions.
+inline constexpr std::uint32_t kAllowSubscribed = 1U << 25;
+// Replies also after CLIENT REPLY OFF.
+inline constexpr std::uint32_t kIgnoresReplyMode = 1U << 26;
 
 // What CLIENT LIST shows beyond the session's execution state.
 struct ClientInfo {

@@ -131,6 +131,10 @@ void ShardCopy::handle_expiry(const shard::Dependency& dependency) {
   if (port_.get_queued_message_count() > 0) port_.publish_queued_messages(dependency);
 }
 
+void ShardCopy::send_to_shard(ShardId shard_id, std::string message) {
+  port_.get_node().control_plane->send_to_shard(shard_id, std::move(message));
+}
+
 void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
   if (port_.get_node().is_exiting) {
     absl::IgnoreLeak(database.release());

@@ -61,6 +61,7 @@ class ShardCopy final : private shard::ShardHost {
   void schedule_background_work() override { background_hook_.schedule(); }
   void handle_expiry(const shard::Dependency& dependency) override;
   void load_snapshot(Lsn min_lsn) override;
+  void send_to_shard(ShardId shard_id, std::string message) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
   void publish_state();
