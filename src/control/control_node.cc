@@ -72,10 +72,14 @@ void operate_on_copy(shard::Shard& copy, const CopyOperation& operation) {
       copy.hand_over(handover.successor_node);
     }
   };
-  std::visit(
-      Overloaded{hand_over,
-                 [&](const auto&) { operate_on_session(copy.get_log_session(), operation); }},
-      operation);
+  const auto start_move = [&copy](const StartSlotMove& start) {
+    copy.start_slot_move({start.move.id, start.move.target, start.move.slots});
+  };
+  const auto deliver = [&copy](const DeliverMoveMessage& delivery) {
+    copy.handle_move_message(delivery.message);
+  };
+  const auto pass_on = [&](const auto&) { operate_on_session(copy.get_log_session(), operation); };
+  std::visit(Overloaded{hand_over, start_move, deliver, pass_on}, operation);
 }
 
 // Returns one log node of each site, for a new system log.

@@ -1,0 +1,50 @@
+// Sends KEELKV commands to the client ports of data nodes.
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "io/endpoint.h"
+#include "io/tls.h"
+
+namespace keelkv::cli {
+
+using Json = nlohmann::ordered_json;
+
+struct AdminCredentials {
+  std::string user = "default";
+  std::string password;  // Empty sends no AUTH.
+  std::shared_ptr<io::TlsContext> tls;
+};
+
+// Executes `KEELKV arguments...` on a new connection. An error reply gives kInvalidArgument, or
+// kPermissionDenied if it concerns credentials; other codes mean that no reply arrived.
+Result<Json> execute_on_node(const io::Endpoint& endpoint, const AdminCredentials& credentials,
+                             const std::vector<std::string>& arguments, Duration timeout);
+
+// Learns the other data nodes from each status, so that a long operation outlives the first node.
+class AdminClient {
+ public:
+  AdminClient(std::vector<io::Endpoint> endpoints, AdminCredentials credentials)
+      : endpoints_(std::move(endpoints)), credentials_(std::move(credentials)) {}
+
+  // Returns the status from the first node that answers.
+  Result<Json> fetch_status();
+
+  // Sends the command once, to the node that answered last.
+  Result<Json> execute_command(const std::vector<std::string>& arguments) const;
+
+  // Makes the next call begin with another node.
+  void switch_node();
+
+ private:
+  void learn_endpoints(const Json& status);
+
+  std::vector<io::Endpoint> endpoints_;  // Never empty. The first is tried first.
+  AdminCredentials credentials_;
+};
+
+}  // namespace keelkv::cli

@@ -1,0 +1,313 @@
+#include "cli/cluster/cluster_operations.h"
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "cli/cluster/status_table.h"
+#include "config/configuration.h"
+
+namespace keelkv::cli {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kProgressInterval = 1s;
+constexpr Duration kUnreachableTimeout = 60s;
+// A handover or a forced recovery takes well under a second, or does not happen.
+constexpr Duration kElectionTimeout = 30s;
+constexpr Duration kSnapshotRetryInterval = 3s;
+constexpr std::size_t kMaxConcurrentSnapshots = 16;
+constexpr const char* kSystemShardName = "system";
+constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
+
+void print_text(std::string_view text) {
+  fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+const Json* find_element(const Json& array, const char* key, const Json& value) {
+  const auto element = std::ranges::find_if(
+      array, [&](const Json& candidate) { return candidate.at(key) == value; });
+  return element == array.end() ? nullptr : &*element;
+}
+
+bool has_primary(const Json& shard) { return !shard.at("primary").is_null(); }
+
+std::string describe_pending(std::size_t count, std::string_view what) {
+  return count == 0 ? std::string() : fmt::format("{} {}", count, what);
+}
+
+std::string describe_missing_primaries(const Json& status) {
+  if (!status.at("cluster").at("is_initialized")) return "waiting for the cluster map";
+  const Json& shards = status.at("shards");
+  return describe_pending(shards.size() - std::ranges::count_if(shards, has_primary),
+                          "shards have no primary");
+}
+
+std::string describe_rebalancing(const Json& status) {
+  if (!status.at("cluster").at("is_rebalancing")) return {};
+  std::vector<std::string> counts;
+  for (const Json& node : status.at("nodes")) {
+    const std::string name = node.at("name");
+    if (!node.at("is_reachable")) return fmt::format("rebalancing waits for node {}", name);
+    counts.push_back(fmt::format("{} {}", name, node.at("shard_count").dump()));
+  }
+  return fmt::format("rebalancing; shards per node: {}", fmt::join(counts, ", "));
+}
+
+Result<std::vector<Json>> select_shards(const Json& status, std::optional<ShardId> shard_id) {
+  if (!shard_id) return status.at("shards").get<std::vector<Json>>();
+  const Json* shard = find_shard_status(status, *shard_id);
+  if (shard == nullptr) return make_error(ErrorCode::kNotFound, "there is no shard {}", *shard_id);
+  return std::vector<Json>(1, *shard);
+}
+
+// Requests snapshots, a few shards at a time, until each log is trimmed up to its target.
+class SnapshotRun {
+ public:
+  SnapshotRun(AdminClient& client, const std::vector<Json>& shards) : client_(client) {
+    for (const Json& shard : shards) targets_[shard.at("id")] = {shard.at("commit_lsn")};
+  }
+
+  std::string advance(const Json& status) {
+    std::erase_if(targets_, [&status](const auto& entry) {
+      const Json* shard = find_shard_status(status, entry.first);
+      return shard == nullptr ? status.at("cluster").at("is_initialized").get<bool>()
+                              : shard->at("trim_lsn") >= entry.second.lsn;
+    });
+    std::size_t running_count = 0;
+    for (auto& [id, target] : targets_) {
+      const Json* shard = find_shard_status(status, id);
+      if (shard == nullptr || shard->at("snapshot_lsn") >= target.lsn) continue;
+      if (++running_count > kMaxConcurrentSnapshots) break;
+      if (shard->at("is_taking_snapshot") || MonotonicClock::now() < target.retry_time) continue;
+      target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
+      // A failure is retried, and its cause is among the problems in the status.
+      std::ignore = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+    }
+    return describe_pending(targets_.size(), "logs are not trimmed yet");
+  }
+
+ private:
+  struct Target {
+    Lsn lsn = 0;
+    MonotonicTime retry_time;
+  };
+
+  AdminClient& client_;
+  std::map<ShardId, Target> targets_;
+};
+
+std::string describe_possible_loss(const std::string& shard_name, const Json& members) {
+  std::vector<std::string> parts;
+  for (const Json& member : members) {
+    const std::string health = member.at("health");
+    const std::string extent =
+        health == "unreachable" ? "" : fmt::format(" up to LSN {}", member.at("last_lsn").dump());
+    parts.push_back(fmt::format("{} {}{}", member.at("node").get<std::string>(), health, extent));
+  }
+  return fmt::format("shard {}: {}\n", shard_name, fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+ClusterOperations::ClusterOperations(AdminClient client, std::optional<Duration> timeout)
+    : client_(std::move(client)),
+      deadline_(timeout ? MonotonicClock::now() + *timeout : MonotonicTime::max()) {}
+
+Status ClusterOperations::print_status(bool as_json, std::optional<Duration> watch_interval) {
+  const auto format_status = [&](const Json& status) {
+    return as_json ? status.dump(watch_interval ? -1 : 2) + "\n" : format_cluster_status(status);
+  };
+  KEELKV_ASSIGN_OR_RETURN(const Json first_status, client_.fetch_status());
+  std::string text = format_status(first_status);
+  while (true) {
+    if (watch_interval && !as_json && isatty(STDOUT_FILENO) != 0) text.insert(0, kClearScreen);
+    print_text(text);
+    if (!watch_interval || MonotonicClock::now() >= deadline_ || std::ferror(stdout) != 0)
+      return {};
+    std::this_thread::sleep_for(*watch_interval);
+    const Result<Json> status = client_.fetch_status();
+    if (!status) fmt::print(stderr, "keelkv: {}\n", status.error().message);
+    text = status ? format_status(*status) : "";
+  }
+}
+
+Status ClusterOperations::initialize(std::uint32_t shard_count) {
+  KEELKV_RETURN_IF_ERROR(start_change({"INIT", std::to_string(shard_count)}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(describe_missing_primaries));
+  print_text(fmt::format("The cluster serves with {} shards.\n", shard_count));
+  return {};
+}
+
+Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
+  KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
+  if (shards.empty()) return make_error(ErrorCode::kUnavailable, "the cluster has no shard");
+  SnapshotRun run(client_, shards);
+  KEELKV_RETURN_IF_ERROR(wait_until_done(std::bind_front(&SnapshotRun::advance, &run)));
+  print_text(fmt::format("The logs of {} shards are trimmed.\n", shards.size()));
+  return {};
+}
+
+Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
+  KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
+  std::vector<std::string> shard_names;
+  const auto add_shard = [&](const std::string& name, const Json& members) {
+    shard_names.push_back(name);
+    print_text(describe_possible_loss(name, members));
+  };
+  if (const Json& cluster = status.at("cluster"); !shard_id && cluster.at("controller").is_null()) {
+    add_shard(kSystemShardName, cluster.at("log_members"));
+  }
+  for (const Json& shard : shards) {
+    if (!has_primary(shard)) add_shard(shard.at("id").dump(), shard.at("log_members"));
+  }
+  if (shard_names.empty()) {
+    print_text("Every selected shard has a primary. There is nothing to recover.\n");
+    return {};
+  }
+  print_text(
+      "Each of these shards would continue from the most recent log among its reachable members.\n"
+      "Acknowledged writes after that LSN would be lost for good, also if a missing member "
+      "returns.\n");
+  if (!accepts_data_loss) {
+    return make_error(ErrorCode::kCancelled,
+                      "nothing was changed; repeat with --accept-data-loss to proceed");
+  }
+  return recover_shards(shard_names);
+}
+
+Status ClusterOperations::fail_over_shard(ShardId shard_id, const std::string& successor) {
+  std::vector<std::string> arguments = {"FAILOVER-SHARD", std::to_string(shard_id)};
+  if (!successor.empty()) arguments.push_back(successor);
+  KEELKV_ASSIGN_OR_RETURN(const Json reply, start_change(arguments));
+  return wait_for_handovers(reply);
+}
+
+Status ClusterOperations::fail_over_node(const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(const Json reply, start_change({"FAILOVER-NODE", name}));
+  return wait_for_handovers(reply);
+}
+
+Status ClusterOperations::add_node(const std::filesystem::path& configuration_file,
+                                   const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(const std::string text, config::read_small_file(configuration_file));
+  KEELKV_RETURN_IF_ERROR(config::parse_configuration(text, configuration_file));
+  KEELKV_RETURN_IF_ERROR(start_change({"ADD-NODE", name, text}));
+  print_text(
+      fmt::format("Node {} is in the cluster, and receives its share of the shards once it "
+                  "runs. `keelkv cluster rebalance` waits for that.\n",
+                  name));
+  return {};
+}
+
+Status ClusterOperations::remove_node(const std::string& name) {
+  KEELKV_RETURN_IF_ERROR(start_change({"REMOVE-NODE", name}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&name](const Json& status) -> Result<std::string> {
+    const Json* node = find_element(status.at("nodes"), "name", name);
+    if (node == nullptr) return "";
+    return fmt::format("{} still holds {} shards", name, node->at("shard_count").dump());
+  }));
+  print_text(fmt::format("Node {} has left the cluster, and can be stopped.\n", name));
+  return {};
+}
+
+Status ClusterOperations::reshard(std::uint32_t shard_count) {
+  KEELKV_RETURN_IF_ERROR(start_change({"RESHARD", std::to_string(shard_count)}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done([shard_count](const Json& status) -> Result<std::string> {
+    const Json& cluster = status.at("cluster");
+    if (cluster.at("is_resharding") || cluster.at("target_shard_count") != shard_count) {
+      return fmt::format("resharding to {} shards: {} slots to move",
+                         cluster.at("target_shard_count").dump(),
+                         cluster.at("slots_to_move").dump());
+    }
+    return describe_missing_primaries(status);
+  }));
+  print_text(fmt::format("The cluster has {} shards.\n", shard_count));
+  return {};
+}
+
+Status ClusterOperations::rebalance() {
+  KEELKV_RETURN_IF_ERROR(start_change({"REBALANCE"}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(describe_rebalancing));
+  print_text("The placement is balanced.\n");
+  return {};
+}
+
+Result<Json> ClusterOperations::start_change(const std::vector<std::string>& arguments) {
+  KEELKV_RETURN_IF_ERROR(client_.fetch_status());
+  return client_.execute_command(arguments);
+}
+
+Status ClusterOperations::wait_until_done(const ProgressCheck& check) {
+  MonotonicTime answer_time = MonotonicClock::now();
+  MonotonicTime print_time = answer_time;
+  std::string printed_progress;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<Json> status = client_.fetch_status();
+    const MonotonicTime now = MonotonicClock::now();
+    if (!status) {
+      if (now - answer_time < kUnreachableTimeout && now < deadline_) continue;
+      return std::unexpected(status.error());
+    }
+    answer_time = now;
+    KEELKV_ASSIGN_OR_RETURN(std::string progress, check(*status));
+    if (progress.empty()) return {};
+    if (!status->at("problems").empty()) progress += "\n" + format_problems(*status);
+    if (!progress.ends_with('\n')) progress += '\n';
+    if (now >= deadline_) return make_error(ErrorCode::kTimeout, "timed out: {}", progress);
+    if (progress != printed_progress && now - print_time >= kProgressInterval) {
+      print_text(printed_progress = progress);
+      print_time = now;
+    }
+    // A node that sees no controller may be cut off, and would never show the change.
+    if (status->at("cluster").at("controller").is_null()) client_.switch_node();
+  }
+}
+
+Status ClusterOperations::wait_for_handovers(const Json& reply) {
+  const Json& handovers = reply.at("handovers");
+  deadline_ = std::min(deadline_, MonotonicClock::now() + kElectionTimeout);
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&handovers](const Json& status) {
+    const auto is_pending = [&status](const Json& handover) {
+      const Json* shard = find_shard_status(status, handover.at("shard"));
+      return shard == nullptr || !has_primary(*shard) ||
+             shard->at("primary").at("node") != handover.at("node");
+    };
+    return describe_pending(std::ranges::count_if(handovers, is_pending), "handovers are pending");
+  }));
+  for (const Json& handover : handovers) {
+    print_text(fmt::format("The primary of shard {} is on {}.\n", handover.at("shard").dump(),
+                           handover.at("node").get<std::string>()));
+  }
+  return {};
+}
+
+Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names) {
+  deadline_ = std::min(deadline_, MonotonicClock::now() + kElectionTimeout);
+  for (const std::string& name : shard_names) {
+    KEELKV_RETURN_IF_ERROR(client_.execute_command({"FORCE-RECOVER", name}));
+  }
+  KEELKV_RETURN_IF_ERROR(wait_until_done([&shard_names](const Json& status) {
+    const auto is_pending = [&status](const std::string& name) {
+      if (name == kSystemShardName) return status.at("cluster").at("controller").is_null();
+      const Json* shard = find_shard_status(status, std::stoul(name));
+      return shard != nullptr && !has_primary(*shard);
+    };
+    return describe_pending(std::ranges::count_if(shard_names, is_pending),
+                            "shards have no primary; each needs two reachable log members");
+  }));
+  print_text(fmt::format("Recovered shards: {}.\n", fmt::join(shard_names, ", ")));
+  return {};
+}
+
+const Json* find_shard_status(const Json& status, ShardId id) {
+  return find_element(status.at("shards"), "id", id);
+}
+
+}  // namespace keelkv::cli

@@ -1,0 +1,49 @@
+// The operations of `keelkv cluster`. Each starts a change, prints its progress to standard output
+// and returns once the cluster's status shows it complete. The cluster continues a change that
+// times out or is interrupted.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "cli/cluster/admin_client.h"
+
+namespace keelkv::cli {
+
+class ClusterOperations {
+ public:
+  // Without `timeout`, an operation waits for as long as any data node answers.
+  ClusterOperations(AdminClient client, std::optional<Duration> timeout);
+
+  Status print_status(bool as_json, std::optional<Duration> watch_interval);
+  Status initialize(std::uint32_t shard_count);
+  // Each selects every shard if `shard_id` is empty.
+  Status take_snapshots(std::optional<ShardId> shard_id);
+  Status force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss);
+  // An empty `successor` lets the cluster choose.
+  Status fail_over_shard(ShardId shard_id, const std::string& successor);
+  Status fail_over_node(const std::string& name);
+  Status add_node(const std::filesystem::path& configuration_file, const std::string& name);
+  Status remove_node(const std::string& name);
+  Status reshard(std::uint32_t shard_count);
+  Status rebalance();
+
+ private:
+  // Returns what is still pending, or an empty string once nothing is.
+  using ProgressCheck = std::function<Result<std::string>(const Json& status)>;
+
+  Result<Json> start_change(const std::vector<std::string>& arguments);
+  Status wait_until_done(const ProgressCheck& check);
+  Status wait_for_handovers(const Json& reply);
+  Status recover_shards(const std::vector<std::string>& shard_names);
+
+  AdminClient client_;
+  MonotonicTime deadline_;
+};
+
+// Returns the shard with `id` in `status`, or nullptr.
+const Json* find_shard_status(const Json& status, ShardId id);
+
+}  // namespace keelkv::cli

@@ -1,0 +1,191 @@
+#include "cli/cluster/cluster_operations.h"
+#include "cli/subcommands.h"
+#include "config/configuration.h"
+#include "control/cluster_map.h"
+
+namespace keelkv::cli {
+namespace {
+
+struct ClusterArguments {
+  std::vector<std::string> addresses;
+  std::string user = "default";
+  std::string password_file;
+  bool use_tls = false;
+  io::TlsOptions tls;
+  std::optional<double> timeout_seconds;
+
+  bool as_json = false;
+  bool should_watch = false;
+  bool accepts_data_loss = false;
+  std::uint32_t shard_count = 0;
+  std::optional<ShardId> shard_id;
+  std::string node_name;
+  std::string successor_name;
+  std::string configuration_file;
+};
+
+using Operation = Status (*)(ClusterOperations& operations, const ClusterArguments& arguments);
+
+constexpr Duration kWatchInterval = 1s;
+constexpr double kMaxTimeoutSeconds = 1e7;
+
+Status run_operation(const ClusterArguments& arguments, Operation operation) {
+  std::vector<io::Endpoint> endpoints;
+  for (const std::string& address : arguments.addresses) {
+    KEELKV_ASSIGN_OR_RETURN(endpoints.emplace_back(), io::parse_endpoint(address));
+  }
+  AdminCredentials credentials{.user = arguments.user};
+  if (!arguments.password_file.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(credentials.password,
+                            config::read_password_file(arguments.password_file));
+  }
+  if (arguments.use_tls || !arguments.tls.ca_file.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(credentials.tls, io::TlsContext::load(arguments.tls));
+  }
+  std::optional<Duration> timeout;
+  if (arguments.timeout_seconds) {
+    timeout =
+        std::chrono::ceil<Duration>(std::chrono::duration<double>(*arguments.timeout_seconds));
+  }
+  ClusterOperations operations({std::move(endpoints), std::move(credentials)}, timeout);
+  return operation(operations, arguments);
+}
+
+class ClusterCommandBuilder {
+ public:
+  explicit ClusterCommandBuilder(CLI::App& parent) : parent_(parent) {}
+
+  void add_commands() {
+    add_status();
+    add_sizing_commands();
+    add_node_commands();
+    add_failover();
+    add_log_commands();
+  }
+
+ private:
+  CLI::App& add_command(const std::string& name, const std::string& description,
+                        Operation operation) {
+    CLI::App& command = *parent_.add_subcommand(name, description);
+    ClusterArguments& arguments = *arguments_;
+    command
+        .add_option("--address", arguments.addresses,
+                    "HOST:PORT of any client port; separate several with commas")
+        ->required()
+        ->delimiter(',');
+    command
+        .add_option("--timeout", arguments.timeout_seconds, "Stop waiting after this many seconds")
+        ->check(CLI::Range(0.0, kMaxTimeoutSeconds));
+    CLI::App& group = *command.add_option_group("Credentials");
+    group.add_option("--user", arguments.user, "ACL user")->capture_default_str();
+    group.add_option("--password-file", arguments.password_file, "File that holds the password")
+        ->envname("KEELKV_PASSWORD_FILE");
+    group.add_flag("--tls", arguments.use_tls, "Connect with TLS");
+    group.add_option("--tls-ca-file", arguments.tls.ca_file,
+                     "Certificate authority; implies --tls");
+    group.add_option("--tls-certificate-file", arguments.tls.certificate_file,
+                     "Client certificate");
+    group.add_option("--tls-key-file", arguments.tls.key_file, "Its private key");
+    set_action(command,
+               [shared = arguments_, operation] { return run_operation(*shared, operation); });
+    return command;
+  }
+
+  void add_shard_count_option(CLI::App& command) {
+    command.add_option("--shards", arguments_->shard_count, "Number of shards")
+        ->required()
+        ->check(CLI::Range(1U, control::kMaxShardCount));
+  }
+
+  void add_status() {
+    CLI::App& status =
+        add_command("status", "Show nodes, shards, problems and what to do about them",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.print_status(
+                          arguments.as_json,
+                          arguments.should_watch ? std::optional(kWatchInterval) : std::nullopt);
+                    });
+    status.add_flag("--json", arguments_->as_json, "Print JSON");
+    status.add_flag("--watch", arguments_->should_watch, "Refresh every second");
+  }
+
+  void add_sizing_commands() {
+    add_shard_count_option(
+        add_command("init", "Create the shards of a new cluster, once its nodes run",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.initialize(arguments.shard_count);
+                    }));
+    add_shard_count_option(
+        add_command("reshard", "Add or remove shards online; returns when all slots have moved",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.reshard(arguments.shard_count);
+                    }));
+    add_command("rebalance", "Even out copies, log members and primaries over the nodes",
+                [](ClusterOperations& operations, const ClusterArguments&) {
+                  return operations.rebalance();
+                });
+  }
+
+  void add_node_commands() {
+    CLI::App& add = add_command(
+        "add-node", "Add a node of a configuration file, or update a data node's addresses",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          return operations.add_node(arguments.configuration_file, arguments.node_name);
+        });
+    add.add_option("--config", arguments_->configuration_file, "File that describes the node")
+        ->required();
+    CLI::App& remove =
+        add_command("remove-node", "Move everything off a node, running or not, and forget it",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.remove_node(arguments.node_name);
+                    });
+    for (CLI::App* command : {&add, &remove}) {
+      command->add_option("--name", arguments_->node_name, "Name of the node")->required();
+    }
+  }
+
+  void add_failover() {
+    CLI::App& command = add_command(
+        "failover", "Hand primaries over to replicas, where they stay until the next rebalance",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          if (!arguments.shard_id) return operations.fail_over_node(arguments.node_name);
+          return operations.fail_over_shard(*arguments.shard_id, arguments.successor_name);
+        });
+    CLI::App& selection = *command.add_option_group("Selection")->require_option(1);
+    CLI::Option* shard = selection.add_option("--shard", arguments_->shard_id, "One shard");
+    selection.add_option("--node", arguments_->node_name, "Every primary on this data node");
+    command.add_option("--to", arguments_->successor_name, "Data node that takes the shard over")
+        ->needs(shard);
+  }
+
+  void add_log_commands() {
+    CLI::App& snapshot =
+        add_command("snapshot", "Take snapshots; returns when the logs are trimmed",
+                    [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      return operations.take_snapshots(arguments.shard_id);
+                    });
+    CLI::App& recover = add_command(
+        "force-recover", "Restart shards whose logs have lost their majority; may lose writes",
+        [](ClusterOperations& operations, const ClusterArguments& arguments) {
+          return operations.force_recover(arguments.shard_id, arguments.accepts_data_loss);
+        });
+    recover.add_flag("--accept-data-loss", arguments_->accepts_data_loss,
+                     "Proceed; without it the command only states what may be lost");
+    for (CLI::App* command : {&snapshot, &recover}) {
+      command->add_option("--shard", arguments_->shard_id, "Only this shard");
+    }
+  }
+
+  CLI::App& parent_;
+  std::shared_ptr<ClusterArguments> arguments_ = std::make_shared<ClusterArguments>();
+};
+
+}  // namespace
+
+void add_cluster_command(CLI::App& application) {
+  CLI::App& command = *application.add_subcommand("cluster", "Inspect and administer a cluster");
+  command.require_subcommand(1);
+  ClusterCommandBuilder(command).add_commands();
+}
+
+}  // namespace keelkv::cli
