@@ -1,5 +1,6 @@
 #include "server/data_node.h"
 
+#include <openssl/evp.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -8,6 +9,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
 #include "config/peer_context.h"
@@ -59,6 +61,19 @@ Status load_credentials(NodeContext& node) {
                               .require_client_certificate = !tls->ca_file.empty()}));
   }
   return {};
+}
+
+// All nodes need the same seed, or a SCAN that continues after a failover would skip keys. The
+// password is the only secret that they share before they have read anything.
+std::uint64_t derive_hash_seed(const std::string& password, const std::string& cluster_name) {
+  constexpr int kIterationCount = 50'000;
+  std::uint64_t seed = 0;
+  KEELKV_CHECK(PKCS5_PBKDF2_HMAC(password.data(), password.size(),
+                                 reinterpret_cast<const unsigned char*>(cluster_name.data()),
+                                 cluster_name.size(), password.empty() ? 1 : kIterationCount,
+                                 EVP_sha256(), sizeof(seed),
+                                 reinterpret_cast<unsigned char*>(&seed)) == 1);
+  return seed;
 }
 
 Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
@@ -195,11 +210,12 @@ Status run_data_node(const config::Configuration& configuration,
                      const config::NodeConfiguration& self) {
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
   raise_descriptor_limit();
-  store::key_hash_seed = generate_random_integer();
+
   NodeContext node{.configuration = configuration,
                    .self = resolve_defaults(self),
                    .commands = commands::CommandTable(collect_session_commands())};
   KEELKV_RETURN_IF_ERROR(load_credentials(node));
+  store::key_hash_seed = derive_hash_seed(node.password, configuration.cluster.name);
   KEELKV_ASSIGN_OR_RETURN(node.loop_options, make_loop_options(configuration));
 
   DataNode data_node(node);

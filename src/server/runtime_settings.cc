@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "commands/argument_parsing.h"
+#include "log/protocol/entry.h"
 #include "resp/numbers.h"
 
 namespace keelkv::server {
@@ -30,11 +31,12 @@ constexpr std::array kParameters{
     Parameter{"slowlog-max-len", "128", 0, ParameterType::kInteger,
               "commandlog-slow-execution-max-len"},
     Parameter{"timeout", "0"},
-    Parameter{"busy-reply-threshold", "", 1, ParameterType::kInteger, "lua-time-limit"},
+    Parameter{"script-timeout", "", 1},
+    Parameter{"stream-node-max-entries", "100"},
     Parameter{"maxmemory", "0", 0, ParameterType::kBytes},
     Parameter{"proto-max-bulk-len", "536870912", kMiB, ParameterType::kBytes},
     Parameter{"client-query-buffer-limit", "", kMiB, ParameterType::kBytes},
-    // Accepted for tools that set them. KeelKV chooses its encodings itself.
+    // Accepted for tools that set them. KeelKV chooses its encodings, and never replies BUSY.
     Parameter{"hash-max-listpack-entries", "512", 0, {}, "hash-max-ziplist-entries"},
     Parameter{"hash-max-listpack-value", "64", 0, {}, "hash-max-ziplist-value"},
     Parameter{"list-max-listpack-size", "-2", -5, {}, "list-max-ziplist-size"},
@@ -44,7 +46,7 @@ constexpr std::array kParameters{
     Parameter{"set-max-listpack-value", "64"},
     Parameter{"zset-max-listpack-entries", "128", 0, {}, "zset-max-ziplist-entries"},
     Parameter{"zset-max-listpack-value", "64", 0, {}, "zset-max-ziplist-value"},
-    Parameter{"stream-node-max-entries", "100"},
+    Parameter{"busy-reply-threshold", "5000", 0, {}, "lua-time-limit"},
     Parameter{"stream-node-max-bytes", "4096", 0, ParameterType::kBytes},
     Parameter{"hll-sparse-max-bytes", "3000", 0, ParameterType::kBytes},
 };
@@ -124,7 +126,7 @@ ParameterValues get_default_values(const config::Configuration& configuration,
   for (const Parameter& parameter : kParameters) {
     values.emplace(parameter.name, parameter.default_value);
   }
-  values["busy-reply-threshold"] = fmt::to_string(configuration.server.script_timeout / 1ms);
+  values["script-timeout"] = fmt::to_string(configuration.server.script_timeout / 1ms);
   values["client-query-buffer-limit"] = fmt::to_string(configuration.server.max_request_bytes);
   values["maxclients"] = fmt::to_string(configuration.server.max_clients);
   values["availability-zone"] = node.site;
@@ -168,7 +170,9 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   apply_event_flags(settings, values.at("notify-keyspace-events"));
   settings.commands.max_string_bytes = get_integer("proto-max-bulk-len");
   settings.commands.max_reply_bytes = configuration.server.max_output_bytes;
-  settings.commands.script_timeout = get_integer("busy-reply-threshold") * 1ms;
+  settings.commands.script_timeout = get_integer("script-timeout") * 1ms;
+  settings.commands.max_effects_bytes = log::kMaxRecordBytes;
+  settings.commands.stream_trim_batch_entries = get_integer("stream-node-max-entries");
   const std::int64_t threshold_us = get_integer("slowlog-log-slower-than");
   settings.slow_log_threshold = threshold_us < 0 ? Duration::max() : Duration(threshold_us * 1us);
   settings.slow_log_max_entry_count = get_integer("slowlog-max-len");

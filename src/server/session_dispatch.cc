@@ -278,16 +278,14 @@ void Session::publish_keyspace_event(commands::EventClass /*event_class*/, std::
 
 std::optional<std::string> Session::check_script_command(const CommandSpec& spec,
                                                          Arguments arguments) {
-  if (auto error = check_permissions(spec, arguments)) return error;
-  if (spec.has_flag(commands::kWrite) && port_.get_role() != shard::Role::kPrimary) {
-    return std::string(kReadOnlyError);
+  if (const auto error = check_permissions(spec, arguments)) {
+    return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
-  std::optional<Slot> slot;
-  if (!merge_key_slots(spec, arguments, slot)) {
-    return "ERR Command in script attempted to access keys that don't hash to the same slot";
-  }
-  if (slot && !get_shard().get_slot_ownership().is_served(*slot)) {
-    return "ERR Script attempted to access a non local key in a cluster node";
+  // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
+  for (const std::uint32_t index : commands::get_key_indexes(spec, arguments)) {
+    if (!get_shard().get_slot_ownership().is_served(get_key_slot(arguments[index]))) {
+      return "ERR Script attempted to access a non local key in a cluster node";
+    }
   }
   port_.record_call(spec, {}, Duration::zero());
   return std::nullopt;
