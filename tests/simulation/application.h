@@ -1,0 +1,41 @@
+// What runs on the simulated data nodes, with its clients and its checker.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "log/client/log_session.h"
+
+namespace keelkv::simulation {
+
+class SimulatedDataNode;
+
+// The state of one data node process. It is destroyed when the process stops.
+class NodeApplication {
+ public:
+  virtual ~NodeApplication() = default;
+
+  // For the faults and operator actions that the cluster injects.
+  virtual log::LogSession& get_session(ShardId shard_id) = 0;
+  virtual void start_handover(ShardId shard_id, const std::string& successor_name) = 0;
+};
+
+// Lives for a whole run, and reports violations to the Scheduler.
+class Application {
+ public:
+  virtual ~Application() = default;
+
+  virtual std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) = 0;
+
+  // A forced recovery may lose acknowledged writes from now on.
+  virtual void allow_data_loss() = 0;
+
+  // After the faults have ended: is_available() must become true while the workload continues, and
+  // has_converged() once it has stopped.
+  virtual void handle_faults_ended() = 0;
+  virtual bool is_available() = 0;
+  virtual void stop_workload() = 0;
+  virtual bool has_converged() = 0;
+};
+
+}  // namespace keelkv::simulation

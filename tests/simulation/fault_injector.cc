@@ -1,0 +1,311 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr Duration kRedundancyCheckInterval = 20ms;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster)
+    : cluster_(cluster),
+      scheduler_(cluster.get_scheduler()),
+      mean_interval_(scheduler_.draw_log_uniform_duration(30ms, 600ms)),
+      max_fault_duration_(scheduler_.draw_log_uniform_duration(400ms, 6s)),
+      disk_images_(cluster.get_log_nodes().size()) {
+  using Self = FaultInjector;
+  const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
+  for (const Fault fault :
+       {&Self::kill_log_node, &Self::kill_data_node, &Self::reboot_log_node,
+        &Self::reboot_everything, &Self::tear_disk_write, &Self::pause_log_node,
+        &Self::pause_data_node, &Self::stall_worker, &Self::stall_disk, &Self::fill_disk,
+        &Self::isolate_site, &Self::isolate_data_node, &Self::cut_one_path, &Self::reset_connection,
+        &Self::disturb_messages, &Self::shift_wall_clock, &Self::lose_disk, &Self::move_member,
+        &Self::hand_over}) {
+    if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
+  }
+  faults_.push_back(&Self::copy_disk);
+}
+
+void FaultInjector::start() {
+  is_active_ = true;
+  schedule_next_fault();
+  check_redundancy();
+}
+
+void FaultInjector::stop() {
+  is_active_ = false;
+  for (std::function<void()>& repair : repairs_) {
+    if (repair) std::exchange(repair, nullptr)();
+  }
+  for (const auto& node : cluster_.get_data_nodes()) node->start(cluster_.get_application());
+}
+
+void FaultInjector::schedule_next_fault() {
+  // Bursts hit the few milliseconds of an election or a recovery.
+  const Duration delay = scheduler_.draw_chance(0.3)
+                             ? scheduler_.draw_log_uniform_duration(100us, 20ms)
+                             : scheduler_.draw_duration({}, 2 * mean_interval_);
+  scheduler_.schedule(delay, [this] {
+    if (!is_active_) return;
+    (this->*faults_[scheduler_.draw_index(faults_.size())])();
+    schedule_next_fault();
+  });
+}
+
+// Also plays the controller, which repeats a member move until it is done, and the init system,
+// which restarts a node whose disk failed.
+void FaultInjector::check_redundancy() {
+  scheduler_.schedule(kRedundancyCheckInterval, [this] { check_redundancy(); });
+  if (!is_active_) {
+    for (const auto& node : cluster_.get_log_nodes()) node->start();
+  }
+  if (!is_redundancy_spent_) return;
+  if (move_) {
+    const auto [shard_id, destination] = *move_;
+    const std::optional<log::Membership> membership = cluster_.find_membership(shard_id);
+    if (!membership || !log::find_member_index(*membership, destination.name) ||
+        !cluster_.are_all_members_voting()) {
+      SimulatedDataNode* leader = cluster_.find_leader(shard_id);
+      if (leader != nullptr && !leader->get_worker().is_paused()) {
+        leader->get_application().get_session(shard_id).replace_member(destination);
+      }
+      return;
+    }
+    move_.reset();
+  }
+  is_redundancy_spent_ = !cluster_.are_all_members_voting();
+}
+
+void FaultInjector::schedule_repair(std::function<void()> repair) {
+  repairs_.push_back(std::move(repair));
+  scheduler_.schedule(draw_fault_duration(), [this, index = repairs_.size() - 1] {
+    if (repairs_[index]) std::exchange(repairs_[index], nullptr)();
+  });
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return scheduler_.draw_chance(0.5)
+             ? scheduler_.draw_log_uniform_duration(1ms, max_fault_duration_)
+             : scheduler_.draw_duration(1ms, max_fault_duration_);
+}
+
+SimulatedLogNode& FaultInjector::draw_log_node() {
+  return cluster_.get_log_node(scheduler_.draw_index(cluster_.get_log_nodes().size()));
+}
+
+SimulatedDataNode& FaultInjector::draw_data_node() {
+  SimulatedDataNode* leader = cluster_.find_leader(draw_shard());
+  if (leader != nullptr && scheduler_.draw_chance(0.5)) return *leader;
+  return cluster_.get_data_node(scheduler_.draw_index(cluster_.get_data_nodes().size()));
+}
+
+ShardId FaultInjector::draw_shard() {
+  return scheduler_.draw_index(cluster_.get_options().shard_count);
+}
+
+const std::string& FaultInjector::draw_node_name() {
+  return scheduler_.draw_chance(0.5) ? draw_log_node().get_address().name
+                                     : draw_data_node().get_name();
+}
+
+void FaultInjector::restart_later(SimulatedLogNode& node) {
+  schedule_repair([&node] { node.start(); });
+}
+
+void FaultInjector::restart_later(SimulatedDataNode& node) {
+  schedule_repair([this, &node] { node.start(cluster_.get_application()); });
+}
+
+void FaultInjector::kill_log_node() {
+  SimulatedLogNode& node = draw_log_node();
+  node.kill();
+  restart_later(node);
+}
+
+void FaultInjector::kill_data_node() {
+  SimulatedDataNode& node = draw_data_node();
+  scheduler_.draw_chance(0.5) ? node.kill() : node.lose_power();
+  restart_later(node);
+}
+
+void FaultInjector::reboot_log_node() {
+  SimulatedLogNode& node = draw_log_node();
+  scheduler_.trace("fault: {} loses power", node.get_address().name);
+  node.lose_power();
+  restart_later(node);
+}
+
+void FaultInjector::reboot_everything() {
+  if (scheduler_.draw_chance(0.7)) return;
+  scheduler_.trace("fault: every node loses power");
+  for (const auto& node : cluster_.get_log_nodes()) {
+    node->lose_power();
+    restart_later(*node);
+  }
+  for (const auto& node : cluster_.get_data_nodes()) {
+    if (scheduler_.draw_chance(0.2)) continue;
+    node->lose_power();
+    restart_later(*node);
+  }
+}
+
+void FaultInjector::tear_disk_write() {
+  SimulatedLogNode& node = draw_log_node();
+  scheduler_.trace("fault: the disk of {} will fail", node.get_address().name);
+  node.fail_during_disk_write(scheduler_.draw_chance(0.5));
+  restart_later(node);
+}
+
+void FaultInjector::pause_log_node() {
+  SimulatedLogNode& node = draw_log_node();
+  const Duration duration = draw_fault_duration();
+  scheduler_.trace("fault: {} pauses for {:.1f} ms", node.get_address().name,
+                   to_milliseconds(duration));
+  node.pause_for(duration);
+}
+
+void FaultInjector::pause_data_node() {
+  SimulatedDataNode& node = draw_data_node();
+  const Duration duration = draw_fault_duration();
+  scheduler_.trace("fault: {} pauses for {:.1f} ms", node.get_name(), to_milliseconds(duration));
+  node.pause_for(duration);
+}
+
+void FaultInjector::stall_worker() {
+  SimulatedDataNode& node = draw_data_node();
+  const Duration duration = draw_fault_duration();
+  scheduler_.trace("fault: the worker of {} stalls for {:.1f} ms", node.get_name(),
+                   to_milliseconds(duration));
+  node.stall_worker_for(duration);
+}
+
+void FaultInjector::stall_disk() {
+  SimulatedLogNode& node = draw_log_node();
+  const Duration duration = draw_fault_duration();
+  scheduler_.trace("fault: the disk of {} stalls for {:.1f} ms", node.get_address().name,
+                   to_milliseconds(duration));
+  node.stall_disk_for(duration);
+}
+
+void FaultInjector::fill_disk() {
+  SimulatedLogNode& node = draw_log_node();
+  scheduler_.trace("fault: the disk of {} fills", node.get_address().name);
+  node.limit_disk(scheduler_.draw_index(512 * kKiB));
+  schedule_repair([&node] {
+    node.limit_disk(std::nullopt);
+    node.start();
+  });
+}
+
+void FaultInjector::isolate_site() {
+  const std::string site = draw_data_node().get_site();
+  scheduler_.trace("fault: site {} is isolated", site);
+  cluster_.set_site_isolated(site, true);
+  schedule_repair([this, site] {
+    scheduler_.trace("repair: site {} is connected", site);
+    cluster_.set_site_isolated(site, false);
+  });
+}
+
+// In one direction or both.
+void FaultInjector::isolate_data_node() {
+  const std::string& name = draw_data_node().get_name();
+  const std::size_t directions = 1 + scheduler_.draw_index(3);
+  scheduler_.trace("fault: {} is isolated in directions {:02b}", name, directions);
+  const auto change_paths = [this, &name, directions](auto change_path) {
+    for (const auto& node : cluster_.get_log_nodes()) {
+      const std::string& peer_name = node->get_address().name;
+      if ((directions & 1) != 0) (cluster_.get_network().*change_path)(name, peer_name);
+      if ((directions & 2) != 0) (cluster_.get_network().*change_path)(peer_name, name);
+    }
+  };
+  change_paths(&Network::cut_path);
+  schedule_repair([change_paths] { change_paths(&Network::restore_path); });
+}
+
+void FaultInjector::cut_one_path() {
+  std::string source = draw_node_name();
+  std::string destination = draw_log_node().get_address().name;
+  if (scheduler_.draw_chance(0.5)) std::swap(source, destination);
+  scheduler_.trace("fault: {} cannot send to {}", source, destination);
+  cluster_.get_network().cut_path(source, destination);
+  schedule_repair(
+      [this, source, destination] { cluster_.get_network().restore_path(source, destination); });
+}
+
+void FaultInjector::reset_connection() {
+  scheduler_.trace("fault: a connection is reset");
+  scheduler_.draw_chance(0.5) ? draw_log_node().reset_random_connection()
+                              : draw_data_node().reset_random_connection();
+}
+
+void FaultInjector::disturb_messages() {
+  const auto draw_probability = [this] {
+    return std::array{0.0, 0.01, 0.1, 0.3}[scheduler_.draw_index(4)];
+  };
+  NetworkConditions& conditions = cluster_.get_network().conditions;
+  conditions.loss_probability = draw_probability();
+  conditions.duplication_probability = draw_probability();
+  conditions.reordering_probability = draw_probability();
+  conditions.congestion_probability = draw_probability();
+  scheduler_.trace("fault: messages are lost {}, duplicated {}, reordered {}",
+                   conditions.loss_probability, conditions.duplication_probability,
+                   conditions.reordering_probability);
+  schedule_repair([&conditions] {
+    conditions = {conditions.site_delay, conditions.local_delay, conditions.max_jitter};
+  });
+}
+
+void FaultInjector::shift_wall_clock() {
+  draw_data_node().get_clock().shift_unix_time(
+      static_cast<UnixMilliseconds>(scheduler_.draw_index(4000)) - 2000);
+}
+
+void FaultInjector::copy_disk() {
+  const std::size_t index = scheduler_.draw_index(disk_images_.size());
+  if (disk_images_[index] && scheduler_.draw_chance(0.7)) return;
+  disk_images_[index] = cluster_.get_log_node(index).copy_disk();
+}
+
+// With a reboot, a rolled-back disk looks intact.
+void FaultInjector::lose_disk() {
+  if (is_redundancy_spent_) return;
+  is_redundancy_spent_ = true;
+  const std::size_t index = scheduler_.draw_index(disk_images_.size());
+  SimulatedLogNode& node = cluster_.get_log_node(index);
+  const bool is_rollback = disk_images_[index] && scheduler_.draw_chance(0.6);
+  const bool is_reboot = scheduler_.draw_chance(0.6);
+  scheduler_.trace("fault: the disk of {} is {}, with reboot {}", node.get_address().name,
+                   is_rollback ? "rolled back" : "wiped", is_reboot);
+  is_rollback ? node.restore_disk(*disk_images_[index]) : node.wipe_disk();
+  if (is_reboot) node.lose_power();
+  restart_later(node);
+}
+
+void FaultInjector::move_member() {
+  const ShardId shard_id = draw_shard();
+  const log::NodeAddress& destination = draw_log_node().get_address();
+  const std::optional<log::Membership> membership = cluster_.find_membership(shard_id);
+  if (is_redundancy_spent_ || !membership ||
+      log::find_member_index(*membership, destination.name)) {
+    return;
+  }
+  scheduler_.trace("operator: a member of shard {} moves to {}", shard_id, destination.name);
+  is_redundancy_spent_ = true;
+  move_ = {shard_id, destination};
+}
+
+void FaultInjector::hand_over() {
+  const ShardId shard_id = draw_shard();
+  SimulatedDataNode* leader = cluster_.find_leader(shard_id);
+  if (leader == nullptr || leader->get_worker().is_paused()) return;
+  const std::string successor_name = scheduler_.draw_chance(0.8) ? draw_data_node().get_name() : "";
+  scheduler_.trace("operator: {} hands shard {} over to '{}'", leader->get_name(), shard_id,
+                   successor_name);
+  leader->get_application().start_handover(shard_id, successor_name);
+}
+
+}  // namespace keelkv::simulation

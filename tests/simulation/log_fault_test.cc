@@ -1,0 +1,33 @@
+// The log protocol under random faults. scripts/simulate runs many more seeds.
+#include <gtest/gtest.h>
+
+#include "simulation/record_application.h"
+#include "simulation/runner.h"
+
+namespace keelkv::simulation {
+namespace {
+
+RunResult run_record_application(std::uint64_t seed) {
+  return run_with_faults(seed, [](Cluster& cluster) {
+    Scheduler& scheduler = cluster.get_scheduler();
+    const RecordWorkload workload{
+        .mean_write_interval = scheduler.draw_log_uniform_duration(4ms, 100ms),
+        .mean_snapshot_interval = scheduler.draw_chance(0.6) ? 1500ms : 0ms,
+        .pauses_feeds = scheduler.draw_chance(0.3)};
+    return std::make_unique<RecordApplication>(cluster, workload);
+  });
+}
+
+TEST(LogFaults, HistoryIsConsistentAndRecovers) {
+  expect_seeds_pass({.first = 0, .count = 100}, run_record_application);
+}
+
+TEST(LogFaults, SameSeedGivesSameRun) {
+  const InjectionScope scope;
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    EXPECT_EQ(run_record_application(seed).event_count, run_record_application(seed).event_count);
+  }
+}
+
+}  // namespace
+}  // namespace keelkv::simulation

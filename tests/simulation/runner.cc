@@ -1,0 +1,161 @@
+#include "simulation/runner.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <cinttypes>
+#include <csignal>
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "base/logging.h"
+#include "simulation/fault_injector.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 30s;
+
+InjectionScope* current_scope = nullptr;
+std::string abort_message;
+
+void print_abort_message(int /*signal*/) {
+  std::ignore = write(STDERR_FILENO, abort_message.data(), abort_message.size());
+}
+
+RunResult run_seed(std::uint64_t seed, const std::function<RunResult(std::uint64_t)>& run) {
+  abort_message = fmt::format("aborted in seed {}\n", seed);
+  std::signal(SIGABRT, print_abort_message);
+  return run(seed);
+}
+
+ClusterOptions draw_cluster_options(std::uint64_t seed) {
+  Scheduler random(~seed);
+  ClusterOptions options{.shard_count = 1 + static_cast<std::uint32_t>(random.draw_index(3)),
+                         .log_nodes_per_site = 1 + random.draw_index(2),
+                         .data_node_count = 2 + random.draw_index(3),
+                         .max_clock_rate_error = random.draw_chance(0.5) ? 0.047 : 0};
+  options.client.use_quorum_reads = random.draw_chance(0.25);
+  options.client.lease_duration = random.draw_chance(0.6) ? 100ms : 300ms;
+  options.client.worker_stall_timeout = 1s;
+  options.client.max_backlog_bytes = random.draw_chance(0.5) ? 2 * kKiB : 1 * kMiB;
+  options.client.max_retained_bytes = random.draw_chance(0.5) ? 1 * kKiB : 1 * kMiB;
+  return options;
+}
+
+void trace_logs(Cluster& cluster) {
+  for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
+    for (const auto& node : cluster.get_log_nodes()) {
+      if (node->find_log(shard_id) == nullptr) continue;
+      const log::LogStatus status = *node->get_service()->get_status(shard_id);
+      std::string members;
+      for (const log::Member& member : status.state.membership) {
+        members += fmt::format(" {}/{:x}/{}", member.node.name, member.incarnation & 0xFFFF,
+                               member.generation);
+      }
+      cluster.get_scheduler().trace(
+          "shard {} on {}/{:x}: promised {}, leader {}, log ({}, {}:{}], commit {}, snapshot {}, "
+          "voting {}, damaged {}, leased {}, members{}",
+          shard_id, node->get_address().name, status.incarnation & 0xFFFF,
+          status.state.promised_epoch, status.leader_epoch, status.start.lsn, status.end.epoch,
+          status.end.lsn, status.commit_lsn, status.snapshot.lsn,
+          node->get_service()->is_voting(shard_id), status.state.is_damaged, status.is_leased,
+          members);
+    }
+  }
+}
+
+}  // namespace
+
+InjectionScope::InjectionScope(std::string enabled_bug) : enabled_bug_(std::move(enabled_bug)) {
+  current_scope = this;
+  injection_handler = handle_point;
+  set_log_level(std::getenv("KEELKV_SIMULATION_TRACE") ? LogLevel::kDebug : LogLevel::kError);
+}
+
+InjectionScope::~InjectionScope() {
+  injection_handler = nullptr;
+  current_scope = nullptr;
+}
+
+bool InjectionScope::handle_point(std::string_view name) {
+  if (name.starts_with("bug_")) return name == current_scope->enabled_bug_;
+  auto count = current_scope->counts_.find(name);
+  if (count == current_scope->counts_.end()) count = current_scope->counts_.emplace(name, 0).first;
+  ++count->second;
+  return false;
+}
+
+RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application) {
+  Cluster cluster(seed, draw_cluster_options(seed));
+  Scheduler& scheduler = cluster.get_scheduler();
+  cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  for (const auto& node : cluster.get_log_nodes()) {
+    node->max_sync_duration = scheduler.draw_log_uniform_duration(200us, 20ms);
+  }
+  const std::unique_ptr<Application> application = make_application(cluster);
+  cluster.start(*application);
+  // Losing a disk before any election would also use up the redundancy for the log's creation.
+  scheduler.run_until(1s, [&] { return cluster.are_all_members_voting(); }, 1ms);
+
+  FaultInjector injector(cluster);
+  injector.start();
+  scheduler.run_until(scheduler.draw_duration(2s, 8s));
+  scheduler.trace("the faults end");
+  injector.stop();
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+void check_recovery(Cluster& cluster) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  Application& application = cluster.get_application();
+  application.handle_faults_ended();
+  if (!scheduler.run_until(kRecoveryTimeout, [&] { return application.is_available(); })) {
+    scheduler.report_violation("a shard stayed unavailable after the faults");
+  }
+  application.stop_workload();
+  if (!scheduler.run_until(kRecoveryTimeout, [&] { return cluster.are_all_members_voting(); })) {
+    scheduler.report_violation("a member did not recover after the faults");
+  }
+  if (!scheduler.run_until(kRecoveryTimeout, [&] { return application.has_converged(); })) {
+    scheduler.report_violation("the copies did not converge");
+  }
+  trace_logs(cluster);
+}
+
+SeedRange get_seed_range(SeedRange default_range) {
+  const char* text = std::getenv("KEELKV_SEEDS");
+  if (text == nullptr) return default_range;
+  SeedRange range;
+  KEELKV_CHECK(std::sscanf(text, "%" SCNu64 ":%" SCNu64, &range.first, &range.count) == 2,
+               "KEELKV_SEEDS must be FIRST:COUNT, not {:?}", text);
+  return range;
+}
+
+void expect_seeds_pass(SeedRange default_range,
+                       const std::function<RunResult(std::uint64_t seed)>& run) {
+  const InjectionScope scope;
+  const SeedRange range = get_seed_range(default_range);
+  for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
+    const RunResult result = run_seed(seed, run);
+    if (!result.violation.empty()) ADD_FAILURE() << "seed " << seed << " " << result.violation;
+  }
+  if (std::getenv("KEELKV_SEEDS") == nullptr) return;
+  for (const auto& [name, count] : scope.get_counts()) fmt::print("point {} {}\n", name, count);
+}
+
+void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
+                         const std::function<RunResult(std::uint64_t seed)>& run) {
+  const InjectionScope scope(bug);
+  for (std::uint64_t seed = 0; seed < max_seed_count; ++seed) {
+    const RunResult result = run_seed(seed, run);
+    if (result.violation.empty()) continue;
+    fmt::print("seed {} exposes {} {}\n", seed, bug, result.violation);
+    return;
+  }
+  ADD_FAILURE() << "no seed below " << max_seed_count << " exposes " << bug;
+}
+
+}  // namespace keelkv::simulation

@@ -1,0 +1,60 @@
+// Runs seeds, enables deliberate bugs and counts the rare branches that runs reach.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "simulation/cluster.h"
+
+namespace keelkv::simulation {
+
+using ApplicationFactory = std::function<std::unique_ptr<Application>(Cluster& cluster)>;
+
+struct RunResult {
+  std::string violation;  // Empty if the run passed.
+  std::uint64_t event_count = 0;
+};
+
+// Installs the handler of reach_injection_point while it exists.
+class InjectionScope {
+ public:
+  explicit InjectionScope(std::string enabled_bug = {});
+  ~InjectionScope();
+
+  // How often each point was reached.
+  const std::map<std::string, std::uint64_t, std::less<>>& get_counts() const { return counts_; }
+
+ private:
+  static bool handle_point(std::string_view name);
+
+  const std::string enabled_bug_;
+  std::map<std::string, std::uint64_t, std::less<>> counts_;
+};
+
+// Draws a cluster from `seed` and runs the application under random faults. Then it ends the faults
+// and requires that the application is available again, all members vote and all copies converge.
+RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application);
+
+// Requires what run_with_faults requires after its faults.
+void check_recovery(Cluster& cluster);
+
+struct SeedRange {
+  std::uint64_t first = 0;
+  std::uint64_t count = 0;
+};
+
+// Returns the range "FIRST:COUNT" of the environment variable KEELKV_SEEDS, or `default_range`.
+SeedRange get_seed_range(SeedRange default_range);
+
+// Fails the current test for each seed with a violation. If KEELKV_SEEDS is set, prints the count
+// of each injection point as "point NAME COUNT".
+void expect_seeds_pass(SeedRange default_range,
+                       const std::function<RunResult(std::uint64_t seed)>& run);
+
+// Fails the current test unless one of the first `max_seed_count` seeds exposes `bug`.
+void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
+                         const std::function<RunResult(std::uint64_t seed)>& run);
+
+}  // namespace keelkv::simulation

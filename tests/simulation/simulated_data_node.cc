@@ -1,0 +1,83 @@
+#include "simulation/simulated_data_node.h"
+
+#include "log/client/lease_keeper.h"
+
+namespace keelkv::simulation {
+
+struct SimulatedDataNode::Process {
+  Process(Scheduler& scheduler, Network& network, const Clock& clock,
+          const log::LogClientOptions& options)
+      : worker(scheduler, clock),
+        keeper_thread(scheduler, clock),
+        worker_environment(network, worker, {options.node_name, options.site}),
+        keeper_environment(network, keeper_thread, {options.node_name, options.site}),
+        keeper(options.lease_duration, keeper_environment, lease_table),
+        client(log::LogClient::create(options, worker_environment, lease_table,
+                                      scheduler.draw_integer())) {
+    worker_environment.set_endpoint(*client);
+    keeper_environment.set_endpoint(keeper);
+  }
+
+  Thread worker;
+  Thread keeper_thread;
+  SimulatedEnvironment worker_environment;
+  SimulatedEnvironment keeper_environment;
+  log::LeaseTable lease_table;
+  log::LeaseKeeper keeper;
+  std::unique_ptr<log::LogClient> client;
+  std::unique_ptr<NodeApplication> application;
+};
+
+SimulatedDataNode::SimulatedDataNode(Scheduler& scheduler, Network& network, std::size_t index,
+                                     log::LogClientOptions options, double max_clock_rate_error)
+    : scheduler_(scheduler),
+      network_(network),
+      index_(index),
+      options_(std::move(options)),
+      clock_(scheduler, max_clock_rate_error) {}
+
+SimulatedDataNode::~SimulatedDataNode() = default;
+
+Thread& SimulatedDataNode::get_worker() const { return process_->worker; }
+log::LogClient& SimulatedDataNode::get_log_client() const { return *process_->client; }
+NodeApplication& SimulatedDataNode::get_application() const { return *process_->application; }
+
+void SimulatedDataNode::start(Application& application) {
+  if (is_running()) return;
+  scheduler_.trace("{} starts", get_name());
+  process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_);
+  process_->application = application.start_node(*this);
+}
+
+void SimulatedDataNode::kill() {
+  if (!is_running()) return;
+  scheduler_.trace("{} stops", get_name());
+  // The destructors that run next must not release any lease.
+  process_->worker_environment.close_connections();
+  process_->application.reset();
+  process_.reset();
+}
+
+void SimulatedDataNode::lose_power() {
+  if (!is_running()) return;
+  process_->worker_environment.go_silent();
+  process_->keeper_environment.go_silent();
+  kill();
+}
+
+void SimulatedDataNode::pause_for(Duration duration) {
+  if (is_running()) process_->keeper_thread.pause_for(duration);
+  stall_worker_for(duration);
+}
+
+void SimulatedDataNode::stall_worker_for(Duration duration) {
+  if (is_running()) process_->worker.pause_for(duration);
+}
+
+void SimulatedDataNode::reset_random_connection() {
+  if (!is_running()) return;
+  (scheduler_.draw_chance(0.75) ? process_->worker_environment : process_->keeper_environment)
+      .reset_random_connection();
+}
+
+}  // namespace keelkv::simulation

@@ -1,0 +1,50 @@
+// A data node's machine: one worker with the production LogClient, and the LeaseKeeper's thread.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "log/client/log_client.h"
+#include "simulation/application.h"
+#include "simulation/network.h"
+
+namespace keelkv::simulation {
+
+class SimulatedDataNode {
+ public:
+  SimulatedDataNode(Scheduler& scheduler, Network& network, std::size_t index,
+                    log::LogClientOptions options, double max_clock_rate_error);
+  ~SimulatedDataNode();
+
+  std::size_t get_index() const { return index_; }
+  const std::string& get_name() const { return options_.node_name; }
+  const std::string& get_site() const { return options_.site; }
+  Clock& get_clock() { return clock_; }
+  bool is_running() const { return process_ != nullptr; }
+
+  // These require a running node. Application code runs only in actions of the worker.
+  Thread& get_worker() const;
+  log::LogClient& get_log_client() const;
+  NodeApplication& get_application() const;
+
+  // start() does nothing on a running node, and the others nothing on a stopped one.
+  void start(Application& application);
+  void kill();
+  void lose_power();
+  void pause_for(Duration duration);
+  // A long command: the lease keeper goes on.
+  void stall_worker_for(Duration duration);
+  void reset_random_connection();
+
+ private:
+  struct Process;
+
+  Scheduler& scheduler_;
+  Network& network_;
+  const std::size_t index_;
+  const log::LogClientOptions options_;
+  Clock clock_;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace keelkv::simulation

@@ -1,0 +1,186 @@
+#include "simulation/simulated_log_node.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr std::uint64_t kUnlimitedDiskBytes = 1024 * kGiB;
+
+// Small enough for every run to wrap the journal, evict from the cache and fill segments.
+log::StorageOptions make_storage_options(const std::string& owner, std::uint64_t seed) {
+  return {.owner = owner,
+          .seed = seed,
+          .journal_bytes = 256 * kKiB,
+          .tail_cache_bytes = 16 * kKiB,
+          .segment_bytes = 16 * kKiB,
+          .chunk_bytes = 4 * kKiB};
+}
+
+}  // namespace
+
+struct SimulatedLogNode::Process {
+  Process(Scheduler& scheduler, Network& network, const Clock& clock, const log::NodeAddress& node)
+      : thread(scheduler, clock),
+        disk_thread(scheduler, clock),
+        environment(network, thread, node) {}
+
+  Thread thread;
+  Thread disk_thread;
+  SimulatedEnvironment environment;
+  std::unique_ptr<log::DiskStorage> storage;
+  log::SimulatedDiskExecutor executor;
+  std::unique_ptr<log::LogService> service;
+  std::array<Duration, log::kDiskQueueCount> queue_end_times{};
+};
+
+SimulatedLogNode::SimulatedLogNode(Scheduler& scheduler, Network& network, log::NodeAddress address,
+                                   log::LogServiceOptions service_options,
+                                   double max_clock_rate_error)
+    : scheduler_(scheduler),
+      network_(network),
+      address_(std::move(address)),
+      service_options_(std::move(service_options)),
+      max_clock_rate_error_(max_clock_rate_error),
+      clock_(std::in_place, scheduler, max_clock_rate_error),
+      disk_(scheduler.draw_integer()),
+      proof_(std::in_place) {}
+
+SimulatedLogNode::~SimulatedLogNode() = default;
+
+void SimulatedLogNode::start() {
+  if (is_running()) return;
+  disk_.clear_failure();
+  process_ = std::make_unique<Process>(scheduler_, network_, *clock_, address_);
+  Process& process = *process_;
+  process.executor.set_submit_observer([this](log::DiskQueue queue) { schedule_disk_job(queue); });
+
+  log::StorageOptions options = make_storage_options(address_.name, scheduler_.draw_integer());
+  options.handle_sync = [&process] { process.environment.request_poll(); };
+  options.handle_failure = [this, &process](const Error&) {
+    process.disk_thread.schedule({}, [this] { loses_power_on_failure_ ? lose_power() : kill(); });
+  };
+  auto storage = log::DiskStorage::open(disk_, process.executor, *proof_, std::move(options));
+  if (!storage) {
+    if (storage.error().code != ErrorCode::kNoSpace) {
+      scheduler_.report_violation("{} cannot start: {}", address_.name, storage.error().message);
+    }
+    return process_.reset();
+  }
+  process.storage = *std::move(storage);
+  scheduler_.trace("{} starts: {}, incarnation {:x}", address_.name,
+                   log::get_start_kind_name(process.storage->get_start_kind()),
+                   process.storage->get_incarnation() & 0xFFFF);
+  auto service = log::LogService::create(service_options_, *process.storage, process.environment);
+  if (!service) {
+    scheduler_.report_violation("{} cannot start: {}", address_.name, service.error().message);
+    return process_.reset();
+  }
+  process.service = *std::move(service);
+  ++start_count_;
+  process.environment.set_endpoint(*process.service, [&process] { process.storage->flush(); });
+  process.environment.start_listening();
+  process.thread.schedule_periodically(log::DiskStorage::kTickInterval,
+                                       [&process] { process.storage->tick(); });
+}
+
+void SimulatedLogNode::kill() {
+  if (is_running()) scheduler_.trace("{} stops", address_.name);
+  process_.reset();
+}
+
+void SimulatedLogNode::pause_for(Duration duration) {
+  if (is_running()) process_->thread.pause_for(duration);
+}
+
+void SimulatedLogNode::reset_random_connection() {
+  if (is_running()) process_->environment.reset_random_connection();
+}
+
+void SimulatedLogNode::lose_power() {
+  if (is_running()) process_->environment.go_silent();
+  kill();
+  disk_.lose_power();
+  proof_.emplace();
+  clock_.emplace(scheduler_, max_clock_rate_error_);
+}
+
+void SimulatedLogNode::fail_during_disk_write(bool loses_power) {
+  loses_power_on_failure_ = loses_power;
+  disk_.fail_after(1 + scheduler_.draw_index(8));
+}
+
+void SimulatedLogNode::stall_disk_for(Duration duration) {
+  disk_stall_end_ = std::max(disk_stall_end_, scheduler_.get_time() + duration);
+}
+
+void SimulatedLogNode::limit_disk(std::optional<std::uint64_t> free_bytes) {
+  disk_.set_capacity(free_bytes ? disk_.get_used_bytes() + *free_bytes : kUnlimitedDiskBytes);
+}
+
+void SimulatedLogNode::wipe_disk() {
+  restore_disk(log::SimulatedFileSystem(scheduler_.draw_integer()));
+}
+
+void SimulatedLogNode::restore_disk(const log::SimulatedFileSystem& image) {
+  kill();
+  disk_ = image;
+  limit_disk(std::nullopt);
+}
+
+log::LogService* SimulatedLogNode::get_service() const {
+  return is_running() ? process_->service.get() : nullptr;
+}
+
+log::DiskLog* SimulatedLogNode::find_log(ShardId shard_id) const {
+  return is_running() ? process_->storage->find_log(shard_id) : nullptr;
+}
+
+bool SimulatedLogNode::is_synced() const {
+  return is_running() && get_synced_sequence() == get_write_sequence();
+}
+
+std::uint64_t SimulatedLogNode::get_write_sequence() const {
+  return process_->storage->get_write_sequence();
+}
+
+std::uint64_t SimulatedLogNode::get_synced_sequence() const {
+  return process_->storage->get_synced_sequence();
+}
+
+bool SimulatedLogNode::store_snapshot(ShardId shard_id, log::Position position) {
+  log::DiskLog* log = find_log(shard_id);
+  if (log == nullptr || process_->thread.is_paused() ||
+      position.lsn <= log->get_snapshot_position().lsn ||
+      !log->store_snapshot({.file_id = scheduler_.draw_integer() | 1, .position = position})) {
+    return false;
+  }
+  process_->service->handle_snapshot_stored(shard_id);
+  return true;
+}
+
+bool SimulatedLogNode::trim_to_snapshot(ShardId shard_id) {
+  log::DiskLog* log = find_log(shard_id);
+  if (log == nullptr || process_->thread.is_paused() ||
+      log->get_snapshot_position().lsn <= log->get_start().lsn || !log->trim_to_snapshot()) {
+    return false;
+  }
+  scheduler_.trace("{} trims shard {} to lsn {}", address_.name, shard_id, log->get_start().lsn);
+  process_->service->handle_snapshot_stored(shard_id);
+  return true;
+}
+
+// A job takes effect at the end of its duration, so a crash before that loses it.
+void SimulatedLogNode::schedule_disk_job(log::DiskQueue queue) {
+  Process& process = *process_;
+  Duration& end_time = process.queue_end_times[static_cast<std::size_t>(queue)];
+  end_time = std::max({end_time, scheduler_.get_time(), disk_stall_end_}) +
+             scheduler_.draw_duration(max_sync_duration / 4, max_sync_duration);
+  process.disk_thread.schedule(end_time - scheduler_.get_time(), [&process, queue] {
+    process.thread.schedule(10us,
+                            [&process, completion = process.executor.run_job(queue)]() mutable {
+                              completion();
+                              process.environment.request_poll();
+                            });
+  });
+}
+
+}  // namespace keelkv::simulation

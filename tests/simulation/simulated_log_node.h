@@ -1,0 +1,76 @@
+// A log node's machine: the production LogService and DiskStorage over a simulated disk.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "log/protocol/log_service.h"
+#include "log/storage/disk_storage.h"
+#include "simulation/network.h"
+#include "support/simulated_disk.h"
+
+namespace keelkv::simulation {
+
+class SimulatedLogNode {
+ public:
+  SimulatedLogNode(Scheduler& scheduler, Network& network, log::NodeAddress address,
+                   log::LogServiceOptions service_options, double max_clock_rate_error);
+  ~SimulatedLogNode();
+
+  const log::NodeAddress& get_address() const { return address_; }
+  bool is_running() const { return process_ != nullptr; }
+
+  // start() does nothing on a running node, and the others nothing on a stopped one.
+  void start();
+  void kill();
+  void pause_for(Duration duration);
+  void reset_random_connection();
+
+  // Stops the node and loses its unsynced writes, its restart proof and its clock.
+  void lose_power();
+  // Fails the disk in the middle of a later job, which stops the node as kill() or lose_power().
+  void fail_during_disk_write(bool loses_power);
+  void stall_disk_for(Duration duration);
+  // Lets the disk hold only `free_bytes` more, or any amount.
+  void limit_disk(std::optional<std::uint64_t> free_bytes);
+  Duration max_sync_duration = 300us;
+
+  // Each of these stops the node first.
+  void wipe_disk();
+  void restore_disk(const log::SimulatedFileSystem& image);
+  log::SimulatedFileSystem copy_disk() const { return disk_; }
+
+  // Null while the node is stopped.
+  log::LogService* get_service() const;
+  log::DiskLog* find_log(ShardId shard_id) const;
+  // True if the node is running and has synced all its mutations.
+  bool is_synced() const;
+  // Of the write sequence; only comparable while get_start_count() stays the same.
+  std::uint64_t get_write_sequence() const;
+  std::uint64_t get_synced_sequence() const;
+  std::uint64_t get_start_count() const { return start_count_; }
+
+  // Each returns whether the node has that log and has done it.
+  bool store_snapshot(ShardId shard_id, log::Position position);
+  bool trim_to_snapshot(ShardId shard_id);
+
+ private:
+  struct Process;
+
+  void schedule_disk_job(log::DiskQueue queue);
+
+  Scheduler& scheduler_;
+  Network& network_;
+  const log::NodeAddress address_;
+  const log::LogServiceOptions service_options_;
+  const double max_clock_rate_error_;
+  std::optional<Clock> clock_;
+  log::SimulatedFileSystem disk_;
+  std::optional<log::RestartProof> proof_;
+  std::uint64_t start_count_ = 0;
+  Duration disk_stall_end_{};
+  bool loses_power_on_failure_ = false;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace keelkv::simulation
