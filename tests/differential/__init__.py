@@ -1,0 +1,1 @@
+"""Sends the same random commands to KeelKV and to Valkey, and compares the replies."""
