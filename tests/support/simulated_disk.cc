@@ -50,7 +50,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     return {};
   }
 
-  Status start_writeback() override { return disk_.check_available(); }
+  Status write_back(bool /*should_wait*/) override { return disk_.check_available(); }
 
   Result<std::uint64_t> get_size() override {
     KEELKV_RETURN_IF_ERROR(disk_.check_available());

@@ -32,8 +32,9 @@ class File {
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status sync() = 0;
 
-  // Starts writing buffered data to the disk, so that a later sync() has little to do.
-  virtual Status start_writeback() = 0;
+  // Sends buffered data to the disk, so that a later sync() has little to do. Makes nothing
+  // durable.
+  virtual Status write_back(bool should_wait) = 0;
 
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Status truncate(std::uint64_t size) = 0;

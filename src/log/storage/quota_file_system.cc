@@ -57,7 +57,7 @@ class QuotaFile final : public File {
   }
 
   Status sync() override { return file_->sync(); }
-  Status start_writeback() override { return file_->start_writeback(); }
+  Status write_back(bool should_wait) override { return file_->write_back(should_wait); }
   Result<std::uint64_t> get_size() override { return file_->get_size(); }
 
   Status truncate(std::uint64_t size) override {

@@ -8,7 +8,7 @@ namespace keelkv::log {
 namespace {
 
 // Segments are written in small, steady steps, so that a checkpoint has little left to sync.
-constexpr std::uint64_t kWritebackIntervalBytes = 4 * kMiB;
+constexpr std::uint64_t kWritebackIntervalBytes = 256 * kKiB;
 
 // Moves the entries of a quiet node into segments, where they are scrubbed.
 constexpr std::uint64_t kMaxTicksBetweenCheckpoints = 300;

@@ -10,6 +10,10 @@ constexpr const char* kReserveName = "reserve";
 // Freeing many extents at once stalls the journal's syncs.
 constexpr std::uint64_t kMaxDeletedBytesPerJob = 128 * kMiB;
 
+// Up to this backlog, one chunk at a time is in the disk's queue, and a journal write waits for no
+// more than that. Above it, throughput comes first. See journal/log-storage.md.
+constexpr std::uint64_t kMaxPacedBacklogBytes = 16 * kMiB;
+
 bool is_disk_full(const Status& status) {
   return !status && status.error().code == ErrorCode::kNoSpace;
 }
@@ -39,8 +43,9 @@ Status WritebackWorker::write_job(const WritebackJob& job) {
 }
 
 Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) {
-  for (std::size_t index = 0; index < writes.size(); ++index) {
-    const SegmentWrite& write = writes[index];
+  std::uint64_t remaining_bytes = 0;
+  for (const SegmentWrite& write : writes) remaining_bytes += write.bytes.size();
+  for (const SegmentWrite& write : writes) {
     auto file = unsynced_files_.find(write.file_name);
     if (file == unsynced_files_.end()) {
       KEELKV_ASSIGN_OR_RETURN(auto opened,
@@ -48,9 +53,9 @@ Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) 
       file = unsynced_files_.emplace(write.file_name, std::move(opened)).first;
     }
     KEELKV_RETURN_IF_ERROR(file->second->write(write.file_offset, write.bytes));
-    if (index + 1 == writes.size() || writes[index + 1].file_name != write.file_name) {
-      KEELKV_RETURN_IF_ERROR(make_fatal(file->second->start_writeback()));
-    }
+    const bool should_wait = remaining_bytes <= kMaxPacedBacklogBytes;
+    KEELKV_RETURN_IF_ERROR(make_fatal(file->second->write_back(should_wait)));
+    remaining_bytes -= write.bytes.size();
   }
   return {};
 }
