@@ -1,44 +1,12 @@
 #include "store/effects.h"
 
 #include <array>
-#include <limits>
 
 namespace keelkv::store {
 namespace {
 
-template <typename Integer>
-Integer read_integer(ByteReader& reader, std::uint64_t maximum) {
-  const std::uint64_t value = reader.read_varint();
-  if (value <= maximum) return static_cast<Integer>(value);
-  reader.mark_failed();
-  return {};
-}
-
-void read_field(ByteReader& reader, std::string_view& field) { field = reader.read_string(); }
-void read_field(ByteReader& reader, std::uint64_t& field) { field = reader.read_varint(); }
-
-void read_field(ByteReader& reader, UnixMilliseconds& field) {
-  field = read_integer<UnixMilliseconds>(reader, std::numeric_limits<UnixMilliseconds>::max());
-}
-
-void read_field(ByteReader& reader, TableId& field) {
-  field = read_integer<TableId>(reader, kTableCount - 1);
-}
-
-void read_field(ByteReader& reader, ValueType& field) {
-  field = read_integer<ValueType>(reader, static_cast<std::uint64_t>(ValueType::kStream));
-}
-
-void read_field(ByteReader& reader, double& field) {
-  const std::uint64_t head = reader.read_varint();
-  field = head == 1 ? reader.read_fixed<double>() : static_cast<double>(decode_zigzag(head >> 1));
-  if (std::isnan(field)) reader.mark_failed();
-}
-
-template <typename AnyEffect>
-void read_fields(ByteReader& reader, AnyEffect& effect) {
-  boost::pfr::for_each_field(effect, [&](auto& field) { read_field(reader, field); });
-}
+using effect_detail::read_field;
+using effect_detail::read_fields;
 
 using Decoder = void (*)(ByteReader&, Effect&);
 
@@ -84,15 +52,6 @@ bool EffectReader::read_next(KeyedEffect& result) {
     reader_.mark_failed();
   }
   return !reader_.has_failed();
-}
-
-std::optional<effect::SetScore> EffectReader::read_score_of_same_key() {
-  constexpr auto kHead = static_cast<char>(Effect(effect::SetScore{}).index() << 2);
-  if (!reader_.get_remaining().starts_with(kHead)) return std::nullopt;
-  reader_.read_byte();
-  effect::SetScore result;
-  read_fields(reader_, result);
-  return reader_.has_failed() ? std::nullopt : std::optional(result);
 }
 
 Status EffectReader::get_status() const {

@@ -5,6 +5,7 @@
 #include <boost/pfr/core.hpp>
 #include <cmath>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -114,6 +115,12 @@ using Effect =
 // The low two bits of an effect's first byte.
 enum class KeyForm : std::uint8_t { kPrevious, kClient, kHidden, kNone };
 
+template <typename AnyEffect>
+constexpr char make_effect_head(KeyForm form) {
+  constexpr std::size_t kOpcode = Effect(AnyEffect{}).index();
+  return static_cast<char>(kOpcode << 2 | static_cast<std::size_t>(form));
+}
+
 // Appends effects to a buffer. A key is written only if it differs from the previous effect's.
 class EffectWriter {
  public:
@@ -189,13 +196,12 @@ class EffectWriter {
 
   template <typename AnyEffect>
   AnyEffect append(KeyForm form, TableId table, std::string_view name, AnyEffect effect) {
-    constexpr std::size_t kOpcode = Effect(AnyEffect{}).index();
     const std::size_t size = buffer_.size();
     std::size_t bound = 1 + get_size_bound(table) + get_size_bound(name);
     boost::pfr::for_each_field(effect, [&](const auto& field) { bound += get_size_bound(field); });
     buffer_.resize_and_overwrite(size + bound, [&](char* buffer, std::size_t) {
       char* output = buffer + size;
-      *output++ = static_cast<char>(kOpcode << 2 | static_cast<std::size_t>(form));
+      *output++ = make_effect_head<AnyEffect>(form);
       if (form == KeyForm::kHidden) output = store_field(output, table);
       if (form == KeyForm::kHidden || form == KeyForm::kClient) {
         output = store_field(output, name);
@@ -217,6 +223,46 @@ class EffectWriter {
   bool has_key_ = false;
 };
 
+namespace effect_detail {
+
+template <typename Integer>
+Integer read_integer(ByteReader& reader, std::uint64_t maximum) {
+  const std::uint64_t value = reader.read_varint();
+  if (value <= maximum) return static_cast<Integer>(value);
+  reader.mark_failed();
+  return {};
+}
+
+inline void read_field(ByteReader& reader, std::string_view& field) {
+  field = reader.read_string();
+}
+inline void read_field(ByteReader& reader, std::uint64_t& field) { field = reader.read_varint(); }
+
+inline void read_field(ByteReader& reader, UnixMilliseconds& field) {
+  field = read_integer<UnixMilliseconds>(reader, std::numeric_limits<UnixMilliseconds>::max());
+}
+
+inline void read_field(ByteReader& reader, TableId& field) {
+  field = read_integer<TableId>(reader, kTableCount - 1);
+}
+
+inline void read_field(ByteReader& reader, ValueType& field) {
+  field = read_integer<ValueType>(reader, static_cast<std::uint64_t>(ValueType::kStream));
+}
+
+inline void read_field(ByteReader& reader, double& field) {
+  const std::uint64_t head = reader.read_varint();
+  field = head == 1 ? reader.read_fixed<double>() : static_cast<double>(decode_zigzag(head >> 1));
+  if (std::isnan(field)) reader.mark_failed();
+}
+
+template <typename AnyEffect>
+void read_fields(ByteReader& reader, AnyEffect& effect) {
+  boost::pfr::for_each_field(effect, [&](auto& field) { read_field(reader, field); });
+}
+
+}  // namespace effect_detail
+
 struct KeyedEffect {
   KeyForm form = KeyForm::kNone;
   // Set for kClient and kHidden, and unchanged for kPrevious.
@@ -232,8 +278,17 @@ class EffectReader {
 
   // Returns false at the end or after malformed input.
   bool read_next(KeyedEffect& result);
-  // Consumes the next effect only if it is a SetScore of the previous effect's key.
-  std::optional<effect::SetScore> read_score_of_same_key();
+
+  // Consumes the next effect only if it is an AnyEffect with key form `kForm`. Faster.
+  template <typename AnyEffect, KeyForm kForm>
+  bool read_next_if(AnyEffect& result) {
+    static_assert(kForm == KeyForm::kPrevious || kForm == KeyForm::kNone);
+    if (!reader_.get_remaining().starts_with(make_effect_head<AnyEffect>(kForm))) return false;
+    reader_.read_byte();
+    effect_detail::read_fields(reader_, result);
+    return !reader_.has_failed();
+  }
+
   Status get_status() const;
 
  private:

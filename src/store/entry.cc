@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "store/types/memory.h"
 #include "store/value.h"
 
 namespace keelkv::store {
@@ -11,8 +10,8 @@ Entry* Entry::allocate(std::uint8_t flags, std::string_view name, UnixMillisecon
                        std::size_t payload_bytes, char*& payload) {
   if (deadline != kNoDeadline) flags |= kDeadlineFlag;
   const std::size_t header_bytes = 1 + (flags & kDeadlineFlag);
-  char* bytes =
-      allocate_bytes(header_bytes + get_varint_size(name.size()) + name.size() + payload_bytes);
+  char* bytes = std::allocator<char>().allocate(header_bytes + get_varint_size(name.size()) +
+                                                name.size() + payload_bytes);
   bytes[0] = static_cast<char>(flags);
   if (deadline != kNoDeadline) store_unaligned(bytes + 1, deadline);
   payload = std::copy(name.begin(), name.end(), store_varint(bytes + header_bytes, name.size()));
@@ -36,8 +35,6 @@ Entry* Entry::create_reference(std::string_view name, Value& value, UnixMillisec
   value.add_reference();
   return entry;
 }
-
-void Entry::destroy(Entry* entry) { std::free(entry); }
 
 std::string_view Entry::get_referenced_string() const { return get_value()->get_string(); }
 

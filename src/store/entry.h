@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -30,7 +31,10 @@ class Entry {
   // Adds a reference to `value`.
   static Entry* create_reference(std::string_view name, Value& value, UnixMilliseconds deadline);
   // Frees `entry`. The caller releases the reference to get_value().
-  static void destroy(Entry* entry);
+  // Passing the size spares the allocator a lookup that usually misses the cache.
+  static void destroy(Entry* entry) {
+    std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), entry->get_size_bytes());
+  }
 
   Entry() = delete;
   Entry(const Entry&) = delete;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMinCellCount = 8;
 constexpr std::size_t kSplitSize = 1024;
+// find_first() reads three cells beyond a home.
+constexpr std::size_t kMinTailCellCount = 3;
 constexpr std::size_t kMaxTailCellCount = 16;
 
 // A segment grows above a load of 13/16, by one allocator size class (14% to 25%).
@@ -19,7 +21,7 @@ bool is_overloaded(std::size_t size, std::size_t home_count) { return size * 16 
 
 // The cells after the homes take the overflow of the last probe sequence.
 std::size_t get_home_count(std::size_t cell_count) {
-  return cell_count - std::min(cell_count / 8, kMaxTailCellCount);
+  return cell_count - std::clamp(cell_count / 32, kMinTailCellCount, kMaxTailCellCount);
 }
 
 // Rounds up to a size class: there are four for each power of two.

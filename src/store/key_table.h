@@ -121,7 +121,7 @@ class KeyTable {
   static constexpr Cell kEmptyCell = ~Cell{0};
 
   // Shared by all segments that have no allocation. Never written.
-  static inline Cell empty_cells_[1] = {kEmptyCell};
+  static inline Cell empty_cells_[4] = {kEmptyCell, kEmptyCell, kEmptyCell, kEmptyCell};
 
   // A segment with a shorter prefix than the directory's has several equal directory entries, of
   // which only the first has a current `size` and `earliest_deadline`.
@@ -140,8 +140,12 @@ class KeyTable {
 
     // Returns the first cell from the home of `tag` that is empty or has at least that tag.
     Cell* find_first(std::uint64_t tag) const {
+      const Cell bound = tag << kTagShift;
       Cell* cell = cells + get_home(tag);
-      while (*cell < (tag << kTagShift)) ++cell;
+      // The smaller cells come first, so counting them avoids an unpredictable branch.
+      cell +=
+          int{cell[0] < bound} + int{cell[1] < bound} + int{cell[2] < bound} + int{cell[3] < bound};
+      while (*cell < bound) ++cell;
       return cell;
     }
   };

@@ -167,9 +167,9 @@ bool Transaction::load_scores(Key& key, EffectReader& reader) {
   std::size_t count = 0;
   do {
     for (count = 0; count < batch.size(); ++count) {
-      const std::optional<effect::SetScore> next = reader.read_score_of_same_key();
-      if (!next) break;
-      batch[count] = {next->score + 0.0, next->member};
+      effect::SetScore next;
+      if (!reader.read_next_if<effect::SetScore, KeyForm::kPrevious>(next)) break;
+      batch[count] = {next.score + 0.0, next.member};
     }
     const std::span<const ScoredMember> members(batch.data(), count);
     if (state_.change_value(key.location_, *key.entry_, members, nullptr).existed) return false;

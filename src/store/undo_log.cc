@@ -13,16 +13,6 @@ constexpr std::size_t kBucketsPerRecord = 2;
 
 UndoLog::UndoLog() { resize(kInitialCapacity); }
 
-std::uint64_t UndoLog::get_inverse_begin(const UndoRecord& record) const {
-  if (&record == &get_oldest()) return oldest_inverse_offset_;
-  return get(&record - ring_.data() - 1).inverse_end;
-}
-
-std::string_view UndoLog::get_inverse(const UndoRecord& record) const {
-  const std::uint64_t begin = get_inverse_begin(record);
-  return inverses_.get_bytes().substr(begin - buffer_offset_, record.inverse_end - begin);
-}
-
 // Makes the record the head of its chain, and unlinks the previous record of the same key.
 void UndoLog::link(std::uint64_t sequence) {
   UndoRecord& record = get(sequence);

@@ -76,7 +76,10 @@ class UndoLog {
 
   // What is written here before push() becomes the inverse of the pushed record.
   EffectWriter& get_inverse_writer() { return inverses_; }
-  std::string_view get_inverse(const UndoRecord& record) const;
+  std::string_view get_inverse(const UndoRecord& record) const {
+    const std::uint64_t begin = get_inverse_begin(record);
+    return {inverses_.get_bytes().data() + (begin - buffer_offset_), record.inverse_end - begin};
+  }
 
   void push(const UndoRecord& record);
   void pop_oldest();
@@ -89,7 +92,10 @@ class UndoLog {
  private:
   const UndoRecord& get(std::uint64_t sequence) const { return ring_[sequence & ring_mask_]; }
   UndoRecord& get(std::uint64_t sequence) { return ring_[sequence & ring_mask_]; }
-  std::uint64_t get_inverse_begin(const UndoRecord& record) const;
+  std::uint64_t get_inverse_begin(const UndoRecord& record) const {
+    return &record == &get_oldest() ? oldest_inverse_offset_
+                                    : get(&record - ring_.data() - 1).inverse_end;
+  }
   void link(std::uint64_t sequence);
   void resize(std::size_t capacity);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/overloaded.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
 
@@ -16,12 +17,15 @@ namespace {
 constexpr std::size_t kMaxUndoRecordCount = 1024;
 constexpr std::size_t kMaxInverseBytes = 64 * kKiB;
 
-template <typename Visitor>
+// Visits the inverses of state.value_changes, each of which is an Update or a Removal.
+template <typename Update, typename Removal, typename Visitor>
 void visit_inverses(const DatabaseState& state, Visitor visit) {
-  KeyedEffect next;
   for (const UndoRecord* record : state.value_changes) {
     EffectReader reader(state.undo_log.get_inverse(*record));
-    while (reader.read_next(next)) visit(*record, next.effect);
+    for (Update update; reader.read_next_if<Update, KeyForm::kNone>(update);)
+      visit(*record, update);
+    if (Removal removal; reader.read_next_if<Removal, KeyForm::kNone>(removal))
+      visit(*record, removal);
   }
 }
 
@@ -30,58 +34,90 @@ const FieldChange* find_change(std::span<const FieldChange> changes, std::string
   return change != changes.end() && change->field == field ? &*change : nullptr;
 }
 
-// Returns how many more committed members than current members satisfy `predicate`. The
-// intermediate scores of a member cancel out.
+// Returns how many more committed members than current members have a score that satisfies
+// `predicate`, which is false for NaN. The intermediate scores of a member cancel out.
 template <typename Predicate>
 std::ptrdiff_t count_difference(std::span<const ScoreChange> changes, Predicate predicate) {
   std::ptrdiff_t difference = 0;
   for (const ScoreChange& change : changes) {
-    if (change.old_score && predicate(ScoredMember{*change.old_score, change.member})) ++difference;
-    if (change.new_score && predicate(ScoredMember{*change.new_score, change.member})) --difference;
+    difference +=
+        int{predicate(change.old_score, change)} - int{predicate(change.new_score, change)};
   }
   return difference;
 }
 
-// Returns the committed members with ranks in [first_rank, first_rank + count). A change moves a
-// rank by at most one, so they lie within a slightly wider window of the current ranks.
-std::vector<ScoredMember> collect_committed_ranks(const SortedSet& current,
-                                                  std::span<const ScoreChange> changes,
-                                                  std::size_t first_rank, std::size_t count) {
-  const std::size_t window_first = first_rank - std::min(first_rank, changes.size());
-  const std::size_t window_end = std::min(first_rank + count + changes.size(), current.size());
-  std::vector<ScoredMember> window;
-  window.reserve(window_end - window_first + changes.size());
-  current.visit_forward(window_first, [&](const ScoredMember& scored) {
-    window.push_back(scored);
-    return window_first + window.size() < window_end;
+// Returns the committed rank of `key` minus its current rank.
+std::ptrdiff_t get_rank_difference(std::span<const ScoreChange> changes, const ScoredMember& key) {
+  return count_difference(changes, [&](double score, const ScoreChange& change) {
+    if (score == key.score) [[unlikely]] {
+      return change.member < key.member;
+    }
+    return score < key.score;
   });
-  const auto is_before = [&](const ScoredMember& scored) {
-    return window_first > 0 && scored < window.front();
-  };
-  const auto add_if_inside = [&](std::vector<ScoredMember>& list, const ScoredMember& scored) {
-    const bool is_after = window_end < current.size() && scored > window.back();
-    if (!is_after && !is_before(scored)) list.push_back(scored);
+}
+
+// A run of committed members.
+struct Window {
+  std::size_t first_rank = 0;
+  std::vector<ScoredMember> members;
+};
+
+// Returns the committed members that order within the current ranks [first_rank, end_rank). A
+// window that reaches an end of the current set is open at that end.
+Window read_committed_window(const SortedSet& current, std::span<const ScoreChange> changes,
+                             std::ptrdiff_t first_rank, std::ptrdiff_t end_rank) {
+  const std::ptrdiff_t size = std::ssize(current);
+  first_rank = std::max<std::ptrdiff_t>(std::min(first_rank, size - 1), 0);
+  end_rank = std::min(std::max(end_rank, first_rank + 1), size);
+  Window window{.first_rank = static_cast<std::size_t>(first_rank)};
+  std::vector<ScoredMember>& members = window.members;
+  members.reserve(end_rank - first_rank);
+  current.visit_forward(first_rank, [&](const ScoredMember& scored) {
+    members.push_back(scored);
+    return first_rank + std::ssize(members) < end_rank;
+  });
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  const ScoredMember lowest = first_rank > 0 ? members.front() : ScoredMember{-kInfinity, {}};
+  const ScoredMember highest = end_rank < size ? members.back() : ScoredMember{kInfinity, {}};
+  const auto is_inside = [&](const ScoredMember& scored) {
+    if (!((scored.score >= lowest.score) & (scored.score <= highest.score))) return false;
+    return scored >= lowest && (end_rank == size || scored <= highest);
   };
   std::vector<ScoredMember> restored;
   std::vector<ScoredMember> withdrawn;
-  for (const ScoreChange& change : changes) {
-    if (change.old_score) add_if_inside(restored, {*change.old_score, change.member});
-    if (change.new_score) add_if_inside(withdrawn, {*change.new_score, change.member});
+  for (const auto& [member, old_score, new_score] : changes) {
+    if (is_inside({old_score, member})) restored.push_back({old_score, member});
+    if (is_inside({new_score, member})) withdrawn.push_back({new_score, member});
   }
-  const std::size_t skipped_count =
-      first_rank - window_first - count_difference(changes, is_before);
+  window.first_rank += get_rank_difference(changes, lowest);
+  if (restored.empty() && withdrawn.empty()) return window;
+
   std::sort(restored.begin(), restored.end());
   std::sort(withdrawn.begin(), withdrawn.end());
-  const auto middle = window.insert(window.end(), restored.begin(), restored.end());
-  std::inplace_merge(window.begin(), middle, window.end());
+  std::vector<ScoredMember> merged;
+  std::merge(members.begin(), members.end(), restored.begin(), restored.end(),
+             std::back_inserter(merged));
+  members.clear();
+  std::set_difference(merged.begin(), merged.end(), withdrawn.begin(), withdrawn.end(),
+                      std::back_inserter(members));
+  return window;
+}
 
-  std::vector<ScoredMember> committed;
-  committed.reserve(window.size());
-  std::set_difference(window.begin(), window.end(), withdrawn.begin(), withdrawn.end(),
-                      std::back_inserter(committed));
-  committed.erase(committed.begin(), committed.begin() + skipped_count);
-  committed.resize(count);
-  return committed;
+// Returns a window that contains the committed ranks [first_rank, first_rank + count). A change
+// moves a rank by at most one, which bounds the window. Usually a much narrower one suffices.
+Window find_committed_window(const SortedSet& current, std::span<const ScoreChange> changes,
+                             std::ptrdiff_t first_rank, std::ptrdiff_t count) {
+  constexpr std::ptrdiff_t kNarrowMargin = 4;
+  const std::ptrdiff_t margin = std::ssize(changes);
+  if (margin > kNarrowMargin && first_rank < std::ssize(current)) {
+    const std::ptrdiff_t estimate =
+        first_rank - get_rank_difference(changes, current.get_at_rank(first_rank));
+    Window window = read_committed_window(current, changes, estimate - kNarrowMargin,
+                                          estimate + count + kNarrowMargin);
+    const auto offset = first_rank - static_cast<std::ptrdiff_t>(window.first_rank);
+    if (offset >= 0 && offset + count <= std::ssize(window.members)) return window;
+  }
+  return read_committed_window(current, changes, first_rank - margin, first_rank + count + margin);
 }
 
 }  // namespace
@@ -133,14 +169,15 @@ bool Transaction::collect_field_changes(const Entry& entry) {
   std::vector<FieldChange>& changes = state_.field_changes;
   changes.clear();
   bool may_have_expired = get_earliest_field_deadline(entry) < options_.now_ms;
-  visit_inverses(state_, [&](const UndoRecord&, const Effect& inverse) {
-    if (const auto* old = std::get_if<effect::SetField>(&inverse)) {
-      changes.push_back({old->field, old->value});
-      may_have_expired |= old->deadline != kNoDeadline && old->deadline < options_.now_ms;
-    } else {
-      changes.push_back({std::get<effect::DeleteField>(inverse).field, std::nullopt});
-    }
-  });
+  visit_inverses<effect::SetField, effect::DeleteField>(
+      state_, Overloaded{[&](const UndoRecord&, const effect::SetField& old) {
+                           changes.push_back({old.field, old.value});
+                           may_have_expired |=
+                               old.deadline != kNoDeadline && old.deadline < options_.now_ms;
+                         },
+                         [&](const UndoRecord&, const effect::DeleteField& added) {
+                           changes.push_back({added.field, std::nullopt});
+                         }});
   // Inverses are stored in execution order, so the lowest address is the field's oldest change.
   std::ranges::sort(changes, {}, [](const FieldChange& change) {
     return std::pair(change.field, change.field.data());
@@ -198,15 +235,15 @@ SortedSetView Transaction::open_sorted_set(std::string_view name) {
   if (!view.has_changes_) return view;
   std::vector<ScoreChange>& changes = state_.score_changes;
   changes.clear();
-  visit_inverses(state_, [&](const UndoRecord& record, const Effect& inverse) {
-    std::optional<double> new_score;
-    if (!std::isnan(record.new_score)) new_score = record.new_score;
-    if (const auto* old = std::get_if<effect::SetScore>(&inverse)) {
-      changes.push_back({old->member, old->score, new_score});
-    } else {
-      changes.push_back({std::get<effect::RemoveScore>(inverse).member, std::nullopt, new_score});
-    }
-  });
+  visit_inverses<effect::SetScore, effect::RemoveScore>(
+      state_,
+      Overloaded{[&](const UndoRecord& record, const effect::SetScore& old) {
+                   changes.push_back({old.member, old.score, record.new_score});
+                 },
+                 [&](const UndoRecord& record, const effect::RemoveScore& added) {
+                   changes.push_back(
+                       {added.member, std::numeric_limits<double>::quiet_NaN(), record.new_score});
+                 }});
   view.changes_ = changes;
   return view;
 }
@@ -244,7 +281,9 @@ void HashView::visit_fields(Visitor visit) const {
 
 std::size_t SortedSetView::get_size() const {
   if (sorted_set_ == nullptr) return 0;
-  return sorted_set_->size() + count_difference(changes_, [](const ScoredMember&) { return true; });
+  return sorted_set_->size() + count_difference(changes_, [](double score, const ScoreChange&) {
+           return !std::isnan(score);
+         });
 }
 
 std::optional<double> SortedSetView::find_score(std::string_view member) const {
@@ -252,7 +291,8 @@ std::optional<double> SortedSetView::find_score(std::string_view member) const {
   const auto oldest =
       std::find_if(changes_.rbegin(), changes_.rend(),
                    [&](const ScoreChange& change) { return change.member == member; });
-  return oldest != changes_.rend() ? oldest->old_score : sorted_set_->find_score(member);
+  if (oldest == changes_.rend()) return sorted_set_->find_score(member);
+  return std::isnan(oldest->old_score) ? std::nullopt : std::optional(oldest->old_score);
 }
 
 std::optional<SortedSetView::RankedScore> SortedSetView::find_rank(std::string_view member) const {
@@ -267,16 +307,15 @@ std::optional<SortedSetView::RankedScore> SortedSetView::find_rank(std::string_v
   } else {
     return std::nullopt;
   }
-  const ScoredMember key{result.score, member};
-  result.rank += count_difference(changes_, [&](const ScoredMember& other) { return other < key; });
+  result.rank += get_rank_difference(changes_, {result.score, member});
   return result;
 }
 
 std::size_t SortedSetView::count_below_score(double score, bool is_inclusive) const {
   if (sorted_set_ == nullptr) return 0;
   return sorted_set_->count_below_score(score, is_inclusive) +
-         count_difference(changes_, [&](const ScoredMember& other) {
-           return is_inclusive ? other.score <= score : other.score < score;
+         count_difference(changes_, [&](double other, const ScoreChange&) {
+           return is_inclusive ? other <= score : other < score;
          });
 }
 
@@ -284,9 +323,12 @@ void SortedSetView::visit_ranks(std::size_t first_rank, std::size_t count, bool 
                                 Visitor visit) const {
   if (count == 0) return;
   if (!changes_.empty()) {
-    auto members = collect_committed_ranks(*sorted_set_, changes_, first_rank, count);
-    if (is_reversed) std::ranges::reverse(members);
-    for (const ScoredMember& scored : members) visit(scored.member, scored.score);
+    const Window window = find_committed_window(*sorted_set_, changes_, first_rank, count);
+    const auto members = std::span(window.members).subspan(first_rank - window.first_rank, count);
+    for (std::size_t index = 0; index < count; ++index) {
+      const ScoredMember& scored = members[is_reversed ? count - 1 - index : index];
+      visit(scored.member, scored.score);
+    }
     return;
   }
   std::size_t remaining_count = count;

@@ -61,11 +61,11 @@ class HashView : public ViewBase {
   std::span<const FieldChange> changes_;
 };
 
-// One uncommitted change of a sorted-set member. An absent score is an absent member.
+// One uncommitted change of a sorted-set member. NaN stands for an absent member.
 struct ScoreChange {
   std::string_view member;
-  std::optional<double> old_score;
-  std::optional<double> new_score;
+  double old_score = 0;
+  double new_score = 0;
 };
 
 class SortedSetView : public ViewBase {

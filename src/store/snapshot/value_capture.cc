@@ -10,6 +10,37 @@ namespace {
 constexpr std::size_t kStepElementCount = 1024;
 constexpr std::size_t kStepBytes = 256 * kKiB;
 
+// A container for a capture's own use. As a Value it is counted, and freed in steps, like any
+// other.
+class ScratchValue {
+ public:
+  ScratchValue(Allocator& allocator, ValueType type, std::size_t expected_size)
+      : allocator_(allocator),
+        value_(allocator.adopt(std::make_unique<Value>(type, expected_size))) {
+    value_.add_reference();
+  }
+  ScratchValue(const ScratchValue&) = delete;
+  ScratchValue& operator=(const ScratchValue&) = delete;
+  ~ScratchValue() { allocator_.release(value_); }
+
+  template <typename Container>
+  const Container& get() const {
+    return *value_.get_if<Container>();
+  }
+
+  template <typename AnyChange>
+  Value::Outcome apply(const AnyChange& change) {
+    const std::size_t old_bytes = value_.get_memory_bytes();
+    const Value::Outcome outcome = value_.apply(change, nullptr);
+    allocator_.count_resize(old_bytes, value_.get_memory_bytes());
+    return outcome;
+  }
+
+ private:
+  Allocator& allocator_;
+  Value& value_;
+};
+
 class CaptureBase : public ValueCapture {
  public:
   CaptureBase(const KeyLocation& location, Value& value, Allocator& allocator,
@@ -29,7 +60,6 @@ class CaptureBase : public ValueCapture {
   ~CaptureBase() override {
     value_.remove_capture();
     allocator_.release(value_);
-    if (changed_members_ != nullptr) allocator_.release(*changed_members_);
   }
 
   const Value& get_value() const final { return value_; }
@@ -40,21 +70,17 @@ class CaptureBase : public ValueCapture {
     output_.write(table_, name_, effect);
   }
 
+  Allocator& get_allocator() const { return allocator_; }
+
   // Returns whether this is the member's first change since the capture began.
   bool mark_changed(std::string_view member) {
-    if (changed_members_ == nullptr) {
-      // Reserving selects the hash table, because every scanned member is looked up.
-      changed_members_ = &allocator_.adopt(std::make_unique<Value>(ValueType::kSet, 1024));
-      changed_members_->add_reference();
-    }
-    const std::size_t old_bytes = changed_members_->get_memory_bytes();
-    const bool is_first = changed_members_->apply(effect::AddMember{member}, nullptr).is_changed;
-    allocator_.count_resize(old_bytes, changed_members_->get_memory_bytes());
-    return is_first;
+    // Reserving selects the hash table, because every scanned member is looked up.
+    if (!changed_members_) changed_members_.emplace(allocator_, ValueType::kSet, 1024);
+    return changed_members_->apply(effect::AddMember{member}).is_changed;
   }
 
   bool is_changed(std::string_view member) const {
-    return changed_members_ != nullptr && changed_members_->get_if<Set>()->contains(member);
+    return changed_members_ && changed_members_->get<Set>().contains(member);
   }
 
   // Returns how many elements of the average size fit in one step.
@@ -69,8 +95,7 @@ class CaptureBase : public ValueCapture {
   Value& value_;
   Allocator& allocator_;
   SectionBuilder& output_;
-  // A Value, so that it is counted and freed in steps like any other.
-  Value* changed_members_ = nullptr;
+  std::optional<ScratchValue> changed_members_;
 };
 
 class StringCapture final : public CaptureBase {
@@ -156,23 +181,39 @@ class TableCapture final : public CaptureBase {
   std::uint64_t cursor_ = 0;
 };
 
-// Scans in rank order, which loads fastest.
+// Writes in rank order, which loads several times faster. The original score of a changed member
+// therefore waits in `preserved_` until the scan reaches it.
 class SortedSetCapture final : public CaptureBase {
  public:
   using CaptureBase::CaptureBase;
 
   bool run_step() override {
+    const std::size_t step_count = get_step_count();
     const std::size_t first_rank =
         last_score_ ? get_set().count_before({*last_score_, last_member_}, true) : 0;
-    std::size_t remaining_count = get_step_count();
-    get_set().visit_forward(first_rank, [&](const ScoredMember& scored) {
-      if (!is_changed(scored.member)) write(effect::SetScore{scored.member, scored.score});
-      if (--remaining_count > 0) return true;
-      last_score_ = scored.score;
-      last_member_ = scored.member;
-      return false;
-    });
-    return remaining_count > 0;
+    const std::vector<ScoredMember> current = read_members(get_set(), first_rank, step_count);
+    const std::vector<ScoredMember> preserved =
+        read_members(preserved_.get<SortedSet>(), 0, step_count);
+    std::size_t current_count = 0;
+    std::size_t preserved_count = 0;
+    const ScoredMember* last = nullptr;
+    while (current_count < step_count && preserved_count < step_count) {
+      const bool has_current = current_count < current.size();
+      if (preserved_count < preserved.size() &&
+          (!has_current || preserved[preserved_count] <= current[current_count])) {
+        last = &preserved[preserved_count++];
+      } else if (has_current) {
+        last = &current[current_count++];
+        if (is_changed(last->member)) continue;
+      } else {
+        return true;
+      }
+      write(effect::SetScore{last->member, last->score});
+    }
+    last_score_ = last->score;
+    last_member_ = last->member;
+    if (preserved_count > 0) preserved_.apply(effect::RemoveRanks{0, preserved_count});
+    return false;
   }
 
   void before_change(const Effect& change) override {
@@ -184,7 +225,7 @@ class SortedSetCapture final : public CaptureBase {
       const auto& ranks = std::get<effect::RemoveRanks>(change);
       std::size_t remaining_count = ranks.count;
       get_set().visit_forward(ranks.first_rank, [&](const ScoredMember& scored) {
-        if (mark_changed(scored.member)) write_if_ahead(scored);
+        if (mark_changed(scored.member)) preserve_if_ahead(scored);
         return --remaining_count > 0;
       });
     }
@@ -196,15 +237,28 @@ class SortedSetCapture final : public CaptureBase {
   void preserve_member(std::string_view member) {
     if (!mark_changed(member)) return;
     if (const std::optional<double> score = get_set().find_score(member)) {
-      write_if_ahead({*score, member});
+      preserve_if_ahead({*score, member});
     }
   }
 
-  void write_if_ahead(const ScoredMember& scored) {
+  void preserve_if_ahead(const ScoredMember& scored) {
     if (!last_score_ || scored > ScoredMember{*last_score_, last_member_}) {
-      write(effect::SetScore{scored.member, scored.score});
+      preserved_.apply(effect::SetScore{scored.member, scored.score});
     }
   }
+
+  static std::vector<ScoredMember> read_members(const SortedSet& sorted_set, std::size_t first_rank,
+                                                std::size_t count) {
+    std::vector<ScoredMember> members;
+    members.reserve(count);
+    sorted_set.visit_forward(first_rank, [&](const ScoredMember& scored) {
+      members.push_back(scored);
+      return members.size() < count;
+    });
+    return members;
+  }
+
+  ScratchValue preserved_{get_allocator(), ValueType::kSortedSet, 0};
 
   // The last member that the scan has passed.
   std::optional<double> last_score_;
