@@ -142,6 +142,7 @@ void Session::release_replies() {
   socket_queued_bytes_ = connection_.get_queued_bytes();
   if (!gate_.is_empty()) return;
   held_message_bytes_ = 0;
+  last_dependency_ = {};
   if (is_closing_) connection_.close_after_flush();
 }
 

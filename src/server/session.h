@@ -294,7 +294,7 @@ class Session final : public commands::Environment,
   std::size_t held_message_bytes_ = 0;   // Published since the gate was last empty.
   std::size_t accounted_buffer_bytes_ = 0;
   std::size_t first_script_message_index_ = 0;
-  shard::Dependency last_dependency_;
+  shard::Dependency last_dependency_;  // The highest among the held replies.
   std::unique_ptr<CommandQueue> command_queue_;
   std::unique_ptr<BlockedCommand> blocked_command_;
   std::unique_ptr<commands::BlockingRequest> blocking_request_;  // Of the running handler.

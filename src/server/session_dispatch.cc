@@ -73,7 +73,7 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
   commands::execute_session_command(spec, *this, arguments, reply_);
   // A message must not overtake the writes that this client sent before it.
   if (port_.get_queued_message_count() > 0) {
-    finish_transaction(gate_.get_held_reply_count() > 0 ? last_dependency_ : shard::Dependency{});
+    held_message_bytes_ += port_.publish_queued_messages(last_dependency_);
   }
   return true;
 }
@@ -143,6 +143,10 @@ bool Session::queue_command(const CommandSpec& spec, Arguments arguments,
 bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
                                    std::optional<Slot> slot) {
   shard::Request request = make_shard_request(spec.flags, slot);
+  // Clients send these to every node, whatever its role.
+  if (!slot && spec.name.starts_with("script|") && port_.get_role() == shard::Role::kReplica) {
+    request.access = shard::Access::kReplicaRead;
+  }
   if (!admit(request)) [[unlikely]] {
     return false;
   }
