@@ -6,6 +6,9 @@ namespace keelkv::simulation {
 namespace {
 
 constexpr Duration kRedundancyCheckInterval = 20ms;
+constexpr std::array<std::string_view, 5> kTargetedPoints{
+    "log_election_started", "log_election_won", "log_epoch_raised", "log_reset_to_snapshot",
+    "log_truncated_at_epoch_mismatch"};
 
 }  // namespace
 
@@ -14,6 +17,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
       scheduler_(cluster.get_scheduler()),
       mean_interval_(scheduler_.draw_log_uniform_duration(30ms, 600ms)),
       max_fault_duration_(scheduler_.draw_log_uniform_duration(400ms, 6s)),
+      targeting_probability_(scheduler_.draw_chance(0.5) ? 0.5 : 0),
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
@@ -27,6 +31,12 @@ FaultInjector::FaultInjector(Cluster& cluster)
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
+}
+
+void FaultInjector::handle_injection_point(std::string_view name) {
+  if (std::ranges::count(kTargetedPoints, name) == 0) return;
+  if (!scheduler_.draw_chance(targeting_probability_)) return;
+  scheduler_.schedule(scheduler_.draw_log_uniform_duration(100us, 8ms), [this] { inject_fault(); });
 }
 
 void FaultInjector::start() {
@@ -49,10 +59,13 @@ void FaultInjector::schedule_next_fault() {
                              ? scheduler_.draw_log_uniform_duration(100us, 20ms)
                              : scheduler_.draw_duration({}, 2 * mean_interval_);
   scheduler_.schedule(delay, [this] {
-    if (!is_active_) return;
-    (this->*faults_[scheduler_.draw_index(faults_.size())])();
-    schedule_next_fault();
+    inject_fault();
+    if (is_active_) schedule_next_fault();
   });
+}
+
+void FaultInjector::inject_fault() {
+  if (is_active_) (this->*faults_[scheduler_.draw_index(faults_.size())])();
 }
 
 // Also plays the controller, which repeats a member move until it is done, and the init system,

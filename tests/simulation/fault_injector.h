@@ -14,6 +14,9 @@ class FaultInjector {
   // Enables a random subset of the fault kinds, so that some runs concentrate on a few.
   explicit FaultInjector(Cluster& cluster);
 
+  // Often injects a fault within the next milliseconds, to hit an election or a recovery.
+  void handle_injection_point(std::string_view name);
+
   void start();
   // Ends the faults, and restarts every node. Pauses and disk stalls run out by themselves.
   void stop();
@@ -21,6 +24,7 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)();
 
+  void inject_fault();
   void schedule_next_fault();
   void check_redundancy();
   // Runs `repair` after a random time, or at stop().
@@ -59,6 +63,7 @@ class FaultInjector {
   std::vector<Fault> faults_;
   Duration mean_interval_;
   Duration max_fault_duration_;
+  double targeting_probability_;
   bool is_active_ = false;
   std::vector<std::function<void()>> repairs_;
   // Lost data, or a member move, has used up the redundancy until every member votes again.

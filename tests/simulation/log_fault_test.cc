@@ -22,6 +22,18 @@ TEST(LogFaults, HistoryIsConsistentAndRecovers) {
   expect_seeds_pass({.first = 0, .count = 100}, run_record_application);
 }
 
+class LogBugs : public testing::TestWithParam<const char*> {};
+
+TEST_P(LogBugs, IsFoundByRandomFaults) {
+  expect_bug_is_found(GetParam(), 2000, run_record_application);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LogBugs,
+                         testing::Values("bug_commit_on_one_site", "bug_acknowledge_before_sync",
+                                         "bug_skip_lease_check", "bug_serve_before_epoch_commit",
+                                         "bug_trust_rebooted_member"),
+                         [](const auto& info) { return std::string(info.param); });
+
 TEST(LogFaults, SameSeedGivesSameRun) {
   const InjectionScope scope;
   for (std::uint64_t seed = 0; seed < 5; ++seed) {

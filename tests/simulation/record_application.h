@@ -41,6 +41,7 @@ class RecordApplication final : public Application {
   void stop_workload() override { is_workload_running_ = false; }
   bool has_converged() override;
 
+  void set_workload_running(bool is_running) { is_workload_running_ = is_running; }
   ShardHistory& get_history(ShardId shard_id) { return histories_[shard_id]; }
 
  private:

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kRecoveryTimeout = 30s;
 
 InjectionScope* current_scope = nullptr;
+FaultInjector* current_injector = nullptr;
 std::string abort_message;
 
 void print_abort_message(int /*signal*/) {
@@ -83,6 +84,7 @@ bool InjectionScope::handle_point(std::string_view name) {
   auto count = current_scope->counts_.find(name);
   if (count == current_scope->counts_.end()) count = current_scope->counts_.emplace(name, 0).first;
   ++count->second;
+  if (current_injector != nullptr) current_injector->handle_injection_point(name);
   return false;
 }
 
@@ -99,9 +101,11 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
   scheduler.run_until(1s, [&] { return cluster.are_all_members_voting(); }, 1ms);
 
   FaultInjector injector(cluster);
+  current_injector = &injector;
   injector.start();
   scheduler.run_until(scheduler.draw_duration(2s, 8s));
   scheduler.trace("the faults end");
+  current_injector = nullptr;
   injector.stop();
   check_recovery(cluster);
   cluster.stop();

@@ -11,6 +11,10 @@ constexpr std::size_t kMaxIdleCapacityBytes = 1 * kMiB;
 
 }  // namespace
 
+bool EntryBuffer::contains(Position position) const {
+  return std::ranges::binary_search(boundaries_, position, {}, &Boundary::position);
+}
+
 void EntryBuffer::append_record(std::string_view record) {
   if (open_record_count_++ == 0) bytes_.append(kEntryHeaderBytes, '\0');
   ByteWriter(bytes_).write_string(record);

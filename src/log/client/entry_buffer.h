@@ -19,6 +19,9 @@ class EntryBuffer {
   Lsn get_last_lsn() const { return get_sealed_end().lsn + open_record_count_; }
   Position get_position(Lsn lsn) const { return find_boundary(lsn)->position; }
 
+  // Whether `position`, which may be any value, is the base or the end of a sealed entry.
+  bool contains(Position position) const;
+
   std::size_t get_open_entry_bytes() const { return get_end_offset() - boundaries_.back().offset; }
   // Includes the open entry.
   std::uint64_t get_bytes_after(Lsn lsn) const {

@@ -146,6 +146,7 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
   for (const Member& member : membership_) {
     const LogStatus* status = members_.find_status(member.node.name);
     if (status == nullptr) continue;
+    if (!is_serving) replicator_->record_snapshot(status->snapshot);
     if (status->leader_epoch > epoch) {
       failure_ = "another copy has been elected";
       return;

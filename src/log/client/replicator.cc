@@ -179,7 +179,7 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
                      .membership = membership_,
                      .learner = is_learner ? stream.incarnation : 0,
                      .base = buffer_.get_base(),
-                     .commit = commit_});
+                     .commit = std::max(commit_, snapshot_)});
   stream.catch_up_lsn = buffer_.get_base().lsn;
   stream.deadline = now + kLeadInterval;
 }

@@ -42,6 +42,12 @@ class Replicator {
   }
   void seal_entry();
 
+  // Takes note of a snapshot on a member. It can cover adopted entries, and a member may need it to
+  // catch up before the epoch record can commit.
+  void record_snapshot(Position position) {
+    if (position > snapshot_ && buffer_.contains(position)) snapshot_ = position;
+  }
+
   // A learner receives the log like a member, but does not count toward commits.
   void set_learner(const NodeAddress& node, Incarnation incarnation);
   bool is_learner_current() const;
@@ -95,6 +101,7 @@ class Replicator {
   const ProposerId proposer_;
   EntryBuffer buffer_;
   Position commit_;
+  Position snapshot_;
   std::uint64_t retained_bytes_ = 0;  // Of the committed entries in the buffer.
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;

@@ -57,7 +57,7 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
   if (election.get_outcome() == Election::Outcome::kLost) return become_follower("it was refused");
   if (election.get_outcome() == Election::Outcome::kPending) return;
 
-  if (election.is_forced()) reach_injection_point("log_forced_election_won");
+  reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   role_ = Role::kAdopting;
   leadership_.emplace(context_, shard_id_, members_, *candidacy_);
   continue_adoption(now);

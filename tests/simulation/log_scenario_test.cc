@@ -1,0 +1,273 @@
+// Chosen fault sequences. Time is simulated, so the bounds on durations are exact.
+#include <gtest/gtest.h>
+
+#include "simulation/record_application.h"
+#include "simulation/runner.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr ShardId kShardId = 0;
+constexpr std::size_t kSiteA = 0;
+constexpr std::size_t kSiteB = 1;
+constexpr std::size_t kSiteC = 2;
+
+// Starts with the primary of shard 0 in site a.
+class LogScenario : public testing::Test {
+ protected:
+  void start(const ClusterOptions& options = {},
+             RecordWorkload workload = {.mean_write_interval = 1ms}) {
+    cluster_.emplace(0, options);
+    application_.emplace(*cluster_, workload);
+    cluster_->start(*application_);
+    run_for(3s);
+    ASSERT_EQ(get_leader_name(), "data-a1");
+    get_history().longest_write_outage = {};
+  }
+
+  void TearDown() override {
+    if (!cluster_) return;
+    check_recovery(*cluster_);
+    EXPECT_EQ(cluster_->get_scheduler().get_violation(), "");
+    cluster_->stop();
+  }
+
+  void run_for(Duration duration) { cluster_->get_scheduler().run_until(duration); }
+  SimulatedLogNode& get_log_node(std::size_t index) { return cluster_->get_log_node(index); }
+  SimulatedDataNode& get_data_node(std::size_t index) { return cluster_->get_data_node(index); }
+  ShardHistory& get_history() { return application_->get_history(kShardId); }
+  double get_outage_milliseconds() { return to_milliseconds(get_history().longest_write_outage); }
+
+  log::LogSession& get_session(std::size_t index) {
+    return get_data_node(index).get_application().get_session(kShardId);
+  }
+
+  std::string get_leader_name() {
+    const SimulatedDataNode* leader = cluster_->find_leader(kShardId);
+    return leader == nullptr ? "" : leader->get_name();
+  }
+
+  bool commits_within(Duration duration) {
+    const Duration start_time = cluster_->get_scheduler().get_time();
+    return cluster_->get_scheduler().run_until(
+        duration, [&] { return get_history().last_acknowledgement_time > start_time + 10ms; });
+  }
+
+  void restart_data_nodes() {
+    for (const auto& node : cluster_->get_data_nodes()) {
+      node->kill();
+      node->start(*application_);
+    }
+  }
+
+  InjectionScope scope_;
+  std::optional<Cluster> cluster_;
+  std::optional<RecordApplication> application_;
+};
+
+TEST_F(LogScenario, SilentSiteCostsOneLeaseAndOneElection) {
+  start();
+  cluster_->set_site_isolated("a", true);
+  run_for(3s);
+  EXPECT_EQ(get_leader_name(), "data-b1");
+  EXPECT_LT(get_outage_milliseconds(), 340);
+  EXPECT_FALSE(get_session(kSiteA).is_leader());
+  cluster_->set_site_isolated("a", false);
+}
+
+TEST_F(LogScenario, HandoverGoesToSuccessorWithoutWaitingForLease) {
+  start();
+  get_data_node(kSiteA).get_application().start_handover(kShardId, "data-c1");
+  run_for(1s);
+  EXPECT_EQ(get_leader_name(), "data-c1");
+  EXPECT_LT(get_outage_milliseconds(), 15);
+}
+
+TEST_F(LogScenario, SilentOrSlowThirdMemberDelaysNoWrite) {
+  start();
+  cluster_->set_site_isolated("c", true);
+  run_for(3s);
+  cluster_->set_site_isolated("c", false);
+  run_for(1s);
+  get_log_node(kSiteB).stall_disk_for(2s);
+  run_for(3s);
+  EXPECT_LT(get_outage_milliseconds(), 5);
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 1);
+}
+
+TEST_F(LogScenario, LongCommandKeepsLeaseAndStuckWorkerLosesIt) {
+  start();
+  get_data_node(kSiteA).stall_worker_for(4s);
+  run_for(5s);
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 1);
+  EXPECT_EQ(get_leader_name(), "data-a1");
+  get_data_node(kSiteA).stall_worker_for(10s);
+  run_for(6s);
+  EXPECT_EQ(get_leader_name(), "data-b1");
+}
+
+TEST_F(LogScenario, LeaderThatCannotReceiveLetsItsLeaseExpire) {
+  start();
+  for (const auto& node : cluster_->get_log_nodes()) {
+    cluster_->get_network().cut_path(node->get_address().name, "data-a1");
+  }
+  run_for(3s);
+  EXPECT_EQ(get_leader_name(), "data-b1");
+  EXPECT_LT(get_outage_milliseconds(), 650);
+  get_data_node(kSiteA).kill();
+}
+
+TEST_F(LogScenario, NothingCommitsWithoutMajority) {
+  start();
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteC).kill();
+  EXPECT_FALSE(commits_within(5s));
+  get_log_node(kSiteB).start();
+  get_log_node(kSiteC).start();
+}
+
+TEST_F(LogScenario, ProvenRestartVotesWhileAnotherSiteIsSilent) {
+  start();
+  cluster_->set_site_isolated("a", true);
+  get_log_node(kSiteB).kill();
+  run_for(2s);
+  get_log_node(kSiteB).start();
+  EXPECT_TRUE(commits_within(1s));
+  cluster_->set_site_isolated("a", false);
+}
+
+TEST_F(LogScenario, RolledBackMemberWaitsForOnlyOtherHolderOfWrites) {
+  start();
+  const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_disk(old_disk);
+  get_log_node(kSiteB).lose_power();
+  get_log_node(kSiteB).start();
+  get_log_node(kSiteC).start();
+  restart_data_nodes();
+  EXPECT_FALSE(commits_within(10s));
+  const std::vector<log::MemberStatus>& members = get_session(kSiteA).get_status().members;
+  EXPECT_EQ(members[kSiteA].health, log::MemberHealth::kUnreachable);
+  EXPECT_EQ(members[kSiteB].health, log::MemberHealth::kRecovering);
+  EXPECT_EQ(members[kSiteC].health, log::MemberHealth::kVoting);
+  get_log_node(kSiteA).start();
+}
+
+TEST_F(LogScenario, PrimaryInstallsWipedMemberWithoutFailover) {
+  start({}, {.mean_write_interval = 1ms, .mean_snapshot_interval = 1s});
+  get_log_node(kSiteC).wipe_disk();
+  get_log_node(kSiteC).start();
+  run_for(2s);
+  EXPECT_TRUE(get_log_node(kSiteC).get_service()->is_voting(kShardId));
+  EXPECT_EQ(get_history().leader_names.size(), 1);
+  EXPECT_LT(get_outage_milliseconds(), 10);
+}
+
+TEST_F(LogScenario, PowerLossEverywhereWithOneEmptyDiskLosesNothing) {
+  start();
+  for (const auto& node : cluster_->get_log_nodes()) node->lose_power();
+  get_log_node(kSiteA).wipe_disk();
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  restart_data_nodes();
+  EXPECT_TRUE(commits_within(2s));
+}
+
+TEST_F(LogScenario, MemberMovesUnderLoadAndOldCopyIsDeleted) {
+  start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms, .mean_snapshot_interval = 1s});
+  SimulatedLogNode& destination = cluster_->find_log_node("log-b2");
+  get_session(kSiteA).replace_member(destination.get_address());
+  run_for(3s);
+  EXPECT_TRUE(destination.get_service()->is_voting(kShardId));
+  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId), nullptr);
+  EXPECT_EQ(get_session(kSiteC).get_status().members[kSiteB].node.name, "log-b2");
+  EXPECT_LT(get_outage_milliseconds(), 10);
+}
+
+TEST_F(LogScenario, TwoEmptyDisksNeedForcedRecovery) {
+  start();
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).wipe_disk();
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  EXPECT_FALSE(commits_within(10s));
+  application_->allow_data_loss();
+  get_session(kSiteB).force_recover();
+  EXPECT_TRUE(commits_within(2s));
+}
+
+TEST_F(LogScenario, MemberThatMissedForcedRecoveryDiscardsItsLog) {
+  start();
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).wipe_disk();
+  get_log_node(kSiteB).start();
+  get_log_node(kSiteC).start();
+  EXPECT_FALSE(commits_within(3s));
+  application_->allow_data_loss();
+  get_session(kSiteC).force_recover();
+  EXPECT_TRUE(commits_within(2s));
+  get_log_node(kSiteA).start();
+  run_for(2s);
+  EXPECT_EQ(scope_.get_counts().at("log_discarded_by_leader"), 1);
+  // The member that returned must be able to stand in for another one.
+  get_log_node(kSiteC).kill();
+  restart_data_nodes();
+  EXPECT_TRUE(commits_within(2s));
+  get_log_node(kSiteC).start();
+}
+
+TEST_F(LogScenario, CreatingExistingLogSucceedsAndChangesNothing) {
+  start();
+  std::optional<Status> result;
+  get_data_node(kSiteB).get_log_client().create_log(
+      kShardId,
+      {get_log_node(0).get_address(), get_log_node(1).get_address(), get_log_node(2).get_address()},
+      [&](Status status) { result = std::move(status); });
+  run_for(1s);
+  EXPECT_TRUE(result && *result);
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 1);
+}
+
+TEST_F(LogScenario, CreationNeedsAllNodesAndDeletionRemovesLog) {
+  start();
+  constexpr ShardId kNewShardId = 7;
+  log::LogClient& client = get_data_node(kSiteA).get_log_client();
+  const std::array nodes{get_log_node(0).get_address(), get_log_node(1).get_address(),
+                         get_log_node(2).get_address()};
+  Status result;
+  const auto store_result = [&](Status status) { result = std::move(status); };
+  get_log_node(kSiteC).kill();
+  client.create_log(kNewShardId, nodes, store_result);
+  run_for(11s);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message,
+            "cannot create the log of shard 7: log node \"log-c1\" is unreachable");
+  get_log_node(kSiteC).start();
+  client.create_log(kNewShardId, nodes, store_result);
+  run_for(1s);
+  EXPECT_TRUE(result);
+  EXPECT_TRUE(get_log_node(kSiteC).get_service()->is_voting(kNewShardId));
+  client.delete_log(kNewShardId, nodes[kSiteC], store_result);
+  run_for(1s);
+  EXPECT_TRUE(result);
+  EXPECT_EQ(get_log_node(kSiteC).find_log(kNewShardId), nullptr);
+}
+
+TEST_F(LogScenario, IdleShardsSendFewMessages) {
+  constexpr std::uint32_t kShardCount = 64;
+  start({.shard_count = kShardCount}, {.mean_write_interval = 500ms});
+  application_->set_workload_running(false);
+  run_for(1s);
+  const std::uint64_t message_count = cluster_->get_network().get_message_count();
+  run_for(10s);
+  // Per second: 21 for each shard, and 40 for each pair of a data node and a log node.
+  EXPECT_LE(cluster_->get_network().get_message_count() - message_count,
+            10 * (21 * kShardCount + 40 * 9));
+  application_->set_workload_running(true);
+}
+
+}  // namespace
+}  // namespace keelkv::simulation
