@@ -218,6 +218,8 @@ Status run_data_node(const config::Configuration& configuration,
   store::key_hash_seed = derive_hash_seed(node.password, configuration.cluster.name);
   KEELKV_ASSIGN_OR_RETURN(node.loop_options, make_loop_options(configuration));
 
+  node.snapshots = std::make_shared<SnapshotContext>(configuration.snapshots, node.peer_context);
+
   DataNode data_node(node);
   KEELKV_RETURN_IF_ERROR(data_node.start());
   io::EventLoop loop;
@@ -232,6 +234,8 @@ Status run_data_node(const config::Configuration& configuration,
   data_node.shut_down();
   // Freeing tens of gigabytes key by key would delay the exit by minutes.
   node.is_exiting = true;
+  // Their threads can block for a minute, and must not run beside static destructors.
+  if (node.snapshots->uploads.is_in_use() || node.snapshots->loads.is_in_use()) std::_Exit(0);
   return {};
 }
 

@@ -20,6 +20,7 @@ class ControlPlane;
 namespace keelkv::server {
 
 class Worker;
+struct SnapshotContext;
 
 // What the threads of one data node share. Only the atomics change once the workers serve.
 struct NodeContext {
@@ -36,6 +37,7 @@ struct NodeContext {
   log::LeaseTable* lease_table = nullptr;
   control::ControlPlane* control_plane = nullptr;
   std::vector<Worker*> workers = {};
+  std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
 
   // Read by every write command, so it has its own cache line.

@@ -32,7 +32,10 @@ ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment
       assignment_(assignment),
       state_hook_(port.get_worker().get_loop(), [this] { publish_state(); }),
       background_hook_(port.get_worker().get_loop(), [this] { run_background_step(); }),
-      shard_(make_shard_options(port, assignment), port.get_worker().get_log_client(), *this) {}
+      shard_(make_shard_options(port, assignment), port.get_worker().get_log_client(), *this),
+      snapshots_(port.get_worker().get_loop(), shard_, *port.get_node().snapshots) {
+  snapshots_.apply_topology(port.get_topology());
+}
 
 ShardCopy::~ShardCopy() {
   shard_.set_key_observer(nullptr);
@@ -40,6 +43,7 @@ ShardCopy::~ShardCopy() {
 }
 
 void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
+  snapshots_.apply_topology(port_.get_topology());
   if (assignment == assignment_) return;
   assignment_ = assignment;
   shard_.get_log_session().set_election_rank(assignment.election_rank);
@@ -56,14 +60,6 @@ void ShardCopy::tick(MonotonicTime now) {
     commit_latency_p99_ = Duration(latency.get_quantile(0.99));
     port_.get_worker().get_commit_latency().merge(std::exchange(latency, {}));
   }
-}
-
-void ShardCopy::request_snapshot() {
-  log_warning("shard {}: this version takes no snapshots", shard_.get_id());
-}
-
-void ShardCopy::load_snapshot(Lsn min_lsn) {
-  log_error("shard {}: this version cannot load the snapshot at LSN {}", shard_.get_id(), min_lsn);
 }
 
 const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
@@ -105,6 +101,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.problem = port_.get_listener_problem().empty()
                        ? shard_.get_divergence_monitor().describe_problem(status.epoch)
                        : port_.get_listener_problem();
+  snapshots_.fill_status(status);
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include "control/copy_status.h"
 #include "control/topology.h"
 #include "io/event_loop.h"
+#include "server/snapshot/snapshot_agent.h"
 #include "shard/shard.h"
 
 namespace keelkv::server {
@@ -29,7 +30,7 @@ class ShardCopy final : private shard::ShardHost {
   void apply_assignment(const control::CopyAssignment& assignment);
   // Call every shard::Shard::kTickInterval.
   void tick(MonotonicTime now);
-  void request_snapshot();
+  void request_snapshot() { snapshots_.request_snapshot(); }
 
   // Current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
@@ -60,7 +61,7 @@ class ShardCopy final : private shard::ShardHost {
   void handle_rollback() override;
   void schedule_background_work() override { background_hook_.schedule(); }
   void handle_expiry(const shard::Dependency& dependency) override;
-  void load_snapshot(Lsn min_lsn) override;
+  void load_snapshot(Lsn min_lsn) override { snapshots_.load_snapshot(min_lsn); }
   void send_to_shard(ShardId shard_id, std::string message) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
@@ -80,6 +81,7 @@ class ShardCopy final : private shard::ShardHost {
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};
   shard::Shard shard_;
+  SnapshotAgent snapshots_;
 };
 
 }  // namespace keelkv::server

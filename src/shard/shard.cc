@@ -28,7 +28,7 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
 Shard::~Shard() {
   tracker_->close();
   move_source_.end_term();
-  database_->set_observer(nullptr);
+  database_->detach_listeners();
   host_.dispose_database(std::move(database_));
 }
 

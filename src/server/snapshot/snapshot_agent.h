@@ -13,6 +13,9 @@ namespace keelkv::server {
 
 // Shared by all workers of a data node. Thread-safe.
 struct SnapshotContext {
+  SnapshotContext(const config::SnapshotSettings& snapshot_settings, io::PeerContext context)
+      : settings(snapshot_settings), peer_context(std::move(context)) {}
+
   config::SnapshotSettings settings;
   io::PeerContext peer_context;
   TransferLimiter uploads;

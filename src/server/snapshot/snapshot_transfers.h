@@ -23,6 +23,7 @@ class TransferLimiter {
 
   // Returns null if `max_count` or more transfers are running.
   Permit try_acquire(std::size_t max_count);
+  bool is_in_use() const { return *count_ > 0; }
 
  private:
   std::shared_ptr<std::atomic<std::size_t>> count_ = std::make_shared<std::atomic<std::size_t>>();
