@@ -1,0 +1,92 @@
+"""Blocking commands, Pub/Sub and keyspace notifications."""
+
+import pytest
+
+from harness import ReplyError, wait_until
+from harness.info import read_info
+
+
+def wait_for_blocked_clients(connection, count):
+    wait_until(
+        lambda: read_info(connection, "clients")["blocked_clients"] == str(count),
+        f"{count} clients are blocked",
+    )
+
+
+def test_blocked_clients_are_served_in_order(connect, client, tag):
+    waiters = [connect() for _ in range(3)]
+    for count, waiter in enumerate(waiters, start=1):
+        waiter.send_command("BLPOP", tag, 0)
+        wait_for_blocked_clients(client, count)
+    assert client.execute_pipeline([("RPUSH", tag, 0, 1, 2), ("LLEN", tag)]) == [3, 0]
+    assert [waiter.read_reply()[1] for waiter in waiters] == ["0", "1", "2"]
+
+
+def test_requests_after_a_blocked_command_wait_for_its_timeout(client, tag):
+    assert client.execute_pipeline([("BLPOP", tag, 0.05), ("PING",)]) == [None, "PONG"]
+
+
+def test_disconnected_waiter_consumes_nothing(connect, client, tag):
+    waiter = connect()
+    waiter.send_command("BLPOP", tag, 0)
+    wait_for_blocked_clients(client, 1)
+    waiter.close()
+    wait_for_blocked_clients(client, 0)
+    assert client.execute_pipeline([("RPUSH", tag, "a"), ("LLEN", tag)]) == [1, 1]
+
+
+def test_stream_reader_on_a_replica_is_woken_by_the_log(shared_cluster, connect, client, tag):
+    address = shared_cluster.get_shard(0)["replicas"][0]["address"]
+    reader = connect(address)
+    reader.execute("READONLY")
+    reader.send_command("XREAD", "BLOCK", 0, "STREAMS", f"{tag}stream", "$")
+    wait_for_blocked_clients(connect(address), 1)
+    client.execute("XADD", f"{tag}stream", "1-1", "field", "value")
+    assert reader.read_reply() == [[f"{tag}stream", [["1-1", ["field", "value"]]]]]
+
+
+def test_blocked_client_is_redirected_after_a_handover(cluster):
+    with cluster.connect_to_primary() as waiter, cluster.connect_to_primary() as observer:
+        waiter.send_command("BLPOP", "queue", 0)
+        wait_for_blocked_clients(observer, 1)
+        cluster.run_cluster("failover", "--shard", 0)
+        assert waiter.read_reply().code == "MOVED"
+
+
+def test_message_reaches_subscribers_on_every_port(shared_cluster, connect, client):
+    shards = shared_cluster.get_status()["shards"]
+    copies = [copy for shard in shards for copy in [shard["primary"], *shard["replicas"]]]
+    subscribers = [connect(copy["address"]) for copy in copies]
+    for subscriber in subscribers:
+        subscriber.execute("PSUBSCRIBE", "news.*")
+    assert client.execute("PUBLISH", "news.today", "text") == 1
+    for subscriber in subscribers:
+        assert subscriber.read_reply() == ["pmessage", "news.*", "news.today", "text"]
+    with pytest.raises(ReplyError, match="only .*SUBSCRIBE"):
+        subscribers[0].execute("GET", "key")
+
+
+def test_shard_channel_is_routed_like_a_key(shared_cluster, connect, client, tag):
+    subscriber = connect(shared_cluster.get_shard(0)["replicas"][0]["address"])
+    assert subscriber.execute("SSUBSCRIBE", tag) == ["ssubscribe", tag, 1]
+    client.execute("SPUBLISH", tag, "text")
+    assert subscriber.read_reply() == ["smessage", tag, "text"]
+    with pytest.raises(ReplyError, match="MOVED"):
+        client.execute("SSUBSCRIBE", shared_cluster.find_key_in_shard(1))
+
+
+def test_message_does_not_overtake_the_preceding_write(connect, client, tag):
+    subscriber, reader = connect(), connect()
+    subscriber.execute("SUBSCRIBE", "changes")
+    for value in range(20):
+        client.send_command("SET", tag, value)
+        client.send_command("PUBLISH", "changes", value)
+        assert subscriber.read_reply()[2] == reader.execute("GET", tag)
+
+
+def test_keyspace_events_include_expiry(connect, client, tag):
+    client.execute("CONFIG", "SET", "notify-keyspace-events", "KA")
+    subscriber = connect()
+    subscriber.execute("SUBSCRIBE", f"__keyspace@0__:{tag}")
+    client.execute("SET", tag, 1, "PX", 20)
+    assert [subscriber.read_reply()[2] for _ in range(3)] == ["set", "expire", "expired"]
