@@ -54,12 +54,11 @@ bool is_serving(const Json& status) {
   });
 }
 
-bool is_settled(const Json& status) {
-  return status.at("problems").empty() &&
-         std::ranges::all_of(status.at("shards"), [](const Json& shard) {
-           return shard.at("primary").at("node") == shard.at("preferred_node") &&
-                  shard.at("replicas").size() + 1 >= config::kSiteCount;
-         });
+bool is_shard_settled(const Json& shard) {
+  const auto is_voting = [](const Json& member) { return member.at("health") == "voting"; };
+  return shard.at("primary").at("node") == shard.at("preferred_node") &&
+         shard.at("replicas").size() + 1 >= config::kSiteCount &&
+         std::ranges::all_of(shard.at("log_members"), is_voting);
 }
 
 }  // namespace
@@ -327,7 +326,7 @@ Result<Json> LocalCluster::wait_until_serving() const {
     const MonotonicTime now = MonotonicClock::now();
     if (is_serving(status)) {
       if (!settle_deadline) settle_deadline = now + kSettleTimeout;
-      if (is_settled(status) || now >= *settle_deadline) return status;
+      if (std::ranges::all_of(status.at("shards"), is_shard_settled) || now >= *settle_deadline) return status;
     }
     KEELKV_RETURN_IF_ERROR(check_processes());
     Json progress;

@@ -1,0 +1,63 @@
+// A model of nodes and shards that obey the controller, for testing the planner without processes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "control/planning/planner.h"
+
+namespace keelkv::control {
+
+class ModelCluster {
+ public:
+  static constexpr std::uint64_t kCapacityBytes = 100 * kGiB;
+
+  // Initializes a cluster with that many data nodes and log nodes in each of sites a, b and c.
+  ModelCluster(std::uint32_t shard_count, int nodes_per_site);
+
+  // `name` is "data-" or "log-", a site letter and a number.
+  static NodeRecord make_node(const std::string& name);
+
+  Status submit_request(const MapRequest& request);
+  void set_reachable(const std::string& node, bool is_reachable);
+
+  // Advances time by one planning interval: the nodes act, then the controller does.
+  void run_step();
+  void run_for(Duration duration);
+  // Steps until the controller has been idle for longer than its timeouts. False if it never is.
+  bool run_until_idle();
+
+  std::size_t count_copies(const std::string& node) const;
+  std::size_t count_primaries(const std::string& node) const;
+  std::size_t count_log_members(const std::string& node) const;
+  const std::string& get_primary(ShardId id) const { return shards_.at(id).primary; }
+  const SlotSet& get_owned_slots(ShardId id) const { return shards_.at(id).owned_slots; }
+
+  ClusterMap map;
+  ClusterView view;
+  config::ControllerSettings settings{.replace_node_after = 5s, .spread_primaries_after = 2s};
+  std::map<ShardId, std::uint64_t> memory_bytes;
+  std::map<ShardId, std::uint64_t> commands_per_second;
+  MonotonicTime now{1h};
+
+ private:
+  struct Shard {
+    Epoch epoch = 0;
+    std::string primary;
+    std::vector<std::string> members;
+    SlotSet owned_slots;
+    std::uint64_t finished_move_id = 0;
+    std::map<std::string, int> copy_ages;  // In steps. A young copy is loading.
+  };
+
+  void run_shard(ShardId id, const std::vector<std::string>& nodes);
+  void report_copy(ShardId id, const std::string& node);
+  void execute_command(const CopyCommand& command);
+
+  std::map<ShardId, Shard> shards_;
+  MonotonicTime last_change_time_;
+  MonotonicTime last_activity_time_;
+};
+
+}  // namespace keelkv::control

@@ -1,0 +1,239 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "control/planning/placement.h"
+#include "control/planning/resharding.h"
+#include "unit/control/model_cluster.h"
+
+namespace keelkv::control {
+namespace {
+
+using testing::HasSubstr;
+
+// Holds at every step, also in the middle of repairs and moves.
+void expect_valid_map(const ClusterMap& map) {
+  std::set<std::pair<std::string, std::uint16_t>> ports;
+  SlotSet slots;
+  std::size_t slot_count = 0;
+  for (const auto& [id, shard] : map.shards) {
+    std::multiset<std::string> sites;
+    std::set<std::string> nodes;
+    for (const CopyRecord& copy : shard.copies) {
+      ASSERT_TRUE(map.nodes.contains(copy.node));
+      EXPECT_TRUE(ports.emplace(copy.node, copy.port_index).second);
+      EXPECT_TRUE(nodes.insert(copy.node).second);
+      if (!copy.is_leaving) sites.insert(map.nodes.at(copy.node).site);
+    }
+    EXPECT_THAT(sites, testing::ElementsAre("a", "b", "c"));
+    ASSERT_NE(shard.find_copy(shard.preferred_node), nullptr);
+    EXPECT_FALSE(shard.find_copy(shard.preferred_node)->is_leaving);
+    EXPECT_GE(list_log_addresses(map, map.logs.at(id)).size(), log::kMemberCount);
+    slots |= make_slot_set(shard.slots);
+    slot_count += count_slots(shard.slots);
+  }
+  EXPECT_TRUE(slots.all());
+  EXPECT_EQ(slot_count, kSlotCount);
+}
+
+void expect_converged(ModelCluster& cluster) {
+  ASSERT_TRUE(cluster.run_until_idle());
+  expect_valid_map(cluster.map);
+  EXPECT_FALSE(is_resharding(cluster.map));
+  EXPECT_FALSE(cluster.map.cluster.is_rebalancing);
+  for (const auto& [id, shard] : cluster.map.shards) {
+    EXPECT_EQ(shard.copies.size(), config::kSiteCount);
+    EXPECT_EQ(cluster.get_primary(id), shard.preferred_node);
+    EXPECT_EQ(cluster.get_owned_slots(id), make_slot_set(shard.slots));
+  }
+}
+
+std::string get_error(ModelCluster& cluster, const MapRequest& request) {
+  const ClusterMap before = cluster.map;
+  const Status status = cluster.submit_request(request);
+  EXPECT_EQ(cluster.map, before);
+  return status ? "no error" : status.error().message;
+}
+
+TEST(Planner, InitialPlacementIsEven) {
+  ModelCluster cluster(72, 3);
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.get_primary(0), "data-a1");
+  EXPECT_EQ(cluster.map.shards.at(0).find_copy("data-a1")->port_index, 0);
+  for (const auto& [name, node] : cluster.map.nodes) {
+    const bool is_data_node = node.role == config::NodeRole::kData;
+    EXPECT_EQ(is_data_node ? cluster.count_copies(name) : cluster.count_log_members(name), 24U);
+    EXPECT_EQ(cluster.count_primaries(name), is_data_node ? 8U : 0U) << name;
+  }
+}
+
+TEST(Planner, ShortOutageMovesNothing) {
+  ModelCluster cluster(12, 2);
+  const ClusterMap before = cluster.map;
+  for (const char* node : {"data-a1", "log-a1"}) cluster.set_reachable(node, false);
+  cluster.run_for(4s);
+  for (const char* node : {"data-a1", "log-a1"}) cluster.set_reachable(node, true);
+  cluster.run_for(1500ms);
+  EXPECT_EQ(cluster.count_primaries("data-a1"), 0U) << "spread_primaries_after has not passed";
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.map, before);
+}
+
+TEST(Planner, NewControllerDoesNotCountEarlierSilence) {
+  ModelCluster cluster(6, 2);
+  cluster.set_reachable("data-a1", false);
+  const MonotonicTime later = cluster.now + 1h;
+  EXPECT_TRUE(plan_map_changes(cluster.map, {cluster.view, cluster.settings, later, later}).empty());
+  EXPECT_FALSE(plan_map_changes(cluster.map, {cluster.view, cluster.settings, later}).empty());
+}
+
+TEST(Planner, DeadNodesAreReplacedInTheirSiteAndRefilledLater) {
+  ModelCluster cluster(24, 2);
+  for (const char* node : {"data-a1", "log-b1"}) cluster.set_reachable(node, false);
+  cluster.run_for(cluster.settings.replace_node_after);
+  EXPECT_EQ(cluster.count_copies("data-a2"), 12 + kMaxIncomingTransfersPerNode);
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.count_copies("data-a1"), 0U);
+  EXPECT_EQ(cluster.count_copies("data-a2"), 24U);
+  EXPECT_EQ(cluster.count_log_members("log-b2"), 24U);
+  EXPECT_EQ(cluster.map.logs.at(kSystemShardId).nodes[1], "log-b2");
+
+  for (const char* node : {"data-a1", "log-b1"}) cluster.set_reachable(node, true);
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_copies("data-a1"), 12U);
+  EXPECT_EQ(cluster.count_log_members("log-b1"), 12U);
+  EXPECT_EQ(cluster.count_primaries("data-a1"), 4U);
+}
+
+TEST(Planner, ReplacementNeverOverfillsANode) {
+  ModelCluster cluster(4, 2);
+  for (ShardId id = 0; id < 4; ++id) cluster.memory_bytes[id] = ModelCluster::kCapacityBytes / 4;
+  cluster.set_reachable("data-a1", false);
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.count_copies("data-a2"), 3U);
+}
+
+TEST(Planner, RemovedNodeKeepsItsCopyUntilTheReplacementServes) {
+  ModelCluster cluster(12, 2);
+  for (const char* node : {"data-a1", "log-a1"}) ASSERT_TRUE(cluster.submit_request(RemoveNode{node}));
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_step();
+    for (const auto& [id, shard] : cluster.map.shards) {
+      const auto is_serving = [&](const CopyRecord& copy) {
+        const CopyStatus* status = cluster.view.find_copy(copy.node, shard.id);
+        return status != nullptr && status->role != CopyRole::kLoading;
+      };
+      ASSERT_GE(std::ranges::count_if(shard.copies, is_serving), 3);
+      ASSERT_NE(shard.find_copy(cluster.get_primary(id)), nullptr);
+    }
+  }
+  EXPECT_FALSE(cluster.map.nodes.contains("data-a1"));
+  EXPECT_FALSE(cluster.map.nodes.contains("log-a1"));
+  expect_converged(cluster);
+}
+
+TEST(Planner, RebalancesCopiesByMemory) {
+  ModelCluster cluster(6, 1);
+  cluster.memory_bytes = {{0, 50 * kGiB}, {1, kGiB}, {2, kGiB}, {3, kGiB}, {4, kGiB}, {5, kGiB}};
+  ASSERT_TRUE(cluster.submit_request(AddNode{ModelCluster::make_node("data-a2")}));
+  cluster.set_reachable("data-a2", true);
+  expect_converged(cluster);
+  const bool stays = cluster.map.shards.at(0).find_copy("data-a1") != nullptr;
+  EXPECT_EQ(cluster.count_copies(stays ? "data-a1" : "data-a2"), 1U);
+}
+
+TEST(Planner, RebalancesPrimariesByCommandRate) {
+  ModelCluster cluster(9, 1);
+  cluster.commands_per_second[0] = 200'000;
+  ASSERT_TRUE(cluster.submit_request(StartRebalancing{}));
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_primaries(cluster.get_primary(0)), 1U);
+}
+
+TEST(Planner, OperatorsChoiceOfPrimaryStays) {
+  ModelCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.submit_request(SetPreferredNodes{{{0, "data-b1"}, {2, "data-b1"}}}));
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_primaries("data-b1"), 3U);
+}
+
+TEST(Planner, DivergedPrimaryIsReplaced) {
+  ModelCluster cluster(1, 1);
+  cluster.view.nodes["data-c1"].copies.at(0).has_primary_diverged = true;
+  const auto commands = plan_copy_commands(cluster.map, {cluster.view, cluster.settings});
+  ASSERT_EQ(commands.size(), 1U);
+  EXPECT_EQ(std::get<HandOver>(commands[0].operation).successor_node, "data-c1");
+}
+
+TEST(Planner, NoHandoverToAStalledOrLaggingCopy) {
+  ModelCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.submit_request(SetPreferredNodes{{{0, "data-b1"}}}));
+  const auto count_commands = [&cluster] {
+    return plan_copy_commands(cluster.map, {cluster.view, cluster.settings}).size();
+  };
+  EXPECT_EQ(count_commands(), 1U);
+  cluster.view.nodes["data-b1"].copies.at(0).is_stalled = true;
+  EXPECT_EQ(count_commands(), 0U);
+  cluster.view.nodes["data-b1"].copies.at(0).is_stalled = false;
+  cluster.view.nodes["data-a1"].copies.at(0).commit_lsn = 200'000;
+  EXPECT_EQ(count_commands(), 0U);
+}
+
+TEST(Planner, ReshardingEndsWithEqualShares) {
+  ModelCluster cluster(3, 1);
+  for (const std::uint32_t shard_count : {7, 2, 5}) {
+    ASSERT_TRUE(cluster.submit_request(SetShardCount{shard_count}));
+    expect_converged(cluster);
+    ASSERT_EQ(cluster.map.shards.size(), shard_count);
+    for (const auto& [id, shard] : cluster.map.shards) {
+      EXPECT_NEAR(count_slots(shard.slots), kSlotCount / shard_count, 1);
+    }
+  }
+  EXPECT_EQ(cluster.map.shards.rbegin()->first, 9U) << "ids are not reused";
+}
+
+TEST(Planner, InvalidRequestsChangeNothing) {
+  ModelCluster cluster(2, 1);
+  EXPECT_THAT(get_error(cluster, InitializeCluster{"other", {}, 1}), HasSubstr("already"));
+  EXPECT_THAT(get_error(cluster, SetShardCount{0}), HasSubstr("not from 1"));
+  EXPECT_THAT(get_error(cluster, SetShardCount{513}), HasSubstr("free client port"));
+  EXPECT_THAT(get_error(cluster, RemoveNode{"log-a1"}), HasSubstr("last log node in site a"));
+  EXPECT_THAT(get_error(cluster, RemoveNode{"x"}), HasSubstr("no node"));
+  EXPECT_THAT(get_error(cluster, AddNode{ModelCluster::make_node("log-d1")}), HasSubstr("site \"d\""));
+  EXPECT_THAT(get_error(cluster, SetPreferredNodes{{{0, "log-a1"}}}), HasSubstr("no copy"));
+  EXPECT_THAT(get_error(cluster, SharedEntryWrite{SharedTableId::kUsers, "user", "old", "new"}),
+              HasSubstr("changed concurrently"));
+  cluster.set_reachable("log-c1", false);
+  EXPECT_THAT(get_error(cluster, SetShardCount{3}), HasSubstr("site c has none"));
+}
+
+TEST(Planner, ConvergesAfterRandomFaultsAndRequests) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    std::mt19937 random(seed);
+    ModelCluster cluster(1 + random() % 8, 2);
+    const auto pick_node = [&random] {
+      const char* role = random() % 2 == 0 ? "data" : "log";
+      const char site = static_cast<char>('a' + random() % 3);
+      return fmt::format("{}-{}{}", role, site, 1 + random() % 3);
+    };
+    for (int event = 0; event < 30; ++event) {
+      const std::string node = pick_node();
+      const std::array<MapRequest, 3> requests = {
+          AddNode{ModelCluster::make_node(node)}, RemoveNode{node},
+          SetShardCount{static_cast<std::uint32_t>(1 + random() % 8)}};
+      // Refusals, such as that of removing a site's last node, are expected.
+      if (random() % 2 == 0) std::ignore = cluster.submit_request(requests[random() % 3]);
+      cluster.set_reachable(node, random() % 3 != 0);
+      for (auto step_count = random() % 30; step_count > 0; --step_count) cluster.run_step();
+      expect_valid_map(cluster.map);
+    }
+    for (const auto& [name, node] : cluster.map.nodes) cluster.set_reachable(name, true);
+    expect_converged(cluster);
+    ASSERT_FALSE(HasFailure());
+  }
+}
+
+}  // namespace
+}  // namespace keelkv::control

@@ -1,0 +1,133 @@
+// What a node derives from the map and its view: the Topology, problems and status changes.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/diagnosis.h"
+#include "control/local_status.h"
+#include "control/topology_builder.h"
+#include "unit/control/model_cluster.h"
+
+namespace keelkv::control {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+Topology build_for_node(const ModelCluster& cluster, const std::string& node,
+                        const Topology& previous = {}) {
+  return build_topology("name", cluster.map, cluster.view, cluster.map.nodes.at(node), previous);
+}
+
+ClusterState make_state(const ModelCluster& cluster) {
+  static const config::Configuration kConfiguration;
+  ClusterState state{kConfiguration, "data-c1", {}, cluster.map, cluster.view, cluster.now};
+  for (const auto& [name, node] : cluster.map.nodes) state.nodes.push_back(node);
+  return state;
+}
+
+std::vector<std::string> describe_problems(const ModelCluster& cluster) {
+  std::vector<std::string> lines;
+  for (const Problem& problem : find_problems(make_state(cluster))) {
+    lines.push_back(problem.message + " => " + problem.advice);
+  }
+  return lines;
+}
+
+TEST(Topology, RoutesEverySlotAndGivesEachCopyItsOwnId) {
+  const ModelCluster cluster(5, 1);
+  const Topology topology = build_for_node(cluster, "data-b1");
+  EXPECT_EQ(topology.find_slot_owner(0)->get_primary().node_name, "data-a1");
+  EXPECT_EQ(topology.find_slot_owner(kSlotCount - 1), topology.find_shard(4));
+  EXPECT_EQ(std::ranges::count(topology.shard_index_by_slot, Topology::kNoShard), 0);
+  EXPECT_EQ(topology.find_shard(5), nullptr);
+  std::set<std::string> ids;
+  for (const ShardRoute& shard : topology.shards) {
+    for (const Endpoint& copy : shard.copies) ids.insert(copy.cluster_node_id);
+  }
+  EXPECT_EQ(ids.size(), 15U);
+  EXPECT_THAT(ids, testing::Each(testing::MatchesRegex("[0-9a-f]{40}")));
+  EXPECT_EQ(topology.local_copies.at(1).election_rank, 0U);
+}
+
+TEST(Topology, KeepsTheLastPrimaryAndIgnoresOlderEpochs) {
+  ModelCluster cluster(1, 1);
+  const ClusterView old_view = cluster.view;
+  cluster.set_reachable("data-a1", false);
+  cluster.run_step();
+  const Topology after_failover = build_for_node(cluster, "data-c1");
+  EXPECT_EQ(after_failover.shards[0].get_primary().node_name, "data-b1");
+
+  cluster.view = old_view;
+  const ShardRoute route = build_for_node(cluster, "data-c1", after_failover).shards[0];
+  EXPECT_EQ(route.get_primary().node_name, "data-b1");
+  EXPECT_FALSE(route.has_live_primary);
+}
+
+TEST(Topology, DividesAFailedSitesPrimariesBetweenTheOthers) {
+  const ModelCluster cluster(12, 1);
+  int first_successor_count = 0;
+  const Topology topology = build_for_node(cluster, "data-b1");
+  for (const CopyAssignment& copy : topology.local_copies) {
+    first_successor_count += cluster.get_primary(copy.shard_id) == "data-a1" && copy.election_rank == 1;
+  }
+  EXPECT_EQ(first_successor_count, 2);
+}
+
+TEST(Diagnosis, NamesTheMissingLogNodes) {
+  ModelCluster cluster(20, 1);
+  EXPECT_THAT(describe_problems(cluster), testing::IsEmpty());
+  for (const char* node : {"log-a1", "log-b1"}) cluster.set_reachable(node, false);
+  cluster.run_step();
+  const std::vector<std::string> problems = describe_problems(cluster);
+  EXPECT_EQ(problems.size(), 3U);
+  EXPECT_THAT(problems, Contains(HasSubstr("and 13 more: no primary")));
+  EXPECT_THAT(problems, Contains(HasSubstr("start or reconnect log-a1 and log-b1")));
+}
+
+TEST(Diagnosis, NodeIsUnsafeToRestartWhileItsShardsNeedIt) {
+  ModelCluster cluster(1, 1);
+  const auto list_unsafe_nodes = [&cluster] {
+    std::vector<std::string> names;
+    for (const auto& [name, node] : cluster.map.nodes) {
+      if (!is_safe_to_restart(make_state(cluster), node)) names.push_back(name);
+    }
+    return names;
+  };
+  EXPECT_THAT(list_unsafe_nodes(), testing::IsEmpty());
+  for (const char* node : {"log-a1", "data-a1", "data-b1"}) cluster.set_reachable(node, false);
+  cluster.run_step();
+  EXPECT_THAT(list_unsafe_nodes(), testing::ElementsAre("data-c1", "log-b1", "log-c1"));
+}
+
+TEST(LocalStatus, ChangesReproduceTheNodeOnAPeer) {
+  NodeView node;
+  NodeView peer_view;
+  LocalStatus status(node);
+  const MonotonicTime start(1h);
+  status.set_assignments({{.shard_id = 1}, {.shard_id = 2}});
+  EXPECT_TRUE(status.update_copy({.shard_id = 1}, start));
+  EXPECT_TRUE(status.update_copy({.shard_id = 2}, start));
+  EXPECT_FALSE(status.update_copy({.shard_id = 3}, start));
+  apply_node_status(peer_view, *status.take_changes());
+  EXPECT_FALSE(status.update_copy({.shard_id = 1}, start));
+  EXPECT_FALSE(status.take_changes()) << "an idle node sends nothing";
+
+  EXPECT_FALSE(status.update_copy({.shard_id = 1, .command_count = 500}, start + 2s));
+  status.set_assignments({{.shard_id = 1}});
+  status.mark_stalled_copies(start + 10s);
+  apply_node_status(peer_view, *status.take_changes());
+  EXPECT_EQ(peer_view.copies, node.copies);
+  EXPECT_EQ(peer_view.copies.size(), 1U);
+  EXPECT_EQ(peer_view.copies.at(1).commands_per_second, 250U);
+  EXPECT_TRUE(peer_view.copies.at(1).is_stalled);
+}
+
+TEST(ClusterMap, RefusesAnUnknownFormatVersion) {
+  std::string record = encode_map_record({EraseNode{"name"}});
+  EXPECT_EQ(record, std::string("\x01\x01\x06\x04name"));
+  record[0] = 2;
+  EXPECT_EQ(decode_map_record(record).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace keelkv::control
