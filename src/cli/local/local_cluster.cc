@@ -326,7 +326,8 @@ Result<Json> LocalCluster::wait_until_serving() const {
     const MonotonicTime now = MonotonicClock::now();
     if (is_serving(status)) {
       if (!settle_deadline) settle_deadline = now + kSettleTimeout;
-      if (std::ranges::all_of(status.at("shards"), is_shard_settled) || now >= *settle_deadline) return status;
+      if (std::ranges::all_of(status.at("shards"), is_shard_settled) || now >= *settle_deadline)
+        return status;
     }
     KEELKV_RETURN_IF_ERROR(check_processes());
     Json progress;

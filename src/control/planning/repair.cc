@@ -79,12 +79,26 @@ class RepairPlanner {
     }
   }
 
+  // A cancelled move can still finish, after its destination has left the cluster. Moves that
+  // member back; repair_log picks another node if the recorded one is unusable.
+  void reclaim_member(const LogRecord& log, const std::string& site) {
+    LogRecord changed = log;
+    if (!log.incoming_node.empty() && must_evacuate(log.incoming_node))
+      changed.incoming_node.clear();
+    for (const std::string& node : log.nodes) {
+      if (changed.incoming_node.empty() && get_site(node) == site && !must_evacuate(node)) {
+        changed.incoming_node = node;
+      }
+    }
+    if (changed != log) editor_.apply_change(changed);
+  }
+
   // Copies the membership from the log's primary, and ends a move that finished or cannot finish.
   void follow_membership(const LogRecord& log, const CopyStatus& primary) {
     LogRecord changed{.id = log.id, .incoming_node = log.incoming_node};
     for (const log::MemberStatus& member : primary.log_members) {
       const std::string& name = member.node.name;
-      if (map_.find_node(name) == nullptr) return;
+      if (map_.find_node(name) == nullptr) return reclaim_member(log, member.node.site);
       // The old node stays in the map, and so in the cluster, until the new member votes.
       if (name == log.incoming_node && member.health != log::MemberHealth::kVoting &&
           !must_evacuate(name)) {

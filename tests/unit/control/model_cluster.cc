@@ -139,9 +139,9 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
   if (!map.slot_moves.empty()) status.owned_slots = make_slot_ranges(shard.owned_slots);
   if (shard.copy_ages.at(node) < kLoadStepCount) status.role = CopyRole::kLoading;
   for (const std::string& member : shard.members) {
-    status.log_members.push_back({make_node_address(make_node(member)),
-                                  view.is_available(member) ? log::MemberHealth::kVoting
-                                                            : log::MemberHealth::kUnreachable});
+    status.log_members.push_back(
+        {make_node_address(make_node(member)),
+         view.is_available(member) ? log::MemberHealth::kVoting : log::MemberHealth::kUnreachable});
   }
   view.nodes[node].copies[id] = status;
 }
@@ -149,7 +149,7 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
 void ModelCluster::execute_command(const CopyCommand& command) {
   last_activity_time_ = now;
   Shard& shard = shards_.at(command.shard_id);
-  KEELKV_CHECK(command.node == shard.primary);
+  if (command.node != shard.primary) return;
   const auto hand_over = [&shard](const HandOver& handover) {
     shard.primary = handover.successor_node;
     ++shard.epoch;

@@ -20,6 +20,7 @@ class ModelCluster {
   static NodeRecord make_node(const std::string& name);
 
   Status submit_request(const MapRequest& request);
+  void execute_command(const CopyCommand& command);
   void set_reachable(const std::string& node, bool is_reachable);
 
   // Advances time by one planning interval: the nodes act, then the controller does.
@@ -53,7 +54,6 @@ class ModelCluster {
 
   void run_shard(ShardId id, const std::vector<std::string>& nodes);
   void report_copy(ShardId id, const std::string& node);
-  void execute_command(const CopyCommand& command);
 
   std::map<ShardId, Shard> shards_;
   MonotonicTime last_change_time_;

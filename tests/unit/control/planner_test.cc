@@ -84,7 +84,8 @@ TEST(Planner, NewControllerDoesNotCountEarlierSilence) {
   ModelCluster cluster(6, 2);
   cluster.set_reachable("data-a1", false);
   const MonotonicTime later = cluster.now + 1h;
-  EXPECT_TRUE(plan_map_changes(cluster.map, {cluster.view, cluster.settings, later, later}).empty());
+  EXPECT_TRUE(
+      plan_map_changes(cluster.map, {cluster.view, cluster.settings, later, later}).empty());
   EXPECT_FALSE(plan_map_changes(cluster.map, {cluster.view, cluster.settings, later}).empty());
 }
 
@@ -116,7 +117,8 @@ TEST(Planner, ReplacementNeverOverfillsANode) {
 
 TEST(Planner, RemovedNodeKeepsItsCopyUntilTheReplacementServes) {
   ModelCluster cluster(12, 2);
-  for (const char* node : {"data-a1", "log-a1"}) ASSERT_TRUE(cluster.submit_request(RemoveNode{node}));
+  for (const char* node : {"data-a1", "log-a1"})
+    ASSERT_TRUE(cluster.submit_request(RemoveNode{node}));
   for (int step = 0; step < 100; ++step) {
     cluster.run_step();
     for (const auto& [id, shard] : cluster.map.shards) {
@@ -131,6 +133,16 @@ TEST(Planner, RemovedNodeKeepsItsCopyUntilTheReplacementServes) {
   EXPECT_FALSE(cluster.map.nodes.contains("data-a1"));
   EXPECT_FALSE(cluster.map.nodes.contains("log-a1"));
   expect_converged(cluster);
+}
+
+TEST(Planner, MemberOnARemovedNodeMovesBack) {
+  ModelCluster cluster(1, 1);
+  cluster.set_reachable("log-a2", true);
+  cluster.execute_command({"data-a1", 0, ReplaceLogMember{{"log-a2", "a"}}});
+  ASSERT_EQ(cluster.count_log_members("log-a1"), 0U);
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_log_members("log-a1"), 1U);
+  EXPECT_EQ(cluster.map.logs.at(0).incoming_node, "");
 }
 
 TEST(Planner, RebalancesCopiesByMemory) {
@@ -200,7 +212,8 @@ TEST(Planner, InvalidRequestsChangeNothing) {
   EXPECT_THAT(get_error(cluster, SetShardCount{513}), HasSubstr("free client port"));
   EXPECT_THAT(get_error(cluster, RemoveNode{"log-a1"}), HasSubstr("last log node in site a"));
   EXPECT_THAT(get_error(cluster, RemoveNode{"x"}), HasSubstr("no node"));
-  EXPECT_THAT(get_error(cluster, AddNode{ModelCluster::make_node("log-d1")}), HasSubstr("site \"d\""));
+  EXPECT_THAT(get_error(cluster, AddNode{ModelCluster::make_node("log-d1")}),
+              HasSubstr("site \"d\""));
   EXPECT_THAT(get_error(cluster, SetPreferredNodes{{{0, "log-a1"}}}), HasSubstr("no copy"));
   EXPECT_THAT(get_error(cluster, SharedEntryWrite{SharedTableId::kUsers, "user", "old", "new"}),
               HasSubstr("changed concurrently"));

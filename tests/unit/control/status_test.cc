@@ -68,7 +68,8 @@ TEST(Topology, DividesAFailedSitesPrimariesBetweenTheOthers) {
   int first_successor_count = 0;
   const Topology topology = build_for_node(cluster, "data-b1");
   for (const CopyAssignment& copy : topology.local_copies) {
-    first_successor_count += cluster.get_primary(copy.shard_id) == "data-a1" && copy.election_rank == 1;
+    first_successor_count +=
+        cluster.get_primary(copy.shard_id) == "data-a1" && copy.election_rank == 1;
   }
   EXPECT_EQ(first_successor_count, 2);
 }
