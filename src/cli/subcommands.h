@@ -15,6 +15,8 @@ void set_action(CLI::App& command, std::function<Status()> action);
 using AddCommand = void (*)(CLI::App& application);
 
 void add_bench_command(CLI::App& application);
+void add_export_command(CLI::App& application);
+void add_import_command(CLI::App& application);
 void add_data_node_command(CLI::App& application);
 void add_cluster_command(CLI::App& application);
 void add_local_command(CLI::App& application);
@@ -22,8 +24,8 @@ void add_log_node_command(CLI::App& application);
 void add_relay_command(CLI::App& application);
 
 inline constexpr std::initializer_list<AddCommand> kSubcommands = {
-    add_bench_command, add_cluster_command,  add_data_node_command,
-    add_local_command, add_log_node_command, add_relay_command,
+    add_bench_command,  add_cluster_command, add_data_node_command, add_local_command,
+    add_export_command, add_import_command,  add_log_node_command,  add_relay_command,
 };
 
 }  // namespace keelkv::cli

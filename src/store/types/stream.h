@@ -93,6 +93,7 @@ class StreamReader {
  public:
   explicit StreamReader(const SortedSet& records) : records_(records) {}
 
+  std::size_t get_memory_bytes() const { return records_.get_memory_bytes(); }
   StreamMetadata get_metadata() const;
   std::size_t count_entries(StreamIdRange range = {}) const;
   // Returns the first entry in `range`, or the last one if `is_reversed`.

@@ -1,0 +1,110 @@
+// DUMP and RESTORE, with Valkey's payload format.
+#include <optional>
+
+#include "base/overloaded.h"
+#include "base/types.h"
+#include "commands/argument_parsing.h"
+#include "commands/families.h"
+#include "commands/key_access.h"
+#include "rdb/dump_payload.h"
+
+namespace keelkv::commands {
+namespace {
+
+// Bounds what a small, compressed payload can allocate. A value near it exceeds one log record.
+constexpr std::size_t kMaxRestoredBytes = 256 * kMiB;
+
+void execute_dump(CommandContext& context) {
+  const Key key = context.transaction.open(context.arguments[1]);
+  if (!key.exists()) return context.reply.write_null();
+  context.reply.write_bulk_string(rdb::dump_value(rdb::make_view(key)));
+}
+
+struct RestoreOptions {
+  bool may_replace = false;
+  bool is_absolute = false;
+};
+
+// IDLETIME and FREQ serve eviction, so they are only validated.
+RestoreOptions parse_restore_options(Arguments arguments) {
+  RestoreOptions options;
+  bool has_idle_time = false;
+  bool has_frequency = false;
+  for (ArgumentReader reader(arguments, 4); reader.has_next();) {
+    if (reader.accept_keyword("replace")) {
+      options.may_replace = true;
+    } else if (reader.accept_keyword("absttl")) {
+      options.is_absolute = true;
+    } else if (!has_frequency && reader.accept_keyword("idletime", 1)) {
+      if (reader.read_integer() < 0) throw_error("ERR Invalid IDLETIME value, must be >= 0");
+      has_idle_time = true;
+    } else if (!has_idle_time && reader.accept_keyword("freq", 1)) {
+      if (static_cast<std::uint64_t>(reader.read_integer()) > 255) {
+        throw_error("ERR Invalid FREQ value, must be >= 0 and <= 255");
+      }
+      has_frequency = true;
+    } else {
+      throw_syntax_error();
+    }
+  }
+  return options;
+}
+
+UnixMilliseconds parse_deadline(CommandContext& context, bool is_absolute) {
+  const std::int64_t time_ms = parse_integer(context.arguments[2]);
+  if (time_ms < 0) throw_error("ERR Invalid TTL value, must be >= 0");
+  if (time_ms == 0) return kNoDeadline;
+  UnixMilliseconds deadline = 0;
+  if (__builtin_add_overflow(time_ms, is_absolute ? 0 : context.transaction.get_now_ms(),
+                             &deadline)) {
+    throw_error("ERR invalid expire time in 'restore' command");
+  }
+  return deadline;
+}
+
+void put_value(store::Transaction& transaction, Key& key, rdb::Value& value,
+               UnixMilliseconds deadline) {
+  std::visit(
+      Overloaded{
+          [&](const std::string& string) { transaction.set_string(key, string, deadline); },
+          [&](store::List& list) { transaction.put_list(key, std::move(list), deadline); },
+          [&](store::Set& set) { transaction.put_set(key, std::move(set), deadline); },
+          [&](store::SortedSet& set) { transaction.put_sorted_set(key, std::move(set), deadline); },
+          [&](store::Hash& hash) { transaction.put_hash(key, std::move(hash), deadline); },
+          [&](rdb::StreamRecords& stream) {
+            transaction.put_stream(key, std::move(stream.records), deadline);
+          }},
+      value);
+}
+
+void execute_restore(CommandContext& context) {
+  const RestoreOptions options = parse_restore_options(context.arguments);
+  Key key = context.transaction.open(context.arguments[1]);
+  if (key.exists() && !options.may_replace) throw_error("BUSYKEY Target key name already exists.");
+  const UnixMilliseconds deadline = parse_deadline(context, options.is_absolute);
+  const Result<rdb::PayloadContents> contents = rdb::open_payload(context.arguments[3]);
+  if (!contents) throw_error("ERR DUMP payload version or checksum are wrong");
+  Result<rdb::Value> value = rdb::restore_value(*contents, kMaxRestoredBytes);
+  if (!value) throw_error("ERR Bad data format: {}", value.error().message);
+
+  if (deadline != kNoDeadline && deadline <= context.transaction.get_now_ms()) {
+    delete_key_and_notify(context, key);
+  } else {
+    put_value(context.transaction, key, *value, deadline);
+    context.notify_event(kGenericEvent, "restore", key.get_name());
+  }
+  context.reply.write_ok();
+}
+
+constexpr CommandSpec kCommands[] = {
+    RowFactory{kKeyspaceCategory}("dump", 2, kReadOnly, kOneKey, execute_dump, "key"),
+    RowFactory{kKeyspaceCategory | kDangerousCategory}(
+        "restore", -4, kWrite | kDenyOom, kOneKey, execute_restore,
+        "key ttl payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ frequency]"),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_dump_commands() { return kCommands; }
+
+}  // namespace keelkv::commands

@@ -1,0 +1,75 @@
+// A synchronous, pipelining Redis Cluster client for bulk transfers.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "base/slot.h"
+#include "io/endpoint.h"
+#include "io/event_loop.h"
+#include "io/tls.h"
+#include "resp/reply_parser.h"
+
+namespace keelkv::rdb {
+
+struct ClusterOptions {
+  std::vector<io::Endpoint> seed_endpoints;
+  std::string user = "default";
+  std::string password;  // Empty sends no AUTH.
+  std::shared_ptr<io::TlsContext> tls;
+  // How long an operation may make no progress, as during a failover.
+  Duration timeout = 60s;
+};
+
+using Command = std::vector<std::string>;
+
+// A command for the primary of `slot`.
+struct Request {
+  Slot slot = 0;
+  Command command;
+};
+
+// Error replies are returned as errors. ErrorCode::kUnavailable means that the command may or may
+// not have been applied, and that repeating it later may succeed.
+class ClusterClient {
+ public:
+  explicit ClusterClient(ClusterOptions options);
+  ~ClusterClient();
+
+  Status refresh_topology();
+  // The primary of each slot.
+  const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
+  // Returns the lowest slot of each primary.
+  std::vector<Slot> list_first_slots() const;
+
+  // Sends each request once. The requests for one primary execute in order. Precondition:
+  // refresh_topology() has succeeded.
+  std::vector<Result<resp::Reply>> execute_once(std::span<const Request> requests);
+  // Repeats requests through failovers and slot moves, so they may execute twice or out of order.
+  Result<std::vector<resp::Reply>> execute_idempotent(std::vector<Request> requests);
+
+  // Calls `attempt`, after refreshing the topology, until it does not return kUnavailable or
+  // ClusterOptions::timeout has passed since its first failure.
+  Status retry_while_unavailable(const std::function<Status()>& attempt);
+
+ private:
+  class Connection;
+
+  Connection& get_connection(const io::Endpoint& endpoint);
+  void wait_for_replies(Duration timeout);
+  Status fetch_topology(const io::Endpoint& endpoint);
+
+  ClusterOptions options_;
+  io::EventLoop loop_;
+  std::map<io::Endpoint, std::unique_ptr<Connection>> connections_;
+  // The seeds and every node that a topology named.
+  std::vector<io::Endpoint> known_endpoints_;
+  std::vector<io::Endpoint> primaries_;
+};
+
+}  // namespace keelkv::rdb

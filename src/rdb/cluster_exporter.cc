@@ -1,0 +1,111 @@
+#include "rdb/cluster_exporter.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+namespace keelkv::rdb {
+namespace {
+
+constexpr std::string_view kScanCount = "256";
+
+// Returns the replies, or the first error.
+Result<std::vector<resp::Reply>> execute_all(ClusterClient& client,
+                                             std::span<const Request> requests) {
+  std::vector<resp::Reply> replies;
+  for (Result<resp::Reply>& reply : client.execute_once(requests)) {
+    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
+  }
+  return replies;
+}
+
+// Returns the value of `name` in a reply that alternates names and values.
+std::string_view find_text(const resp::Reply& pairs, std::string_view name) {
+  for (std::size_t index = 0; index + 1 < pairs.elements.size(); index += 2) {
+    if (pairs.elements[index].text == name) return pairs.elements[index + 1].text;
+  }
+  return {};
+}
+
+Status export_libraries(ClusterClient& client, FileWriter& writer) {
+  std::vector<Request> requests;
+  for (const Slot slot : client.list_first_slots()) {
+    requests.push_back({slot, {"FUNCTION", "LIST", "WITHCODE"}});
+  }
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> lists, execute_all(client, requests));
+  std::map<std::string_view, std::string_view> sources;
+  for (const resp::Reply& list : lists) {
+    for (const resp::Reply& library : list.elements) {
+      const std::string_view source = find_text(library, "library_code");
+      const auto [found, is_new] = sources.emplace(find_text(library, "library_name"), source);
+      if (is_new) writer.add_function_library(source);
+      if (found->second != source) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "function library {:?} differs between shards", found->first);
+      }
+    }
+  }
+  return {};
+}
+
+// Returns the number of keys that still existed.
+Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
+                                std::span<const resp::Reply> names) {
+  std::vector<Request> requests;
+  for (const resp::Reply& name : names) {
+    const Slot slot = get_key_slot(name.text);
+    requests.insert(requests.end(), {{slot, {"MULTI"}},
+                                     {slot, {"DUMP", name.text}},
+                                     {slot, {"PEXPIRETIME", name.text}},
+                                     {slot, {"EXEC"}}});
+  }
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, execute_all(client, requests));
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const std::vector<resp::Reply>& results = replies[4 * index + 3].elements;
+    if (results.size() != 2 || results[0].is_error() || results[1].is_error()) {
+      return make_error(ErrorCode::kInvalidArgument, "DUMP of key {:?} failed: {}",
+                        names[index].text,
+                        resp::format_reply(replies[4 * index + 3]).substr(0, 200));
+    }
+    if (results[0].is_null()) continue;
+    const std::int64_t deadline = results[1].integer;
+    KEELKV_RETURN_IF_ERROR(writer.add_key(names[index].text, results[0].text,
+                                          deadline >= 0 ? std::optional(deadline) : std::nullopt));
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+Result<std::uint64_t> export_cluster(const ClusterOptions& options, FileWriter& writer,
+                                     const std::function<void(std::uint64_t)>& report_progress) {
+  ClusterClient client(options);
+  KEELKV_RETURN_IF_ERROR(client.refresh_topology());
+  const std::vector<io::Endpoint> primaries = client.get_primaries();
+  KEELKV_RETURN_IF_ERROR(export_libraries(client, writer));
+
+  std::uint64_t key_count = 0;
+  for (const Slot slot : client.list_first_slots()) {
+    Request scan{slot, {"SCAN", "0", "COUNT", std::string(kScanCount)}};
+    do {
+      KEELKV_ASSIGN_OR_RETURN(const resp::Reply page, client.execute_once({&scan, 1}).front());
+      if (page.elements.size() != 2) {
+        return make_error(ErrorCode::kCorruption, "SCAN returned {}", resp::format_reply(page));
+      }
+      KEELKV_ASSIGN_OR_RETURN(const std::size_t count,
+                              export_keys(client, writer, page.elements[1].elements));
+      report_progress(key_count += count);
+      scan.command[1] = page.elements[0].text;
+    } while (scan.command[1] != "0");
+  }
+
+  KEELKV_RETURN_IF_ERROR(client.refresh_topology());
+  if (client.get_primaries() != primaries) {
+    return make_error(ErrorCode::kUnavailable, "a primary or a slot moved during the export");
+  }
+  return key_count;
+}
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,239 @@
+#include "rdb/cluster_importer.h"
+
+#include "base/overloaded.h"
+#include "base/random.h"
+#include "base/types.h"
+#include "rdb/dump_payload.h"
+#include "rdb/stream_codec.h"
+#include "resp/numbers.h"
+
+namespace keelkv::rdb {
+namespace {
+
+constexpr std::size_t kMaxBatchCommandCount = 8192;
+constexpr std::size_t kMaxBatchBytes = 8 * kMiB;
+// A larger value is sent in pieces, so that no command stalls its worker or exceeds a log record.
+constexpr std::size_t kMaxRestoredMemoryBytes = 1 * kMiB;
+constexpr std::size_t kMaxPieceArgumentCount = 1024;
+constexpr std::size_t kMaxPieceBytes = 1 * kMiB;
+
+std::size_t get_memory_bytes(const ValueView& value) {
+  return std::visit(
+      Overloaded{[](std::string_view string) { return string.size(); },
+                 [](const store::StreamReader& stream) { return stream.get_memory_bytes(); },
+                 [](const auto* collection) { return collection->get_memory_bytes(); }},
+      value);
+}
+
+bool has_passed(std::optional<UnixMilliseconds> deadline) {
+  return deadline && *deadline <= get_unix_milliseconds();
+}
+
+std::string make_temporary_name(Slot slot) {
+  std::size_t tag = 0;
+  while (get_key_slot(std::to_string(tag)) != slot) ++tag;
+  return fmt::format("{{{}}}keelkv-import:{}", tag, generate_random_hex(16));
+}
+
+std::string format_id(store::StreamId id) {
+  return fmt::format("{}-{}", id.milliseconds, id.sequence);
+}
+
+// Builds one value under a new key. It sends no command twice, and stops at the first error.
+class PieceWriter {
+ public:
+  PieceWriter(ClusterClient& client, Slot slot, std::string key)
+      : client_(client), slot_(slot), key_(std::move(key)) {}
+
+  void write_value(std::string_view string) {
+    for (std::size_t offset = 0; offset < string.size(); offset += kMaxPieceBytes) {
+      add_command("APPEND", {string.substr(offset, kMaxPieceBytes)});
+    }
+  }
+
+  void write_value(const store::List* list) {
+    list->visit_forward(0,
+                        [&](std::string_view element) { return add_elements("RPUSH", {element}); });
+  }
+
+  void write_value(const store::Set* set) {
+    set->for_each([&](std::string_view member) { add_elements("SADD", {member}); });
+  }
+
+  void write_value(const store::SortedSet* sorted_set) {
+    sorted_set->visit_forward(0, [&](const store::ScoredMember& entry) {
+      resp::NumberBuffer buffer;
+      return add_elements("ZADD", {resp::format_double(entry.score, buffer), entry.member});
+    });
+  }
+
+  void write_value(const store::Hash* hash) {
+    hash->for_each(
+        [&](const store::HashField& field) { add_elements("HSET", {field.name, field.value}); });
+    hash->for_each_by_deadline([&](const store::HashField& field) {
+      return add_command("HPEXPIREAT",
+                         {std::to_string(field.deadline_ms), "FIELDS", "1", field.name});
+    });
+  }
+
+  // Only RESTORE can recreate consumers and pending entries exactly.
+  void write_value(const store::StreamReader& stream) {
+    std::string groups;
+    Encoder encoder(groups);
+    encoder.write_type(Type::kStream3);
+    write_stream_groups_only(encoder, stream);
+    add_command("RESTORE", {"0", seal_payload(std::move(groups), kCommonVersion)});
+    stream.visit_entries({}, false, [&](const store::StreamEntry& entry) {
+      if (!add_command("XADD", {format_id(entry.id)})) return false;
+      entry.visit_strings([&](std::string_view string) { append_argument(string); });
+      return true;
+    });
+    const store::StreamMetadata metadata = stream.get_metadata();
+    add_command("XSETID",
+                {format_id(metadata.last_id), "ENTRIESADDED", std::to_string(metadata.added_count),
+                 "MAXDELETEDID", format_id(metadata.max_deleted_id)});
+  }
+
+  // These return false once a command has failed.
+  bool add_command(std::string_view name, std::initializer_list<std::string_view> arguments) {
+    if (batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes) flush();
+    if (!status_) return false;
+    batch_.push_back({slot_, {std::string(name), key_}});
+    piece_bytes_ = 0;
+    for (const std::string_view argument : arguments) append_argument(argument);
+    return true;
+  }
+
+  const Status& flush() {
+    for (const Result<resp::Reply>& reply : client_.execute_once(std::exchange(batch_, {}))) {
+      if (!reply && status_) status_ = std::unexpected(reply.error());
+    }
+    batch_bytes_ = 0;
+    return status_;
+  }
+
+ private:
+  void append_argument(std::string_view argument) {
+    batch_.back().command.emplace_back(argument);
+    piece_bytes_ += argument.size();
+    batch_bytes_ += argument.size() + sizeof(std::string);
+  }
+
+  // Extends the last command if it has the same name and room.
+  bool add_elements(std::string_view name, std::initializer_list<std::string_view> arguments) {
+    if (batch_.empty() || batch_.back().command[0] != name || piece_bytes_ >= kMaxPieceBytes ||
+        batch_.back().command.size() >= kMaxPieceArgumentCount) {
+      return add_command(name, arguments);
+    }
+    for (const std::string_view argument : arguments) append_argument(argument);
+    return true;
+  }
+
+  ClusterClient& client_;
+  Slot slot_;
+  std::string key_;
+  std::vector<Request> batch_;
+  std::size_t batch_bytes_ = 0;
+  std::size_t piece_bytes_ = 0;
+  Status status_;
+};
+
+}  // namespace
+
+Result<std::vector<resp::Reply>> ClusterImporter::execute_on_all_shards(const Command& command) {
+  // A command without keys is not redirected, so a changed topology restarts it on all shards.
+  std::vector<resp::Reply> replies;
+  KEELKV_RETURN_IF_ERROR(client_.retry_while_unavailable([&]() -> Status {
+    std::vector<Request> requests;
+    for (const Slot slot : client_.list_first_slots()) requests.push_back({slot, command});
+    replies.clear();
+    for (Result<resp::Reply>& reply : client_.execute_once(requests)) {
+      KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
+    }
+    return {};
+  }));
+  return replies;
+}
+
+Status ClusterImporter::connect(bool allows_existing_keys) {
+  KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
+  if (allows_existing_keys) return {};
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes, execute_on_all_shards({"DBSIZE"}));
+  std::int64_t key_count = 0;
+  for (const resp::Reply& size : sizes) key_count += size.integer;
+  if (key_count == 0) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "the cluster has {} keys; --replace overwrites those with the same names",
+                    key_count);
+}
+
+Status ClusterImporter::add_key(const store::Key& key) {
+  const bool has_deadline = key.get_deadline() != store::kNoDeadline;
+  return add_key(key.get_name(), make_view(key),
+                 has_deadline ? std::optional(key.get_deadline()) : std::nullopt);
+}
+
+Status ClusterImporter::add_key(std::string_view name, const ValueView& value,
+                                std::optional<UnixMilliseconds> deadline) {
+  if (has_passed(deadline)) {
+    ++expired_key_count_;
+    return {};
+  }
+  ++key_count_;
+  if (get_memory_bytes(value) > kMaxRestoredMemoryBytes) {
+    KEELKV_RETURN_IF_ERROR(finish());
+    const Status status = add_large_key(name, value, deadline);
+    if (status) return {};
+    return make_error(status.error().code, "key {:?}: {}", name.substr(0, 200),
+                      status.error().message);
+  }
+  std::string payload = dump_value(value);
+  batch_bytes_ += name.size() + payload.size();
+  Command command{"RESTORE", std::string(name), std::to_string(deadline.value_or(0)),
+                  {},        "REPLACE",         "ABSTTL"};
+  command[3] = std::move(payload);
+  batch_.push_back({get_key_slot(name), std::move(command)});
+  return batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes ? finish()
+                                                                                  : Status();
+}
+
+// Each attempt uses its own temporary key, so that a late command of an earlier one is harmless.
+Status ClusterImporter::add_large_key(std::string_view name, const ValueView& value,
+                                      std::optional<UnixMilliseconds> deadline) {
+  const Slot slot = get_key_slot(name);
+  const auto* hash = std::get_if<const store::Hash*>(&value);
+  const bool may_expire = deadline || (hash != nullptr && (*hash)->get_deadline_count() > 0);
+  return client_.retry_while_unavailable([&]() -> Status {
+    const std::string temporary_name = make_temporary_name(slot);
+    PieceWriter writer(client_, slot, temporary_name);
+    std::visit([&](const auto& contents) { writer.write_value(contents); }, value);
+    if (deadline) writer.add_command("PEXPIREAT", {std::to_string(*deadline)});
+    // The rename must not follow a failed piece.
+    if (writer.flush()) writer.add_command("RENAME", {name});
+    const Status status = writer.flush();
+    if (status) return {};
+    // The key, or its last field, expired meanwhile.
+    if (may_expire && status.error().message.ends_with("ERR no such key")) return {};
+    KEELKV_RETURN_IF_ERROR(client_.execute_idempotent({{slot, {"UNLINK", temporary_name}}}));
+    return status;
+  });
+}
+
+Status ClusterImporter::add_function_library(std::string_view source) {
+  KEELKV_RETURN_IF_ERROR(
+      execute_on_all_shards({"FUNCTION", "LOAD", "REPLACE", std::string(source)}));
+  return {};
+}
+
+Status ClusterImporter::add_script(std::string_view source) {
+  KEELKV_RETURN_IF_ERROR(execute_on_all_shards({"SCRIPT", "LOAD", std::string(source)}));
+  return {};
+}
+
+Status ClusterImporter::finish() {
+  batch_bytes_ = 0;
+  KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(batch_, {})));
+  return {};
+}
+
+}  // namespace keelkv::rdb

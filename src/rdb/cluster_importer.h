@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "rdb/cluster_client.h"
+#include "rdb/value.h"
+
+namespace keelkv::rdb {
+
+// Writes keys to a running cluster through its client protocol, and carries on through failovers
+// and slot moves. Each key appears at once and whole, and replaces a key of the same name.
+class ClusterImporter {
+ public:
+  explicit ClusterImporter(ClusterOptions options) : client_(std::move(options)) {}
+
+  // Call it first. Fails if the cluster has keys, unless `allows_existing_keys`.
+  Status connect(bool allows_existing_keys);
+
+  // Copies `value`. It is durable only after finish(). Skips a key whose deadline has passed.
+  Status add_key(std::string_view name, const ValueView& value,
+                 std::optional<UnixMilliseconds> deadline);
+  // Precondition: key.exists().
+  Status add_key(const store::Key& key);
+  // These load the code into every shard.
+  Status add_function_library(std::string_view source);
+  Status add_script(std::string_view source);
+  Status finish();
+
+  std::uint64_t get_key_count() const { return key_count_; }
+  std::uint64_t get_expired_key_count() const { return expired_key_count_; }
+
+ private:
+  Result<std::vector<resp::Reply>> execute_on_all_shards(const Command& command);
+  Status add_large_key(std::string_view name, const ValueView& value,
+                       std::optional<UnixMilliseconds> deadline);
+
+  ClusterClient client_;
+  std::vector<Request> batch_;
+  std::size_t batch_bytes_ = 0;
+  std::uint64_t key_count_ = 0;
+  std::uint64_t expired_key_count_ = 0;
+};
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,138 @@
+#include "rdb/file_reader.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace keelkv::rdb {
+namespace {
+
+constexpr std::size_t kHeaderBytes = 9;
+constexpr int kFirstVersionWithChecksum = 5;
+
+// The header is "REDIS" and four digits, or "VALKEY" and three.
+int parse_header(std::string_view contents) {
+  const bool is_valkey = contents.starts_with("VALKEY");
+  int version = 0;
+  if (contents.size() < kHeaderBytes || !(is_valkey || contents.starts_with("REDIS")) ||
+      std::from_chars(contents.data() + (is_valkey ? 6 : 5), contents.data() + kHeaderBytes,
+                      version)
+              .ptr != contents.data() + kHeaderBytes) {
+    throw_format_error("not an RDB file: it starts with {:?}", contents.substr(0, kHeaderBytes));
+  }
+  if (!is_supported_version(version) || is_valkey != (version == kValkeyVersion)) {
+    throw_format_error("RDB version {} is not supported, only Redis 1 to {} and Valkey {}", version,
+                       kMaxRedisVersion, kValkeyVersion);
+  }
+  return version;
+}
+
+class FileReader {
+ public:
+  FileReader(std::string_view contents, FileVisitor& visitor, std::size_t max_decoded_bytes)
+      : contents_(contents), decoder_(contents, max_decoded_bytes), visitor_(visitor) {}
+
+  Status read_all() try {
+    version_ = parse_header(contents_);
+    decoder_.read_bytes(kHeaderBytes);
+    for (std::uint8_t code = 0; Opcode{code = decoder_.read_byte()} != Opcode::kEnd;) {
+      KEELKV_RETURN_IF_ERROR(read_item(code));
+    }
+    verify_end();
+    return {};
+  } catch (const FormatError& error) {
+    const std::string subject =
+        key_name_ ? fmt::format(", in key {:?}", key_name_->substr(0, 200)) : "";
+    return make_error(ErrorCode::kCorruption, "at offset {}{}: {}", get_offset(), subject,
+                      error.what());
+  }
+
+ private:
+  std::size_t get_offset() const { return contents_.size() - decoder_.get_remaining().size(); }
+
+  void skip_lengths(std::uint64_t count) {
+    for (; count > 0; --count) decoder_.read_length();
+  }
+
+  Status read_item(std::uint8_t code) {
+    switch (Opcode{code}) {
+      case Opcode::kFunctionLibrary:
+        return visitor_.visit_function_library(decoder_.read_string());
+      case Opcode::kSelectDatabase:
+        database_ = decoder_.read_length();
+        break;
+      case Opcode::kDeadlineMilliseconds:
+        deadline_ = decoder_.read_fixed<std::int64_t>();
+        break;
+      case Opcode::kDeadlineSeconds:
+        deadline_ = std::int64_t{decoder_.read_fixed<std::int32_t>()} * 1000;
+        break;
+      case Opcode::kProperty:
+        decoder_.read_string();
+        decoder_.read_string();
+        break;
+      case Opcode::kRedisNoEviction:
+        break;
+      case Opcode::kFrequency:
+        decoder_.read_byte();
+        break;
+      case Opcode::kIdleTime:
+        skip_lengths(1);
+        break;
+      case Opcode::kDatabaseSizes:
+        skip_lengths(2);
+        break;
+      case Opcode::kSlotSizes:
+        skip_lengths(3);
+        break;
+      case Opcode::kSlotImportOrModuleMetadata:
+        if (version_ != kValkeyVersion) throw_format_error("module key metadata is not supported");
+        // The keys of those slots may be incomplete, or older than the owner's.
+        throw_format_error("the file was saved while the server was importing slots");
+      case Opcode::kModuleData:
+        read_value(decoder_, Type::kModule, version_);  // Throws, naming the module type.
+        break;
+      default:
+        return read_key(Type{code});
+    }
+    return {};
+  }
+
+  Status read_key(Type type) {
+    key_name_ = decoder_.read_string();
+    Value value = read_value(decoder_, type, version_);
+    const FileKey key{database_, *std::exchange(key_name_, {}), std::move(value),
+                      std::exchange(deadline_, {})};
+    return is_empty_collection(key.value) ? Status() : visitor_.visit_key(key);
+  }
+
+  void verify_end() {
+    const std::string_view covered = contents_.substr(0, get_offset());
+    const std::uint64_t stored =
+        version_ >= kFirstVersionWithChecksum ? decoder_.read_fixed<std::uint64_t>() : 0;
+    // A server with "rdbchecksum no" stores 0.
+    if (stored != 0 && stored != compute_crc64(covered)) {
+      throw_format_error("the checksum is wrong, so the file is damaged");
+    }
+    if (!decoder_.is_at_end()) {
+      throw_format_error("{} bytes follow the end, as in an append-only file",
+                         decoder_.get_remaining().size());
+    }
+  }
+
+  std::string_view contents_;
+  Decoder decoder_;
+  FileVisitor& visitor_;
+  int version_ = 0;
+  std::uint64_t database_ = 0;
+  // Of the key being read.
+  std::optional<UnixMilliseconds> deadline_;
+  std::optional<std::string> key_name_;
+};
+
+}  // namespace
+
+Status read_file(std::string_view contents, FileVisitor& visitor, std::size_t max_decoded_bytes) {
+  return FileReader(contents, visitor, max_decoded_bytes).read_all();
+}
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/result.h"
+#include "io/file_descriptor.h"
+#include "rdb/dump_payload.h"
+
+namespace keelkv::rdb {
+
+// Writes an RDB file of the lowest version that holds its contents. The file appears under its name
+// only when finish() succeeds.
+class FileWriter {
+ public:
+  // Fails if `path` exists.
+  static Result<std::unique_ptr<FileWriter>> create(const std::filesystem::path& path,
+                                                    Dialect dialect);
+  FileWriter(const FileWriter&) = delete;
+  FileWriter& operator=(const FileWriter&) = delete;
+  ~FileWriter();
+
+  void add_function_library(std::string_view source);
+  // `payload` is the reply of DUMP.
+  Status add_key(std::string_view name, std::string_view payload,
+                 std::optional<UnixMilliseconds> deadline);
+  Status finish();
+
+ private:
+  FileWriter(std::filesystem::path path, Dialect dialect);
+
+  Status flush_buffer();
+
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  Dialect dialect_;
+  io::FileDescriptor file_;
+  std::string buffer_;
+  int version_ = kCommonVersion;
+};
+
+}  // namespace keelkv::rdb

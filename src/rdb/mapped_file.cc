@@ -1,0 +1,32 @@
+#include "rdb/mapped_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "io/file_descriptor.h"
+
+namespace keelkv::rdb {
+
+Result<MappedFile> MappedFile::open(const std::filesystem::path& path) {
+  // O_NONBLOCK keeps a named pipe from blocking until it has a writer.
+  const io::FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status{};
+  if (!file.is_valid() || fstat(file.get(), &status) != 0) {
+    return make_system_error(errno, "open " + path.string());
+  }
+  if (!S_ISREG(status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.string());
+  }
+  if (status.st_size == 0) return MappedFile({});
+  void* const address = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  if (address == MAP_FAILED) return make_system_error(errno, "mmap " + path.string());
+  madvise(address, status.st_size, MADV_SEQUENTIAL);
+  return MappedFile({static_cast<const char*>(address), static_cast<std::size_t>(status.st_size)});
+}
+
+MappedFile::~MappedFile() {
+  if (!contents_.empty()) munmap(const_cast<char*>(contents_.data()), contents_.size());
+}
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+
+namespace keelkv::rdb {
+
+// A regular file, mapped for sequential reading. It must not shrink while it is mapped.
+class MappedFile {
+ public:
+  static Result<MappedFile> open(const std::filesystem::path& path);
+
+  MappedFile(MappedFile&& other) noexcept : contents_(std::exchange(other.contents_, {})) {}
+  MappedFile& operator=(MappedFile&&) = delete;
+  ~MappedFile();
+
+  std::string_view get_contents() const { return contents_; }
+
+ private:
+  explicit MappedFile(std::string_view contents) : contents_(contents) {}
+
+  std::string_view contents_;
+};
+
+}  // namespace keelkv::rdb

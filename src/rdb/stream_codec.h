@@ -1,0 +1,17 @@
+// The RDB encoding of a stream: nodes of entries, metadata, then consumer groups.
+#pragma once
+
+#include "rdb/primitives.h"
+#include "store/types/stream.h"
+
+namespace keelkv::rdb {
+
+// Returns the stream's records. Throws FormatError.
+store::SortedSet read_stream(Decoder& decoder, Type type);
+
+// These write Type::kStream3, without the type.
+void write_stream(Encoder& encoder, const store::StreamReader& stream);
+// Writes a stream that never had an entry, with the groups of `stream`.
+void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream);
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,44 @@
+// The value of one key, and its RDB encoding.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/result.h"
+#include "rdb/primitives.h"
+#include "store/key.h"
+#include "store/types/hash.h"
+#include "store/types/list.h"
+#include "store/types/set.h"
+#include "store/types/sorted_set.h"
+#include "store/types/stream.h"
+
+namespace keelkv::rdb {
+
+struct StreamRecords {
+  store::SortedSet records;
+};
+
+using Value = std::variant<std::string, store::List, store::Set, store::SortedSet, store::Hash,
+                           StreamRecords>;
+using ValueView = std::variant<std::string_view, const store::List*, const store::Set*,
+                               const store::SortedSet*, const store::Hash*, store::StreamReader>;
+
+ValueView make_view(const Value& value);
+// Precondition: key.exists().
+ValueView make_view(const store::Key& key);
+
+// Returns whether `value` is a list, set, sorted set or hash without elements, which no key holds.
+bool is_empty_collection(const Value& value);
+
+// Reads a value of any encoding that RDB `version` has. Throws FormatError.
+Value read_value(Decoder& decoder, Type type, int version);
+
+// Chooses the encoding of hash field deadlines, which Redis and Valkey do not share.
+enum class Dialect : std::uint8_t { kValkey, kRedis };
+
+// Writes the type and the value. Returns the lowest RDB version that can hold them.
+int write_value(Encoder& encoder, const ValueView& value, Dialect dialect = Dialect::kValkey);
+
+}  // namespace keelkv::rdb

@@ -1,0 +1,98 @@
+#include "base/overloaded.h"
+#include "rdb/stream_codec.h"
+#include "rdb/value.h"
+
+namespace keelkv::rdb {
+namespace {
+
+void write_contents(Encoder& encoder, std::string_view string) {
+  encoder.write_type(Type::kString);
+  encoder.write_string(string);
+}
+
+void write_contents(Encoder& encoder, const store::List* list) {
+  encoder.write_type(Type::kList);
+  encoder.write_length(list->size());
+  list->visit_forward(0, [&](std::string_view element) {
+    encoder.write_string(element);
+    return true;
+  });
+}
+
+void write_contents(Encoder& encoder, const store::Set* set) {
+  encoder.write_type(Type::kSet);
+  encoder.write_length(set->size());
+  set->for_each([&](std::string_view member) { encoder.write_string(member); });
+}
+
+// Redis loads its skip list fastest in descending order.
+void write_contents(Encoder& encoder, const store::SortedSet* sorted_set) {
+  encoder.write_type(Type::kSortedSet);
+  encoder.write_length(sorted_set->size());
+  sorted_set->visit_backward(sorted_set->size() - 1, [&](const store::ScoredMember& entry) {
+    encoder.write_string(entry.member);
+    encoder.write_fixed(entry.score);
+    return true;
+  });
+}
+
+void write_contents(Encoder& encoder, const store::StreamReader& stream) {
+  encoder.write_type(Type::kStream3);
+  write_stream(encoder, stream);
+}
+
+int write_hash(Encoder& encoder, const store::Hash& hash, Dialect dialect) {
+  const std::optional<store::HashField> earliest = hash.find_earliest_deadline();
+  const bool is_valkey = earliest && dialect == Dialect::kValkey;
+  const bool is_redis = earliest && dialect == Dialect::kRedis;
+  if (is_redis) {
+    encoder.write_type(Type::kRedisHashWithDeadlines);
+    encoder.write_fixed(earliest->deadline_ms);
+  } else {
+    encoder.write_type(is_valkey ? Type::kValkeyHashWithDeadlines : Type::kHash);
+  }
+  encoder.write_length(hash.size());
+  hash.for_each([&](const store::HashField& field) {
+    const bool has_deadline = field.deadline_ms != 0;
+    if (is_redis)
+      encoder.write_length(has_deadline ? field.deadline_ms - earliest->deadline_ms + 1 : 0);
+    encoder.write_string(field.name);
+    encoder.write_string(field.value);
+    if (is_valkey) encoder.write_fixed<std::int64_t>(has_deadline ? field.deadline_ms : -1);
+  });
+  if (!earliest) return kCommonVersion;
+  return is_valkey ? kValkeyVersion : kRedisFieldExpiryVersion;
+}
+
+}  // namespace
+
+ValueView make_view(const Value& value) {
+  return std::visit(
+      Overloaded{[](const std::string& string) -> ValueView { return std::string_view(string); },
+                 [](const StreamRecords& stream) -> ValueView {
+                   return store::StreamReader(stream.records);
+                 },
+                 [](const auto& collection) -> ValueView { return &collection; }},
+      value);
+}
+
+ValueView make_view(const store::Key& key) {
+  if (key.get_list() != nullptr) return key.get_list();
+  if (key.get_set() != nullptr) return key.get_set();
+  if (key.get_sorted_set() != nullptr) return key.get_sorted_set();
+  if (key.get_hash() != nullptr) return key.get_hash();
+  if (key.get_stream() != nullptr) return store::StreamReader(*key.get_stream());
+  return key.get_string();
+}
+
+int write_value(Encoder& encoder, const ValueView& value, Dialect dialect) {
+  return std::visit(
+      Overloaded{[&](const store::Hash* hash) { return write_hash(encoder, *hash, dialect); },
+                 [&](const auto& contents) {
+                   write_contents(encoder, contents);
+                   return kCommonVersion;
+                 }},
+      value);
+}
+
+}  // namespace keelkv::rdb
