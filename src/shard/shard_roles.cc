@@ -139,6 +139,7 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
   rebuild_state_ = RebuildState::kNone;
   reload_slots();
   session_->restart_from(position);
+  session_->resume_feed();
   update_role();
 }
 

@@ -1,0 +1,72 @@
+// Operations on keys whose replies reveal the order of all writes, and the checker of those
+// replies.
+//
+// Most keys hold a sequence to which each write appends a unique token, and every reply shows the
+// whole sequence. An expiring key holds one token, which a write sets only while the key is absent.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/scheduler.h"
+#include "store/transaction.h"
+
+namespace keelkv::simulation {
+
+using Token = std::uint32_t;
+using TokenSequence = std::vector<Token>;
+
+enum class KeyKind : std::uint8_t { kString, kHash, kSortedSet, kList, kExpiring };
+
+inline constexpr std::size_t kKeyCount = 10;
+
+std::string get_key_name(std::size_t key_index);
+
+struct Operation {
+  std::size_t key_index = 0;
+  Token token = 0;  // 0 for a read.
+  bool may_be_stale = false;
+  Duration invocation_time{};
+  // What replies had shown when the operation was invoked.
+  std::size_t min_size = 0;
+  Token previous_token = 0;
+};
+
+// Returns the key's contents after `operation`.
+TokenSequence execute_operation(store::Transaction& transaction, const Operation& operation);
+
+// Checks each reply against all earlier ones, and returns a description of any violation.
+class ReplyChecker {
+ public:
+  explicit ReplyChecker(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Operation invoke(std::size_t key_index, bool is_write);
+
+  // `connection_size` is the longest sequence of this key that the connection has seen.
+  std::string check_reply(const Operation& operation, const TokenSequence& reply,
+                          std::size_t& connection_size);
+  std::string check_refusal(const Operation& operation);
+
+  // Whether a write of every key was invoked after `time` and acknowledged.
+  bool was_every_key_written_after(Duration time) const;
+
+ private:
+  struct KeyHistory {
+    TokenSequence longest_sequence;
+    Token latest_token = 0;
+    std::map<Token, Duration> expiry_reply_times;
+    Duration last_write_time{};
+  };
+
+  std::string check_expiring_reply(const Operation& operation, Token token);
+
+  Scheduler& scheduler_;
+  std::vector<KeyHistory> histories_{kKeyCount};
+  std::set<Token> visible_tokens_;
+  std::set<Token> refused_tokens_;
+  Token last_token_ = 0;
+};
+
+}  // namespace keelkv::simulation

@@ -1,0 +1,324 @@
+#include "simulation/shard_application.h"
+
+#include <deque>
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "shard/shard.h"
+#include "store/snapshot/snapshot_writer.h"
+
+namespace keelkv::simulation {
+
+namespace {
+
+SlotRange get_initial_slots(const Cluster& cluster, ShardId shard_id) {
+  const std::size_t shard_count = cluster.get_options().shard_count;
+  return {static_cast<Slot>(shard_id * kSlotCount / shard_count),
+          static_cast<Slot>((shard_id + 1) * kSlotCount / shard_count - 1)};
+}
+
+}  // namespace
+
+// A reply is '+' and a length-prefixed TokenSequence, or an error line.
+class ShardApplication::Connection final : private shard::ReplyGate::Owner {
+ public:
+  Connection(ShardApplication& application, SimulatedDataNode& node, shard::Shard& shard,
+             shard::Access read_access)
+      : application_(application),
+        scheduler_(application.cluster_.get_scheduler()),
+        node_(node),
+        shard_(shard),
+        read_access_(read_access) {
+    schedule_requests();
+  }
+
+  bool is_idle() const { return unexecuted_.empty() && unanswered_.empty(); }
+
+ private:
+  void schedule_requests() {
+    const Duration delay = scheduler_.draw_duration({}, 2 * application_.mean_request_interval_);
+    node_.get_worker().schedule(delay, [this] {
+      schedule_requests();
+      if (!application_.is_workload_running_ || unexecuted_.size() > 4) return;
+      for (std::size_t count = 1 + scheduler_.draw_index(4); count > 0; --count) {
+        unexecuted_.push_back(application_.checker_.invoke(scheduler_.draw_index(kKeyCount),
+                                                           scheduler_.draw_chance(0.4)));
+      }
+      execute_requests();
+    });
+  }
+
+  void execute_requests() {
+    shard_.refresh_time();
+    for (; !unexecuted_.empty(); unexecuted_.pop_front()) {
+      Operation& operation = unexecuted_.front();
+      const bool is_write = operation.token != 0;
+      const shard::Request request{.access = is_write ? shard::Access::kWrite : read_access_,
+                                   .slot = get_key_slot(get_key_name(operation.key_index)),
+                                   .may_read_committed = !is_write && scheduler_.draw_chance(0.5)};
+      const shard::Admission admission = shard_.admit(gate_, request);
+      if (admission == shard::Admission::kWait) break;
+      if (admission != shard::Admission::kExecute) continue;
+      operation.may_be_stale = shard_.get_role() != shard::Role::kPrimary;
+      shard_.execute(gate_, request, [&](store::Transaction& transaction) {
+        gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
+      });
+      unanswered_.push_back(operation);
+    }
+    // The process can be paused between executing a command and releasing its reply.
+    if (!gate_.is_empty()) node_.get_worker().schedule(20us, [this] { receive_replies(); });
+  }
+
+  void receive_replies() {
+    std::string output;
+    gate_.release_replies(output);
+    for (ByteReader reader(output); !reader.is_at_end(); unanswered_.pop_front()) {
+      const Operation& operation = unanswered_.front();
+      ReplyChecker& checker = application_.checker_;
+      if (reader.read_byte() == '+') {
+        const TokenSequence reply = decode<TokenSequence>(reader.read_string()).value();
+        application_.report(
+            node_, checker.check_reply(operation, reply, seen_sizes_[operation.key_index]));
+      } else if (reader.read_bytes(reader.get_remaining().find('\n') + 1).starts_with("MOVED")) {
+        application_.report(node_, checker.check_refusal(operation));
+      }
+    }
+  }
+
+  void handle_gate_wakeup() override {
+    if (!std::exchange(is_wakeup_scheduled_, true)) {
+      node_.get_worker().schedule({}, [this] {
+        is_wakeup_scheduled_ = false;
+        receive_replies();
+        execute_requests();
+      });
+    }
+  }
+
+  void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
+    output += "-MOVED\r\n";
+  }
+
+  ShardApplication& application_;
+  Scheduler& scheduler_;
+  SimulatedDataNode& node_;
+  shard::Shard& shard_;
+  const shard::Access read_access_;
+  shard::ReplyGate gate_{*this};
+  std::deque<Operation> unexecuted_;
+  std::deque<Operation> unanswered_;
+  std::array<std::size_t, kKeyCount> seen_sizes_{};
+  bool is_wakeup_scheduled_ = false;
+};
+
+class ShardApplication::Copy final : private shard::ShardHost {
+ public:
+  Copy(ShardApplication& application, SimulatedDataNode& node, ShardId shard_id)
+      : application_(application),
+        cluster_(application.cluster_),
+        scheduler_(cluster_.get_scheduler()),
+        node_(node),
+        shard_(make_options(shard_id), node.get_log_client(), *this) {
+    connections_.emplace_back(application, node, shard_, shard::Access::kRead);
+    connections_.emplace_back(application, node, shard_, shard::Access::kReplicaRead);
+    node.get_worker().schedule_periodically(shard::Shard::kTickInterval, [this] { tick(); });
+  }
+
+  shard::Shard& get_shard() { return shard_; }
+  bool is_idle() const { return std::ranges::all_of(connections_, &Connection::is_idle); }
+
+ private:
+  shard::ShardOptions make_options(ShardId shard_id) const {
+    return {.node_name = node_.get_name(),
+            .session = cluster_.make_session_options(node_, shard_id),
+            .initial_slots = {get_initial_slots(cluster_, shard_id)},
+            .reply_timeout = 600ms};
+  }
+
+  void tick() {
+    shard_.tick();
+    if (shard_.get_divergence_monitor().get_rebuild_count() > 0) {
+      application_.report(node_, "a copy's state differs from the primary's");
+    }
+    if (application_.takes_snapshots_) advance_snapshot();
+    if (application_.moves_slots_ && shard_.get_role() == shard::Role::kPrimary) advance_move();
+  }
+
+  // Takes one step per tick, so that writes interleave with the scan.
+  void advance_snapshot() {
+    if (application_.is_data_loss_allowed_ || (snapshot_ && snapshot_->is_aborted())) {
+      snapshot_.reset();
+    } else if (!snapshot_) {
+      if (shard_.get_role() == shard::Role::kLoading || !scheduler_.draw_chance(0.03)) return;
+      log::LogSession& session = shard_.get_log_session();
+      snapshot_position_ =
+          session.is_leader() ? session.seal_entry() : session.get_commit_position();
+      snapshot_.emplace(shard_.get_database(),
+                        store::SnapshotOptions{.max_immediate_value_bytes = 256});
+    } else if (!snapshot_->is_complete()) {
+      snapshot_->run_step();
+    } else if (shard_.get_commit_lsn() >= snapshot_position_.lsn) {
+      std::vector<std::string> sections;
+      while (auto section = snapshot_->take_section())
+        sections.push_back(std::move(section->effects));
+      if (snapshot_position_.lsn > 0) {
+        reach_injection_point("simulation_snapshot_published");
+        cluster_.publish_snapshot(node_, shard_.get_id(), {snapshot_position_, encode(sections)});
+      }
+      snapshot_.reset();
+    }
+  }
+
+  void advance_move() {
+    shard::SlotMove& move = application_.latest_move_;
+    const shard::SlotOwnership& ownership = shard_.get_slot_ownership();
+    if (application_.move_source_ == shard_.get_id()) {
+      shard_.start_slot_move(move);
+      if (ownership.get_state().finished.attempt.move_id == move.move_id) {
+        application_.move_source_.reset();
+      }
+    } else if (!application_.move_source_ && application_.is_workload_running_) {
+      const Slot slot = get_key_slot(get_key_name(scheduler_.draw_index(kKeyCount)));
+      const auto target =
+          static_cast<ShardId>(scheduler_.draw_index(cluster_.get_options().shard_count));
+      if (application_.slot_owners_[slot] != shard_.get_id() || target == shard_.get_id()) return;
+      move = {move.move_id + 1, target, {{slot, slot}}};
+      application_.move_source_ = std::exchange(application_.slot_owners_[slot], target);
+    }
+  }
+
+  MonotonicTime read_monotonic_clock() override { return node_.get_clock().get_time(); }
+  UnixMilliseconds read_wall_clock() override { return node_.get_clock().get_unix_time(); }
+  void handle_state_change() override {}
+  void handle_rollback() override { snapshot_.reset(); }
+  void handle_expiry(const shard::Dependency& /*dependency*/) override {}
+  void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
+
+  void schedule_background_work() override {
+    if (std::exchange(is_background_work_scheduled_, true)) return;
+    node_.get_worker().schedule(100us, [this] {
+      is_background_work_scheduled_ = false;
+      if (shard_.run_background_step()) schedule_background_work();
+    });
+  }
+
+  void load_snapshot(Lsn min_lsn) override {
+    node_.get_worker().schedule(scheduler_.draw_log_uniform_duration(1ms, 200ms), [this, min_lsn] {
+      const auto snapshot = cluster_.download_snapshot(node_, shard_.get_id());
+      if (!application_.is_data_loss_allowed_ && (!snapshot || snapshot->position.lsn < min_lsn)) {
+        load_snapshot(min_lsn);
+        return;
+      }
+      auto database = std::make_unique<store::Database>();
+      if (snapshot) {
+        const auto sections = decode<std::vector<std::string_view>>(snapshot->bytes).value();
+        for (const std::string_view section : sections) {
+          database->load_snapshot_section(section).value();
+        }
+      }
+      shard_.install_database(std::move(database), snapshot ? snapshot->position : log::Position{});
+    });
+  }
+
+  void send_to_shard(ShardId shard_id, std::string message) override {
+    const auto deliver = [&application = application_, shard_id, message = std::move(message)] {
+      application.deliver_move_message(shard_id, message);
+    };
+    if (!scheduler_.draw_chance(0.03)) scheduler_.schedule(2ms, deliver);
+    if (scheduler_.draw_chance(0.1)) {
+      scheduler_.schedule(scheduler_.draw_log_uniform_duration(1ms, 2s), deliver);
+    }
+  }
+
+  ShardApplication& application_;
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  SimulatedDataNode& node_;
+  bool is_background_work_scheduled_ = false;
+  shard::Shard shard_;
+  std::optional<store::SnapshotWriter> snapshot_;
+  log::Position snapshot_position_;
+  std::deque<Connection> connections_;
+};
+
+class ShardApplication::Node final : public NodeApplication {
+ public:
+  Node(ShardApplication& application, SimulatedDataNode& node) {
+    for (ShardId id = 0; id < application.cluster_.get_options().shard_count; ++id) {
+      copies.emplace_back(application, node, id);
+    }
+  }
+
+  log::LogSession& get_session(ShardId shard_id) override {
+    return copies[shard_id].get_shard().get_log_session();
+  }
+  void start_handover(ShardId shard_id, const std::string& successor_name) override {
+    copies[shard_id].get_shard().hand_over(successor_name);
+  }
+
+  std::deque<Copy> copies;
+};
+
+ShardApplication::ShardApplication(Cluster& cluster)
+    : cluster_(cluster),
+      checker_(cluster.get_scheduler()),
+      mean_request_interval_(cluster.get_scheduler().draw_log_uniform_duration(8ms, 60ms)),
+      takes_snapshots_(cluster.get_scheduler().draw_chance(0.6)),
+      moves_slots_(cluster.get_options().shard_count > 1 &&
+                   cluster.get_scheduler().draw_chance(0.7)) {
+  for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
+    slot_owners_.resize(get_initial_slots(cluster, shard_id).last + 1, shard_id);
+  }
+}
+
+std::unique_ptr<NodeApplication> ShardApplication::start_node(SimulatedDataNode& node) {
+  return std::make_unique<Node>(*this, node);
+}
+
+ShardApplication::Copy& ShardApplication::get_copy(SimulatedDataNode& node, ShardId shard_id) {
+  return static_cast<Node&>(node.get_application()).copies[shard_id];
+}
+
+void ShardApplication::report(const SimulatedDataNode& node, const std::string& violation) {
+  if (violation.empty() || is_data_loss_allowed_) return;
+  cluster_.get_scheduler().report_violation("{}: {}", node.get_name(), violation);
+}
+
+void ShardApplication::deliver_move_message(ShardId shard_id, const std::string& message) {
+  SimulatedDataNode* node = cluster_.find_leader(shard_id);
+  if (node == nullptr) return;
+  node->get_worker().run([node, shard_id, message] {
+    get_copy(*node, shard_id).get_shard().handle_move_message(message);
+  });
+}
+
+// A forced recovery can discard the record of a move, and so leave a slot without an owner.
+bool ShardApplication::is_available() {
+  return (is_data_loss_allowed_ && moves_slots_) ||
+         checker_.was_every_key_written_after(faults_end_time_);
+}
+
+bool ShardApplication::has_converged() {
+  if (is_data_loss_allowed_ && moves_slots_) return true;
+  if (move_source_) return false;
+  std::size_t owned_slot_count = 0;
+  for (ShardId shard_id = 0; shard_id < cluster_.get_options().shard_count; ++shard_id) {
+    SimulatedDataNode* leader = cluster_.find_leader(shard_id);
+    if (leader == nullptr) return false;
+    shard::Shard& primary = get_copy(*leader, shard_id).get_shard();
+    owned_slot_count += primary.get_slot_ownership().get_served_slots().count();
+    for (const auto& node : cluster_.get_data_nodes()) {
+      if (!node->is_running()) continue;
+      Copy& copy = get_copy(*node, shard_id);
+      shard::Shard& shard = copy.get_shard();
+      if (!copy.is_idle() || shard.get_role() == shard::Role::kLoading ||
+          shard.get_commit_lsn() != primary.get_applied_lsn() ||
+          shard.get_database().get_digest() != primary.get_database().get_digest()) {
+        return false;
+      }
+    }
+  }
+  return owned_slot_count == kSlotCount;
+}
+
+}  // namespace keelkv::simulation

@@ -1,0 +1,48 @@
+// Runs the production Shard on every simulated data node, with pipelining clients, snapshots and
+// slot moves.
+#pragma once
+
+#include <optional>
+
+#include "shard/move_source.h"
+#include "simulation/cluster.h"
+#include "simulation/key_workload.h"
+
+namespace keelkv::simulation {
+
+class ShardApplication final : public Application {
+ public:
+  explicit ShardApplication(Cluster& cluster);
+
+  std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
+  void allow_data_loss() override { is_data_loss_allowed_ = true; }
+  void handle_faults_ended() override { faults_end_time_ = cluster_.get_scheduler().get_time(); }
+  bool is_available() override;
+  void stop_workload() override { is_workload_running_ = false; }
+  bool has_converged() override;
+
+ private:
+  class Connection;
+  class Copy;
+  class Node;
+
+  static Copy& get_copy(SimulatedDataNode& node, ShardId shard_id);
+  void report(const SimulatedDataNode& node, const std::string& violation);
+  void deliver_move_message(ShardId shard_id, const std::string& message);
+
+  Cluster& cluster_;
+  ReplyChecker checker_;
+  const Duration mean_request_interval_;
+  const bool takes_snapshots_;
+  const bool moves_slots_;
+  bool is_data_loss_allowed_ = false;
+  bool is_workload_running_ = true;
+  Duration faults_end_time_{};
+
+  // The controller's part of a move.
+  std::vector<ShardId> slot_owners_;
+  shard::SlotMove latest_move_;
+  std::optional<ShardId> move_source_;  // Until it has finished the move.
+};
+
+}  // namespace keelkv::simulation
