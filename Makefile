@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run build-tests test soak lint format sanitize clean
+.PHONY: all configure run package build-tests test soak lint format sanitize clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -14,6 +14,9 @@ configure:
 
 run: all
 	build/keelkv local up --directory .local-cluster
+
+package: all
+	cpack --config build/CPackConfig.cmake -B build/package
 
 build-tests: configure
 	scripts/install-test-packages

@@ -43,7 +43,6 @@ void print_connection_help(const LocalCluster& cluster, const Json& status,
 
 // Returns after a signal, or once `local down` has stopped every process.
 void wait_for_stop_request(const LocalCluster& cluster) {
-  io::block_signals({SIGINT, SIGTERM, SIGHUP});
   io::EventLoop loop;
   const io::SignalWatcher watcher(loop, {SIGINT, SIGTERM, SIGHUP}, [&loop](int) { loop.stop(); });
   io::Timer timer(loop, [&] {
@@ -68,6 +67,7 @@ Status run_up(const LocalArguments& arguments) {
     }
     return std::unexpected(status.error());
   }
+  io::block_signals({SIGINT, SIGTERM, SIGHUP});
   print_connection_help(cluster, *status, arguments);
   if (arguments.should_detach) return {};
   wait_for_stop_request(cluster);

@@ -1,0 +1,22 @@
+# What `cmake --install` copies besides the executable, and the Debian package (`make package`).
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY deploy/ DESTINATION share/keelkv
+        PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
+install(DIRECTORY docs DESTINATION share/doc/keelkv)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/keelkv OPTIONAL)
+install(FILES LICENSE DESTINATION share/doc/keelkv RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The KeelKV authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Durable in-memory database that speaks Redis Cluster")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "KeelKV acknowledges a write only once it is on disk in two of three sites.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libc6 (>= 2.36)")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+    ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
+set(CPACK_STRIP_FILES ON)
+include(CPack)

@@ -1,0 +1,125 @@
+"""The controller repairs and rebalances under load, also when it fails itself."""
+
+import json
+
+from harness import wait_until
+
+TWO_NODES_PER_SITE = ("--data-nodes", 2, "--log-nodes", 2)
+FAST_REPAIR = {"controller.replace_node_after": "1s", "controller.spread_primaries_after": "0s"}
+
+
+def get_cluster_status(cluster):
+    addresses = ",".join(cluster.seed_addresses)
+    return json.loads(cluster.run_cluster("status", "--json", address=addresses).stdout)
+
+
+def count_shards_by_node(cluster):
+    return {node["name"]: node["shard_count"] for node in get_cluster_status(cluster)["nodes"]}
+
+
+def is_fully_replicated(cluster):
+    return all(
+        len(shard["replicas"]) == 2
+        and [member["health"] for member in shard["log_members"]] == ["voting"] * 3
+        for shard in get_cluster_status(cluster)["shards"]
+    )
+
+
+def test_dead_nodes_are_replaced_and_refilled_when_they_return(start_cluster, start_load):
+    cluster = start_cluster(shard_count=4, up_arguments=TWO_NODES_PER_SITE, settings=FAST_REPAIR)
+    load = start_load(cluster)
+    cluster.run_cluster("snapshot")
+    controller = get_cluster_status(cluster)["cluster"]["controller"]
+    cluster.kill_nodes(controller, "log-b1")
+
+    def are_replaced():
+        counts = count_shards_by_node(cluster)
+        return counts[controller] == counts["log-b1"] == 0 and is_fully_replicated(cluster)
+
+    wait_until(are_replaced, f"{controller} and log-b1 are replaced")
+    # Without site c, every commit needs the new members.
+    cluster.isolate_site("c")
+    load.wait_for_progress()
+    cluster.heal_network()
+    cluster.start_nodes(controller, "log-b1")
+    cluster.run_cluster("rebalance")
+    assert set(count_shards_by_node(cluster).values()) == {2}
+    load.finish()
+
+
+def test_nodes_are_removed_and_added_again(start_cluster, start_load):
+    cluster = start_cluster(shard_count=4, up_arguments=TWO_NODES_PER_SITE)
+    load = start_load(cluster)
+    for name in ("data-a1", "log-a1"):
+        cluster.run_cluster("remove-node", "--name", name)
+    cluster.wipe_nodes("data-a1", "log-a1")
+    assert count_shards_by_node(cluster).keys().isdisjoint({"data-a1", "log-a1"})
+    wait_until(lambda: is_fully_replicated(cluster), "no shard misses the removed nodes")
+
+    cluster.start_nodes("data-a1", "log-a1")
+    for name in ("data-a1", "log-a1"):
+        cluster.run_cluster(
+            "add-node", "--config", cluster.directory / "keelkv.toml", "--name", name
+        )
+    cluster.run_cluster("rebalance")
+    assert set(count_shards_by_node(cluster).values()) == {2}
+    load.finish()
+
+
+def test_next_controller_finishes_a_removal(start_cluster, start_load):
+    cluster = start_cluster(shard_count=4, up_arguments=TWO_NODES_PER_SITE)
+    load = start_load(cluster)
+    site = cluster.get_site(get_cluster_status(cluster)["cluster"]["controller"])
+    name = "data-c2" if site != "c" else "data-a2"
+    cluster.run_cluster("remove-node", "--name", name, "--timeout", 0, check=False)
+    cluster.isolate_site(site)
+    address = cluster.get_node(name.replace("2", "1"))["address"]
+
+    def is_removed():
+        status = json.loads(cluster.run_cluster("status", "--json", address=address).stdout)
+        return all(node["name"] != name for node in status["nodes"])
+
+    wait_until(is_removed, f"{name} leaves while site {site} is dark")
+    cluster.heal_network()
+    load.finish()
+
+
+def test_primaries_are_spread_again_after_a_site_returns(start_cluster, start_load):
+    cluster = start_cluster(shard_count=3, settings=FAST_REPAIR)
+    load = start_load(cluster)
+    cluster.wipe_nodes("a")
+    cluster.wait_for_primary(other_than="data-a1")
+    cluster.start_nodes("a")
+    wait_until(lambda: cluster.wait_for_primary()["node"] == "data-a1", "shard 0 is in site a")
+    load.finish()
+
+
+def test_only_force_recover_restarts_a_log_that_lost_two_members(start_cluster):
+    cluster = start_cluster(shard_count=2)
+    with cluster.create_client() as client:
+        client.execute("SET", "key", "value")
+
+        def is_on_every_member():
+            return all(
+                member["last_lsn"] >= shard["commit_lsn"]
+                for shard in get_cluster_status(cluster)["shards"]
+                for member in shard["log_members"]
+            )
+
+        wait_until(is_on_every_member, "every log member has the write")
+        cluster.kill_nodes("data-a1", "data-b1", "data-c1")
+        cluster.wipe_nodes("log-a1", "log-b1")
+        cluster.start_nodes("a", "b", "c")
+
+        def is_diagnosed():
+            problems = get_cluster_status(cluster)["problems"]
+            return any("more than one member has lost data" in p["advice"] for p in problems)
+
+        wait_until(is_diagnosed, "status advises force-recover")
+        refusal = cluster.run_cluster("force-recover", address=cluster.address, check=False)
+        assert refusal.returncode == 1 and "would be lost" in refusal.stdout
+        assert all(shard["primary"] is None for shard in cluster.get_status()["shards"])
+
+        cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+        assert client.execute("GET", "key") == "value"
+    wait_until(lambda: is_fully_replicated(cluster), "every member votes again")

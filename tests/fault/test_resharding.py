@@ -1,0 +1,79 @@
+"""Resharding under load loses nothing, wherever its source, target or controller fails."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import KEELKV_INSTRUMENTED, wait_until
+
+DATA_NODES = ("data-a1", "data-b1", "data-c1")
+SOURCE_STEPS = ("started", "streaming", "freezing", "frozen", "finishing")
+TARGET_STEPS = ("started", "importing", "taking_ownership", "owned")
+CRASH_POINTS = [
+    *(f"move_source_{step}" for step in SOURCE_STEPS),
+    *(f"move_target_{step}" for step in TARGET_STEPS),
+    "controller_before_planned_change",
+]
+
+
+def reshard(cluster, shard_count):
+    addresses = ",".join(cluster.seed_addresses)
+    cluster.run_cluster("reshard", "--shards", shard_count, address=addresses)
+
+
+def list_slot_counts(cluster):
+    return [shard["slot_count"] for shard in cluster.get_status()["shards"]]
+
+
+def test_shards_are_added_and_removed(start_cluster, start_load):
+    cluster = start_cluster(shard_count=2)
+    load = start_load(cluster)
+    reshard(cluster, 4)
+    wait_until(lambda: list_slot_counts(cluster) == [4096] * 4, "four shards own equal shares")
+    load.wait_for_progress()
+    reshard(cluster, 1)
+    wait_until(lambda: list_slot_counts(cluster) == [16384], "one shard owns every slot")
+    load.finish()
+
+
+def test_moved_data_survives_the_loss_of_every_data_node(start_cluster):
+    cluster = start_cluster()
+    keys = [f"key{index}" for index in range(100)]
+    with cluster.create_client() as client:
+        for key in keys:
+            client.execute("SET", key, key)
+        reshard(cluster, 3)
+        cluster.run_cluster("snapshot", "--shard", 1)
+        cluster.kill_nodes(*DATA_NODES)
+        cluster.start_nodes(*DATA_NODES)
+        assert [client.execute("GET", key) for key in keys] == keys
+
+
+@pytest.mark.parametrize("crash_point", CRASH_POINTS)
+def test_node_crashes_during_a_move(start_cluster, start_load, crash_point):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    # Whichever node has the role crashes, and then its successor, until one is restarted unarmed.
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES, environment={"KEELKV_CRASH_AT": crash_point})
+    cluster.wait_until_replicated()
+    load = start_load(cluster)
+    crash_count = 0
+
+    with ThreadPoolExecutor() as executor:
+
+        def restart_crashed_nodes():
+            nonlocal crash_count
+            is_done = resharding.done()
+            for node in cluster.get_status()["nodes"]:
+                if node["pid"] is None:
+                    crash_count += 1
+                    cluster.start_nodes(node["name"])
+            return is_done
+
+        resharding = executor.submit(reshard, cluster, 2)
+        wait_until(restart_crashed_nodes, "resharding ends", timeout_s=180)
+        resharding.result()
+
+    assert crash_count > 0
+    wait_until(lambda: list_slot_counts(cluster) == [8192] * 2, "two shards own equal shares")
+    load.finish()

@@ -1,0 +1,132 @@
+"""`keelkv cluster`, and deployment from a configuration file."""
+
+import json
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import KEELKV, PortRange, run_keelkv, wait_until
+from harness.paths import REPOSITORY_ROOT
+
+
+def get_primary_nodes(cluster):
+    return [
+        shard["primary"] and shard["primary"]["node"] for shard in cluster.get_status()["shards"]
+    ]
+
+
+def test_status_prints_tables_and_json(shared_cluster):
+    table = shared_cluster.run_cluster("status").stdout
+    assert "3 of 3 shards serve" in table and "SAFE TO RESTART" in table
+    watched = shared_cluster.run_cluster("status", "--json", "--watch", "--timeout", 0.5).stdout
+    for line in watched.splitlines():
+        assert sum(shard["slot_count"] for shard in json.loads(line)["shards"]) == 16384
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (("init", "--shards", 2), "already initialized"),
+        (("reshard", "--shards", 301), "free client port"),
+        (("snapshot", "--shard", 9), "there is no shard 9"),
+        (("failover", "--shard", 0, "--to", "log-a1"), "no replica of shard 0"),
+        (("failover", "--node", "data-z1"), "no data node"),
+        (("remove-node", "--name", "log-a1"), "last log node in site a"),
+    ],
+)
+def test_invalid_request_is_refused(shared_cluster, arguments, message):
+    result = shared_cluster.run_cluster(*arguments, check=False)
+    assert result.returncode == 1 and message in result.stderr
+    assert len(shared_cluster.get_status()["shards"]) == 3
+
+
+def test_snapshot_returns_when_every_log_is_trimmed(start_cluster):
+    cluster = start_cluster(shard_count=3)
+    with cluster.create_client() as client:
+        for index in range(30):
+            client.execute("SET", f"key{index}", index)
+    commit_lsns = [shard["commit_lsn"] for shard in cluster.wait_until_replicated()["shards"]]
+    cluster.run_cluster("snapshot")
+    for shard, commit_lsn in zip(cluster.get_status()["shards"], commit_lsns, strict=True):
+        assert shard["snapshot_lsn"] >= shard["trim_lsn"] >= commit_lsn
+
+
+def test_failover_moves_primaries_and_rebalance_spreads_them(start_cluster):
+    cluster = start_cluster(shard_count=3)
+    cluster.run_cluster("failover", "--shard", 1, "--to", "data-a1")
+    assert get_primary_nodes(cluster) == ["data-a1", "data-a1", "data-c1"]
+    cluster.run_cluster("failover", "--node", "data-a1")
+    assert "data-a1" not in get_primary_nodes(cluster)
+    cluster.run_cluster("rebalance")
+    wait_until(
+        lambda: set(get_primary_nodes(cluster)) == {"data-a1", "data-b1", "data-c1"},
+        "each data node has one primary",
+    )
+
+
+def test_status_names_the_missing_node_and_what_is_safe_to_restart(cluster):
+    cluster.kill_nodes("log-b1")
+
+    def find_unsafe_nodes():
+        status = json.loads(cluster.run_cluster("status", "--json").stdout)
+        is_named = any("log-b1" in problem["message"] for problem in status["problems"])
+        return is_named and [n["name"] for n in status["nodes"] if not n["is_safe_to_restart"]]
+
+    assert wait_until(find_unsafe_nodes, "status reports log-b1") == ["log-a1", "log-c1"]
+
+
+def test_example_configuration_is_valid():
+    example = REPOSITORY_ROOT / "deploy" / "keelkv.example.toml"
+    result = run_keelkv("log-node", "--config", example, "--name", "absent", check=False)
+    assert "its log nodes are: log-a1, log-b1, log-c1" in result.stderr
+
+
+def write_configuration(directory, base_port):
+    """Returns the path of a file with host names and a password, and the (role, name) pairs."""
+    (directory / "password").write_text("secret\r\n")
+    lines = ['[security]\npassword_file = "password"\n[log]\njournal_size = "8MiB"']
+    nodes = [(role, f"{role}-{site}") for role in ("data", "log") for site in ("n", "s", "w")]
+    for index, (role, name) in enumerate(nodes):
+        port = base_port + 100 * index
+        lines.append(f'[[nodes]]\nname = "{name}"\nrole = "{role}"\nsite = "{name[-1]}"')
+        lines.append(f'host = "localhost"\nbind_host = "127.0.0.1"\npeer_port = {port + 90}')
+        data_settings = f"client_port = {port}\nclient_port_count = 10\nworkers = 1"
+        lines.append(data_settings if role == "data" else f'directory = "{name}"')
+    path = directory / "keelkv.toml"
+    path.write_text("\n".join(lines))
+    return path, nodes
+
+
+def test_cluster_from_a_configuration_file_needs_init_and_credentials(tmp_path):
+    with PortRange() as ports, ExitStack() as cleanup:
+        path, nodes = write_configuration(tmp_path, ports.base_port)
+        address = f"localhost:{ports.base_port}"
+
+        def start_node(role, name):
+            process = subprocess.Popen([KEELKV, f"{role}-node", "--config", path, "--name", name])
+            cleanup.callback(process.wait)
+            cleanup.callback(process.kill)
+
+        def run_cluster(*arguments):
+            options = ("--address", address, "--password-file", tmp_path / "password")
+            return run_keelkv("cluster", *arguments, *options, check=False)
+
+        def wait_for_reachable_nodes(count):
+            def count_reachable_nodes():
+                status = json.loads(run_cluster("status", "--json").stdout or '{"nodes": []}')
+                return sum(node["is_reachable"] for node in status["nodes"])
+
+            wait_until(lambda: count_reachable_nodes() == count, f"{count} nodes are reachable")
+
+        for node in nodes[:-1]:
+            start_node(*node)
+        wait_for_reachable_nodes(5)
+        assert "keelkv cluster init" in run_cluster("status").stdout
+        assert "log-w" in run_cluster("init", "--shards", 2).stderr
+        start_node(*nodes[-1])
+        wait_for_reachable_nodes(6)
+        refusal = run_keelkv("cluster", "init", "--shards", 2, "--address", address, check=False)
+        assert "NOAUTH" in refusal.stderr
+        assert run_cluster("init", "--shards", 2).returncode == 0
+        assert "2 of 2 shards serve" in run_cluster("status").stdout
