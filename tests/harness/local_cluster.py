@@ -211,6 +211,18 @@ class LocalCluster:
 
         return wait_until(get_applied_status, f"replicas reach LSNs {commit_lsns}", timeout_s)
 
+    def wait_until_healthy(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        """Waits until every copy serves, every log member votes and no problem is reported."""
+
+        def is_healthy() -> bool:
+            status = self._get_replicated_status()
+            return status is not None and not status["problems"]
+
+        try:
+            wait_until(is_healthy, "the cluster is healthy", timeout_s)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {self.get_status()['problems']}") from None
+
     def _get_replicated_status(self) -> JsonObject | None:
         status = self.get_status()
         shards = status["shards"]

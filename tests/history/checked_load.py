@@ -51,7 +51,7 @@ class CheckedLoad:
     def finish(self) -> list[Operation]:
         """Asserts that the cluster is whole again and broke no promise. Returns the history."""
         self.wait_for_progress()
-        self.cluster.wait_until_replicated()
+        self.cluster.wait_until_healthy()
         operations = self.recorder.finish()
         violations = check_history(operations)
         if violations:
