@@ -1,0 +1,239 @@
+"""Moves data between KeelKV and the packaged Redis and Valkey, as RDB files and DUMP payloads."""
+
+import random
+import shutil
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import KEELKV, Connection, LocalCluster, PortRange, find_tool, run_keelkv, wait_until
+from harness.resp import is_listening
+
+# In 2100.
+DEADLINE_MS = 4_102_444_800_000
+LIBRARY = "#!lua name=game\nredis.register_function('answer', function() return 42 end)"
+
+Dataset = dict[bytes, Any]
+
+
+@contextmanager
+def start_server(executable: Path, directory: Path) -> Iterator[Connection]:
+    """Starts a standalone server that loads and saves `directory`/dump.rdb."""
+    directory.mkdir(exist_ok=True)
+    ports = PortRange()
+    address = f"127.0.0.1:{ports.base_port}"
+    arguments = ["--bind", "127.0.0.1", "--port", str(ports.base_port), "--save", ""]
+    with subprocess.Popen([executable, *arguments], cwd=directory) as process:
+        try:
+            wait_until(lambda: is_listening(address), f"{executable} listens")
+            with Connection(address, decode=False) as connection:
+                wait_until(
+                    lambda: b"\nloading:0" in connection.execute("INFO"), "the file is loaded"
+                )
+                yield connection
+        finally:
+            process.kill()
+            ports.release()
+
+
+def make_stream_commands(key: str, size: int) -> list[Any]:
+    commands: list[Any] = [
+        ("XADD", key, f"{1 + index // 3}-{index % 3 * 1000}", f"f{index % 50 // 49}", "v" * 40)
+        for index in range(size)
+    ]
+    return commands + [
+        ("XGROUP", "CREATE", key, "workers", 0),
+        ("XGROUP", "CREATE", key, "idle", "$"),
+        ("XREADGROUP", "GROUP", "workers", "ann", "COUNT", 2, "STREAMS", key, ">"),
+        ("XREADGROUP", "GROUP", "workers", "bob", "COUNT", 1, "STREAMS", key, ">"),
+        ("XDEL", key, "1-1000"),
+    ]
+
+
+def fill_server(server: Connection, sizes: list[int], has_field_expiry: bool) -> None:
+    """Writes every type with integer and text elements, which covers the server's encodings."""
+    generator = random.Random(1)
+    commands: list[Any] = [("FUNCTION", "LOAD", LIBRARY), ("SET", b"\0binary\xff", "")]
+    commands += [("SET", f"integer:{bits}", -(1 << bits)) for bits in (6, 14, 30, 62)]
+    for size in sizes:
+        numbers = [generator.getrandbits(generator.randint(1, 62)) - 5000 for _ in range(size)]
+        texts = [f"{number}{'x' * (number % 40)}" for number in numbers]
+        pairs = [item for pair in zip(numbers, texts) for item in pair]
+        commands += [
+            ("SET", f"string:{size}", "".join(texts), "PXAT", DEADLINE_MS),
+            ("RPUSH", f"list:{size}", *pairs, "y" * 16_378, "z" * 5000),
+            ("PEXPIREAT", f"list:{size}", DEADLINE_MS + 1),
+            ("SADD", f"integers:{size}", *numbers),
+            ("SADD", f"set:{size}", *texts),
+            ("ZADD", f"zset:{size}", *pairs, "inf", "top", -0.1, "fraction"),
+            ("HSET", f"hash:{size}", *pairs),
+            *make_stream_commands(f"stream:{size}", size),
+        ]
+        if has_field_expiry:
+            commands.append(("HSET", f"expiring:{size}", *pairs))
+            commands += [
+                ("HPEXPIREAT", f"expiring:{size}", DEADLINE_MS + index, "FIELDS", 1, numbers[index])
+                for index in (1, 2)
+            ]
+    for start in range(0, len(commands), 500):
+        replies = server.execute_pipeline(commands[start : start + 500])
+        assert not [reply for reply in replies if isinstance(reply, Exception)]
+
+
+def convert_pairs(items: list[Any]) -> dict[bytes, Any]:
+    return dict(zip(items[::2], items[1::2]))
+
+
+def read_stream(server: Connection, key: bytes) -> object:
+    info = convert_pairs(server.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
+    groups = [convert_pairs(group) for group in info[b"groups"]]
+    # The other fields depend on the server's version.
+    return [info[name] for name in (b"entries", b"last-generated-id", b"entries-added")], [
+        [group[name] for name in (b"name", b"last-delivered-id", b"entries-read", b"pending")]
+        + [consumer[:4] + consumer[-2:] for consumer in group[b"consumers"]]
+        for group in groups
+    ]
+
+
+def read_value(server: Connection, key: bytes) -> object:
+    match server.execute("TYPE", key):
+        case b"string":
+            return server.execute("GET", key)
+        case b"list":
+            return server.execute("LRANGE", key, 0, -1)
+        case b"set":
+            return set(server.execute("SMEMBERS", key))
+        case b"zset":
+            items = server.execute("ZRANGE", key, 0, -1, "WITHSCORES")
+            return items[::2], [float(score) for score in items[1::2]]
+        case b"stream":
+            return read_stream(server, key)
+    fields = convert_pairs(server.execute("HGETALL", key))
+    if not key.startswith(b"expiring"):
+        return fields
+    return fields, server.execute("HPEXPIRETIME", key, "FIELDS", len(fields), *sorted(fields))
+
+
+def read_dataset(server: Connection) -> Dataset:
+    keys = server.execute("KEYS", "*")
+    return {key: (read_value(server, key), server.execute("PEXPIRETIME", key)) for key in keys}
+
+
+def read_cluster(cluster: LocalCluster) -> Dataset:
+    dataset: Dataset = {}
+    for shard in cluster.get_status()["shards"]:
+        with Connection(cluster.wait_for_primary(shard["id"])["address"], decode=False) as primary:
+            dataset |= read_dataset(primary)
+    return dataset
+
+
+def assert_same_data(actual: Dataset, expected: Dataset) -> None:
+    assert actual.keys() == expected.keys()
+    assert [key for key in expected if actual[key] != expected[key]] == []
+
+
+@pytest.mark.parametrize("server_name", ["redis", "valkey"])
+def test_file_survives_import_and_export(
+    server_name: str,
+    start_cluster: Callable[..., LocalCluster],
+    tmp_path: Path,
+    request: pytest.FixtureRequest,
+) -> None:
+    if server_name == "valkey":
+        request.getfixturevalue("require_conda_tools")
+        executable = find_tool("valkey-server")
+    else:
+        # Debian's redis-tools has the server under another name, which selects its mode.
+        executable = Path(shutil.copy("/usr/bin/redis-check-rdb", tmp_path / "redis-server"))
+    with start_server(executable, tmp_path / "source") as source:
+        # The last size is large enough to be imported in pieces.
+        fill_server(source, [5, 700, 36_000], has_field_expiry=server_name == "valkey")
+        source.execute("SAVE")
+        expected = read_dataset(source)
+
+    cluster = start_cluster(shard_count=3)
+    result = run_keelkv("import", "--address", cluster.address, tmp_path / "source/dump.rdb")
+    assert f"Imported {len(expected)} keys" in result.stdout
+    assert_same_data(read_cluster(cluster), expected)
+
+    (tmp_path / "target").mkdir()
+    run_keelkv("export", "--address", cluster.address, tmp_path / "target/dump.rdb")
+    if server_name == "redis":
+        return  # Redis 7.0 predates RDB version 11.
+    with start_server(executable, tmp_path / "target") as target:
+        assert_same_data(read_dataset(target), expected)
+        assert target.execute("FCALL", "answer", 0) == 42
+
+
+def test_payloads_work_in_both_directions(
+    cluster: LocalCluster, tmp_path: Path, require_conda_tools: None
+) -> None:
+    with (
+        start_server(find_tool("valkey-server"), tmp_path / "valkey") as valkey,
+        Connection(cluster.wait_for_primary()["address"], decode=False) as primary,
+    ):
+        valkey.execute("CONFIG", "SET", "sanitize-dump-payload", "yes")
+        fill_server(valkey, [5, 700], has_field_expiry=True)
+        expected = read_dataset(valkey)
+        for source, target in ((valkey, primary), (primary, valkey)):
+            for key, (_, deadline) in expected.items():
+                payload = source.execute("DUMP", key)
+                target.execute("RESTORE", key, max(deadline, 0), payload, "REPLACE", "ABSTTL")
+            assert_same_data(read_dataset(target), expected)
+
+
+def encode_file(body: bytes) -> bytes:
+    """A checksum of 0 means that there is none."""
+    return b"REDIS0011" + body + b"\xff" + bytes(8)
+
+
+def encode_string_key(name: bytes) -> bytes:
+    return b"\0" + bytes([len(name)]) + name + b"\1v"
+
+
+def test_refused_import_changes_nothing(cluster: LocalCluster, tmp_path: Path) -> None:
+    path = tmp_path / "input.rdb"
+    valid_key = encode_string_key(b"first")
+    module_key = b"\7\4json\x81\x45\xe2\x52\x38\xdf\x91\x2c\3"
+    causes = {
+        b"": "not an RDB file",
+        encode_file(valid_key)[:-1] + b"\1": "checksum is wrong",
+        encode_file(valid_key)[:-9]: "expected 1 more bytes",
+        encode_file(valid_key + module_key): 'in key "json": module type ReJSON-RL',
+        encode_file(valid_key + b"\xfe\2" + encode_string_key(b"second")): "keys in database 2",
+    }
+    for contents, cause in causes.items():
+        path.write_bytes(contents)
+        result = run_keelkv("import", "--address", cluster.address, path, check=False)
+        assert result.returncode == 1 and cause in result.stderr
+    assert read_cluster(cluster) == {}
+
+    run_keelkv("import", "--address", cluster.address, "--database", 2, path)
+    arguments = ("import", "--address", cluster.address, "--database", 0, path)
+    assert "the cluster has 1 keys" in run_keelkv(*arguments, check=False).stderr
+    run_keelkv(*arguments, "--replace")
+    assert read_cluster(cluster).keys() == {b"first", b"second"}
+    export = run_keelkv("export", "--address", cluster.address, path, check=False)
+    assert "exists already" in export.stderr
+
+
+def test_import_continues_through_a_failover(cluster: LocalCluster, tmp_path: Path) -> None:
+    key_count, element_count = 100_000, 2_000_000
+    keys = b"".join(encode_string_key(b"%d" % number) for number in range(key_count))
+    large_list = b"\1\4list\x80" + element_count.to_bytes(4, "big") + b"\1e" * element_count
+    path = tmp_path / "input.rdb"
+    path.write_bytes(encode_file(large_list + keys))
+
+    old_primary = cluster.wait_for_primary()["node"]
+    with subprocess.Popen([KEELKV, "import", "--address", cluster.address, path]) as process:
+        with cluster.connect_to_primary() as primary:
+            wait_until(lambda: primary.execute("DBSIZE") > 0, "the import has begun")
+        cluster.kill_nodes(old_primary)
+    assert process.returncode == 0
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("LLEN", "list") == element_count
+        assert primary.execute("DBSIZE") == key_count + 1
