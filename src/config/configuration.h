@@ -77,6 +77,8 @@ struct ServerSettings {
   std::uint64_t max_request_bytes = 512 * kMiB;
   std::uint64_t max_output_bytes = 1 * kGiB;         // Unsent replies of one connection.
   std::uint64_t max_client_buffer_bytes = 2 * kGiB;  // Large buffers of all connections.
+  bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
+  Duration busy_poll_duration{};
 };
 
 // [snapshots]

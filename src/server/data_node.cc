@@ -77,9 +77,12 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
 }
 
 Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
-  if (configuration.cluster.io_backend != config::IoBackend::kIoUring) return {};
-  KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
-  return io::EventLoopOptions{.backend = io::BackendKind::kIoUring};
+  io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration};
+  if (configuration.cluster.io_backend == config::IoBackend::kIoUring) {
+    KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
+    options.backend = io::BackendKind::kIoUring;
+  }
+  return options;
 }
 
 // Owns the threads of the node, and connects the control thread with the workers.
@@ -94,6 +97,7 @@ class DataNode final : public control::DataNodeHost {
         workers_stopped_(node.self.worker_count) {
     node_.lease_table = &lease_thread_.get_lease_table();
     node_.workers.resize(node.self.worker_count);
+    node_.exchanges.resize(node.self.worker_count);
     for (std::size_t index = 0; index < node.self.worker_count; ++index) {
       threads_.emplace_back(&DataNode::run_worker, this, index);
     }
@@ -135,6 +139,7 @@ class DataNode final : public control::DataNodeHost {
     io::set_thread_name(fmt::format("worker-{}", index));
     Worker worker(node_, index, state_);
     node_.workers[index] = &worker;
+    node_.exchanges[index] = &worker.get_exchange();
     workers_created_.count_down();
     may_run_workers_.wait();
     if (node_.control_plane != nullptr) worker.get_loop().run();

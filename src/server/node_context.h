@@ -19,6 +19,7 @@ class ControlPlane;
 
 namespace keelkv::server {
 
+class ConnectionExchange;
 class Worker;
 struct SnapshotContext;
 
@@ -37,6 +38,7 @@ struct NodeContext {
   log::LeaseTable* lease_table = nullptr;
   control::ControlPlane* control_plane = nullptr;
   std::vector<Worker*> workers = {};
+  std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
 

@@ -12,7 +12,7 @@ Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
       last_request_time_(MonotonicClock::now()),
       gate_(*this),
       reply_(gate_.get_buffer()),
-      connection_(port.get_worker().get_loop(), std::move(socket), *this,
+      connection_(port.get_worker().get_exchange(), id, std::move(socket), *this,
                   {.tls = port.get_node().client_tls}),
       info_{.created_at = last_request_time_} {
   reset();
@@ -134,10 +134,8 @@ void Session::finish_turn(bool is_input_exhausted) {
 void Session::release_replies() {
   if (is_aborted_) return;
   if (!gate_.is_empty()) {
-    std::string& output = connection_.get_output();
-    const std::size_t previous_bytes = output.size();
-    gate_.release_replies(output);
-    port_.get_statistics().output_bytes += output.size() - previous_bytes;
+    port_.get_statistics().output_bytes +=
+        connection_.append_output([this](std::string& output) { gate_.release_replies(output); });
   }
   socket_queued_bytes_ = connection_.get_queued_bytes();
   if (!gate_.is_empty()) return;

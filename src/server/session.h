@@ -16,7 +16,7 @@
 
 #include "commands/command_context.h"
 #include "server/acl/user.h"
-#include "server/connection.h"
+#include "server/connection/connection.h"
 #include "server/key_waiters.h"
 #include "server/owned_arguments.h"
 #include "server/request_buffer.h"
@@ -136,7 +136,7 @@ class Session final : public commands::Environment,
   // --- For command handlers ---
 
   ClientPort& get_port() const { return port_; }
-  Connection& get_connection() { return connection_; }
+
   std::uint64_t get_id() const { return id_; }
   ClientInfo& get_info() { return info_; }
   resp::ReplyWriter& get_reply() { return reply_; }

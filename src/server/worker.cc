@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "server/client_port.h"
+#include "server/connection/balancing_policy.h"
 
 namespace keelkv::server {
 namespace {
@@ -94,14 +95,16 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       settings_(*state_.settings),
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
+      exchange_(loop_, index, node.exchanges),
       scheduler_(loop_, node.commands),
       tick_timer_(loop_, [this] { tick(); }),
-      broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {}
+      broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {
+  tick_timer_.start_periodic(shard::Shard::kTickInterval);
+}
 
 Worker::~Worker() = default;
 
 Status Worker::open_port(std::uint16_t port_index) {
-  if (!tick_timer_.is_running()) tick_timer_.start_periodic(shard::Shard::kTickInterval);
   std::unique_ptr<ClientPort>& port = ports_[port_index];
   port = std::make_unique<ClientPort>(*this, port_index);
   return port->open_listener();
@@ -154,9 +157,27 @@ ClientPort* Worker::find_port(ShardId shard_id) const {
 void Worker::tick() {
   const MonotonicTime now = MonotonicClock::now();
   for (const auto& [port_index, port] : ports_) port->tick(now);
+  if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;
   next_report_time_ = now + kReportInterval - (shard::Shard::kTickInterval / 2);
   report_copies();
+}
+
+void Worker::balance_connections(MonotonicTime now) {
+  const Duration idle_duration =
+      loop_.get_idle_duration() - std::exchange(last_idle_duration_, loop_.get_idle_duration());
+  utilization_ =
+      1 - (to_seconds(idle_duration) / to_seconds(now - std::exchange(last_tick_time_, now)));
+  const std::size_t active_local_count = exchange_.start_activity_period();
+  if (active_local_count == 0 && exchange_.get_lent_count() == 0) return;
+  std::vector<double> utilizations;
+  utilizations.reserve(node_.workers.size());
+  for (const Worker* worker : node_.workers) utilizations.push_back(worker->utilization_);
+  const BalancingStep step =
+      plan_balancing_step({index_, utilizations, active_local_count, exchange_.get_lent_count()});
+  exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
+  if (step.recall_count > 0)
+    exchange_.recall_connections(step.recall_from_index, step.recall_count);
 }
 
 void Worker::report_copies() {

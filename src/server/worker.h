@@ -55,6 +55,7 @@ class Worker {
   std::size_t get_index() const { return index_; }
   io::EventLoop& get_loop() { return loop_; }
   log::LogClient& get_log_client() { return log_client_.get_client(); }
+  ConnectionExchange& get_exchange() { return exchange_; }
   RequestScheduler& get_scheduler() { return scheduler_; }
   commands::ScriptEngine& get_script_engine() { return script_engine_; }
   const SharedState& get_state() const { return state_; }
@@ -70,6 +71,7 @@ class Worker {
   class Shutdown;
 
   void tick();
+  void balance_connections(MonotonicTime now);
   void flush_broadcasts();
   void deliver_messages(const std::vector<Message>& messages) const;
 
@@ -79,10 +81,14 @@ class Worker {
   RuntimeSettings settings_;
   io::EventLoop loop_;
   log::NetworkLogClient log_client_;
+  ConnectionExchange exchange_;
   RequestScheduler scheduler_;
   commands::ScriptEngine script_engine_;
   io::Timer tick_timer_;
   MonotonicTime next_report_time_;
+  MonotonicTime last_tick_time_ = MonotonicClock::now();
+  Duration last_idle_duration_{};
+  std::atomic<double> utilization_ = 0;  // Of the last tick interval. Other workers read it.
   Histogram commit_latency_;
 
   io::IterationHook broadcast_hook_;

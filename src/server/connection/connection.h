@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "io/stream.h"
+#include "server/connection/connection_exchange.h"
+
+namespace keelkv::server {
+
+// The socket of a session. A busy worker lends it to another, which makes the system calls and
+// forwards the bytes. Only small requests and replies take that path: flow control, closing and
+// large transfers first bring the socket back. The handler notices none of this.
+class Connection {
+ public:
+  // A lent socket is brought back after this much output without input.
+  static constexpr std::size_t kMaxLentOutputBytes = 128 * kKiB;
+
+  // `id` is unique in the process. `handler` must consume all the input that it is given.
+  Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
+             io::StreamHandler& handler, const io::StreamOptions& options);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  // Calls `write(std::string&)`, which appends to the string, and returns the size of its output.
+  template <typename Write>
+  std::size_t append_output(Write write) {
+    std::string& output = stream_ ? stream_->get_output() : get_remote_output();
+    const std::size_t previous_size = output.size();
+    write(output);
+    const std::size_t byte_count = output.size() - previous_size;
+    total_output_bytes_ += byte_count;
+    if (state_ == State::kLent) {
+      forward_output(byte_count);
+    } else if (activity_period_ != exchange_.get_activity_period()) [[unlikely]] {
+      report_activity();
+    }
+    return byte_count;
+  }
+
+  // Excludes the bounded output that the borrowing worker holds.
+  std::size_t get_queued_bytes() const {
+    return stream_ ? stream_->get_queued_bytes() : returning_output_.size();
+  }
+  std::uint64_t get_total_sent_bytes() const { return total_output_bytes_ - get_queued_bytes(); }
+
+  // As in io::Stream, except that append_output() may cancel a drain notification.
+  void request_drain_notification();
+  void set_input_paused(bool is_paused) {
+    if (std::exchange(is_input_paused_, is_paused) != is_paused) apply_requests();
+  }
+  void close_after_flush();
+
+ private:
+  friend class ConnectionExchange;
+
+  enum class State : std::uint8_t { kLocal, kReleasing, kLent, kReturning };
+
+  bool needs_local_socket() const { return is_input_paused_ || needs_drain_ || needs_close_; }
+  void apply_requests();
+  void report_activity();
+  void lend_socket(io::ReleasedStream released);
+  std::string& get_remote_output();
+  void forward_output(std::size_t byte_count);
+  void recall_socket();
+  void adopt_socket(io::ReleasedStream released);
+  void handle_forwarded_input(std::string_view input);
+
+  ConnectionExchange& exchange_;
+  const std::uint64_t id_;
+  io::StreamHandler& handler_;
+  std::optional<io::Stream> stream_;  // Present in kLocal and kReleasing.
+  State state_ = State::kLocal;
+  bool is_input_paused_ = false;
+  bool needs_drain_ = false;
+  bool needs_close_ = false;
+  std::uint32_t activity_period_ = 0;
+  std::size_t borrower_index_ = 0;
+  std::size_t output_bytes_since_input_ = 0;
+  std::uint64_t total_output_bytes_ = 0;
+  std::string returning_output_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,96 @@
+// The parts of the server that need no worker.
+#include <gmock/gmock.h>
+
+#include "server/hot_keys.h"
+#include "server/port_placement.h"
+#include "server/request_buffer.h"
+#include "server/runtime_settings.h"
+#include "server/slow_log.h"
+
+namespace keelkv::server {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(RequestBufferTest, RewindRepeatsUnconsumedRequestsBeforeIncompleteOne) {
+  RequestBuffer buffer;
+  std::vector<std::string_view> arguments;
+  buffer.append("*1\r\n$1\r\na\r\n*1\r\n$1\r\nb\r\n*2\r\n$3\r\nccc\r\n$1");
+  buffer.consume(buffer.parse_next(arguments).byte_count);
+  EXPECT_EQ(buffer.parse_next(arguments).status, resp::ParseStatus::kComplete);
+  EXPECT_EQ(buffer.parse_next(arguments).status, resp::ParseStatus::kIncomplete);
+  buffer.rewind();
+  buffer.append("\r\nd\r\n");
+  arguments.clear();
+  buffer.parse_next(arguments);
+  buffer.parse_next(arguments);
+  EXPECT_THAT(arguments, ElementsAre("b", "ccc", "d"));
+}
+
+TEST(PortPlacementTest, SpreadsPrimariesAndNeverMovesPort) {
+  PortPlacement placement(2);
+  PortPlacement::Copies copies;
+  for (std::uint16_t index = 0; index < 6; ++index) {
+    copies.push_back({.shard_id = index, .port_index = index, .election_rank = index % 3U});
+  }
+  placement.assign_copies(copies);
+  EXPECT_EQ(placement.find_worker_index(0), 0);
+  EXPECT_EQ(placement.find_worker_index(3), 1);
+
+  copies = {{.shard_id = 9, .port_index = 3}};
+  EXPECT_THAT(placement.assign_copies(copies), ElementsAre(testing::IsEmpty(), copies));
+  EXPECT_EQ(placement.find_worker_index(3), std::nullopt);
+}
+
+TEST(HotKeysTest, FindsFrequentKeyAmongManyAndForgetsIt) {
+  const MonotonicTime start;
+  HotKeys hot_keys(start);
+  for (int index = 0; index < 1'000'000; ++index) {
+    hot_keys.record_access(index % 16 == 0 ? "hot" : std::to_string(index));
+  }
+  const HotKeys::Estimate estimate = hot_keys.get_estimates(1, start + 1s).at(0);
+  EXPECT_EQ(estimate.key, "hot");
+  EXPECT_NEAR(estimate.accesses_per_second, 62'500, 12'500);
+
+  hot_keys.advance_time(start + HotKeys::kWindow);
+  hot_keys.advance_time(start + (2 * HotKeys::kWindow));
+  EXPECT_THAT(hot_keys.get_estimates(1, start + (2 * HotKeys::kWindow)), testing::IsEmpty());
+}
+
+TEST(SlowLogTest, BoundsEntriesAndArguments) {
+  SlowLog log;
+  const std::string word(200, 'x');
+  const std::vector<std::string_view> arguments(40, word);
+  for (int index = 0; index < 3; ++index) log.add_entry({}, arguments, 2);
+  ASSERT_EQ(log.get_entries().size(), 2);
+  const SlowLog::Entry& entry = log.get_entries().front();
+  EXPECT_EQ(entry.id, 2);
+  EXPECT_THAT(entry.arguments.front(), testing::EndsWith("x... (72 more bytes)"));
+  EXPECT_EQ(entry.arguments.back(), "... (9 more arguments)");
+}
+
+TEST(RuntimeSettingsTest, AppliesCanonicalOverrides) {
+  ParameterValues overrides;
+  ASSERT_TRUE(set_parameter(overrides, "Notify-Keyspace-Events", "xK$"));
+  ASSERT_TRUE(set_parameter(overrides, "maxmemory", "2GB"));
+  ASSERT_TRUE(set_parameter(overrides, "list-max-ziplist-size", "-1"));
+  const RuntimeSettings settings = make_runtime_settings({}, {.max_memory_bytes = kGiB}, overrides);
+  EXPECT_EQ(settings.values.at("notify-keyspace-events"), "$xK");
+  EXPECT_EQ(settings.commands.enabled_event_classes,
+            commands::kStringEvent | commands::kExpiredEvent);
+  EXPECT_EQ(settings.max_memory_bytes, kGiB);
+  EXPECT_EQ(settings.values.at("list-max-listpack-size"), "-1");
+}
+
+TEST(RuntimeSettingsTest, RejectsInvalidValues) {
+  ParameterValues overrides;
+  EXPECT_FALSE(set_parameter(overrides, "maxmemory", "9223372036854775807gb"));
+  EXPECT_FALSE(set_parameter(overrides, "timeout", "-1"));
+  EXPECT_FALSE(set_parameter(overrides, "maxmemory-policy", "allkeys-lru"));
+  EXPECT_FALSE(set_parameter(overrides, "notify-keyspace-events", "?"));
+  EXPECT_EQ(set_parameter(overrides, "", "1").error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(overrides.empty());
+}
+
+}  // namespace
+}  // namespace keelkv::server

@@ -1,0 +1,166 @@
+#include "server/connection/connection.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <random>
+
+#include "server/connection/balancing_policy.h"
+
+namespace keelkv::server {
+namespace {
+
+// Two workers' loops, run in turn on the test's thread, and one connection that echoes its input.
+class ConnectionTest : public testing::TestWithParam<io::BackendKind>, public io::StreamHandler {
+ protected:
+  void SetUp() override {
+    if (GetParam() == io::BackendKind::kIoUring && !io::check_io_uring_support()) {
+      GTEST_SKIP() << "io_uring is not available";
+    }
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      loops_[index].emplace(io::EventLoopOptions{.backend = GetParam()});
+      peers_[index] = &exchanges_[index].emplace(*loops_[index], index, peers_);
+    }
+    std::array<int, 2> sockets{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+    client_ = io::FileDescriptor(sockets[0]);
+    connection_.emplace(*exchanges_[0], 1, io::FileDescriptor(sockets[1]), *this,
+                        io::StreamOptions());
+  }
+
+  void run_iteration(std::size_t loop_index) {
+    bool has_run = false;
+    loops_[loop_index]->post([&has_run] { has_run = true; });
+    loops_[loop_index]->run_until([&has_run] { return has_run; });
+  }
+
+  void read_replies() {
+    std::array<char, 65536> buffer{};
+    const ssize_t size = recv(client_.get(), buffer.data(), buffer.size(), 0);
+    if (size > 0) received_.append(buffer.data(), size);
+    is_client_closed_ |= size == 0;
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    const MonotonicTime deadline = MonotonicClock::now() + 30s;
+    while (!condition()) {
+      ASSERT_LT(MonotonicClock::now(), deadline);
+      run_iteration(0);
+      run_iteration(1);
+      read_replies();
+    }
+  }
+
+  void send_request(std::string_view bytes) {
+    const ssize_t size = send(client_.get(), bytes.data(), bytes.size(), 0);
+    if (size > 0) sent_.append(bytes.substr(0, size));
+  }
+
+  void request_lending() {
+    exchanges_[0]->start_activity_period();
+    exchanges_[0]->lend_active_connections(1, 1);
+  }
+
+  void lend_socket() {
+    request_lending();
+    send_request("ping");
+    run_until([this] { return is_lent() && received_ == sent_; });
+  }
+
+  bool is_lent() const { return exchanges_[0]->get_lent_count() == 1; }
+
+  std::size_t handle_input(std::string_view input) override {
+    connection_->append_output([input](std::string& output) { output += input; });
+    return input.size();
+  }
+  bool handle_end_of_input() override {
+    connection_->close_after_flush();
+    return true;
+  }
+  void handle_close(const Error& /*error*/) override { connection_.reset(); }
+
+  std::array<std::optional<io::EventLoop>, 2> loops_;
+  std::vector<ConnectionExchange*> peers_ = {nullptr, nullptr};
+  std::array<std::optional<ConnectionExchange>, 2> exchanges_;
+  std::optional<Connection> connection_;
+  io::FileDescriptor client_;
+  std::string sent_;
+  std::string received_;
+  bool is_client_closed_ = false;
+};
+
+TEST_P(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
+  std::mt19937 random(1);
+  std::size_t lent_step_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    const unsigned action = random() % 100;
+    if (action < 3) {
+      request_lending();
+    } else if (action < 4) {
+      exchanges_[0]->recall_connections(std::nullopt, 1);
+    } else if (action < 8) {
+      connection_->set_input_paused(action == 4);
+    } else if (action < 30) {
+      send_request(
+          std::string(action == 8 ? 100'000 : 1 + (random() % 50), static_cast<char>(step)));
+    } else if (action < 50) {
+      read_replies();
+    } else {
+      run_iteration(action % 2);
+    }
+    lent_step_count += is_lent() ? 1 : 0;
+  }
+  connection_->set_input_paused(false);
+  shutdown(client_.get(), SHUT_WR);
+  run_until([this] { return is_client_closed_; });
+  EXPECT_TRUE(received_ == sent_);
+  EXPECT_GT(lent_step_count, 1000);
+}
+
+TEST_P(ConnectionTest, EndOfInputOnLentSocketReachesTheHandler) {
+  lend_socket();
+  send_request("last");
+  shutdown(client_.get(), SHUT_WR);
+  run_until([this] { return is_client_closed_; });
+  EXPECT_EQ(received_, sent_);
+}
+
+TEST_P(ConnectionTest, DestructionClosesLentSocket) {
+  lend_socket();
+  connection_.reset();
+  run_until([this] { return is_client_closed_; });
+}
+
+TEST_P(ConnectionTest, LargeOutputBringsTheSocketBack) {
+  lend_socket();
+  connection_->append_output([](std::string& output) { output.append(4 * kMiB, 'x'); });
+  run_until([this] { return !is_lent() && received_.size() == sent_.size() + (4 * kMiB); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, ConnectionTest,
+                         testing::Values(io::BackendKind::kEpoll, io::BackendKind::kIoUring));
+
+BalancingStep plan_step(const std::vector<double>& utilizations, std::size_t active_local_count,
+                        std::size_t lent_count) {
+  return plan_balancing_step({0, utilizations, active_local_count, lent_count});
+}
+
+TEST(BalancingPolicyTest, SaturatedWorkerLendsToTheLeastBusy) {
+  const BalancingStep step = plan_step({1.0, 0.6, 0.1}, 1000, 0);
+  EXPECT_GT(step.lend_count, 0);
+  EXPECT_EQ(step.lend_to_index, 2);
+}
+
+TEST(BalancingPolicyTest, NothingIsLentUnderEvenLoadOrWithFewConnections) {
+  EXPECT_EQ(plan_step({1.0, 0.95}, 1000, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({1.0, 0.0}, 4, 0).lend_count, 0);
+}
+
+TEST(BalancingPolicyTest, SocketsReturnFromBusierWorkerAndWhenLoadEnds) {
+  EXPECT_EQ(plan_step({0.7, 0.5, 1.0}, 100, 900).recall_from_index, 2);
+  EXPECT_GT(plan_step({0.2, 0.2}, 0, 900).recall_count, 0);
+}
+
+}  // namespace
+}  // namespace keelkv::server
