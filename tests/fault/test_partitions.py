@@ -1,0 +1,91 @@
+"""Silent sites, paused processes and a missing log majority never cause a wrong answer."""
+
+import time
+
+import pytest
+
+from harness import SITES
+from history.operations import READ_ACTIONS, Action, Outcome
+
+PRIMARY_PAUSE_S = 10
+# Longer than the lease and the write timeout.
+NO_MAJORITY_S = 3
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "quorum"])
+def test_each_site_goes_silent(start_cluster, start_load, read_mode):
+    cluster = start_cluster(shard_count=3, settings={"log.read_mode": read_mode})
+    load = start_load(cluster)
+    for site in SITES:
+        cluster.isolate_site(site)
+        load.wait_for_progress()
+        load.wait_for_progress()
+        cluster.heal_network()
+        cluster.wait_until_replicated()
+    load.finish()
+
+
+def test_each_site_is_paused(start_cluster, start_load):
+    cluster = start_cluster(shard_count=3)
+    load = start_load(cluster)
+    for site in SITES:
+        cluster.pause_nodes(site)
+        load.wait_for_progress()
+        cluster.resume_nodes(site)
+    load.finish()
+
+
+@pytest.mark.parametrize("read_mode", ["lease", "quorum"])
+def test_primary_is_paused_for_10_s_with_requests_waiting(start_cluster, start_load, read_mode):
+    cluster = start_cluster(settings={"log.read_mode": read_mode})
+    load = start_load(cluster)
+    primary = cluster.wait_for_primary()
+    cluster.pause_nodes(primary["node"])
+    resume_time = time.monotonic() + PRIMARY_PAUSE_S
+    load.wait_for_progress()
+    replaced_ns = time.monotonic_ns()
+    time.sleep(max(1, resume_time - time.monotonic()))
+    resumed_ns = time.monotonic_ns()
+    cluster.resume_nodes(primary["node"])
+    waiting_operations = [
+        operation
+        for operation in load.finish()
+        if operation.address == primary["address"] and replaced_ns < operation.start_ns < resumed_ns
+    ]
+    assert any(operation.action == Action.READ for operation in waiting_operations)
+    assert any(operation.action not in READ_ACTIONS for operation in waiting_operations)
+    assert not any(operation.is_acknowledged_write() for operation in waiting_operations)
+
+
+def test_pauses_near_the_lease_duration(start_cluster, start_load):
+    cluster = start_cluster(shard_count=2)
+    load = start_load(cluster)
+    for pause_ms in range(150, 500, 40):
+        node = cluster.wait_for_primary()["node"]
+        cluster.pause_nodes(node)
+        time.sleep(pause_ms / 1000)
+        cluster.resume_nodes(node)
+        load.wait_for_progress()
+    load.finish()
+
+
+@pytest.mark.parametrize("surviving_site", ["a", "b"])
+@pytest.mark.parametrize("fault, repair", [("kill", "start"), ("pause", "resume")])
+def test_nothing_is_acknowledged_without_log_majority(
+    start_cluster, start_load, surviving_site, fault, repair
+):
+    cluster = start_cluster(shard_count=2)
+    load = start_load(cluster)
+    log_nodes = [f"log-{site}1" for site in SITES if site != surviving_site]
+    getattr(cluster, f"{fault}_nodes")(*log_nodes)
+    start_ns = time.monotonic_ns()
+    time.sleep(NO_MAJORITY_S)
+    end_ns = time.monotonic_ns()
+    getattr(cluster, f"{repair}_nodes")(*log_nodes)
+    writes = [
+        operation
+        for operation in load.finish()
+        if operation.action not in READ_ACTIONS and start_ns < operation.start_ns < end_ns
+    ]
+    assert any(write.outcome != Outcome.OK for write in writes)
+    assert [write for write in writes if write.has_changed_state() and write.end_ns < end_ns] == []
