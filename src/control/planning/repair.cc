@@ -10,7 +10,7 @@ namespace {
 class RepairPlanner {
  public:
   RepairPlanner(MapEditor& editor, const PlanningInput& input)
-      : editor_(editor), map_(editor.get_map()), input_(input), placement_(editor, input.view) {}
+      : editor_(editor), map_(editor.get_map()), input_(input) {}
 
   void plan() {
     for (const auto& [id, shard] : map_.shards) {
@@ -24,6 +24,11 @@ class RepairPlanner {
   }
 
  private:
+  // Computing the totals dominates a step, and a healthy cluster never needs them.
+  Placement& get_placement() {
+    return placement_ ? *placement_ : placement_.emplace(editor_, input_.view);
+  }
+
   const std::string& get_site(const std::string& node) const { return map_.nodes.at(node).site; }
 
   bool must_evacuate(const std::string& node) const {
@@ -72,8 +77,9 @@ class RepairPlanner {
     for (const CopyRecord& copy : shard.copies) {
       if (copy.is_leaving || !must_evacuate(copy.node)) continue;
       if (cancel_copy_move(shard, copy)) return;
-      if (const NodeRecord* node = placement_.find_copy_destination(get_site(copy.node), shard)) {
-        placement_.move_copy(shard.id, copy.node, *node);
+      if (const NodeRecord* node =
+              get_placement().find_copy_destination(get_site(copy.node), shard)) {
+        get_placement().move_copy(shard.id, copy.node, *node);
         return editor_.set_rebalancing(true);
       }
     }
@@ -120,8 +126,8 @@ class RepairPlanner {
     if (!log.incoming_node.empty()) return;
     for (const std::string& member : log.nodes) {
       if (!must_evacuate(member)) continue;
-      if (const NodeRecord* node = placement_.find_log_destination(get_site(member), log.id)) {
-        placement_.move_log_member(log.id, *node);
+      if (const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id)) {
+        get_placement().move_log_member(log.id, *node);
         return editor_.set_rebalancing(true);
       }
     }
@@ -148,7 +154,7 @@ class RepairPlanner {
   MapEditor& editor_;
   const ClusterMap& map_;
   const PlanningInput& input_;
-  Placement placement_;
+  std::optional<Placement> placement_;
 };
 
 }  // namespace

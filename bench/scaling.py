@@ -1,0 +1,123 @@
+"""Measures many shards on one machine, and resharding under load. Prints one JSON line.
+
+usage: PYTHONPATH=tests python3 bench/scaling.py {shards,reshard-game,reshard-leaderboard} [SIZE]
+"""
+
+import argparse
+import json
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from harness import BenchProcess, LocalCluster
+
+IDLE_MEASUREMENT_S = 5
+WORKER_COUNT = 4
+# Longer than any experiment, which ends the benchmark with a signal.
+LOAD_DURATION_S = 100_000
+NANOSECONDS_PER_SECOND = 1e9
+
+Result = dict[str, Any]
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Uses the scheduler's counters, since clock ticks are too coarse for an idle process."""
+    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / NANOSECONDS_PER_SECOND
+
+
+def count_sockets(pid: int) -> int:
+    return sum("socket:" in str(path.readlink()) for path in Path(f"/proc/{pid}/fd").iterdir())
+
+
+def measure_idle_processes(cluster: LocalCluster) -> Result:
+    status = cluster.get_status()
+    pids = {node["name"]: node["pid"] for node in status["nodes"]}
+    pids["relay"] = status["relay"]["pid"]
+    start_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
+    time.sleep(IDLE_MEASUREMENT_S)
+    return {
+        "idle_cpu_percent": {
+            name: round(100 * (read_cpu_seconds(pid) - start_seconds[name]) / IDLE_MEASUREMENT_S, 1)
+            for name, pid in pids.items()
+        },
+        "sockets": {name: count_sockets(pids[name]) for name in ("log-a1", "data-a1")},
+    }
+
+
+def start_load(cluster: LocalCluster, **options: object) -> Any:
+    load = BenchProcess(cluster.seed_addresses, duration=LOAD_DURATION_S, threads=4, **options)
+    load.wait_until_measuring()
+    return load
+
+
+def summarize_load(load: Any) -> Result:
+    """Ends `load`. Raises RuntimeError if it got a wrong answer or lost a write."""
+    phase = load.finish()["measurements"][0]
+    return {
+        "write_p99_ms": round(phase["write"]["p99_ms"], 1),
+        "request_max_ms": round(max(phase["write"]["max_ms"], phase["read"]["max_ms"]), 1),
+        "longest_write_gap_ms": round(phase["longest_write_gap_ms"]),
+        "errors": phase["errors_by_cause"],
+    }
+
+
+def measure_many_shards(directory: Path, shard_count: int = 512) -> Result:
+    start_time = time.monotonic()
+    with LocalCluster(directory, shard_count, WORKER_COUNT) as cluster:
+        result = {"startup_s": round(time.monotonic() - start_time, 2)}
+        result |= measure_idle_processes(cluster)
+        with start_load(cluster, rate=100_000, pipeline=16) as load:
+            time.sleep(2)
+            cluster.isolate_site("a")
+            time.sleep(4)
+            return result | summarize_load(load)
+
+
+def reshard(cluster: LocalCluster, shard_count: int) -> float:
+    """Returns the duration in seconds."""
+    start_time = time.monotonic()
+    cluster.run_cluster("reshard", "--shards", shard_count)
+    return round(time.monotonic() - start_time, 2)
+
+
+def find_largest_shard(cluster: LocalCluster) -> Any:
+    return max(cluster.get_status()["shards"], key=lambda shard: shard["memory_bytes"])
+
+
+def measure_game_resharding(directory: Path, player_count: int = 1_000_000) -> Result:
+    with LocalCluster(directory, 4, WORKER_COUNT) as cluster:
+        with start_load(cluster, players=player_count, rate=100_000, pipeline=16) as load:
+            size_bytes = sum(shard["memory_bytes"] for shard in cluster.get_status()["shards"])
+            durations = {"grow_s": reshard(cluster, 8), "shrink_s": reshard(cluster, 4)}
+            return {"data_bytes": size_bytes} | durations | summarize_load(load)
+
+
+def measure_leaderboard_move(directory: Path, member_count: int = 10_000_000) -> Result:
+    """Doubles the shard count until the slot of the only sorted set has moved."""
+    with LocalCluster(directory, 1, WORKER_COUNT) as cluster:
+        options = {"workload": "leaderboard", "keys": member_count, "seed": 1}
+        with start_load(cluster, rate=20_000, pipeline=16, **options) as load:
+            result = {"data_bytes": find_largest_shard(cluster)["memory_bytes"]}
+            while find_largest_shard(cluster)["id"] == 0:
+                result["move_s"] = reshard(cluster, 2 * len(cluster.get_status()["shards"]))
+            return result | summarize_load(load)
+
+
+def main() -> None:
+    experiments = {
+        "shards": measure_many_shards,
+        "reshard-game": measure_game_resharding,
+        "reshard-leaderboard": measure_leaderboard_move,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("experiment", choices=experiments)
+    parser.add_argument("size", type=int, nargs="*", help="count of shards, players or members")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        print(json.dumps(experiments[arguments.experiment](Path(directory), *arguments.size[:1])))
+
+
+if __name__ == "__main__":
+    main()
