@@ -191,7 +191,7 @@ void Socket::handle_received(std::string_view bytes) {
 }
 
 void Socket::present_buffered_input() {
-  should_present_input_ = false;
+  should_present_input_ = is_input_paused_ && !input_.empty();
   if (is_input_paused_ || should_close_after_flush_ || input_.empty()) return;
   input_offset_ += handler_->handle_input(std::string_view(input_).substr(input_offset_));
   if (input_offset_ == input_.size()) {
@@ -213,7 +213,8 @@ void Socket::notify_handler() {
   is_notification_scheduled_ = false;
   const auto is_active = [this] { return handler_ != nullptr && !close_reason_; };
   if (is_active() && should_present_input_) present_buffered_input();
-  if (is_active() && std::exchange(should_report_end_of_input_, false) &&
+  // A receive that was in flight when input was paused can deliver both bytes and the end.
+  if (is_active() && !should_present_input_ && std::exchange(should_report_end_of_input_, false) &&
       !should_close_after_flush_ && !handler_->handle_end_of_input()) {
     close({ErrorCode::kUnavailable, "connection closed by the peer"});
   }
