@@ -203,6 +203,12 @@ void ClientPort::resume_clients() {
   }
 }
 
+std::size_t ClientPort::count_paused_sessions() const {
+  if (!has_client_pause()) return 0;
+  return std::ranges::count_if(
+      sessions_, [](const auto& entry) { return entry.second->is_request_deferred(); });
+}
+
 void ClientPort::update_key_observer() {
   if (!copy_) return;
   const bool needs_expiry_events =
@@ -230,6 +236,10 @@ void ClientPort::reset_statistics() {
   statistics_ = {.commands =
                      std::vector<CommandStatistics>(get_node().commands.get_commands().size())};
   period_start_command_count_ = 0;
+  if (!copy_) return;
+  const store::DatabaseStatistics& database = copy_->get_committed_statistics().database;
+  statistics_.expired_key_count_at_reset = database.expired_key_count;
+  statistics_.expired_field_count_at_reset = database.expired_field_count;
 }
 
 void ClientPort::record_failure(const commands::CommandSpec& spec, std::string_view reply) {

@@ -95,6 +95,7 @@ class ClientPort final : private store::KeyObserver {
   // CLIENT PAUSE. A new pause can only extend and widen the present one.
   void pause_clients(Duration duration, bool pauses_reads);
   void resume_clients();
+  std::size_t count_paused_sessions() const;
   bool has_client_pause() const { return pause_timer_.is_running(); }
   bool is_paused_for(bool is_write) const { return is_write || are_reads_paused_; }
 

@@ -39,8 +39,9 @@ constexpr std::array kParameters{
     // Accepted for tools that set them. KeelKV chooses its encodings, and never replies BUSY.
     Parameter{"hash-max-listpack-entries", "512", 0, {}, "hash-max-ziplist-entries"},
     Parameter{"hash-max-listpack-value", "64", 0, {}, "hash-max-ziplist-value"},
-    Parameter{"list-max-listpack-size", "-2", -5, {}, "list-max-ziplist-size"},
+    Parameter{"list-max-listpack-size", "-2", -kMaxInteger, {}, "list-max-ziplist-size"},
     Parameter{"list-compress-depth", "0"},
+    Parameter{"hz", "10"},
     Parameter{"set-max-intset-entries", "512"},
     Parameter{"set-max-listpack-entries", "128"},
     Parameter{"set-max-listpack-value", "64"},
@@ -64,18 +65,19 @@ constexpr std::pair<std::string_view, std::string_view> kConstantParameters[] = 
     {"save", ""},
 };
 
-// Letter i stands for bit i of commands::EventClass. Keys are never evicted, so 'e' has no events.
-constexpr std::string_view kEventClassLetters = "g$lshzxte";
-constexpr std::string_view kEventChannelLetters = "KE";
+// Letter i stands for bit i of commands::EventClass. 'A' stands for all of them. There are no
+// events of the classes e, d, n and m.
+constexpr std::string_view kEventClassLetters = "g$lshzxted";
+constexpr std::string_view kOtherEventLetters = "nKEm";
 
 Result<std::string> normalize_event_flags(std::string_view flags) {
   const auto is_known = [](char letter) {
     return letter == 'A' || kEventClassLetters.contains(letter) ||
-           kEventChannelLetters.contains(letter);
+           kOtherEventLetters.contains(letter);
   };
   if (!std::ranges::all_of(flags, is_known)) {
     return make_error(ErrorCode::kInvalidArgument, "Invalid event class character. Use 'A{}{}'.",
-                      kEventClassLetters, kEventChannelLetters);
+                      kEventClassLetters, kOtherEventLetters);
   }
   const auto select_letters = [flags](std::string_view letters) {
     std::string selected(letters);
@@ -84,7 +86,7 @@ Result<std::string> normalize_event_flags(std::string_view flags) {
   };
   const std::string classes = select_letters(kEventClassLetters);
   return (flags.contains('A') || classes == kEventClassLetters ? "A" : classes) +
-         select_letters(kEventChannelLetters);
+         select_letters(kOtherEventLetters);
 }
 
 std::optional<std::int64_t> parse_byte_count(std::string_view text) {

@@ -188,6 +188,7 @@ class Session final : public commands::Environment,
                               store::Transaction* transaction);
 
   // Ends the running handler without a reply. Later requests wait until the result is called.
+  // Throws CommandError inside a transaction.
   Resumer suspend();
 
   bool is_blocked() const { return blocked_command_ != nullptr; }

@@ -93,6 +93,7 @@ Session::RetryResult Session::retry_blocked_command() {
 }
 
 Session::Resumer Session::suspend() {
+  if (is_in_nested_command_) commands::throw_error("ERR Command not allowed inside a transaction");
   is_suspended_ = true;
   // A port lives as long as its worker's loop runs tasks.
   return [mailbox = port_.get_worker().get_loop().get_mailbox(), port = &port_,

@@ -43,6 +43,9 @@ struct PortStatistics {
   std::uint64_t authentication_failure_count = 0;
   std::uint64_t replayed_token_count = 0;
   std::uint64_t error_count = 0;
+  // The database's own counters cannot be reset.
+  std::uint64_t expired_key_count_at_reset = 0;
+  std::uint64_t expired_field_count_at_reset = 0;
   std::map<std::string, std::uint64_t> error_counts = {};  // By error code.
 };
 

@@ -118,11 +118,19 @@ void execute_keelkv(Session& session, Arguments arguments, ReplyWriter& /*reply*
       });
 }
 
+void reject_save(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
+  throw_error("ERR every write is durable already; `keelkv cluster snapshot` trims the log");
+}
+
+void reject_shutdown(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
+  throw_error("ERR SHUTDOWN is not supported; send SIGTERM to the data node");
+}
+
 constexpr std::uint32_t kFlags = kAnyRole | kAdmin | kNoScript;
 
 constexpr std::array kCommands{
     make_session_row<execute_config_get>("config|get", -3, kFlags, 0, "pattern [pattern ...]"),
-    make_session_row<execute_config_set>("config|set", -4, kFlags | kSuspends | kSkipSlowLog, 0,
+    make_session_row<execute_config_set>("config|set", -4, kFlags | kSkipSlowLog, 0,
                                          "parameter value [parameter value ...]"),
     make_session_row<execute_config_resetstat>("config|resetstat", 2, kFlags, 0),
     make_session_row<reply_ok>("config|rewrite", 2, kFlags, 0),
@@ -135,6 +143,10 @@ constexpr std::array kCommands{
     make_session_row<execute_latency_histogram>("latency|histogram", -2, kFlags, 0,
                                                 "[command ...]"),
     make_help_command("latency|help", 0),
+    make_session_row<reject_save>("save", 1, kFlags | kNoMulti, 0),
+    make_session_row<reject_save>("bgsave", -1, kFlags, 0),
+    make_session_row<reject_save>("bgrewriteaof", 1, kFlags, 0),
+    make_session_row<reject_shutdown>("shutdown", -1, kFlags | kNoMulti, 0),
     make_session_row<execute_hotkeys>("hotkeys", -1, kFlags, 0, "[count]"),
     make_session_row<execute_keelkv>("keelkv", -2, kFlags | kSuspends, 0, "subcommand [arg ...]"),
 };

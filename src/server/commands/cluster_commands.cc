@@ -90,6 +90,14 @@ void execute_getkeysinslot(CommandContext& context) {
   for (const store::ScannedKey& key : keys) context.reply.write_bulk_string(key.name);
 }
 
+void reject_reconfiguration(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
+  throw_error("ERR the cluster is changed with `keelkv cluster`, not with CLUSTER subcommands");
+}
+
+constexpr CommandSpec make_unsupported_row(std::string_view name) {
+  return make_session_row<reject_reconfiguration>(name, -2, kAnyRole | kAdmin | kNoScript, 0);
+}
+
 constexpr RowFactory make_row{};
 
 constexpr std::array kCommands{
@@ -105,6 +113,12 @@ constexpr std::array kCommands{
     make_session_row<reply_empty_array>("cluster|links", 2, kAnyRole, 0),
     make_row("cluster|countkeysinslot", 3, kAllowStale, kNoKeys, execute_countkeysinslot, "slot"),
     make_row("cluster|getkeysinslot", 4, kAllowStale, kNoKeys, execute_getkeysinslot, "slot count"),
+    make_unsupported_row("cluster|failover"),
+    make_unsupported_row("cluster|forget"),
+    make_unsupported_row("cluster|meet"),
+    make_unsupported_row("cluster|replicate"),
+    make_unsupported_row("cluster|reset"),
+    make_unsupported_row("cluster|setslot"),
     make_help_command("cluster|help", 0),
 };
 

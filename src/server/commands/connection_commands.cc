@@ -139,6 +139,8 @@ std::size_t wait_for_writes(CommandContext& context) {
   if (context.transaction.is_read_only()) {
     throw_error("ERR {} cannot be used with replica instances", context.arguments[0]);
   }
+  // A script continues before its own writes have reached any other node.
+  if (context.is_script_call) return 0;
   context.transaction.depend_on_all_writes();
   return list_replicas(get_session(context).get_port()).size();
 }
@@ -150,7 +152,7 @@ void execute_wait(CommandContext& context) {
 void execute_waitaof(CommandContext& context) {
   const std::size_t replica_count = wait_for_writes(context);
   context.reply.write_array_header(2);
-  context.reply.write_integer(1);
+  context.reply.write_integer(context.is_script_call ? 0 : 1);
   context.reply.write_integer(replica_count);
 }
 
@@ -160,7 +162,7 @@ constexpr std::uint32_t kCategory = kConnectionCategory;
 constexpr RowFactory make_row{kConnectionCategory | kBlockingCategory};
 
 constexpr std::array kCommands{
-    make_session_row<execute_auth>("auth", -2, kHandshake | kSkipSlowLog | kNoMulti, kCategory,
+    make_session_row<execute_auth>("auth", -2, kHandshake | kSkipSlowLog, kCategory,
                                    "[username] password"),
     make_session_row<execute_hello>("hello", -1, kHandshake | kSkipSlowLog, kCategory,
                                     "[protover [AUTH username password] [SETNAME name]]"),

@@ -78,7 +78,8 @@ void add_server_fields(ClientPort& port, InfoText& info) {
 void add_client_fields(ClientPort& port, InfoText& info) {
   info.add_field("connected_clients", port.get_sessions().size());
   info.add_field("maxclients", port.get_node().configuration.server.max_clients);
-  info.add_field("blocked_clients", port.get_blocked_sessions().get_session_count());
+  info.add_field("blocked_clients",
+                 port.get_blocked_sessions().get_session_count() + port.count_paused_sessions());
   info.add_field("total_blocking_keys", port.get_blocked_sessions().count_keys());
   info.add_field("total_watched_keys", port.get_watches().count_keys());
   info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_lent_count());
@@ -125,8 +126,12 @@ void add_statistics_fields(ClientPort& port, InfoText& info) {
   info.add_field("total_net_input_bytes", statistics.input_bytes);
   info.add_field("total_net_output_bytes", statistics.output_bytes);
   info.add_field("rejected_connections", statistics.rejected_connection_count);
-  info.add_field("expired_keys", database.expired_key_count);
-  info.add_field("expired_fields", database.expired_field_count);
+  info.add_field("expired_keys",
+                 database.expired_key_count -
+                     std::min(database.expired_key_count, statistics.expired_key_count_at_reset));
+  info.add_field("expired_fields",
+                 database.expired_field_count - std::min(database.expired_field_count,
+                                                         statistics.expired_field_count_at_reset));
   info.add_field("evicted_keys", 0);
   info.add_field("pubsub_channels", count_names(SubscriptionKind::kChannel));
   info.add_field("pubsub_patterns", count_names(SubscriptionKind::kPattern));
