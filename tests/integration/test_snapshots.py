@@ -1,0 +1,97 @@
+"""Snapshots on real processes: taking, scheduling, trimming and rebuilding from them."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from harness import KEELKV_INSTRUMENTED, LocalCluster, wait_until
+
+StartCluster = Callable[..., LocalCluster]
+
+DATA_NODES = ("data-a1", "data-b1", "data-c1")
+LARGE_SIZE = 20_000
+READS = [
+    ("GET", "string"),
+    ("PEXPIRETIME", "string"),
+    ("GET", "large_string"),
+    ("HMGET", "hash", "a", "b"),
+    ("HPEXPIRETIME", "hash", "FIELDS", 2, "a", "b"),
+    ("LRANGE", "list", 0, -1),
+    ("SORT_RO", "set"),
+    ("ZRANGE", "board", 0, -1, "WITHSCORES"),
+    ("XRANGE", "stream", "-", "+"),
+    ("XPENDING", "stream", "group"),
+    ("DBSIZE",),
+]
+
+
+def write_every_type(cluster: LocalCluster) -> None:
+    numbers = range(LARGE_SIZE)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "string", "value", "EX", 100_000)
+        connection.execute("SETRANGE", "large_string", 3_000_000, "end")
+        connection.execute("HSET", "hash", "a", 1, "b", 2)
+        connection.execute("HEXPIRE", "hash", 100_000, "FIELDS", 1, "a")
+        connection.execute("RPUSH", "list", *numbers)
+        connection.execute("SADD", "set", *numbers)
+        connection.execute("ZADD", "board", *(part for n in numbers for part in (n % 100 / 4, n)))
+        connection.execute("XADD", "stream", "*", "field", "value")
+        connection.execute("XGROUP", "CREATE", "stream", "group", 0)
+        connection.execute("XREADGROUP", "GROUP", "group", "consumer", "STREAMS", "stream", ">")
+
+
+def read_every_type(cluster: LocalCluster) -> list[Any]:
+    with cluster.connect_to_primary() as connection:
+        return [connection.execute(*command) for command in READS]
+
+
+@pytest.mark.parametrize("has_log_tail", [False, True])
+def test_cluster_restarts_from_snapshot(cluster: LocalCluster, has_log_tail: bool) -> None:
+    write_every_type(cluster)
+    with cluster.connect_to_primary() as connection:
+        script = connection.execute("SCRIPT", "LOAD", "return 7")
+        cluster.run_cluster("snapshot")
+        if has_log_tail:
+            connection.execute("ZINCRBY", "board", 1000, 5)
+    assert cluster.get_shard()["trim_lsn"] > 0
+    expected = read_every_type(cluster)
+
+    cluster.stop_cluster()
+    cluster.start_cluster()
+
+    assert read_every_type(cluster) == expected
+    with cluster.connect_to_primary() as connection:
+        assert connection.execute("EVALSHA", script, 0) == 7
+
+
+def test_primary_without_replicas_trims_its_log(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(settings={"snapshots.min_log_size": "64KiB"})
+    primary = cluster.wait_for_primary()["node"]
+    replicas = [name for name in DATA_NODES if name != primary]
+    cluster.kill_nodes(*replicas)
+    with cluster.connect_to_primary() as connection:
+        for _ in range(20):
+            connection.execute("SET", "key", "x" * 10_000)
+        connection.execute("SET", "key", "last")
+    wait_until(lambda: cluster.get_shard()["trim_lsn"] > 0, "the log is trimmed")
+
+    cluster.start_nodes(*replicas)
+    cluster.wait_until_replicated()
+    with cluster.connect_to_replica() as connection:
+        assert connection.execute("GET", "key") == "last"
+
+
+@pytest.mark.parametrize("point", ["snapshot_section_loaded", "snapshot_before_install"])
+def test_crash_during_rebuild_loses_nothing(start_cluster: StartCluster, point: str) -> None:
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    write_every_type(cluster)
+    cluster.run_cluster("snapshot")
+    expected = read_every_type(cluster)
+
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes("data-b1", environment={"KEELKV_CRASH_AT": point})
+    wait_until(lambda: cluster.get_node("data-b1")["pid"] is None, f"data-b1 crashes at {point}")
+    cluster.start_nodes("data-b1")
+
+    assert read_every_type(cluster) == expected
