@@ -98,6 +98,8 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
   keyspace.update_value_digest(location, entry, old_digest);
   if constexpr (std::is_same_v<AnyChange, effect::SetField>) {
     if (change.deadline != kNoDeadline) keyspace.register_deadline(location, entry);
+  } else if constexpr (std::is_same_v<AnyChange, SnapshotRun>) {
+    keyspace.register_deadline(location, entry);
   }
   return outcome;
 }

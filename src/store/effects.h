@@ -280,7 +280,7 @@ class EffectReader {
   bool read_next(KeyedEffect& result);
 
   // Consumes the next effect only if it is an AnyEffect with key form `kForm`. Faster.
-  template <typename AnyEffect, KeyForm kForm>
+  template <KeyForm kForm, typename AnyEffect>
   bool read_next_if(AnyEffect& result) {
     static_assert(kForm == KeyForm::kPrevious || kForm == KeyForm::kNone);
     if (!reader_.get_remaining().starts_with(make_effect_head<AnyEffect>(kForm))) return false;

@@ -19,7 +19,6 @@
 
 namespace keelkv::store {
 
-class EffectReader;
 class Value;
 struct DatabaseState;
 struct KeyedEffect;
@@ -225,7 +224,6 @@ class Transaction {
   Status replay(std::string_view effects, bool is_snapshot);
   Status apply_effects(std::string_view effects, bool is_snapshot);
   bool execute_effect(Key& key, const KeyedEffect& keyed);
-  bool load_scores(Key& key, EffectReader& reader);
 
   DatabaseState& state_;
   TransactionOptions options_;

@@ -1,6 +1,4 @@
 // Decodes effects and executes them with the same primitives that produced them.
-#include <array>
-
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "store/database_state.h"
@@ -9,7 +7,6 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kScoreBatchSize = 256;
 // Bounds on what one effect can make a database allocate.
 constexpr std::uint64_t kMaxStringBytes = 4 * kGiB;
 constexpr std::uint64_t kMaxReservedCount = 256 * kMiB;
@@ -105,8 +102,10 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
         !execute_effect(key, next)) [[unlikely]] {
       return make_mismatch_error(key, next.effect);
     }
-    if (is_snapshot && has_scores(key) && !load_scores(key, reader)) [[unlikely]] {
-      return make_mismatch_error(key, effect::SetScore{});
+    if (is_snapshot && key.exists() && !key.entry_->is_inline() &&
+        state_.change_value(key.location_, *key.entry_, SnapshotRun{reader}, nullptr).existed) {
+      return make_error(ErrorCode::kCorruption, "snapshot repeats an element of key {:?}",
+                        key.get_name().substr(0, 100));
     }
   }
   return reader.get_status();
@@ -159,22 +158,6 @@ bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed) {
           }},
       keyed.effect);
   return has_source;
-}
-
-// Inserts the run of scores that follows in a snapshot, in batches. Returns false on a duplicate.
-bool Transaction::load_scores(Key& key, EffectReader& reader) {
-  std::array<ScoredMember, kScoreBatchSize> batch;
-  std::size_t count = 0;
-  do {
-    for (count = 0; count < batch.size(); ++count) {
-      effect::SetScore next;
-      if (!reader.read_next_if<effect::SetScore, KeyForm::kPrevious>(next)) break;
-      batch[count] = {next.score + 0.0, next.member};
-    }
-    const std::span<const ScoredMember> members(batch.data(), count);
-    if (state_.change_value(key.location_, *key.entry_, members, nullptr).existed) return false;
-  } while (count == batch.size());
-  return true;
 }
 
 }  // namespace keelkv::store

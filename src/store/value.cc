@@ -1,6 +1,7 @@
 #include "store/value.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "base/overloaded.h"
@@ -10,6 +11,8 @@
 
 namespace keelkv::store {
 namespace {
+
+constexpr std::size_t kScoreBatchSize = 256;
 
 template <typename AnyChange>
 void write_inverse(EffectWriter* inverse, const AnyChange& change) {
@@ -205,11 +208,37 @@ Value::Outcome Value::apply(const effect::RemoveRanks& change, EffectWriter* inv
   return {};
 }
 
-Value::Outcome Value::apply(std::span<const ScoredMember> members, EffectWriter* /*inverse*/) {
-  for (const ScoredMember& scored : members) {
-    digest_ += compute_score_digest(scored.member, scored.score);
+// Returns false on a duplicate.
+bool Value::load_scores(EffectReader& reader) {
+  std::array<ScoredMember, kScoreBatchSize> batch;
+  std::size_t count = 0;
+  do {
+    effect::SetScore next;
+    for (count = 0; count < batch.size() && reader.read_next_if<KeyForm::kPrevious>(next);
+         ++count) {
+      batch[count] = {next.score + 0.0, next.member};
+      digest_ += compute_score_digest(next.member, next.score);
+    }
+    if (std::get<SortedSet>(container_).insert_missing({batch.data(), count}) != count)
+      return false;
+  } while (count == batch.size());
+  return true;
+}
+
+Value::Outcome Value::apply(const SnapshotRun& run, EffectWriter* /*inverse*/) {
+  bool has_duplicate = false;
+  if (type_ == ValueType::kHash) {
+    for (effect::SetField next; run.reader.read_next_if<KeyForm::kPrevious>(next);) {
+      has_duplicate |= apply(next, nullptr).existed;
+    }
+  } else if (type_ == ValueType::kSet) {
+    for (effect::AddMember next; run.reader.read_next_if<KeyForm::kPrevious>(next);) {
+      has_duplicate |= apply(next, nullptr).existed;
+    }
+  } else if (get_if<SortedSet>() != nullptr) {
+    has_duplicate = !load_scores(run.reader);
   }
-  return {.existed = std::get<SortedSet>(container_).insert_missing(members) != members.size()};
+  return {.existed = has_duplicate};
 }
 
 Value::Outcome Value::apply(const effect::InsertElement& change, EffectWriter* inverse) {

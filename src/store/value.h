@@ -16,6 +16,10 @@
 
 namespace keelkv::store {
 
+struct SnapshotRun {
+  EffectReader& reader;
+};
+
 // A container or a long string, with its digest. Reference-counted, because after a rename, a
 // deletion or a new deadline, the undo log and snapshots may still hold it.
 class Value {
@@ -65,8 +69,9 @@ class Value {
   Outcome apply(const effect::InsertElement& change, EffectWriter* inverse);
   Outcome apply(const effect::SetElement& change, EffectWriter* inverse);
   Outcome apply(const effect::RemoveElements& change, EffectWriter* inverse);
-  // Inserts members in bulk. Reports `existed` if any was already present, which is an error.
-  Outcome apply(std::span<const ScoredMember> members, EffectWriter* inverse);
+  // Adds the elements of the same key that follow in a snapshot section. Much faster than applying
+  // them one by one. Reports `existed` if one was already present, which is an error.
+  Outcome apply(const SnapshotRun& run, EffectWriter* inverse);
 
   // Calls `visit` with the changes that build this value from an empty one.
   template <typename Visitor>
@@ -93,6 +98,7 @@ class Value {
 
   Buffer& get_buffer() const { return *std::get<std::unique_ptr<Buffer>>(container_); }
   std::uint64_t compute_digest() const;
+  bool load_scores(EffectReader& reader);
   void forget_field(const HashField& field, EffectWriter* inverse);
   void forget_score(const ScoredMember& scored, EffectWriter* inverse);
 

@@ -22,10 +22,8 @@ template <typename Update, typename Removal, typename Visitor>
 void visit_inverses(const DatabaseState& state, Visitor visit) {
   for (const UndoRecord* record : state.value_changes) {
     EffectReader reader(state.undo_log.get_inverse(*record));
-    for (Update update; reader.read_next_if<Update, KeyForm::kNone>(update);)
-      visit(*record, update);
-    if (Removal removal; reader.read_next_if<Removal, KeyForm::kNone>(removal))
-      visit(*record, removal);
+    for (Update update; reader.read_next_if<KeyForm::kNone>(update);) visit(*record, update);
+    if (Removal removal; reader.read_next_if<KeyForm::kNone>(removal)) visit(*record, removal);
   }
 }
 
