@@ -63,6 +63,7 @@ struct LogSettings {
   ReadMode read_mode = ReadMode::kLease;
   Duration lease_duration = 300ms;
   Duration worker_stall_timeout = 5s;  // A worker that is stuck for longer loses its leases.
+  Duration min_append_interval{};      // A worker sends appends at most this often.
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;

@@ -18,6 +18,7 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
           .use_quorum_reads = settings.read_mode == config::ReadMode::kQuorum,
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,
+          .min_append_interval = settings.min_append_interval,
           .max_backlog_bytes = settings.max_backlog_bytes};
 }
 

@@ -21,13 +21,26 @@ FaultInjector::FaultInjector(Cluster& cluster)
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
-  for (const Fault fault :
-       {&Self::kill_log_node, &Self::kill_data_node, &Self::reboot_log_node,
-        &Self::reboot_everything, &Self::tear_disk_write, &Self::pause_log_node,
-        &Self::pause_data_node, &Self::stall_worker, &Self::stall_disk, &Self::fill_disk,
-        &Self::isolate_site, &Self::isolate_data_node, &Self::cut_one_path, &Self::reset_connection,
-        &Self::disturb_messages, &Self::shift_wall_clock, &Self::lose_disk, &Self::move_member,
-        &Self::hand_over}) {
+  for (const Fault fault : {&Self::kill_log_node,
+                            &Self::kill_data_node,
+                            &Self::reboot_log_node,
+                            &Self::reboot_everything,
+                            &Self::tear_disk_write,
+                            &Self::pause_log_node,
+                            &Self::pause_data_node,
+                            &Self::stall_worker,
+                            &Self::stall_disk,
+                            &Self::fill_disk,
+                            &Self::isolate_site,
+                            &Self::isolate_data_node,
+                            &Self::cut_one_path,
+                            &Self::reset_connection,
+                            &Self::disturb_messages,
+                            &Self::shift_wall_clock,
+                            &Self::lose_disk,
+                            &Self::move_member,
+                            &Self::discard_former_member,
+                            &Self::hand_over}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
@@ -309,6 +322,15 @@ void FaultInjector::move_member() {
   scheduler_.trace("operator: a member of shard {} moves to {}", shard_id, destination.name);
   is_redundancy_spent_ = true;
   move_ = {shard_id, destination};
+}
+
+// The leader has to ignore this for a current member.
+void FaultInjector::discard_former_member() {
+  const ShardId shard_id = draw_shard();
+  SimulatedDataNode* leader = cluster_.find_leader(shard_id);
+  if (leader == nullptr || leader->get_worker().is_paused()) return;
+  leader->get_application().get_session(shard_id).discard_former_member(
+      draw_log_node().get_address());
 }
 
 void FaultInjector::hand_over() {

@@ -56,6 +56,7 @@ class FaultInjector {
   void copy_disk();
   void lose_disk();
   void move_member();
+  void discard_former_member();
   void hand_over();
 
   Cluster& cluster_;

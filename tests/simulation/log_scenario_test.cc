@@ -185,6 +185,23 @@ TEST_F(LogScenario, MemberMovesUnderLoadAndOldCopyIsDeleted) {
   EXPECT_LT(get_outage_milliseconds(), 10);
 }
 
+TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
+  start({.log_nodes_per_site = 2});
+  get_log_node(kSiteB).kill();
+  get_session(kSiteA).replace_member(cluster_->find_log_node("log-b2").get_address());
+  run_for(2s);
+  restart_data_nodes();
+  get_log_node(kSiteB).start();
+  run_for(2s);
+  ASSERT_NE(get_log_node(kSiteB).find_log(kShardId), nullptr);
+  for (const auto& node : cluster_->get_log_nodes()) {
+    get_session(kSiteA).discard_former_member(node->get_address());
+  }
+  run_for(1s);
+  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId), nullptr);
+  EXPECT_TRUE(cluster_->are_all_members_voting());
+}
+
 TEST_F(LogScenario, TwoEmptyDisksNeedForcedRecovery) {
   start();
   get_log_node(kSiteC).kill();

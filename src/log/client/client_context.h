@@ -34,6 +34,12 @@ class ClientContext {
   bool is_connected(ConnectionId connection) const;
   void set_connected(ConnectionId connection, bool is_connected);
 
+  // Returns `now` if a session may send new records in this pass, and otherwise when it may.
+  MonotonicTime reserve_append_time(MonotonicTime now) {
+    if (now >= last_append_time_ + options_.min_append_interval) last_append_time_ = now;
+    return now == last_append_time_ ? now : last_append_time_ + options_.min_append_interval;
+  }
+
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   void send_lease_claims();
@@ -57,6 +63,7 @@ class ClientContext {
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;
+  MonotonicTime last_append_time_;
   bool has_unsent_claims_ = false;
   std::size_t lagging_feed_count_ = 0;
 };

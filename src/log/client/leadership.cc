@@ -60,9 +60,12 @@ void Leadership::replace_member(NodeAddress node) {
   if (find_member_index(membership_, node.name) || std::ranges::none_of(membership_, is_in_site)) {
     return;
   }
-  if (outgoing_node_ && outgoing_node_->name == node.name) outgoing_node_.reset();
   incoming_node_ = std::move(node);
   handle_members_changed();
+}
+
+void Leadership::discard_former_member(NodeAddress node) {
+  if (former_nodes_.insert(std::move(node)).second) handle_members_changed();
 }
 
 void Leadership::handle_prepare_result(ConnectionId connection, const PrepareResult& result,
@@ -186,21 +189,10 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
 
 // Advances a member move. Returns whether the incoming node is ready to take over.
 bool Leadership::update_move() {
-  if (outgoing_node_) {
-    const Member& member = *std::ranges::find(membership_, outgoing_node_->site,
-                                              [](const Member& other) { return other.node.site; });
-    const MemberTracker::Peer* peer = members_.find_peer(outgoing_node_->name);
-    if (peer != nullptr && peer->status && !peer->status->exists) {
-      outgoing_node_.reset();
-    } else if (peer != nullptr && peer->status &&
-               get_member_health(member, members_.find_status(member.node.name)) ==
-                   MemberHealth::kVoting) {
-      context_.send(peer->connection.get_id(), shard_id_, DeleteLog{member});
-    }
-  }
-  std::vector<NodeAddress> extra_nodes;
+  std::erase_if(former_nodes_,
+                [this](const NodeAddress& node) { return delete_former_copy(node); });
+  std::vector<NodeAddress> extra_nodes(former_nodes_.begin(), former_nodes_.end());
   if (incoming_node_) extra_nodes.push_back(*incoming_node_);
-  if (outgoing_node_) extra_nodes.push_back(*outgoing_node_);
   members_.set_extra_nodes(std::move(extra_nodes));
 
   const LogStatus* status = incoming_node_ ? members_.find_status(incoming_node_->name) : nullptr;
@@ -208,6 +200,23 @@ bool Leadership::update_move() {
   replicator_->set_learner(*incoming_node_, status->incarnation);
   // The status must already show the learner as damaged, and not what it held before.
   return replicator_->is_learner_current() && status->leader_epoch == replicator_->get_epoch();
+}
+
+// Returns true once nothing is left to do for `node`.
+bool Leadership::delete_former_copy(const NodeAddress& node) {
+  const auto member = std::ranges::find(membership_, node.site,
+                                        [](const Member& other) { return other.node.site; });
+  if (member == membership_.end() || member->node.name == node.name ||
+      (incoming_node_ && incoming_node_->name == node.name)) {
+    return true;
+  }
+  const MemberTracker::Peer* peer = members_.find_peer(node.name);
+  if (peer == nullptr || !peer->status) return false;
+  if (peer->status->exists && get_member_health(*member, members_.find_status(member->node.name)) ==
+                                  MemberHealth::kVoting) {
+    context_.send(peer->connection.get_id(), shard_id_, DeleteLog{replicator_->get_epoch()});
+  }
+  return !peer->status->exists;
 }
 
 void Leadership::finish_raise(MonotonicTime now) {
@@ -227,7 +236,7 @@ void Leadership::finish_raise(MonotonicTime now) {
     connections.emplace_back(context_, node);
     if (node.name == previous_membership[index].node.name) continue;
     reach_injection_point("log_member_moved");
-    outgoing_node_ = previous_membership[index].node;
+    former_nodes_.insert(previous_membership[index].node);
     if (incoming_node_ && incoming_node_->name == node.name) incoming_node_.reset();
   }
   connections_ = std::move(connections);

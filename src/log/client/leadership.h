@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "log/client/candidacy.h"
@@ -36,6 +37,7 @@ class Leadership {
   bool take_confirmation_progress();
 
   void replace_member(NodeAddress node);
+  void discard_former_member(NodeAddress node);
   void handle_prepare_result(ConnectionId connection, const PrepareResult& result,
                              MonotonicTime now);
   void handle_members_changed() { next_check_time_ = MonotonicTime::min(); }
@@ -54,6 +56,7 @@ class Leadership {
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
   bool update_move();
+  bool delete_former_copy(const NodeAddress& node);
   void finish_raise(MonotonicTime now);
 
   ClientContext& context_;
@@ -78,7 +81,7 @@ class Leadership {
   std::optional<Candidacy> raise_;
   MonotonicTime next_raise_time_;
   std::optional<NodeAddress> incoming_node_;  // Of a member move, before the switch.
-  std::optional<NodeAddress> outgoing_node_;  // After the switch, until its copy is deleted.
+  std::set<NodeAddress> former_nodes_;        // Until their copies are deleted.
 };
 
 }  // namespace keelkv::log

@@ -22,6 +22,9 @@ struct LogClientOptions {
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
+  // The client sends appends at most this often, for all its sessions at once. After a longer pause
+  // it sends at once. See journal/append-pacing.md.
+  Duration min_append_interval{};
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.
   std::uint64_t max_retained_bytes = 8 * kMiB;

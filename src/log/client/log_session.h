@@ -163,6 +163,10 @@ class LogSession {
   // once get_status() lists `node` as voting.
   virtual void replace_member(NodeAddress node) = 0;
 
+  // Deletes the copy of the log that an interrupted move has left on `node`, as soon as the member
+  // in that site votes. Only a leader acts. Does nothing if `node` is a member or is becoming one.
+  virtual void discard_former_member(NodeAddress node) = 0;
+
   // Lets this copy win an election during the next few seconds with any two reachable members,
   // whatever they have lost. Acknowledged writes may be discarded.
   virtual void force_recover() = 0;

@@ -89,7 +89,11 @@ void Replicator::handle_connection_change(ConnectionId connection) {
 
 MonotonicTime Replicator::poll(MonotonicTime now) {
   if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
-  seal_entry();
+  if (buffer_.get_open_entry_bytes() > 0) {
+    const MonotonicTime append_time = context_.reserve_append_time(now);
+    if (append_time > now) return append_time;
+    seal_entry();
+  }
   MonotonicTime deadline = MonotonicTime::max();
   bool has_unannounced_commit = false;
   for (Stream& stream : streams_) {

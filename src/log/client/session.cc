@@ -184,6 +184,12 @@ void Session::replace_member(NodeAddress node) {
   request_poll();
 }
 
+void Session::discard_former_member(NodeAddress node) {
+  if (!is_leader()) return;
+  leadership_->discard_former_member(std::move(node));
+  request_poll();
+}
+
 void Session::force_recover() {
   force_end_ = context_.get_environment().get_time() + kForceDuration;
   request_review();

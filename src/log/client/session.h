@@ -57,6 +57,7 @@ class Session final : public LogSession {
   void resume_feed() override;
   void restart_from(Position position) override;
   void replace_member(NodeAddress node) override;
+  void discard_former_member(NodeAddress node) override;
   void force_recover() override;
 
  private:

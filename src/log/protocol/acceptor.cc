@@ -83,11 +83,8 @@ void Acceptor::create_log(const Membership& membership) {
 }
 
 void Acceptor::delete_log(const DeleteLog& request) {
-  if (log_ == nullptr) return;
-  if (request.replacement) {
-    const std::optional<std::size_t> index = find_member_index(state_.membership, node_name_);
-    if (!index || !supersedes(*request.replacement, state_.membership[*index])) return;
-  }
+  if (log_ == nullptr || (request.leader_epoch && *request.leader_epoch < state_.promised_epoch))
+    return;
   discard_log();
 }
 

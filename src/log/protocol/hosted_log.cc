@@ -39,6 +39,7 @@ void HostedLog::handle_message(ConnectionId connection, const Message& message) 
                  },
                  [&](const DeleteLog& body) {
                    acceptor_.delete_log(body);
+                   schedule_acknowledgement();
                    schedule_status();
                  },
                  [&](const auto&) { ++context_.counters.malformed_message_count; },

@@ -188,8 +188,8 @@ struct CreateLog {
 };
 
 struct DeleteLog {
-  // If set, the node obeys only if this member, on another node of its site, supersedes it.
-  std::optional<Member> replacement;
+  // Set by a leader whose members do not include the node. It obeys unless it knows a later epoch.
+  std::optional<Epoch> leader_epoch;
 };
 
 // New alternatives go at the end.

@@ -91,6 +91,7 @@ class ScriptedSession final : public log::LogSession {
   void pause_feed() override {}
   void resume_feed() override {}
   void replace_member(log::NodeAddress /*node*/) override {}
+  void discard_former_member(log::NodeAddress /*node*/) override {}
   void force_recover() override {}
 
   log::SessionStatus status;
