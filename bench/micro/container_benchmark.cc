@@ -3,7 +3,6 @@
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <map>
 #include <random>
@@ -12,7 +11,6 @@
 #include "base/clock.h"
 #include "base/histogram.h"
 #include "store/types/hash.h"
-#include "store/types/key_hash.h"
 #include "store/types/sorted_set.h"
 
 namespace keelkv::store {
@@ -54,16 +52,12 @@ void run_on_members(benchmark::State& state, auto operate) {
   SortedSet& set = get_leaderboard(state.range(0));
   std::mt19937_64 random(std::random_device{}());
   std::array<Member, kBatchSize> members;
-  std::array<std::uint64_t, kBatchSize> hashes{};
   while (state.KeepRunningBatch(kBatchSize)) {
     for (Member& member : members) member = Member(random() % set.size());
     if (state.range(1) != 0) {
-      std::ranges::transform(members, hashes.begin(), [](const Member& member) {
-        return compute_key_hash(member.get_view());
-      });
-      for (int step = 0; step < SortedSet::kPrefetchStepCount; ++step) {
-        for (const std::uint64_t hash : hashes) set.prefetch_member(hash, step);
-      }
+      MemberPrefetcher prefetcher;
+      for (const Member& member : members) prefetcher.add_lookup(set, member.get_view());
+      prefetcher.prefetch_all();
     }
     for (const Member& member : members) {
       benchmark::DoNotOptimize(operate(set, member.get_view(), random()));

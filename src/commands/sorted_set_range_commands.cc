@@ -1,9 +1,8 @@
 // Sorted-set commands on a range of ranks, scores or members. Every range is first converted to
 // ranks, so counting and skipping take logarithmic time.
 #include <algorithm>
-#include <cstdlib>
 #include <optional>
-#include <string>
+#include <ranges>
 #include <vector>
 
 #include "commands/argument_parsing.h"
@@ -47,11 +46,21 @@ Limit parse_limit(RangeType type, std::string_view text) {
   return type == kScore ? parse_score_limit(text) : parse_member_limit(text);
 }
 
-// A range of members is defined only if all scores are equal, so the lowest score stands for all.
+// A range of members is defined only if the order of the set is also the order of its members.
 std::size_t count_before_member(const store::SortedSet& sorted_set, const Limit& limit,
                                 bool is_inclusive) {
   if (limit.infinity_sign != 0) return limit.infinity_sign < 0 ? 0 : sorted_set.size();
-  return sorted_set.count_before({sorted_set.get_at_rank(0).score, limit.member}, is_inclusive);
+  const double score = sorted_set.get_at_rank(0).score;
+  if (score == sorted_set.get_at_rank(sorted_set.size() - 1).score) {
+    return sorted_set.count_before({score, limit.member}, is_inclusive);
+  }
+  const auto ranks = std::views::iota(std::size_t{0}, sorted_set.size());
+  return std::ranges::partition_point(ranks,
+                                      [&](std::size_t rank) {
+                                        return sorted_set.get_at_rank(rank).member.compare(
+                                                   limit.member) < (is_inclusive ? 1 : 0);
+                                      }) -
+         ranks.begin();
 }
 
 // The ranks of key `name` between two limits, and the view that they refer to.

@@ -7,6 +7,13 @@ namespace {
 
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 
+// Returns the argument that a sorted-set command most likely looks up, or an empty string.
+std::string_view guess_member(const commands::CommandSpec& spec, commands::Arguments arguments) {
+  constexpr std::uint32_t kCategories = commands::kSortedSetCategory | commands::kFastCategory;
+  if ((spec.categories & kCategories) != kCategories || arguments.size() < 3) return {};
+  return spec.has_flag(commands::kWrite) ? arguments.back() : arguments[2];
+}
+
 }  // namespace
 
 RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
@@ -105,12 +112,16 @@ void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
     store::Database* const database = first_request.database;
     if (database == nullptr) continue;
     prefetched_keys_.clear();
+    prefetched_members_.clear();
     for (Request& request : window) {
       if (request.database != database) continue;
       request.database = nullptr;
-      prefetched_keys_.push_back(arguments_[request.first_argument_index + 1]);
+      const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
+                                          request.argument_count);
+      prefetched_keys_.push_back(arguments[1]);
+      prefetched_members_.push_back(guess_member(*request.spec, arguments));
     }
-    if (prefetched_keys_.size() > 1) database->prefetch(prefetched_keys_);
+    if (prefetched_keys_.size() > 1) database->prefetch(prefetched_keys_, prefetched_members_);
   }
 }
 

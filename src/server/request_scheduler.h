@@ -72,6 +72,7 @@ class RequestScheduler {
   std::vector<Request> requests_;
   std::vector<std::string_view> arguments_;
   std::vector<std::string_view> prefetched_keys_;
+  std::vector<std::string_view> prefetched_members_;
   std::size_t prefetched_request_count_ = 0;
   const ClientPort* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
 };

@@ -46,11 +46,15 @@ Status Database::apply_records(std::span<const std::string_view> records) {
     const auto batch = records.first(std::min(records.size(), kReplayBatchSize));
     records = records.subspan(batch.size());
     std::array<std::string_view, kReplayBatchSize> names;
+    std::array<std::string_view, kReplayBatchSize> members;
     std::size_t name_count = 0;
     for (const std::string_view effects : batch) {
-      if (const auto name = peek_first_name(effects)) names[name_count++] = *name;
+      const std::optional<EffectTarget> target = peek_first_target(effects);
+      if (!target) continue;
+      names[name_count] = target->name;
+      members[name_count++] = target->member;
     }
-    if (name_count > 1) prefetch({names.data(), name_count});
+    if (name_count > 1) prefetch({names.data(), name_count}, {members.data(), name_count});
     for (const std::string_view effects : batch) KEELKV_RETURN_IF_ERROR(apply_record(effects));
   }
   return {};
@@ -76,8 +80,9 @@ Status Database::absorb(Database& other) {
   return {};
 }
 
-void Database::prefetch(std::span<const std::string_view> names) const {
-  state_->keyspace.prefetch(names);
+void Database::prefetch(std::span<const std::string_view> names,
+                        std::span<const std::string_view> members) const {
+  state_->keyspace.prefetch(names, members);
 }
 
 bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {

@@ -75,8 +75,10 @@ class Database {
   Status absorb(Database& other);
 
   // Starts loading the table slots and entries of keys that are about to be opened. Best with 8 to
-  // 32 names.
-  void prefetch(std::span<const std::string_view> names) const;
+  // 32 names. `members` is empty, or has for each name the sorted-set member that will be looked up
+  // in it, or an empty string.
+  void prefetch(std::span<const std::string_view> names,
+                std::span<const std::string_view> members = {}) const;
 
   // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;

@@ -59,10 +59,15 @@ Status EffectReader::get_status() const {
   return make_error(ErrorCode::kCorruption, "malformed effect, or an opcode of a newer version");
 }
 
-std::optional<std::string_view> peek_first_name(std::string_view effects) {
+std::optional<EffectTarget> peek_first_target(std::string_view effects) {
   ByteReader reader(effects);
   if (get_key_form(reader.read_byte()) != KeyForm::kClient) return std::nullopt;
-  return reader.read_string();
+  const std::string_view name = reader.read_string();
+  effect::SetScore change;
+  if (effects.starts_with(make_effect_head<effect::SetScore>(KeyForm::kClient))) {
+    effect_detail::read_fields(reader, change);
+  }
+  return EffectTarget{name, change.member};
 }
 
 Result<std::string> filter_effects(std::string_view effects, const SlotSet& slots) {

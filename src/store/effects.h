@@ -295,8 +295,14 @@ class EffectReader {
   ByteReader reader_;
 };
 
-// Returns the name in the first effect of `effects`, if that is a client's key.
-std::optional<std::string_view> peek_first_name(std::string_view effects);
+struct EffectTarget {
+  std::string_view name;
+  // Empty unless the effect sets a score.
+  std::string_view member;
+};
+
+// Returns the target of the first effect of `effects`, if that is a client's key.
+std::optional<EffectTarget> peek_first_target(std::string_view effects);
 
 // Returns the effects that concern the keys and tokens of `slots`.
 Result<std::string> filter_effects(std::string_view effects, const SlotSet& slots);

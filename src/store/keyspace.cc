@@ -51,27 +51,33 @@ std::size_t Keyspace::find_nonempty_table(std::size_t first, std::size_t end) co
   return end;
 }
 
-void Keyspace::prefetch(std::span<const std::string_view> names) const {
+void Keyspace::prefetch(std::span<const std::string_view> names,
+                        std::span<const std::string_view> members) const {
   for (std::size_t first = 0; first < names.size(); first += kPrefetchBatchSize) {
-    prefetch_batch(names.subspan(first, std::min(kPrefetchBatchSize, names.size() - first)));
+    const std::size_t count = std::min(kPrefetchBatchSize, names.size() - first);
+    prefetch_batch(names.subspan(first, count),
+                   members.empty() ? members : members.subspan(first, count));
   }
 }
 
 // Each loop issues one level of the lookups, so that the cache misses of a level overlap.
-void Keyspace::prefetch_batch(std::span<const std::string_view> names) const {
+void Keyspace::prefetch_batch(std::span<const std::string_view> names,
+                              std::span<const std::string_view> members) const {
   struct Lookup {
     const KeyTable* keys;
     std::uint64_t hash;
     const Entry* entry;
     const Value* value;
+    std::size_t index;
   };
   std::array<Lookup, kPrefetchBatchSize> storage;
   std::size_t count = 0;
-  for (const std::string_view name : names) {
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const std::string_view name = names[index];
     const Table* table = find_table(get_key_slot(name));
     if (table == nullptr) continue;
     __builtin_prefetch(table);
-    storage[count++] = {.keys = &table->keys, .hash = compute_key_hash(name)};
+    storage[count++] = {.keys = &table->keys, .hash = compute_key_hash(name), .index = index};
   }
   const std::span lookups(storage.data(), count);
   for (const Lookup& lookup : lookups) lookup.keys->prefetch_segment(lookup.hash);
@@ -84,9 +90,16 @@ void Keyspace::prefetch_batch(std::span<const std::string_view> names) const {
     if (lookup.entry != nullptr) lookup.value = lookup.entry->get_value();
     if (lookup.value != nullptr) __builtin_prefetch(lookup.value);
   }
+  MemberPrefetcher member_prefetcher;
   for (const Lookup& lookup : lookups) {
-    if (lookup.value != nullptr) lookup.value->prefetch_container();
+    if (lookup.value == nullptr) continue;
+    lookup.value->prefetch_container();
+    const auto* sorted_set = lookup.value->get_if<SortedSet>();
+    if (sorted_set != nullptr && !members.empty() && !members[lookup.index].empty()) {
+      member_prefetcher.add_lookup(*sorted_set, members[lookup.index]);
+    }
   }
+  member_prefetcher.prefetch_all();
 }
 
 void Keyspace::add_digest(Table& table, std::uint64_t difference) {

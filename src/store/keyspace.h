@@ -56,7 +56,8 @@ class Keyspace {
     return table == nullptr ? nullptr : table->keys.find(location.hash, location.name);
   }
 
-  void prefetch(std::span<const std::string_view> names) const;
+  void prefetch(std::span<const std::string_view> names,
+                std::span<const std::string_view> members) const;
 
   // Inserts, replaces or erases: either entry may be null.
   void exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry);
@@ -102,7 +103,8 @@ class Keyspace {
   void add_digest(Table& table, std::uint64_t difference);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
-  void prefetch_batch(std::span<const std::string_view> names) const;
+  void prefetch_batch(std::span<const std::string_view> names,
+                      std::span<const std::string_view> members) const;
 
   std::uint64_t version_ = 0;
   std::uint64_t digest_ = 0;

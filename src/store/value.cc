@@ -101,6 +101,8 @@ void Value::prefetch_container() const {
     hash->prefetch();
   } else if (const auto* set = get_if<Set>()) {
     set->prefetch();
+  } else if (const auto* sorted_set = get_if<SortedSet>()) {
+    sorted_set->prefetch();
   }
 }
 

@@ -179,16 +179,29 @@ std::size_t SortedSet::insert_missing(std::span<const ScoredMember> members) {
   return size() - previous_size;
 }
 
-void SortedSet::prefetch_member(std::uint64_t member_hash, int step) const {
-  if (step == 0) storage_.prefetch(4 * kCacheLineBytes);
-  if (!is_packed()) storage_.get_large().prefetch_member(leaf::truncate_hash(member_hash), step);
-}
-
 bool SortedSet::release_memory(std::size_t& budget) {
   if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();
   budget -= std::min<std::size_t>(budget, 1);
   return true;
+}
+
+void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member) {
+  if (set.is_packed() || count_ == kMaxLookupCount) return;
+  lookups_[count_++] = {&set.storage_.get_large(), leaf::compute_member_hash(member)};
+}
+
+void MemberPrefetcher::prefetch_all() {
+  const std::span lookups(lookups_.data(), std::exchange(count_, 0));
+  for (const Lookup& lookup : lookups) lookup.tree->prefetch_slot(lookup.hash);
+  std::size_t found_count = 0;
+  for (const Lookup& lookup : lookups) {
+    const std::optional<LeafId> id = lookup.tree->prefetch_leaf_identifier(lookup.hash);
+    if (id) lookups[found_count++] = {lookup.tree, lookup.hash, *id};
+  }
+  const std::span found = lookups.first(found_count);
+  for (const Lookup& lookup : found) lookup.tree->prefetch_leaf_table(lookup.leaf);
+  for (const Lookup& lookup : found) lookup.tree->prefetch_record(lookup.leaf, lookup.hash);
 }
 
 }  // namespace keelkv::store

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -33,7 +34,6 @@ class SortedSet {
  public:
   // Returns whether to continue.
   using Visitor = absl::FunctionRef<bool(const ScoredMember&)>;
-  static constexpr int kPrefetchStepCount = 4;
 
   SortedSet();
   SortedSet(SortedSet&& other) noexcept;
@@ -75,15 +75,35 @@ class SortedSet {
   void reserve(std::size_t member_count);
   std::size_t insert_missing(std::span<const ScoredMember> members);
 
-  // A batch of lookups runs step 0 for all its members, then step 1, and so on. `member_hash` is
-  // compute_key_hash(member).
-  void prefetch_member(std::uint64_t member_hash, int step) const;
+  void prefetch() const { storage_.prefetch(4 * kCacheLineBytes); }
   bool release_memory(std::size_t& budget);
 
  private:
+  friend class MemberPrefetcher;
+
   void convert_to_tree();
 
   PackedOrLarge<SortedSetTree> storage_;
+};
+
+// Overlaps the cache misses of several lookups by member, one level of the lookups at a time.
+class MemberPrefetcher {
+ public:
+  static constexpr std::size_t kMaxLookupCount = 32;
+
+  // Ignores lookups beyond kMaxLookupCount. `set` must not change before prefetch_all().
+  void add_lookup(const SortedSet& set, std::string_view member);
+  void prefetch_all();
+
+ private:
+  struct Lookup {
+    const SortedSetTree* tree;
+    std::uint64_t hash;
+    std::uint32_t leaf;
+  };
+
+  std::array<Lookup, kMaxLookupCount> lookups_;
+  std::size_t count_ = 0;
 };
 
 }  // namespace keelkv::store

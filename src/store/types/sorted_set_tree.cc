@@ -39,9 +39,8 @@ std::size_t SortedSetTree::get_memory_bytes() const {
 SortedSetTree::Match SortedSetTree::find_member(std::string_view member, std::uint64_t hash) const {
   Match match;
   match.slot = index_.find(hash, [&](std::uint64_t id) {
+    prefetch_leaf_table(id);
     const PackedArray& records = leaves_.get_records(id);
-    records.prefetch(kLeafTableBytes);
-    leaves_.prefetch_parent(id);
     match.leaf = id;
     match.index = leaf::find_member(records, member, hash);
     return match.index < records.size();
@@ -335,22 +334,26 @@ void SortedSetTree::insert_missing(std::span<const ScoredMember> entries) {
   }
 }
 
-void SortedSetTree::prefetch_member(std::uint64_t hash, int step) const {
-  if (step == 0) return index_.prefetch(hash);
+std::optional<LeafId> SortedSetTree::prefetch_leaf_identifier(std::uint64_t hash) const {
   const MemberIndex::Slot* slot = index_.find(hash, [](std::uint64_t) { return true; });
-  if (slot == nullptr) return;
+  if (slot == nullptr) return std::nullopt;
   const LeafId id = *slot & MemberIndex::kPayloadMask;
-  if (step == 1) return leaves_.prefetch_identifier(id);
+  leaves_.prefetch_identifier(id);
+  return id;
+}
+
+void SortedSetTree::prefetch_leaf_table(LeafId id) const {
+  leaves_.get_records(id).prefetch(kLeafTableBytes);
+  leaves_.prefetch_parent(id);
+}
+
+void SortedSetTree::prefetch_record(LeafId id, std::uint64_t hash) const {
   const PackedArray& records = leaves_.get_records(id);
-  if (step == 2) {
-    records.prefetch(kLeafTableBytes);
-    leaves_.prefetch_parent(id);
-  } else if (const std::size_t index = records.find_tag(0, leaf::get_fingerprint(hash));
-             index < records.size()) {
-    const std::string_view record = records.get_record(index);
-    __builtin_prefetch(&record.front());
-    __builtin_prefetch(&record.back());
-  }
+  const std::size_t index = records.find_tag(0, leaf::get_fingerprint(hash));
+  if (index == records.size()) return;
+  const std::string_view record = records.get_record(index);
+  __builtin_prefetch(&record.front());
+  __builtin_prefetch(&record.back());
 }
 
 bool SortedSetTree::release_memory(std::size_t& budget) {

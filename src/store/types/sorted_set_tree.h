@@ -40,8 +40,13 @@ class SortedSetTree {
 
   void reserve(std::size_t member_count) { index_.reserve(member_count); }
   void insert_missing(std::span<const ScoredMember> entries);
-  void prefetch_member(std::uint64_t hash, int step) const;
   bool release_memory(std::size_t& budget);
+
+  // The levels of a lookup by member. Each reads what the previous one has prefetched.
+  void prefetch_slot(std::uint64_t hash) const { index_.prefetch(hash); }
+  std::optional<LeafId> prefetch_leaf_identifier(std::uint64_t hash) const;
+  void prefetch_leaf_table(LeafId id) const;
+  void prefetch_record(LeafId id, std::uint64_t hash) const;
 
  private:
   using MemberIndex = SlotTable<32>;

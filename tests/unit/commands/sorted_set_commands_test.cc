@@ -47,6 +47,7 @@ TEST_F(SortedSetCommandTest, RangesSelectPagesInBothDirections) {
   execute("ZADD words 0 a 0 ab 0 b 0 c");
   EXPECT_EQ(execute("ZRANGEBYLEX words (a [b"), R"(["ab", "b"])");
   EXPECT_EQ(execute("ZREVRANGEBYLEX words + - LIMIT 0 1"), R"(["c"])");
+  EXPECT_EQ(execute("ZRANGE board [bob (dan BYLEX"), R"(["bob", "cat"])");
 }
 
 TEST_F(SortedSetCommandTest, RemovingTheLastMemberDeletesTheKey) {

@@ -8,7 +8,6 @@
 #include <set>
 #include <vector>
 
-#include "store/types/key_hash.h"
 #include "unit/store/types/random_workload.h"
 
 namespace keelkv::store {
@@ -117,9 +116,9 @@ TEST_P(SortedSetModelTest, MatchesModel) {
       erase_random_ranks();
     } else {
       const std::string member = draw_string();
-      for (int stage = 0; stage < SortedSet::kPrefetchStepCount; ++stage) {
-        set_.prefetch_member(compute_key_hash(member), stage);
-      }
+      MemberPrefetcher prefetcher;
+      prefetcher.add_lookup(set_, member);
+      prefetcher.prefetch_all();
       ASSERT_EQ(set_.erase(member), erase_from_model(member));
       ASSERT_FALSE(set_.find_rank(member));
     }
