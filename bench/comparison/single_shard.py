@@ -3,6 +3,7 @@
 import subprocess
 import time
 from contextlib import AbstractContextManager
+from statistics import median
 from typing import Any
 
 from comparison.experiment import Experiment, Settings
@@ -39,18 +40,23 @@ def measure_single_write(name: str, settings: Settings, results: Results) -> Non
         options = {"keys": 1000, "write_fraction": 1, "connections": 1, **UNIFORM_STRINGS}
         run = measure(server, duration=settings.seconds, **options)
         results.add_value(metric, name, run["write"]["p50_ms"])
-        if name == "KeelKV":
-            results.add_value(metric, "floor", measure_floor(server, settings.seconds)["p50_ms"])
+        results.add_value(metric, "floor", measure_floor(server, settings.seconds)["p50_ms"])
 
 
 def measure_unpipelined_writes(name: str, settings: Settings, results: Results) -> None:
     with start_server(name) as server:
         options = {"keys": 100_000, "write_fraction": 1, "connections": 1000, **UNIFORM_STRINGS}
         run = measure(server, duration=settings.seconds, **options)
-    rate = run["operations_per_second"]
+    # Valkey answers the last WAITAOF of a run a second late, so the last interval is left out.
+    samples = run["timeline"][: settings.seconds]
+    seconds = sum(sample["seconds"] for sample in samples)
+    rate = sum(sample["writes"] for sample in samples) / seconds
+    cpu_seconds = run["server_cores"] * run["seconds"]
     results.add_value("Writes/s, 1,000 unpipelined connections", name, rate)
-    results.add_value("The same per CPU-second of all processes", name, rate / run["server_cores"])
-    results.add_value("Their p99 (ms)", name, run["write"]["p99_ms"])
+    results.add_value(
+        "The same per CPU-second of all processes", name, run["write"]["count"] / cpu_seconds
+    )
+    results.add_value("Their p99 (ms)", name, median(sample["write_p99_ms"] for sample in samples))
 
 
 def measure_writes_then_reads(
@@ -154,10 +160,9 @@ def measure_hot_key_reads(name: str, settings: Settings, results: Results) -> No
 EXPERIMENTS = {
     "T1": Experiment(
         measure_single_write,
-        ["durable Valkey"],
+        [],
         [
             Target("T1", "Write p50, one connection (ms)", "floor", "<=", factor=1, offset=0.2),
-            Target("", "Write p50, one connection (ms)", "durable Valkey"),
         ],
     ),
     "T3": Experiment(

@@ -35,9 +35,12 @@ class PhaseRunner {
  public:
   PhaseRunner(const Options& options, Ledger& ledger, const Topology& topology,
               const std::atomic<bool>& is_interrupted)
-      : options_(options), dataset_(options.dataset), is_interrupted_(is_interrupted) {
+      : options_(options),
+        dataset_(options.dataset),
+        gap_meter_(topology),
+        is_interrupted_(is_interrupted) {
     for (std::uint32_t index = 0; index < options.thread_count; ++index) {
-      workers_.push_back(std::make_unique<Worker>(options, dataset_, ledger, topology,
+      workers_.push_back(std::make_unique<Worker>(options, dataset_, ledger, topology, gap_meter_,
                                                   get_thread_items(options, index)));
     }
   }
@@ -52,6 +55,7 @@ class PhaseRunner {
   }
 
   PhaseResult run_measurement(double rate) {
+    gap_meter_.reset();
     const MonotonicTime start_time = MonotonicClock::now() + options_.warmup;
     std::vector<std::future<void>> futures;
     for (std::size_t index = 0; index < workers_.size(); ++index) {
@@ -107,6 +111,7 @@ class PhaseRunner {
 
   const Options& options_;
   const Dataset dataset_;
+  WriteGapMeter gap_meter_;
   const std::atomic<bool>& is_interrupted_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

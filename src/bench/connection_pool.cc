@@ -31,12 +31,10 @@ class ConnectionPool::Connection final : private io::StreamHandler {
     request.operation->encode(pool_.dataset_, request, output);
     request.reply_count = request.operation->command_count;
     request.is_behind_write = pending_write_count_ > 0;
-    if (request.operation->is_write()) {
-      ++pending_write_count_;
-      if (pool_.options_.connection.waits_for_aof) {
-        output.append(kWaitAofCommand);
-        ++request.reply_count;
-      }
+    if (request.operation->is_write()) ++pending_write_count_;
+    if (request.waits_for_aof) {
+      output.append(kWaitAofCommand);
+      ++request.reply_count;
     }
     requests_.push_back(request);
     ++pool_.in_flight_count_;

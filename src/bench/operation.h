@@ -28,6 +28,7 @@ struct Request {
   // A read of a key that is being written.
   bool is_hot = false;
   bool is_behind_write = false;
+  bool waits_for_aof = false;
   // Set after a NOSCRIPT error.
   bool sends_script_body = false;
 };

@@ -33,8 +33,6 @@ struct ConnectionOptions {
   std::string user = "default";
   std::string password;
   std::shared_ptr<io::TlsContext> tls;
-  // Follows each write with WAITAOF 1 1 0, the closest that Valkey comes to a durable write.
-  bool waits_for_aof = false;
 };
 
 struct Options {
@@ -60,6 +58,8 @@ struct Options {
   std::optional<std::uint64_t> request_limit;
   Duration request_timeout = 5s;
   Duration report_interval = 1s;
+  // Follows each measured write with WAITAOF 1 1 0, the closest that Valkey comes to durability.
+  bool waits_for_aof = false;
 
   bool should_audit = true;
   bool prints_progress = true;

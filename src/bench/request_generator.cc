@@ -52,6 +52,7 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
       ledger_(ledger),
       workload_(get_workload(options.dataset.workload)),
       items_(items),
+      waits_for_aof_(options.waits_for_aof),
       scatter_factor_(choose_scatter_factor(items.end - items.first)),
       inverse_exponent_(1 / (1 - options.skew)),
       rank_scale_(std::pow(items.end - items.first + 1.0, 1 - options.skew) - 1),
@@ -142,6 +143,7 @@ Request RequestGenerator::begin_write(const Operation& operation, Item item) {
   Request request = make_request(operation, item);
   const Version version = ledger_.begin_write(request.value, operation.write_kind);
   if (operation.write_kind == WriteKind::kStore) request.version = version;
+  request.waits_for_aof = waits_for_aof_;
   return request;
 }
 

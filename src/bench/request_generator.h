@@ -49,6 +49,7 @@ class RequestGenerator {
   Ledger& ledger_;
   const Workload workload_;
   const ItemRange items_;
+  const bool waits_for_aof_;
   const std::uint64_t scatter_factor_;
   const double inverse_exponent_;
   const double rank_scale_;

@@ -31,7 +31,7 @@ struct Statistics {
   std::map<std::string, std::uint64_t> error_counts_by_cause;
   std::uint64_t wrong_answer_count = 0;
   std::vector<std::string> wrong_answer_examples;
-  // The longest time between two acknowledged writes of one thread to one shard.
+  // The longest time between two acknowledged writes to one shard.
   Duration longest_write_gap{};
 
   void record_errors(std::string_view cause, std::uint64_t count);

@@ -1,7 +1,6 @@
 #include "bench/worker.h"
 
 #include <cmath>
-#include <set>
 
 #include "base/random.h"
 
@@ -16,30 +15,18 @@ constexpr std::uint64_t kMaxPendingRequestCount = 2'000'000;
 // A generator that has fallen behind still reads replies between its batches.
 constexpr int kMaxRequestsPerIteration = 4096;
 
-std::vector<std::uint16_t> compute_shard_indexes(const Topology& topology) {
-  std::vector<std::uint16_t> shard_indexes(kSlotCount);
-  std::map<io::Endpoint, std::uint16_t> indexes_by_primary;
-  for (const auto& [slots, endpoints] : topology) {
-    const auto entry = indexes_by_primary.emplace(endpoints.front(), indexes_by_primary.size());
-    std::fill(&shard_indexes[slots.first], &shard_indexes[slots.last] + 1, entry.first->second);
-  }
-  return shard_indexes;
-}
-
 }  // namespace
 
 Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
-               const Topology& topology, ItemRange items)
+               const Topology& topology, WriteGapMeter& gap_meter, ItemRange items)
     : options_(options),
       dataset_(dataset),
       ledger_(ledger),
       generator_(options, dataset, ledger, items),
       random_(generate_random_integer()),
-      shard_indexes_(compute_shard_indexes(topology)),
-      own_shard_count_(std::set(&shard_indexes_[dataset.get_slot(items.first)],
-                                &shard_indexes_[dataset.get_slot(items.end - 1)] + 1)
-                           .size()),
-      last_write_times_(topology.size()) {
+      gap_meter_(gap_meter),
+      own_shard_count_(gap_meter.count_shards(
+          {dataset.get_slot(items.first), dataset.get_slot(items.end - 1)})) {
   std::promise<void> started;
   std::future<void> future = started.get_future();
   thread_ = std::jthread(
@@ -107,7 +94,6 @@ void Worker::begin_phase(const Phase& phase) {
   closed_loop_pending_count_ = own_shard_count_ * limits.connection_count * limits.pipeline_depth;
   is_generating_ = true;
   next_arrival_time_ = MonotonicClock::now();
-  std::ranges::fill(last_write_times_, MonotonicTime::max());
   generate_hook_->schedule();
 }
 
@@ -194,9 +180,8 @@ void Worker::record_latency(const Request& request, MonotonicTime now) {
   const std::uint64_t latency_ns = (now - request.intended_time).count();
   if (request.operation->is_write()) {
     statistics_->write_latency.record(latency_ns);
-    const MonotonicTime previous =
-        std::exchange(last_write_times_[shard_indexes_[request.slot]], now);
-    statistics_->longest_write_gap = std::max(statistics_->longest_write_gap, now - previous);
+    statistics_->longest_write_gap =
+        std::max(statistics_->longest_write_gap, gap_meter_.record_write(request.slot, now));
     return;
   }
   statistics_->read_latency.record(latency_ns);

@@ -5,11 +5,11 @@
 #include <limits>
 #include <memory>
 #include <thread>
-#include <vector>
 
 #include "bench/request_generator.h"
 #include "bench/router.h"
 #include "bench/statistics.h"
+#include "bench/write_gap_meter.h"
 
 namespace keelkv::bench {
 
@@ -28,7 +28,7 @@ struct Phase {
 class Worker final : private RouterListener {
  public:
   Worker(const Options& options, const Dataset& dataset, Ledger& ledger, const Topology& topology,
-         ItemRange items);
+         WriteGapMeter& gap_meter, ItemRange items);
   ~Worker() override;
 
   // The future becomes ready once the phase has ended and each of its requests has an outcome.
@@ -59,11 +59,9 @@ class Worker final : private RouterListener {
   Ledger& ledger_;
   RequestGenerator generator_;
   RandomGenerator random_;
-  // By slot: the index of its primary among the primaries at the start.
-  std::vector<std::uint16_t> shard_indexes_;
+  WriteGapMeter& gap_meter_;
   // The shards that own this worker's items.
   std::size_t own_shard_count_ = 0;
-  std::vector<MonotonicTime> last_write_times_;
   std::unique_ptr<Statistics> statistics_ = std::make_unique<Statistics>();
 
   Phase phase_;

@@ -173,7 +173,7 @@ void add_client_options(CLI::App& group, BenchArguments& arguments) {
       ->needs(tls);
   group.add_option("--tls-key", arguments.tls.key_file, "PEM key of the client certificate")
       ->needs(tls);
-  group.add_flag("--wait-aof", options.connection.waits_for_aof,
+  group.add_flag("--wait-aof", options.waits_for_aof,
                  "Follow each write with WAITAOF 1 1 0, to measure a durable Valkey");
 }
 

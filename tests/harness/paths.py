@@ -13,8 +13,9 @@ TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 
 def find_tool(name: str) -> Path:
-    """Returns the executable `name` from build/tools/bin, or else from PATH."""
-    search_path = os.pathsep.join([str(TOOLS_DIRECTORY / "bin"), os.environ.get("PATH", "")])
+    """Returns the executable `name` from scripts/install-test-packages, or else from PATH."""
+    directories = [TOOLS_DIRECTORY / "bin", REPOSITORY_ROOT / "build" / "exporter" / "usr" / "bin"]
+    search_path = os.pathsep.join([*map(str, directories), os.environ.get("PATH", "")])
     path = shutil.which(name, path=search_path)
     if path is None:
         raise FileNotFoundError(f"{name} is not installed; run scripts/install-test-packages")
