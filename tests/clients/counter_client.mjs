@@ -1,0 +1,112 @@
+// Increments counters through ioredis, node-redis or Valkey GLIDE, as the argument's "client" says.
+// counter_client.py describes the other arguments, the input and the output.
+
+import {ClusterBatch, GlideClusterClient, Logger} from '@valkey/valkey-glide';
+import Redis from 'ioredis';
+import assert from 'node:assert/strict';
+import {createInterface} from 'node:readline';
+import {setTimeout as sleep} from 'node:timers/promises';
+import {createCluster} from 'redis';
+
+const TIMEOUT_MS = 1000;
+const REPLACEMENT_INTERVAL_MS = 2000;
+const POLL_INTERVAL_MS = 20;
+const REPORT_INTERVAL_MS = 50;
+
+// Each connects, and returns functions that send a command for a key, run a transaction, and close.
+const connectors = {
+  async ioredis(nodes, mode) {
+    const options = {redisOptions: {}};
+    if (mode !== 'default') options.redisOptions.socketTimeout = TIMEOUT_MS;
+    if (mode === 'at_most_once') {
+      options.retryDelayOnFailover = 0;
+      options.redisOptions.autoResendUnfulfilledCommands = false;
+      options.redisOptions.commandTimeout = TIMEOUT_MS;
+    }
+    const cluster = new Redis.Cluster(nodes, options).on('error', () => {});
+    return {
+      send: (key, command) => cluster.call(...command),
+      runTransaction: async () =>
+          (await cluster.multi().set('a', 1).incr('a').exec()).map(([, reply]) => reply),
+    };
+  },
+
+  async 'node-redis'(nodes, mode) {
+    const options = {rootNodes: nodes.map((node) => ({socket: node}))};
+    if (mode !== 'default') options.defaults = {socket: {socketTimeout: TIMEOUT_MS}};
+    const cluster = await createCluster(options).on('error', () => {}).connect();
+    return {
+      send: (key, command) => cluster.sendCommand(key, false, command),
+      runTransaction: () => cluster.multi().set('a', '1').incr('a').exec(),
+      close: () => cluster.destroy(),
+    };
+  },
+
+  async glide(nodes, mode) {
+    const options = mode === 'default' ? {} : {requestTimeout: TIMEOUT_MS};
+    const cluster = await GlideClusterClient.createClient({addresses: nodes, ...options});
+    const batch = new ClusterBatch(true).set('a', '1').incr('a');
+    return {
+      send: (key, command) => cluster.customCommand(command),
+      runTransaction: () => cluster.exec(batch, true, {timeout: 30000}),
+      close: () => cluster.close(),
+    };
+  },
+};
+
+// node-redis never leaves a primary that answers CLUSTERDOWN, and GLIDE's topology refresh can hang
+// on a frozen node. The application recovers by replacing the client after errors.
+function replaceAfterErrors(client, connect) {
+  let replacementTime = Date.now();
+  return (key, command) => client.send(key, command).catch((error) => {
+    if (Date.now() > replacementTime + REPLACEMENT_INTERVAL_MS) {
+      replacementTime = Date.now();
+      connect()
+          .then((newClient) => {
+            const oldClient = client;
+            client = newClient;
+            oldClient.close();
+          })
+          .catch(() => {});
+    }
+    throw error;
+  });
+}
+
+async function runCounter(send, counter, usesTokens, state) {
+  for (;;) {
+    if (counter.acknowledged >= state.limit) {
+      await sleep(POLL_INTERVAL_MS);
+      continue;
+    }
+    const prefix = usesTokens ? ['IDEMPOTENT', `{${counter.key}}:${counter.acknowledged}`] : [];
+    try {
+      counter.value = Number(await send(counter.key, [...prefix, 'INCR', counter.key]));
+      counter.acknowledged += 1;
+    } catch (error) {
+      counter.failed += 1;
+      counter.last_error = String(error);
+      await sleep(POLL_INTERVAL_MS);
+    }
+  }
+}
+
+const {client, mode, addresses, keys} = JSON.parse(process.argv[2]);
+const nodes = addresses.map((address) => {
+  const [host, port] = address.split(':');
+  return {host, port: Number(port)};
+});
+Logger.init('off');
+const connect = () => connectors[client](nodes, mode);
+const firstClient = await connect();
+assert.deepEqual(await firstClient.runTransaction(), ['OK', 2]);
+const needsReplacing = mode !== 'default' && client !== 'ioredis';
+const send = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.send;
+const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0}));
+const state = {
+  limit: 0
+};
+for (const counter of counters) runCounter(send, counter, mode === 'tokens', state);
+setInterval(() => console.log(JSON.stringify(counters)), REPORT_INTERVAL_MS);
+for await (const line of createInterface({input: process.stdin})) state.limit = Number(line);
+process.exit(0);

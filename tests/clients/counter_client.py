@@ -1,0 +1,96 @@
+"""Increments counters through redis-py's RedisCluster, one thread per counter.
+
+The argument is a JSON object with "addresses", "keys" and "mode":
+
+    default       the client's default settings
+    at_most_once  the settings that never resend a write
+    tokens        settings that resend, with an idempotency token on each increment
+
+Each line of standard input sets the number of acknowledged increments that every counter stops at.
+The counters are printed as a line of JSON every 50 ms, until standard input closes.
+"""
+
+import json
+import os
+import sys
+import threading
+import time
+
+from redis.backoff import NoBackoff
+from redis.cluster import ClusterNode, RedisCluster
+from redis.retry import Retry
+
+TIMEOUT_S = 1
+POLL_INTERVAL_S = 0.02
+REPORT_INTERVAL_S = 0.05
+
+
+def connect_to_cluster(addresses, mode):
+    nodes = [ClusterNode(host, int(port)) for host, port in (item.split(":") for item in addresses)]
+    options = {}
+    if mode != "default":
+        options.update(socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
+    if mode == "at_most_once":
+        options.update(retry=Retry(NoBackoff(), 0))
+    return RedisCluster(startup_nodes=nodes, decode_responses=True, **options)
+
+
+def check_game_commands(cluster):
+    assert cluster.set("session:1", "state", ex=60) and cluster.ttl("session:1") > 0
+    assert cluster.hincrby("inventory:1", "gold", 5) == 5
+    assert cluster.hgetall("inventory:1") == {"gold": "5"}
+    assert cluster.zadd("board", {"ada": 2, "bob": 1}) == 2
+    assert cluster.zrevrange("board", 0, 0, withscores=True) == [("ada", 2)]
+    assert cluster.eval("return redis.call('GET', KEYS[1])", 1, "session:1") == "state"
+    pipeline = cluster.pipeline()
+    assert pipeline.get("session:1").zrevrank("board", "bob").execute() == ["state", 1]
+
+
+def send_increment(cluster, counter, uses_tokens):
+    key = counter["key"]
+    if not uses_tokens:
+        return cluster.incr(key)
+    token = f"{{{key}}}:{counter['acknowledged']}"
+    return cluster.execute_command("IDEMPOTENT", token, "INCR", key)
+
+
+def run_counter(cluster, counter, uses_tokens, state):
+    while True:
+        if counter["acknowledged"] >= state["limit"]:
+            time.sleep(POLL_INTERVAL_S)
+            continue
+        try:
+            value = send_increment(cluster, counter, uses_tokens)
+            counter.update(value=value, acknowledged=counter["acknowledged"] + 1)
+        except Exception as error:
+            counter["failed"] += 1
+            counter["last_error"] = repr(error)
+            time.sleep(POLL_INTERVAL_S)
+
+
+def print_counters(counters):
+    while True:
+        print(json.dumps(counters), flush=True)
+        time.sleep(REPORT_INTERVAL_S)
+
+
+def main():
+    arguments = json.loads(sys.argv[1])
+    cluster = connect_to_cluster(arguments["addresses"], arguments["mode"])
+    check_game_commands(cluster)
+    counters = [
+        {"key": key, "acknowledged": 0, "failed": 0, "value": 0, "last_error": None}
+        for key in arguments["keys"]
+    ]
+    state = {"limit": 0}
+    for counter in counters:
+        uses_tokens = arguments["mode"] == "tokens"
+        threading.Thread(target=run_counter, args=(cluster, counter, uses_tokens, state)).start()
+    threading.Thread(target=print_counters, args=(counters,)).start()
+    for line in sys.stdin:
+        state["limit"] = int(line)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
