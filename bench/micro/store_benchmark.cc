@@ -1,6 +1,7 @@
 // The cost of the store's operations on a large keyspace, without parsing, replies or the log. Keys
 // have 16 bytes and values 100.
 #include <benchmark/benchmark.h>
+#include <jemalloc/jemalloc.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -14,14 +15,18 @@ namespace {
 
 constexpr std::size_t kKeyCount = 5'000'000;
 constexpr std::size_t kNameBytes = 16;
-// As with a commit round trip of 2.5 ms at 400,000 writes per second.
-constexpr Lsn kUncommittedCount = 1000;
+// Writes commit in groups of this size, as from pipelining clients.
+constexpr Lsn kCommitGroupSize = 4096;
 constexpr UnixMilliseconds kNowMs = 1'800'000'000'000;
 constexpr UnixMilliseconds kDeadline = kNowMs + 1'800'000;
 constexpr std::array<char, 100> kValueBytes{};
 constexpr std::string_view kValue(kValueBytes.data(), kValueBytes.size());
 
+// Excludes the free pages that the allocator would return to the kernel within ten seconds.
 std::size_t get_resident_bytes() {
+#if KEELKV_USE_JEMALLOC
+  mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
+#endif
   std::size_t total_pages = 0;
   std::size_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
@@ -46,9 +51,8 @@ class Primary {
     });
   }
 
-  void commit(Lsn uncommitted_count = 0) {
-    database.mark_committed(lsn_ - std::min(lsn_, uncommitted_count));
-  }
+  void commit() { database.mark_committed(lsn_); }
+  void commit_full_groups() { database.mark_committed(lsn_ / kCommitGroupSize * kCommitGroupSize); }
 
   Database database;
   UnixMilliseconds now_ms = kNowMs;
@@ -112,7 +116,7 @@ void run_batches(benchmark::State& state, Operation operation) {
     const auto batch = names.take_batch(batch_size);
     if (batch_size > 1) primary.database.prefetch(batch);
     for (const std::string_view name : batch) operation(primary, name);
-    primary.commit(kUncommittedCount);
+    primary.commit_full_groups();
   }
 }
 

@@ -22,6 +22,16 @@ constexpr std::size_t kStepBudget = 1024;
 
 Allocator::~Allocator() {
   while (get_pending_count() > 0) run_step();
+  empty_free_lists();
+}
+
+void Allocator::empty_free_lists() {
+  for (std::size_t index = 0; index < free_lists_.size(); ++index) {
+    for (char* memory : std::exchange(free_lists_[index], {})) {
+      std::allocator<char>().deallocate(memory, get_size_class(index * kFreeListStepBytes));
+    }
+  }
+  free_list_bytes_ = 0;
 }
 
 void Allocator::adopt_all(Allocator& other) {
@@ -40,6 +50,8 @@ void Allocator::release(Value& value) {
 }
 
 void Allocator::release(DetachedTables tables) {
+  // A recycled entry would keep its whole slab resident.
+  empty_free_lists();
   for (auto& [id, table] : tables) tables_.push_back(std::move(table.keys));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -26,11 +27,13 @@ class Allocator {
     if (bytes.size() > kMaxInlineStringBytes) [[unlikely]] {
       return create_entry(name, adopt(std::make_unique<Value>(bytes)), deadline);
     }
-    return count_entry(Entry::create_string(name, bytes, deadline));
+    return Entry::construct(allocate(Entry::compute_size(name, bytes, deadline)), name, bytes,
+                            deadline);
   }
 
   Entry* create_entry(std::string_view name, Value& value, UnixMilliseconds deadline) {
-    return count_entry(Entry::create_reference(name, value, deadline));
+    return Entry::construct(allocate(Entry::compute_size(name, value, deadline)), name, value,
+                            deadline);
   }
 
   // Returns an entry with the string of `source`, or a reference to the same Value.
@@ -49,9 +52,26 @@ class Allocator {
   void adopt_all(Allocator& other);
 
   void release(Entry* entry) {
-    memory_bytes_ -= get_size_class(entry->get_size_bytes());
+    const std::size_t size = get_size_class(entry->get_size_bytes());
+    memory_bytes_ -= size;
     if (!entry->is_inline()) release(*entry->get_value());
-    Entry::destroy(entry);
+    // Passing the size spares the allocator a lookup that usually misses the cache.
+    std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), size);
+  }
+
+  // Returns the argument for recycle(), or 0 if `entry` can only be released.
+  static std::uint16_t get_recycled_size(const Entry& entry) {
+    const std::size_t size = get_size_class(entry.get_size_bytes());
+    return entry.is_inline() && size <= kMaxRecycledEntryBytes ? size : 0;
+  }
+
+  // Like release(), for an overwritten entry, but keeps the memory for the next entry of that size.
+  // A commit frees thousands of scattered entries at once, which overflows jemalloc's thread cache.
+  void recycle(Entry* entry, std::size_t size) {
+    if (free_list_bytes_ >= kMaxFreeListBytes) return release(entry);
+    memory_bytes_ -= size;
+    free_list_bytes_ += size;
+    free_lists_[size / kFreeListStepBytes].push_back(reinterpret_cast<char*>(entry));
   }
 
   void release(Value& value);
@@ -75,14 +95,37 @@ class Allocator {
     std::size_t memory_bytes = 0;
   };
 
-  Entry* count_entry(Entry* entry) {
-    memory_bytes_ += get_size_class(entry->get_size_bytes());
-    return entry;
+  static constexpr std::size_t kMaxRecycledEntryBytes = 1024;
+  static constexpr std::size_t kFreeListStepBytes = 16;
+  // Recycling would hide a use after free from the sanitizers, which replace jemalloc.
+  static constexpr std::size_t kMaxFreeListBytes = KEELKV_USE_JEMALLOC ? 4 * kMiB : 0;
+  static constexpr std::size_t kPrefetchDistance = 4;
+
+  char* allocate(std::size_t size) {
+    size = get_size_class(size);
+    memory_bytes_ += size;
+    if (size > kMaxRecycledEntryBytes || free_lists_[size / kFreeListStepBytes].empty()) {
+      return std::allocator<char>().allocate(size);
+    }
+    std::vector<char*>& free_list = free_lists_[size / kFreeListStepBytes];
+    if (free_list.size() > kPrefetchDistance) {
+      prefetch_bytes(free_list[free_list.size() - 1 - kPrefetchDistance],
+                     std::min(size, 2 * kCacheLineBytes));
+    }
+    char* memory = free_list.back();
+    free_list.pop_back();
+    free_list_bytes_ -= size;
+    return memory;
   }
+
+  void empty_free_lists();
 
   std::size_t release_next_segment();
 
   std::size_t memory_bytes_ = 0;
+  std::size_t free_list_bytes_ = 0;
+  // Indexed by size / kFreeListStepBytes. Index 0 is the 8-byte class.
+  std::array<std::vector<char*>, kMaxRecycledEntryBytes / kFreeListStepBytes + 1> free_lists_;
   std::deque<PendingValue> values_;
   std::deque<KeyTable> tables_;
   // The next segment of tables_.front().

@@ -47,7 +47,9 @@ void DatabaseState::attach_tables(DetachedTables tables) {
 
 void DatabaseState::commit_oldest() {
   const UndoRecord& record = undo_log.get_oldest();
-  if (record.kind == UndoRecord::Kind::kReplaceEntry) {
+  if (record.recycled_size != 0) {
+    allocator.recycle(record.old_entry, record.recycled_size);
+  } else if (record.kind == UndoRecord::Kind::kReplaceEntry) {
     if (record.old_entry != nullptr) allocator.release(record.old_entry);
   } else if (record.kind == UndoRecord::Kind::kClearTables) {
     allocator.release(std::move(*std::unique_ptr<DetachedTables>(record.tables)));

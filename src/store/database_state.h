@@ -93,13 +93,15 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
   }
   const std::uint64_t old_digest = value.get_digest();
   const std::size_t old_bytes = value.get_memory_bytes();
+  const bool had_field_deadlines = value.has_field_deadlines();
   const Value::Outcome outcome = value.apply(change, inverse);
   allocator.count_resize(old_bytes, value.get_memory_bytes());
   keyspace.update_value_digest(location, entry, old_digest);
-  if constexpr (std::is_same_v<AnyChange, effect::SetField>) {
-    if (change.deadline != kNoDeadline) keyspace.register_deadline(location, entry);
-  } else if constexpr (std::is_same_v<AnyChange, SnapshotRun>) {
+  if (value.has_field_deadlines()) [[unlikely]] {
     keyspace.register_deadline(location, entry);
+    if (!had_field_deadlines) keyspace.count_field_deadlines(location.table, 1);
+  } else if (had_field_deadlines) [[unlikely]] {
+    keyspace.count_field_deadlines(location.table, -1);
   }
   return outcome;
 }

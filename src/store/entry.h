@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -26,15 +25,21 @@ inline constexpr UnixMilliseconds kNoDeadline = 0;
 // deadline changes in place, so the undo log keeps an old version by keeping its Entry.
 class Entry {
  public:
-  static Entry* create_string(std::string_view name, std::string_view bytes,
-                              UnixMilliseconds deadline);
-  // Adds a reference to `value`.
-  static Entry* create_reference(std::string_view name, Value& value, UnixMilliseconds deadline);
-  // Frees `entry`. The caller releases the reference to get_value().
-  // Passing the size spares the allocator a lookup that usually misses the cache.
-  static void destroy(Entry* entry) {
-    std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), entry->get_size_bytes());
+  // Return the size of the memory that the construct functions need.
+  static std::size_t compute_size(std::string_view name, std::string_view bytes,
+                                  UnixMilliseconds deadline) {
+    return compute_header_size(name, deadline) + get_varint_size(bytes.size()) + bytes.size();
   }
+  static std::size_t compute_size(std::string_view name, const Value& /*value*/,
+                                  UnixMilliseconds deadline) {
+    return compute_header_size(name, deadline) + sizeof(void*);
+  }
+
+  static Entry* construct(char* memory, std::string_view name, std::string_view bytes,
+                          UnixMilliseconds deadline);
+  // Adds a reference to `value`.
+  static Entry* construct(char* memory, std::string_view name, Value& value,
+                          UnixMilliseconds deadline);
 
   Entry() = delete;
   Entry(const Entry&) = delete;
@@ -83,8 +88,14 @@ class Entry {
     return {source, size};
   }
 
-  static Entry* allocate(std::uint8_t flags, std::string_view name, UnixMilliseconds deadline,
-                         std::size_t payload_bytes, char*& payload);
+  static std::size_t compute_header_size(std::string_view name, UnixMilliseconds deadline) {
+    return 1 + (deadline != kNoDeadline ? sizeof(deadline) : 0) + get_varint_size(name.size()) +
+           name.size();
+  }
+
+  // Returns the address of the payload.
+  static char* store_header(char* memory, std::uint8_t flags, std::string_view name,
+                            UnixMilliseconds deadline);
 
   const char* get_bytes() const { return reinterpret_cast<const char*>(this); }
   std::uint8_t get_flags() const { return static_cast<std::uint8_t>(*get_bytes()); }

@@ -26,6 +26,11 @@ std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry
   return entry == nullptr ? 0 : compute_key_digest(name_digest, *entry, get_value_digest(*entry));
 }
 
+bool has_field_deadlines(const Entry* entry) {
+  return entry != nullptr && entry->get_type() == ValueType::kHash &&
+         entry->get_value()->has_field_deadlines();
+}
+
 int count_deadline(const Entry* entry) { return entry != nullptr && entry->has_deadline() ? 1 : 0; }
 
 }  // namespace
@@ -123,6 +128,8 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
     counts_.deadline_count += deadline_difference;
     counts_.key_count += int{new_entry != nullptr} - int{old_entry != nullptr};
   }
+  if (has_field_deadlines(new_entry)) count_field_deadlines(location.table, 1);
+  if (has_field_deadlines(old_entry)) count_field_deadlines(location.table, -1);
   ++version_;
 
   memory_bytes_ -= table.keys.get_memory_bytes();
@@ -171,13 +178,21 @@ void Keyspace::reserve(TableId table, std::size_t key_count) {
   memory_bytes_ += keys.get_memory_bytes();
 }
 
+void Keyspace::count_field_deadlines(TableId id, int difference) {
+  get_table(id).field_deadline_count += difference;
+  if (is_served(id)) counts_.field_deadline_count += difference;
+}
+
+void Keyspace::add_counts(const Table& table, std::int64_t sign) {
+  counts_.key_count += sign * table.keys.get_size();
+  counts_.deadline_count += sign * table.deadline_count;
+  counts_.field_deadline_count += sign * table.field_deadline_count;
+}
+
 void Keyspace::add_totals(TableId id, const Table& table, std::int64_t sign) {
   digest_ += sign * table.digest;
   memory_bytes_ += sign * table.keys.get_memory_bytes();
-  if (is_served(id)) {
-    counts_.key_count += sign * table.keys.get_size();
-    counts_.deadline_count += sign * table.deadline_count;
-  }
+  if (is_served(id)) add_counts(table, sign);
   ++version_;
 }
 
@@ -208,8 +223,7 @@ void Keyspace::set_served_slots(const SlotSet& slots) {
   served_slots_ = slots;
   counts_ = {};
   for (std::size_t slot = 0; (slot = find_served_slot(slot, kSlotCount)) < kSlotCount; ++slot) {
-    counts_.key_count += find_table(slot)->keys.get_size();
-    counts_.deadline_count += find_table(slot)->deadline_count;
+    add_counts(*find_table(slot), 1);
   }
   lower_earliest_deadline(0);
 }

@@ -24,7 +24,9 @@ inline KeyLocation locate_key(std::string_view name) {
 struct alignas(64) Table {
   KeyTable keys;
   std::uint64_t digest = 0;
-  std::uint64_t deadline_count = 0;
+  // The keys that have a deadline, and the hashes that have a field with one.
+  std::uint32_t deadline_count = 0;
+  std::uint32_t field_deadline_count = 0;
 };
 
 using DetachedTables = std::vector<std::pair<TableId, Table>>;
@@ -35,6 +37,7 @@ class Keyspace {
   struct KeyCounts {
     std::uint64_t key_count = 0;
     std::uint64_t deadline_count = 0;
+    std::uint64_t field_deadline_count = 0;
   };
 
   struct ExpiredEntry {
@@ -70,6 +73,9 @@ class Keyspace {
   // and that still exists.
   void register_deadline(const KeyLocation& location, Entry& entry);
 
+  // To be called when a hash gets its first field deadline (1) or loses its last (-1).
+  void count_field_deadlines(TableId id, int difference);
+
   void reserve(TableId table, std::size_t key_count);
   DetachedTables detach(TableId first, TableId last);
   // Precondition: the corresponding tables are empty.
@@ -101,6 +107,7 @@ class Keyspace {
   Table& get_table(std::size_t table);
   bool is_served(std::size_t table) const { return table < kSlotCount && served_slots_[table]; }
   void add_digest(Table& table, std::uint64_t difference);
+  void add_counts(const Table& table, std::int64_t sign);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
   void prefetch_batch(std::span<const std::string_view> names,

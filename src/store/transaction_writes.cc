@@ -67,6 +67,8 @@ void Transaction::replace_entry(Key& key, Entry* new_entry) {
     UndoRecord record =
         make_undo_record(UndoRecord::Kind::kReplaceEntry, options_.lsn, key.location_, new_entry);
     record.old_entry = old_entry;
+    if (old_entry != nullptr && new_entry != nullptr)
+      record.recycled_size = Allocator::get_recycled_size(*old_entry);
     state_.undo_log.push(record);
   } else if (old_entry != nullptr) {
     state_.allocator.release(old_entry);

@@ -29,12 +29,14 @@ struct UndoRecord {
     // kClearTables. Owned by this record.
     DetachedTables* tables;
   };
-  // The rest is set by UndoLog::push().
+  // These three are set by UndoLog::push().
   std::uint64_t inverse_end = 0;
   std::uint64_t previous_of_key = 0;
   std::uint64_t next_in_bucket = 0;
   TableId table = 0;
   Kind kind = Kind::kReplaceEntry;
+  // Nonzero if `old_entry` is to be recycled, which then need not be read again.
+  std::uint16_t recycled_size = 0;
 
   // Precondition: `kind` is not kClearTables.
   std::string_view get_name() const { return (entry != nullptr ? entry : old_entry)->get_name(); }

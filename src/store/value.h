@@ -47,6 +47,11 @@ class Value {
   std::size_t get_size() const;
   std::size_t get_memory_bytes() const;
 
+  bool has_field_deadlines() const {
+    const Hash* hash = get_if<Hash>();
+    return hash != nullptr && !hash->is_packed() && hash->get_deadline_count() > 0;
+  }
+
   std::string_view get_string() const { return {get_buffer().data(), get_buffer().size()}; }
 
   // Returns null if the value has another container.

@@ -200,8 +200,9 @@ void add_cluster_fields(ClientPort& port, InfoText& info) {
 void add_keyspace_fields(ClientPort& port, InfoText& info) {
   const store::DatabaseStatistics database = get_data_statistics(port).database;
   if (database.key_count == 0) return;
-  info.add_field("db0", fmt::format("keys={},expires={},avg_ttl=0", database.key_count,
-                                    database.key_with_deadline_count));
+  info.add_field("db0", fmt::format("keys={},expires={},avg_ttl=0,keys_with_volatile_items={}",
+                                    database.key_count, database.key_with_deadline_count,
+                                    database.key_with_field_deadline_count));
 }
 
 struct Section {

@@ -92,6 +92,24 @@ class HistoryTest : public testing::TestWithParam<int> {
     }
   }
 
+  void check_statistics() {
+    DatabaseStatistics expected;
+    for (const auto& [name, value] : get_model_at(get_last_lsn())) {
+      if (!name.starts_with('{')) continue;
+      ++expected.key_count;
+      expected.key_with_deadline_count += value.deadline != kNoDeadline ? 1 : 0;
+      const auto has_deadline = [](const auto& field) {
+        return field.second.deadline != kNoDeadline;
+      };
+      expected.key_with_field_deadline_count +=
+          std::ranges::any_of(value.fields, has_deadline) ? 1 : 0;
+    }
+    const DatabaseStatistics actual = primary_.get_statistics();
+    ASSERT_EQ(actual.key_count, expected.key_count);
+    ASSERT_EQ(actual.key_with_deadline_count, expected.key_with_deadline_count);
+    ASSERT_EQ(actual.key_with_field_deadline_count, expected.key_with_field_deadline_count);
+  }
+
   // Whatever a read sees must be the state at the LSN for which its reply waits.
   void read_key() {
     const std::string& name = workload_.get_names()[workload_.draw(workload_.get_names().size())];
@@ -212,6 +230,7 @@ TEST_P(HistoryTest, PrimaryReplicaUndoAndReadsAgreeWithModel) {
     } else {
       read_view();
     }
+    check_statistics();
   }
 }
 
