@@ -32,3 +32,19 @@ passed, but the deliberate bug "count a superseded incarnation" passed too. Its 
 the *higher* epoch to be promised before the disk is lost and the *lower* one to run the recovery
 afterwards, which the ordering had excluded. The ordering saved only 2% of the states and is gone.
 Without a deliberate bug for each rule, the hole in the model would have stayed.
+
+## A second model
+
+A second model was written independently of `log.pml`, from the design of the protocol. It also
+covered a leader that raises its own epoch, repeated faults and up to four epochs. It found no
+violation either, and each of its seven deliberate bugs gave one. Two models of one protocol would
+both need maintenance, so it was removed; commit 4ceaae8 has it as `spec/log_protocol.pml`, with
+`spec/check` to run it.
+
+| Epochs | Reboots | Lost or rolled-back disks, one at a time | Leases and raises | States |
+|---|---|---|---|---|
+| 2 | 1 | 1 | yes | 8.1 M |
+| 2 | 3 | 2 | no | 12.8 M |
+| 3 | 0 | 0 | yes | 1.1 M |
+| 3 | 1 | 2 | no | 16.4 M |
+| 4 | 0 | 0 | no | 0.75 M |

@@ -131,9 +131,6 @@ class LogSession {
   // be answered (I3). In the future while a lease is held; MonotonicTime::min() on a follower.
   virtual MonotonicTime get_confirmed_until() const = 0;
 
-  // True if this copy is the leader, and a majority of the members has answered within one lease.
-  virtual bool has_quorum(MonotonicTime now) const = 0;
-
   // Starts a quorum round that covers every command executed so far, and repeats it until it
   // succeeds or leadership ends. Cheap: all requests of one iteration share a round.
   virtual void request_confirmation() = 0;

@@ -119,11 +119,6 @@ MonotonicTime Session::get_confirmed_until() const {
   return is_leader() ? leadership_->get_lease().get_confirmed_until() : MonotonicTime::min();
 }
 
-bool Session::has_quorum(MonotonicTime now) const {
-  return is_leader() && now - leadership_->get_lease().get_majority_contact_time() <
-                            context_.get_options().lease_duration;
-}
-
 void Session::request_confirmation() {
   if (!is_leader()) return;
   leadership_->request_confirmation();

@@ -46,7 +46,6 @@ class Session final : public LogSession {
   std::uint64_t get_backlog_bytes() const override;
   bool is_backlog_full() const override;
   MonotonicTime get_confirmed_until() const override;
-  bool has_quorum(MonotonicTime now) const override;
   void request_confirmation() override;
   void release_leadership(std::string successor_name) override;
   void stand_now() override;

@@ -1,0 +1,145 @@
+#include "log/client/election.h"
+
+#include <gtest/gtest.h>
+
+#include "log/client/lease_table.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr ProposerId kProposer = 7;
+
+Membership make_membership() {
+  return {Member{{"log-a", "a"}, 100}, Member{{"log-b", "b"}, 200}, Member{{"log-c", "c"}, 300}};
+}
+
+// Members are described by one letter each: voting, rebooted, empty or - for unreachable.
+class ElectionTest : public testing::Test {
+ protected:
+  std::optional<Election> plan(std::string_view members, bool may_force = false) {
+    ElectionInput input{
+        .proposer = kProposer, .membership = make_membership(), .may_force = may_force};
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      const Incarnation incarnation = input.membership[index].incarnation;
+      LogStatus& status = statuses_[index];
+      status.incarnation = members[index] == 'v' ? incarnation : incarnation + 1;
+      status.exists = members[index] != 'e';
+      status.state.promised_epoch = 4;
+      status.state.voting_incarnation = incarnation;
+      if (members[index] != '-') input.reports[index] = &status;
+    }
+    return Election::plan(input);
+  }
+
+  Election::Outcome promise(Election& election, std::size_t index) {
+    election.record_result(index, {election.get_epoch(), true, statuses_[index]});
+    return election.get_outcome();
+  }
+
+  std::array<LogStatus, kMemberCount> statuses_;
+};
+
+TEST_F(ElectionTest, NeedsTwoVotingMembersOrAllWithOneDamaged) {
+  for (const char* members : {"vvv", "vv-", "vve", "vvr", "vrr", "rrr", "vre", "rre"}) {
+    EXPECT_TRUE(plan(members)) << members;
+  }
+  for (const char* members : {"v--", "vr-", "ve-", "rr-", "vee", "ree", "eee"}) {
+    EXPECT_FALSE(plan(members)) << members;
+  }
+}
+
+TEST_F(ElectionTest, WaitsForLeasesOfOtherProposers) {
+  statuses_[0].is_leased = true;
+  EXPECT_TRUE(plan("vvv"));
+  EXPECT_FALSE(plan("vv-"));
+  statuses_[0].state.promised_proposer = kProposer;
+  EXPECT_TRUE(plan("vv-"));
+}
+
+TEST_F(ElectionTest, InstallsNewIncarnationWithoutCountingIt) {
+  Election election = *plan("vvr");
+  EXPECT_EQ(election.get_prepare().proposed_membership[2], (Member{{"log-c", "c"}, 301, 5}));
+  EXPECT_EQ(promise(election, 2), Election::Outcome::kPending);
+  EXPECT_EQ(promise(election, 0), Election::Outcome::kPending);
+  EXPECT_EQ(promise(election, 1), Election::Outcome::kWon);
+}
+
+TEST_F(ElectionTest, AdoptsLatestEpochRatherThanLongestLog) {
+  statuses_[0].end = {2, 90};
+  statuses_[2].end = {3, 50};
+  Election election = *plan("vvv");
+  promise(election, 0);
+  ASSERT_EQ(promise(election, 2), Election::Outcome::kWon);
+  EXPECT_EQ(election.get_donor_index(), 2);
+  EXPECT_EQ(election.get_adopted_end(), (Position{3, 50}));
+}
+
+TEST_F(ElectionTest, IsLostWhenNeededMemberRefuses) {
+  Election election = *plan("vv-");
+  promise(election, 0);
+  election.record_result(1, {election.get_epoch(), false, statuses_[1]});
+  EXPECT_EQ(election.get_outcome(), Election::Outcome::kLost);
+}
+
+TEST_F(ElectionTest, ForcesOnlyWithoutQuorumAndMarksMissingMember) {
+  EXPECT_FALSE(plan("vv-", true)->is_forced());
+  EXPECT_FALSE(plan("v--", true));
+  Election election = *plan("ve-", true);
+  promise(election, 0);
+  ASSERT_EQ(promise(election, 1), Election::Outcome::kWon);
+  EXPECT_EQ(election.get_elected_membership()[0].discard_epoch, 0);
+  EXPECT_EQ(election.get_elected_membership()[2].discard_epoch, election.get_epoch());
+}
+
+class LeaseTest : public testing::Test {
+ protected:
+  static constexpr MonotonicTime kStart{100s};
+
+  void start(bool use_quorum_reads) {
+    lease_.emplace(Lease::Options{0, kProposer, use_quorum_reads, 300ms, 5s}, kStart);
+    lease_->set_membership(2, make_membership());
+  }
+
+  void grant(Incarnation incarnation, Duration send_offset, Epoch epoch = 2,
+             bool is_binding = true) {
+    lease_->record_grant({kStart + send_offset, incarnation, 300ms},
+                         {0, epoch, kProposer, is_binding});
+  }
+
+  std::optional<Lease> lease_;
+};
+
+TEST_F(LeaseTest, CountsNinetyPercentFromSendTimeOfSecondMember) {
+  start(false);
+  grant(100, 50ms);
+  grant(100, 60ms);
+  EXPECT_EQ(lease_->get_confirmed_until(), MonotonicTime::min());
+  grant(200, 10ms);
+  EXPECT_EQ(lease_->get_confirmed_until(), kStart + 280ms);
+}
+
+TEST_F(LeaseTest, QuorumReadsCoverOnlyTimeBeforeRequest) {
+  start(true);
+  grant(100, 10ms);
+  grant(200, 10ms);
+  EXPECT_EQ(lease_->get_confirmed_until(), kStart + 10ms);
+}
+
+TEST_F(LeaseTest, IgnoresOtherIncarnationOtherEpochAndNonVotingMember) {
+  start(false);
+  grant(100, 10ms);
+  grant(201, 10ms);
+  grant(200, 10ms, 1);
+  grant(200, 10ms, 2, false);
+  EXPECT_EQ(lease_->get_confirmed_until(), MonotonicTime::min());
+}
+
+TEST_F(LeaseTest, StopsExtendingWithoutMajorityAndStopsClaimingWithoutWorker) {
+  start(false);
+  EXPECT_TRUE(lease_->make_claim(kStart + 299ms)->is_binding);
+  EXPECT_FALSE(lease_->make_claim(kStart + 300ms)->is_binding);
+  EXPECT_FALSE(lease_->make_claim(kStart + 6s));
+}
+
+}  // namespace
+}  // namespace keelkv::log
