@@ -125,9 +125,9 @@ std::vector<SortItem> read_items(const Key& key) {
   return items;
 }
 
+// As in Valkey, a weight ends at a zero byte.
 double parse_weight(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  return parse_float(text, "ERR One or more scores can't be converted into double");
+  return parse_float(text.substr(0, text.find('\0')), "ERR One or more scores can't be converted into double");
 }
 
 // Sorts at least the first `sorted_count` items.

@@ -102,6 +102,8 @@ def normalize_reply(command: Command, reply: Reply) -> object:
     if name in UNORDERED_COMMANDS or name == "HGETALL":
         return sort_elements(reply, 2 if name == "HGETALL" else 1)
     if name.endswith("SCAN"):
+        if "100000" not in command:
+            return [element.marker for element in reply.value]
         has_values = name in ("HSCAN", "ZSCAN") and not {"NOVALUES", "NOSCORES"} & set(command)
         elements = reply.value[1]
         if name == "ZSCAN" and has_values:
