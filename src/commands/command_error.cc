@@ -2,9 +2,22 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <string>
 
 namespace keelkv::commands {
+namespace {
+
+// A quoted argument can contain zero bytes, at which what() would end.
+std::string replace_zero_bytes(std::string message) {
+  std::ranges::replace(message, '\0', ' ');
+  return message;
+}
+
+}  // namespace
+
+CommandError::CommandError(std::string message)
+    : std::runtime_error(replace_zero_bytes(std::move(message))) {}
 
 void throw_syntax_error() { throw CommandError("ERR syntax error"); }
 

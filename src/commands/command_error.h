@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <stdexcept>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -12,7 +13,7 @@ namespace keelkv::commands {
 // before its first mutation, so that an error changes nothing.
 class CommandError : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit CommandError(std::string message);
 };
 
 template <typename... Values>

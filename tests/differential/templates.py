@@ -16,7 +16,7 @@ LIMIT = "[LIMIT <small> <index>]"
 SORT_OPTIONS = f"{LIMIT} [GET # | GET <sort_pattern>] [ASC | DESC] [ALPHA]"
 GEO_OPTIONS = "[WITHCOORD] [WITHDIST] [WITHHASH] (ASC | DESC) [COUNT <small>]"
 GEO_SHAPE = "(BYRADIUS <distance> <unit> | BYBOX <distance> <distance> <unit>)"
-GEO_ORIGIN = "(FROMMEMBER <member> | FROMLONLAT <longitude> <latitude>)"
+GEO_ORIGIN = "(FROMMEMBER <origin> | FROMLONLAT <longitude> <latitude>)"
 
 STRING_TEMPLATES = f"""
 APPEND <string> <value>
@@ -218,8 +218,8 @@ GEOHASH <geo> {{<member>}}
 GEOPOS <geo> {{<member>}}
 GEORADIUS <geo> <longitude> <latitude> <distance> <unit> ({GEO_OPTIONS} | STORE <geo>)
 GEORADIUS_RO <geo> <longitude> <latitude> <distance> <unit> {GEO_OPTIONS}
-GEORADIUSBYMEMBER <geo> <member> <distance> <unit> {GEO_OPTIONS}
-GEORADIUSBYMEMBER_RO <geo> <member> <distance> <unit> {GEO_OPTIONS}
+GEORADIUSBYMEMBER <geo> <origin> <distance> <unit> {GEO_OPTIONS}
+GEORADIUSBYMEMBER_RO <geo> <origin> <distance> <unit> {GEO_OPTIONS}
 GEOSEARCH <geo> {GEO_ORIGIN} {GEO_SHAPE} {GEO_OPTIONS}
 GEOSEARCHSTORE <geo> <geo> {GEO_ORIGIN} {GEO_SHAPE} [ASC COUNT <small>]
 """
@@ -238,7 +238,7 @@ XINFO GROUPS <stream>
 XLEN <stream>
 XPENDING <stream> <group>
 XRANGE <stream> <id_bound> <id_bound> [COUNT <small>]
-XREAD [COUNT <small>] STREAMS (<stream> (<id> | $ | +) | <stream> <stream> <id> <id>)
+XREAD [COUNT <small>] STREAMS (<stream> (<id> | $) | <stream> <stream> <id> <id>)
 XREADGROUP GROUP <group> <consumer> [COUNT <small>] [NOACK] STREAMS <stream> (> | > | 0 | <id>)
 XREVRANGE <stream> <id_bound> <id_bound> [COUNT <small>]
 XSETID <stream> <id> [ENTRIESADDED <large>] [MAXDELETEDID <id>]

@@ -20,6 +20,8 @@ UNTESTED_COMMANDS = {
     "flushall",
     "flushdb",
     "swapdb",
+    # Valkey does not have it.
+    "idempotent",
 }
 
 
