@@ -35,6 +35,7 @@ void write_deadline(CommandContext& context, std::optional<UnixMilliseconds> dea
 void expire_key(CommandContext& context, Key& key, UnixMilliseconds deadline) {
   if (has_passed(context, deadline)) {
     context.transaction.delete_key(key);
+    context.transaction.count_expirations(1, 0);
     context.notify_event(kExpiredEvent, "expired", key.get_name());
   } else {
     context.transaction.set_deadline(key, deadline);

@@ -1,4 +1,5 @@
 // FCALL and FUNCTION.
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
 #include <bit>
@@ -12,6 +13,7 @@
 #include "commands/script_engine.h"
 #include "commands/scripting/script_header.h"
 #include "commands/scripting/stored_code.h"
+#include "rdb/dump_payload.h"
 
 namespace keelkv::commands {
 namespace {
@@ -80,6 +82,46 @@ void execute_function_flush(CommandContext& context) {
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR FUNCTION FLUSH only supports SYNC|ASYNC option");
   scripting::delete_stored_libraries(context.transaction);
+  context.reply.write_ok();
+}
+
+void execute_function_dump(CommandContext& context) {
+  std::vector<std::string_view> sources;
+  for (const std::string& name : scripting::list_stored_libraries(context.transaction)) {
+    sources.push_back(*scripting::find_stored_library(context.transaction, name));
+  }
+  context.reply.write_bulk_string(rdb::dump_libraries(sources));
+}
+
+std::vector<std::string> decode_libraries(const CommandContext& context, std::string_view payload) {
+  const Result<rdb::PayloadContents> contents = rdb::open_payload(payload);
+  if (!contents) throw_error("ERR DUMP payload version or checksum are wrong");
+  auto sources =
+      rdb::restore_libraries(*contents, context.environment.get_settings().max_effects_bytes);
+  if (!sources) throw_error("ERR {}", sources.error().message);
+  return *std::move(sources);
+}
+
+void execute_function_restore(CommandContext& context) {
+  if (context.arguments.size() > 4) throw_arity_error("function|restore");
+  const std::string_view policy = context.arguments.size() == 4 ? context.arguments[3] : "append";
+  if (!is_keyword(policy, "append") && !is_keyword(policy, "replace") &&
+      !is_keyword(policy, "flush")) {
+    throw_error("ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.");
+  }
+  const std::vector<std::string> sources = decode_libraries(context, context.arguments[2]);
+  store::Transaction& transaction = context.transaction;
+  const store::Transaction::Savepoint savepoint = transaction.get_savepoint();
+  absl::Cleanup undo_changes = [&] { transaction.roll_back(savepoint); };
+  if (is_keyword(policy, "flush")) scripting::delete_stored_libraries(transaction);
+  // All replaced libraries go first, because a function may move from one to another.
+  if (is_keyword(policy, "replace")) {
+    for (const std::string& source : sources) {
+      scripting::delete_stored_library(transaction, scripting::parse_library_name(source));
+    }
+  }
+  for (const std::string& source : sources) load_library(context, source, false);
+  std::move(undo_changes).Cancel();
   context.reply.write_ok();
 }
 
@@ -163,6 +205,9 @@ constexpr CommandSpec kCommands[] = {
              "[LIBRARYNAME pattern] [WITHCODE]"),
     make_row("function|load", -3, kNoScript | kWrite | kDenyOom, kNoKeys, execute_function_load,
              "[REPLACE] code"),
+    make_row("function|dump", 2, kNoScript, kNoKeys, execute_function_dump),
+    make_row("function|restore", -3, kNoScript | kWrite | kDenyOom, kNoKeys,
+             execute_function_restore, "payload [APPEND | REPLACE | FLUSH]"),
     make_row("function|stats", 2, kNoScript, kNoKeys, execute_function_stats),
     make_help_command("function|help", kScriptingCategory),
 };

@@ -44,11 +44,16 @@ Arguments parse_fields(Arguments arguments, std::size_t keyword_index,
   return fields;
 }
 
+void expire_field(CommandContext& context, Key& key, std::string_view name) {
+  context.transaction.delete_field(key, name);
+  context.transaction.count_expirations(0, 1);
+}
+
 // Sets, or with kNoDeadline removes, the deadline of the existing `field`, which is `name`.
 FieldResult change_deadline(CommandContext& context, Key& key, std::string_view name,
                             const HashField& field, UnixMilliseconds deadline) {
   if (has_passed(context, deadline)) {
-    context.transaction.delete_field(key, name);
+    expire_field(context, key, name);
     return kFieldDeleted;
   }
   if (deadline == kNoDeadline && field.deadline_ms == kNoDeadline) return kFieldHasNoDeadline;
@@ -177,7 +182,7 @@ void set_expiring_fields(CommandContext& context, Key& key, Arguments pairs,
   for (std::size_t index = 0; index < pairs.size(); index += 2) {
     const std::string_view name = pairs[index];
     if (has_passed(context, deadline)) {
-      context.transaction.delete_field(key, name);
+      expire_field(context, key, name);
     } else {
       context.transaction.set_field(
           key, name, pairs[index + 1],

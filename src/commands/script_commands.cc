@@ -85,7 +85,7 @@ void execute_script_flush(CommandContext& context) {
   ArgumentReader reader(context.arguments, 2);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-  context.environment.get_script_engine().forget_local_scripts();
+  context.environment.get_script_engine().reset_interpreter();
   if (!context.transaction.is_read_only()) scripting::delete_stored_scripts(context.transaction);
   context.reply.write_ok();
 }

@@ -154,10 +154,6 @@ void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_
   throw_error("{} script: on {}.", error->message, error->location);
 }
 
-void ScriptEngine::forget_local_scripts() {
-  for (const auto& [sha, script] : scripts_by_sha_) script->is_local = false;
-}
-
 std::size_t ScriptEngine::get_heap_bytes() const {
   return sandbox_ ? sandbox_->get_heap_bytes() : 0;
 }

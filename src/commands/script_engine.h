@@ -48,8 +48,8 @@ class ScriptEngine {
   void run_function(CommandContext& context, const scripting::CompiledFunction& function,
                     const Invocation& invocation);
 
-  // Makes EVALSHA forget the scripts that no shard stores.
-  void forget_local_scripts();
+  // Empties the cache and frees the interpreter.
+  void reset_interpreter();
 
   // For INFO.
   std::size_t get_heap_bytes() const;
@@ -57,7 +57,6 @@ class ScriptEngine {
  private:
   // Starts a new interpreter if there is none, or if the cache has no room for `source`.
   void prepare_for_source(std::string_view source);
-  void reset_interpreter();
   void run_code(CommandContext& context, int reference, std::uint32_t flags, bool is_function,
                 const Invocation& invocation);
 

@@ -127,7 +127,8 @@ std::vector<SortItem> read_items(const Key& key) {
 
 // As in Valkey, a weight ends at a zero byte.
 double parse_weight(std::string_view text) {
-  return parse_float(text.substr(0, text.find('\0')), "ERR One or more scores can't be converted into double");
+  return parse_float(text.substr(0, text.find('\0')),
+                     "ERR One or more scores can't be converted into double");
 }
 
 // Sorts at least the first `sorted_count` items.

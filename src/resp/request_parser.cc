@@ -14,10 +14,12 @@ namespace keelkv::resp {
 namespace {
 
 constexpr std::ptrdiff_t kMaxLengthDigitCount = 18;
+constexpr std::string_view kLineEndError = "invalid CRLF in request";
 
 struct LengthLine {
   ParseStatus status = ParseStatus::kIncomplete;
   std::size_t length = 0;
+  // After the CRLF. For kError, null unless a valid length is followed by a CR without an LF.
   const char* end = nullptr;
 };
 
@@ -30,10 +32,13 @@ inline LengthLine parse_length_line(const char* begin, const char* end) {
     length = (length * 10) + static_cast<std::size_t>(*cursor - '0');
   }
   if (cursor == end || (cursor + 1 == end && *cursor == '\r')) return {};
-  if (cursor == begin || cursor[0] != '\r' || cursor[1] != '\n') {
-    return {.status = ParseStatus::kError};
-  }
-  return {.status = ParseStatus::kComplete, .length = length, .end = cursor + 2};
+  if (cursor == begin || cursor[0] != '\r') return {.status = ParseStatus::kError};
+  const ParseStatus status = cursor[1] == '\n' ? ParseStatus::kComplete : ParseStatus::kError;
+  return {.status = status, .length = length, .end = cursor + 2};
+}
+
+std::string_view describe_length_error(const LengthLine& line, std::string_view length_error) {
+  return line.end == nullptr ? length_error : kLineEndError;
 }
 
 bool is_space(char byte) { return std::isspace(static_cast<unsigned char>(byte)) != 0; }
@@ -105,7 +110,8 @@ ParseResult RequestParser::parse_array(std::string_view input,
       parse_length_line(input.data() + (is_negative ? 2 : 1), input.data() + input.size());
   if (line.status == ParseStatus::kIncomplete) return make_incomplete_result(input.size() + 1);
   const std::size_t argument_count = is_negative ? 0 : line.length;
-  if (line.status == ParseStatus::kError) return report_error("invalid multibulk length");
+  if (line.status == ParseStatus::kError)
+    return report_error(describe_length_error(line, "invalid multibulk length"));
   if (argument_count > limits_.max_argument_count) {
     return report_error(fmt::format("invalid multibulk length {}, the limit is {}", argument_count,
                                     limits_.max_argument_count));
@@ -127,7 +133,8 @@ ParseResult RequestParser::parse_bulk_strings(std::string_view input, Progress p
     if (*header != '$') return report_error(fmt::format("expected '$', got '{}'", *header));
     const LengthLine line = parse_length_line(header + 1, input.data() + input.size());
     if (line.status == ParseStatus::kIncomplete) return suspend_parsing(input.size() + 1);
-    if (line.status == ParseStatus::kError) return report_error("invalid bulk length");
+    if (line.status == ParseStatus::kError)
+      return report_error(describe_length_error(line, "invalid bulk length"));
     if (line.length > limits_.max_bulk_bytes) {
       return report_error(fmt::format("invalid bulk length {}, the limit is {} bytes", line.length,
                                       limits_.max_bulk_bytes));
@@ -139,7 +146,7 @@ ParseResult RequestParser::parse_bulk_strings(std::string_view input, Progress p
     }
     if (next_offset > input.size()) return suspend_parsing(next_offset);
     if (line.end[line.length] != '\r' || line.end[line.length + 1] != '\n') {
-      return report_error("invalid CRLF in request");
+      return report_error(kLineEndError);
     }
     if (arguments != nullptr) arguments->emplace_back(line.end, line.length);
     progress.offset = next_offset;

@@ -116,6 +116,11 @@ void Transaction::delete_if_expired(Key& key, std::size_t max_field_count) {
   if (state_.observer != nullptr) state_.observer->on_key_expired(key.get_name());
 }
 
+void Transaction::count_expirations(std::size_t key_count, std::size_t field_count) {
+  state_.expired_key_count += key_count;
+  state_.expired_field_count += field_count;
+}
+
 void Transaction::delete_expired_fields(Key& key, std::size_t max_field_count) {
   std::size_t field_count = 0;
   for (; field_count < max_field_count && key.exists(); ++field_count) {

@@ -132,6 +132,9 @@ class Transaction {
   void put_sorted_set(Key& key, SortedSet&& sorted_set, UnixMilliseconds deadline = kNoDeadline);
   void put_stream(Key& key, SortedSet&& records, UnixMilliseconds deadline = kNoDeadline);
 
+  // For the statistics: a command deleted keys or fields because their new deadline had passed.
+  void count_expirations(std::size_t key_count, std::size_t field_count);
+
   // --- Strings ---
 
   // Replaces a value of any type. Pass key.get_deadline() to keep the deadline.

@@ -1,5 +1,6 @@
 """Compares replies down to their RESP types, except where Valkey's answer is unspecified."""
 
+import re
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ COMMANDS_PER_STATE_CHECK = 100
 # Relative deadlines differ by the time between the two executions. Distinct ones are further apart.
 DEADLINE_TOLERANCE_S = 3000
 
+LONG_NUMBER = re.compile(r"-?[0-9.]+e[+-][0-9]+|-?[0-9.]{16,}")
 UNORDERED_COMMANDS = set("HKEYS HVALS KEYS SDIFF SINTER SMEMBERS SUNION".split())
 RANDOM_COMMANDS = set("HRANDFIELD RANDOMKEY SRANDMEMBER ZRANDMEMBER".split())
 SECONDS_COMMANDS = set("EXPIRETIME HEXPIRETIME HTTL TTL".split())
@@ -93,6 +95,15 @@ def get_shape(reply: Reply) -> object:
     return reply.marker, reply.value is None
 
 
+def normalize_scores(reply: Reply) -> Reply:
+    """Valkey's digits identify the same double, but are not always the shortest that do."""
+    if isinstance(reply.value, list):
+        return Reply(reply.marker, [normalize_scores(element) for element in reply.value])
+    if reply.marker in "$," and LONG_NUMBER.fullmatch(reply.value or ""):
+        return Reply(reply.marker, repr(float(reply.value)))
+    return reply
+
+
 def normalize_reply(command: Command, reply: Reply) -> object:
     name = command[0].upper()
     if reply.marker == "-":
@@ -110,7 +121,7 @@ def normalize_reply(command: Command, reply: Reply) -> object:
             # Valkey formats these scores differently for each encoding.
             elements.value[1::2] = [float(score.value) for score in elements.value[1::2]]
         return reply.value[0], sort_elements(elements, 2 if has_values else 1)
-    return reply
+    return normalize_scores(reply) if name.startswith(("Z", "BZ")) else reply
 
 
 def are_deadlines_close(actual: Reply, expected: Reply, tolerance: int) -> bool:
@@ -127,7 +138,9 @@ def are_replies_equivalent(command: Command, actual: Reply, expected: Reply) -> 
     if name in SECONDS_COMMANDS | MILLISECONDS_COMMANDS:
         units_per_second = 1 if name in SECONDS_COMMANDS else 1000
         return are_deadlines_close(actual, expected, DEADLINE_TOLERANCE_S * units_per_second)
-    return normalize_reply(command, actual) == normalize_reply(command, expected)
+    return actual == expected or normalize_reply(command, actual) == normalize_reply(
+        command, expected
+    )
 
 
 class Comparison:

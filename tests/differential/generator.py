@@ -71,7 +71,9 @@ class CommandGenerator:
 
     def generate_command(self) -> Command:
         command = self._expand_group(self._random.choice(self._templates))
-        if self._random.random() < MUTATION_PROBABILITY:
+        # Valkey does not validate the radius of these if the key is missing.
+        is_mutable = not command[0].startswith("GEORADIUSBYMEMBER")
+        if is_mutable and self._random.random() < MUTATION_PROBABILITY:
             self._mutate_command(command)
         if self._random.random() < 0.2:
             command[0] = command[0].lower()

@@ -143,7 +143,7 @@ RPOPLPUSH <list> <list>
 RPUSH <list> {{<member>}} {{<member>}}
 RPUSH <list> {{<small>}} {{<small>}}
 RPUSHX <list> {{<member>}}
-SORT <list> [BY nosort] {SORT_OPTIONS} [STORE <list>]
+SORT <list> [STORE <list> [BY nosort]] {SORT_OPTIONS}
 SORT_RO (<list> | <set> | <zset>) {SORT_OPTIONS}
 SORT_RO <list> BY <sort_pattern> {LIMIT} [DESC]
 """

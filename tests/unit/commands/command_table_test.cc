@@ -24,10 +24,12 @@ TEST_F(CommandTableTest, FindsEveryRowInAnyLetterCaseAndNoOtherName) {
 }
 
 TEST_F(CommandTableTest, RejectionsNameTheCommand) {
-  EXPECT_EQ(execute("nothing a b"), "-ERR unknown command 'nothing', with args beginning with: 'a' 'b' ");
+  EXPECT_EQ(execute("nothing a b"),
+            "-ERR unknown command 'nothing', with args beginning with: 'a' 'b' ");
   EXPECT_EQ(execute("GET"), "-ERR wrong number of arguments for 'get' command");
   EXPECT_EQ(execute("OBJECT"), "-ERR wrong number of arguments for 'object' command");
-  EXPECT_EQ(execute("object encoding"), "-ERR wrong number of arguments for 'object|encoding' command");
+  EXPECT_EQ(execute("object encoding"),
+            "-ERR wrong number of arguments for 'object|encoding' command");
   EXPECT_EQ(execute("object x"), "-ERR unknown subcommand 'x'. Try OBJECT HELP.");
 }
 
@@ -37,12 +39,14 @@ TEST_F(CommandTableTest, FindsKeysAtFixedCountedAndKeywordPositions) {
   EXPECT_EQ(execute("COMMAND GETKEYS EVAL script 1 a b"), R"(["a"])");
   EXPECT_EQ(execute("COMMAND GETKEYS MSETEX 2 a 1 b 2 EX 5"), R"(["a", "b"])");
   EXPECT_EQ(execute("COMMAND GETKEYS SORT a BY store STORE b STORE c"), R"(["a", "c"])");
-  EXPECT_THAT(execute("COMMAND GETKEYS LMPOP 9223372036854775807 a LEFT"), StartsWith("-ERR Invalid"));
+  EXPECT_THAT(execute("COMMAND GETKEYS LMPOP 9223372036854775807 a LEFT"),
+              StartsWith("-ERR Invalid"));
 }
 
 TEST_F(CommandTableTest, CommandInfoHasTheFieldsThatClientsRead) {
-  EXPECT_THAT(execute("COMMAND INFO get nothing"),
-              StartsWith(R"([["get", 2, [readonly, fast], 1, 1, 1, [@read, @string, @fast], [], )"));
+  EXPECT_THAT(
+      execute("COMMAND INFO get nothing"),
+      StartsWith(R"([["get", 2, [readonly, fast], 1, 1, 1, [@read, @string, @fast], [], )"));
 }
 
 TEST_F(CommandTableTest, ReadOnlyCommandsOfEveryFamilyWriteNothingOnAReplica) {

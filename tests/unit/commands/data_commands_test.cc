@@ -48,8 +48,8 @@ TEST_F(DataCommandsTest, InPlaceUpdatesKeepDeadlines) {
   execute("RPUSH l a");
   execute("EXPIRE l 100");
   execute("HSETEX h EX 100 FIELDS 1 f 1");
-  for (const std::string_view command :
-       {"INCR s", "INCRBYFLOAT s 1", "APPEND s 1", "SETBIT s 0 1", "RPOPLPUSH l l", "HINCRBY h f 1"}) {
+  for (const std::string_view command : {"INCR s", "INCRBYFLOAT s 1", "APPEND s 1", "SETBIT s 0 1",
+                                         "RPOPLPUSH l l", "HINCRBY h f 1"}) {
     execute(command);
   }
   EXPECT_EQ(execute("TTL s"), "100");
@@ -95,7 +95,8 @@ TEST_F(DataCommandsTest, ACommandWithAnOversizedReplyIsUndone) {
   execute_with_sequence({"RPUSH", "list"}, 1000);
   execute_with_sequence({"SADD", "set"}, 1000);
   environment_.settings.max_reply_bytes = 1000;
-  for (const std::string_view command : {"LPOP list 900", "SPOP set 900", "SRANDMEMBER set -100000"}) {
+  for (const std::string_view command :
+       {"LPOP list 900", "SPOP set 900", "SRANDMEMBER set -100000"}) {
     EXPECT_EQ(execute(command), "-ERR the reply exceeds the limit of 1000 bytes");
     EXPECT_EQ(effects_bytes_, 0);
   }

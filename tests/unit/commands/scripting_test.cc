@@ -124,6 +124,22 @@ TEST_F(ScriptingTest, ReplacingALibraryRemovesItsOldFunctions) {
   EXPECT_EQ(execute("FUNCTION LIST"), "[]");
 }
 
+TEST_F(ScriptingTest, FunctionRestoreLoadsAllLibrariesOrNone) {
+  for (const std::string name : {"first", "second"}) {
+    execute_arguments(
+        {"FUNCTION", "LOAD",
+         fmt::format("#!lua name={0}\nredis.register_function('{0}', function() return 1 end)",
+                     name)});
+  }
+  const std::string payload = execute_for_reply({"FUNCTION", "DUMP"})->text;
+  execute("FUNCTION DELETE first");
+  EXPECT_EQ(execute_arguments({"FUNCTION", "RESTORE", payload}),
+            "-ERR Library 'second' already exists");
+  EXPECT_EQ(effects_bytes_, 0);
+  EXPECT_EQ(execute_arguments({"FUNCTION", "RESTORE", payload, "REPLACE"}), "OK");
+  EXPECT_EQ(execute("FCALL first 0"), "1");
+}
+
 TEST_F(ScriptingTest, RunawayScriptsAreStoppedAndUndone) {
   environment_.settings.script_timeout = std::chrono::milliseconds(20);
   for (const std::string loop : {
