@@ -24,30 +24,6 @@ std::string_view format_id(StreamId id, IdBuffer& buffer) {
 
 }  // namespace
 
-StreamId Stream::get_first_id() const {
-  const std::optional<store::StreamEntry> first = find_entry({});
-  return first ? first->id : kMinStreamId;
-}
-
-bool Stream::has_deletions_from(const store::StreamMetadata& metadata, StreamId id) const {
-  return metadata.max_deleted_id != kMinStreamId && id <= metadata.max_deleted_id &&
-         count_entries() > 0;
-}
-
-std::optional<std::int64_t> Stream::derive_added_count(const store::StreamMetadata& metadata,
-                                                       StreamId id) const {
-  const std::size_t entry_count = count_entries();
-  if (metadata.added_count == 0) return 0;
-  if (id == metadata.last_id || (entry_count == 0 && id < metadata.last_id)) {
-    return metadata.added_count;
-  }
-  // Otherwise it is known only up to the first entry, if nothing after that was deleted.
-  const StreamId first_id = get_first_id();
-  const bool is_among_deleted = id != kMinStreamId && id < metadata.max_deleted_id;
-  if (id > first_id || metadata.max_deleted_id >= first_id || is_among_deleted) return std::nullopt;
-  return metadata.added_count - entry_count + (id == first_id);
-}
-
 store::StreamConsumer Stream::prepare_consumer(std::string_view group,
                                                std::string_view name) const {
   std::optional<store::StreamConsumer> consumer = find_consumer(group, name);

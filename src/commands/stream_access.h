@@ -28,14 +28,6 @@ class Stream final : public store::StreamWriter {
     context_.notify_event(kStreamEvent, event, get_name());
   }
 
-  // Returns kMinStreamId if there are no entries.
-  StreamId get_first_id() const;
-  // Returns whether XDEL may have removed an entry at or after `id`.
-  bool has_deletions_from(const store::StreamMetadata& metadata, StreamId id) const;
-  // Returns the number of entries ever added up to `id`, if that can be derived.
-  std::optional<std::int64_t> derive_added_count(const store::StreamMetadata& metadata,
-                                                 StreamId id) const;
-
   // Returns consumer `name` with the current time as its `seen_ms`, and reports a new one. The
   // caller stores it.
   store::StreamConsumer prepare_consumer(std::string_view group, std::string_view name) const;

@@ -130,9 +130,11 @@ void read_consumer(Decoder& decoder, Type type, store::StreamWriter& stream, std
 
 void read_group(Decoder& decoder, Type type, store::StreamWriter& stream) {
   store::StreamGroup group{decoder.read_string(), read_id(decoder)};
-  const auto read_count =
-      static_cast<std::int64_t>(type >= Type::kStream2 ? decoder.read_length() : -1);
-  if (read_count >= 0) group.read_count = read_count;
+  if (type == Type::kStream1) {
+    group.read_count = stream.derive_added_count(stream.get_metadata(), group.last_delivered_id);
+  } else if (const std::uint64_t count = decoder.read_length(); count <= INT64_MAX) {
+    group.read_count = count;
+  }
   if (stream.find_group(group.name)) throw_format_error("a stream repeats a group");
   stream.put_group(group);
 

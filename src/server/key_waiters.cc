@@ -63,6 +63,14 @@ void BlockingRegistry::remove_session(Position position, std::span<const std::st
 
 std::size_t BlockingRegistry::count_keys() const { return count_distinct_keys(waiters_); }
 
+std::size_t BlockingRegistry::count_keys(Kind kind) const {
+  std::set<std::string_view> keys;
+  for (const auto& [id, session] : waiters_) {
+    if (std::get<Kind>(id) == kind) keys.insert(std::get<std::string_view>(id));
+  }
+  return keys.size();
+}
+
 void BlockingRegistry::mark_key_ready(std::string_view key) {
   const auto waiter = waiters_.lower_bound({key, Kind::kList, 0});
   if (waiter == waiters_.end() || std::get<std::string_view>(waiter->first) != key) return;
@@ -74,7 +82,9 @@ void BlockingRegistry::serve_ready_keys() {
     ready_key_set_.erase(ready_keys_.front());
     const std::string key = std::move(ready_keys_.front());
     ready_keys_.pop_front();
-    for (const Kind kind : {Kind::kList, Kind::kSortedSet, Kind::kStream}) serve_waiters(key, kind);
+    for (const Kind kind : {Kind::kList, Kind::kSortedSet, Kind::kStream, Kind::kStreamGroup}) {
+      serve_waiters(key, kind);
+    }
   }
 }
 
@@ -86,7 +96,7 @@ void BlockingRegistry::serve_waiters(std::string_view key, Kind kind) {
     if (waiter_key != key || waiter_kind != kind) return;
     sequence = waiter_sequence;
     const Session::RetryResult result = waiter->second->retry_blocked_command();
-    if (result == Session::RetryResult::kStillBlocked && kind != Kind::kStream) return;
+    if (result == Session::RetryResult::kStillBlocked && kind < Kind::kStream) return;
   }
 }
 

@@ -43,7 +43,7 @@ class BlockingRegistry {
  public:
   // Commands of one kind wait for the same condition, so if the first cannot proceed, none can.
   // That does not hold for streams, whose readers have different positions.
-  enum class Kind : std::uint8_t { kList, kSortedSet, kStream };
+  enum class Kind : std::uint8_t { kList, kSortedSet, kStream, kStreamGroup };
 
   struct Position {
     Kind kind = Kind::kList;
@@ -54,6 +54,7 @@ class BlockingRegistry {
   void remove_session(Position position, std::span<const std::string_view> keys);
   std::size_t get_session_count() const { return session_count_; }
   std::size_t count_keys() const;
+  std::size_t count_keys(Kind kind) const;
   bool is_empty() const { return waiters_.empty(); }
 
   void mark_key_ready(std::string_view key);

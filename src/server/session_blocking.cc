@@ -10,6 +10,7 @@ constexpr std::int64_t kMaxTimeoutMilliseconds = std::chrono::years(100) / 1ms;
 
 BlockingRegistry::Kind get_blocking_kind(const commands::CommandSpec& spec) {
   if ((spec.categories & commands::kListCategory) != 0) return BlockingRegistry::Kind::kList;
+  if (spec.name == "xreadgroup") return BlockingRegistry::Kind::kStreamGroup;
   return (spec.categories & commands::kSortedSetCategory) != 0 ? BlockingRegistry::Kind::kSortedSet
                                                                : BlockingRegistry::Kind::kStream;
 }

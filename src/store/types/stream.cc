@@ -168,6 +168,30 @@ std::optional<StreamEntry> StreamReader::find_entry(StreamIdRange range, bool is
   return found;
 }
 
+StreamId StreamReader::get_first_id() const {
+  const std::optional<StreamEntry> first = find_entry({});
+  return first ? first->id : kMinStreamId;
+}
+
+bool StreamReader::has_deletions_from(const StreamMetadata& metadata, StreamId id) const {
+  return metadata.max_deleted_id != kMinStreamId && id <= metadata.max_deleted_id &&
+         count_entries() > 0;
+}
+
+std::optional<std::int64_t> StreamReader::derive_added_count(const StreamMetadata& metadata,
+                                                             StreamId id) const {
+  const std::size_t entry_count = count_entries();
+  if (metadata.added_count == 0) return 0;
+  if (id == metadata.last_id || (entry_count == 0 && id < metadata.last_id)) {
+    return metadata.added_count;
+  }
+  // Otherwise it is known only up to the first entry, if nothing after that was deleted.
+  const StreamId first_id = get_first_id();
+  const bool is_among_deleted = id != kMinStreamId && id < metadata.max_deleted_id;
+  if (id > first_id || metadata.max_deleted_id >= first_id || is_among_deleted) return std::nullopt;
+  return metadata.added_count - entry_count + (id == first_id);
+}
+
 std::optional<StreamGroup> StreamReader::find_group(std::string_view name) const {
   auto record = find_record(Kind::kGroup, encode_name(name));
   if (!record) return std::nullopt;

@@ -101,6 +101,13 @@ class StreamReader {
   void visit_entries(StreamIdRange range, bool is_reversed,
                      absl::FunctionRef<bool(const StreamEntry&)> visit) const;
 
+  // Returns kMinStreamId if there are no entries.
+  StreamId get_first_id() const;
+  // Returns whether XDEL may have removed an entry at or after `id`.
+  bool has_deletions_from(const StreamMetadata& metadata, StreamId id) const;
+  // Returns the number of entries ever added up to `id`, if that can be derived.
+  std::optional<std::int64_t> derive_added_count(const StreamMetadata& metadata, StreamId id) const;
+
   // Lists are sorted by name.
   std::optional<StreamGroup> find_group(std::string_view name) const;
   std::vector<StreamGroup> list_groups() const;
