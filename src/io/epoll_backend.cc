@@ -33,7 +33,8 @@ class EpollSocket final : public Socket {
 
   void start_sending() override {
     const std::string_view bytes = get_unsent();
-    const ssize_t result = send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t result = send(get_descriptor(), bytes.data(),
+                                std::min(bytes.size(), get_max_send_bytes()), MSG_NOSIGNAL);
     if (result < 0 && errno != EAGAIN) {
       fail(errno, "send");
       return;

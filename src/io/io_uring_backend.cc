@@ -117,7 +117,7 @@ class IoUringSocket final : public Socket {
   }
 
   void start_sending() override {
-    const std::string_view bytes = get_unsent().substr(0, kGiB);
+    const std::string_view bytes = get_unsent().substr(0, get_max_send_bytes());
     io_uring_sqe& entry = ring_.get_submission_entry();
     io_uring_prep_send(&entry, get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     entry.user_data = make_user_data(kSend);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/types.h"
 #include "io/stream.h"
 
 namespace keelkv::io {
@@ -50,6 +51,9 @@ class Socket {
   virtual void stop_io() = 0;
   // Whether the kernel will still complete an operation of this socket.
   virtual bool has_pending_operation() const { return false; }
+
+  // One send of several megabytes would hold the loop for milliseconds.
+  std::size_t get_max_send_bytes() const { return is_urgent_ ? kGiB : 256 * kKiB; }
 
   bool is_open() const { return descriptor_.is_valid(); }
   bool should_receive() const { return is_open() && !is_input_paused_ && !has_input_ended_; }

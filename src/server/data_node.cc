@@ -1,5 +1,6 @@
 #include "server/data_node.h"
 
+#include <fcntl.h>
 #include <openssl/evp.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -38,11 +39,22 @@ config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   return node;
 }
 
-void raise_descriptor_limit() {
+// Once a process has threads, each doubling of its descriptor table blocks accept() for an RCU
+// grace period, so the table is grown now.
+void reserve_descriptors(std::uint64_t client_count) {
+  constexpr std::uint64_t kOtherDescriptorCount = 4096;
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  const std::uint64_t descriptor_count = client_count + kOtherDescriptorCount;
+  if (limit.rlim_cur < descriptor_count) {
+    log_warning("the open file limit {} is too low for max_clients {}", limit.rlim_cur,
+                client_count);
+  }
+  const io::FileDescriptor highest_descriptor(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
+            static_cast<int>(std::min(descriptor_count, limit.rlim_cur) - 1)));
 }
 
 Status load_credentials(NodeContext& node) {
@@ -214,7 +226,7 @@ void reload_certificates(const NodeContext& node) {
 Status run_data_node(const config::Configuration& configuration,
                      const config::NodeConfiguration& self) {
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
-  raise_descriptor_limit();
+  reserve_descriptors(configuration.server.max_clients);
 
   NodeContext node{.configuration = configuration,
                    .self = resolve_defaults(self),

@@ -21,14 +21,11 @@ RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandT
 
 void RequestScheduler::run_slice() {
   run_wakeups();
-  if (!ready_sessions_.empty()) {
-    MonotonicTime now = MonotonicClock::now();
-    const MonotonicTime deadline = now + kMaxSliceDuration;
-    while (!ready_sessions_.empty() && now < deadline) run_batch(now);
-    run_wakeups();
-  }
+  run_queue(ready_sessions_, kMaxSliceDuration, kPrefetchRequestCount);
+  run_queue(keyless_sessions_, kMaxKeylessSliceDuration, 1);
+  run_wakeups();
   hook_.cancel();
-  if (!ready_sessions_.empty()) hook_.schedule_next_iteration();
+  if (!ready_sessions_.empty() || !keyless_sessions_.empty()) hook_.schedule_next_iteration();
 }
 
 void RequestScheduler::run_wakeups() {
@@ -39,12 +36,21 @@ void RequestScheduler::run_wakeups() {
   }
 }
 
-void RequestScheduler::run_batch(MonotonicTime& now) {
-  while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
-    Session& session = ready_sessions_.front();
-    ready_sessions_.pop_front();
-    parse_turn(session);
+void RequestScheduler::run_queue(ReadyList& sessions, Duration max_duration,
+                                 std::size_t batch_request_count) {
+  if (sessions.empty()) return;
+  MonotonicTime now = MonotonicClock::now();
+  for (const MonotonicTime deadline = now + max_duration; !sessions.empty() && now < deadline;) {
+    while (!sessions.empty() && requests_.size() < batch_request_count) {
+      Session& session = sessions.front();
+      sessions.pop_front();
+      parse_turn(session);
+    }
+    execute_batch(now);
   }
+}
+
+void RequestScheduler::execute_batch(MonotonicTime& now) {
   prefetched_request_count_ = 0;
   refreshed_port_ = nullptr;
   now = MonotonicClock::now();

@@ -12,6 +12,9 @@ namespace keelkv::server {
 // Executes the requests of one worker's sessions, round-robin, after the loop has read their
 // sockets. It parses requests of several sessions before it executes any, so that the cache misses
 // of their lookups overlap also when no client pipelines.
+//
+// Sessions that have not used a key yet have their own queue and a smaller share of the time, so
+// that the handshakes of thousands of new connections do not delay the established ones.
 class RequestScheduler {
  public:
   // A session's turn ends after this many requests or this much time.
@@ -19,13 +22,16 @@ class RequestScheduler {
   static constexpr Duration kMaxTurnDuration = 200us;
   // After this long the loop sends its output and polls, even if sessions are still waiting.
   static constexpr Duration kMaxSliceDuration = 400us;
+  static constexpr Duration kMaxKeylessSliceDuration = 200us;
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
   RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table);
 
   // Both are idempotent, and only queue the session.
   void schedule_turn(Session& session) {
-    if (!session.ready_hook.is_linked()) ready_sessions_.push_back(session);
+    if (!session.ready_hook.is_linked()) {
+      (session.has_used_key() ? ready_sessions_ : keyless_sessions_).push_back(session);
+    }
     hook_.schedule();
   }
   void schedule_wakeup(Session& session) {
@@ -38,6 +44,8 @@ class RequestScheduler {
   using SessionList =
       boost::intrusive::list<Session, boost::intrusive::constant_time_size<false>,
                              boost::intrusive::member_hook<Session, Session::ListHook, kHook>>;
+
+  using ReadyList = SessionList<&Session::ready_hook>;
 
   struct Request {
     const commands::CommandSpec* spec = nullptr;
@@ -57,14 +65,16 @@ class RequestScheduler {
 
   void run_slice();
   void run_wakeups();
-  void run_batch(MonotonicTime& now);
+  void run_queue(ReadyList& sessions, Duration max_duration, std::size_t batch_request_count);
+  void execute_batch(MonotonicTime& now);
   void parse_turn(Session& session);
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
   const commands::CommandTable& table_;
   io::IterationHook hook_;
-  SessionList<&Session::ready_hook> ready_sessions_;
+  ReadyList ready_sessions_;
+  ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
 
   // The batch.

@@ -169,8 +169,9 @@ void Session::watch_output_stall() {
   }
   connection_.request_drain_notification();
   if (output_stall_timer_ && output_stall_timer_->is_running()) return;
-  const auto check_progress = [this, sent_bytes = connection_.get_total_sent_bytes()] {
-    if (connection_.get_total_sent_bytes() != sent_bytes) {
+  const auto check_progress = [this, progress = measure_progress()] {
+    if (measure_progress() != progress ||
+        (!has_waiting_requests_ && get_unsent_bytes() < kMaxUnsentBytes)) {
       wake();
       return;
     }
@@ -179,6 +180,11 @@ void Session::watch_output_stall() {
   };
   output_stall_timer_ = std::make_unique<io::Timer>(port_.get_worker().get_loop(), check_progress);
   output_stall_timer_->start_after(kOutputStallTimeout);
+}
+
+// Changes whenever the client reads or sends.
+std::uint64_t Session::measure_progress() const {
+  return connection_.get_total_sent_bytes() + input_.get_size();
 }
 
 // At the node's limit, a session that grows is disconnected unless it is smaller than the mean.

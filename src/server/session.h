@@ -75,10 +75,13 @@ class Session final : public commands::Environment,
   enum class RetryResult : std::uint8_t { kFinished, kStillBlocked, kNotAttempted };
   enum class ReplyMode : std::uint8_t { kOn, kOff, kSkipNext, kSkipCurrent };
 
-  // Above either, the session executes nothing until replies have left.
+  // Above any of these, the session executes nothing until replies have left. The first keeps the
+  // socket's buffer from being copied as it grows, and is waived while the input is at its limit.
+  static constexpr std::size_t kMaxSocketQueuedBytes = 512 * kKiB;
   static constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
   static constexpr std::size_t kMaxHeldReplyCount = 8192;
-  // A client that has kMaxUnsentBytes waiting and reads nothing for this long is disconnected.
+  // A client that is stalled by its output, and neither reads nor sends for this long, is
+  // disconnected.
   static constexpr Duration kOutputStallTimeout = 10s;
   // A subscriber with more unsent bytes is disconnected.
   static constexpr std::size_t kMaxSubscriberBytes = 32 * kMiB;
@@ -95,6 +98,7 @@ class Session final : public commands::Environment,
   // --- For RequestScheduler ---
 
   RequestBuffer& get_input() { return input_; }
+  bool has_used_key() const { return has_used_key_; }
 
   bool can_execute() const {
     return !is_closing_ && !blocked_command_ && !is_suspended_ && !is_output_full();
@@ -243,11 +247,14 @@ class Session final : public commands::Environment,
   }
   bool is_output_full() const {
     return get_unsent_bytes() >= kMaxUnsentBytes ||
-           gate_.get_held_reply_count() >= kMaxHeldReplyCount;
+           gate_.get_held_reply_count() >= kMaxHeldReplyCount ||
+           (socket_queued_bytes_ >= kMaxSocketQueuedBytes &&
+            input_.get_size() < kMaxStalledInputBytes);
   }
   void release_replies();
   void update_flow_control(bool is_input_exhausted);
   void watch_output_stall();
+  std::uint64_t measure_progress() const;
   void account_buffers(std::size_t buffer_bytes);
   void abort_at_limit(std::string_view cause);
 
@@ -283,6 +290,7 @@ class Session final : public commands::Environment,
   MonotonicTime last_request_time_;
   ReplyMode reply_mode_ = ReplyMode::kOn;
   bool is_read_only_ = false;
+  bool has_used_key_ = false;
   bool is_closing_ = false;
   bool is_aborted_ = false;
   bool has_input_ended_ = false;

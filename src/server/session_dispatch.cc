@@ -63,6 +63,7 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
   if (!merge_key_slots(spec, arguments, slot)) [[unlikely]] {
     return reject_request(&spec, kCrossSlotError);
   }
+  has_used_key_ |= slot.has_value();
   if (spec.has_flag(commands::kChannelKeys) && slot && !port_.owns_slot(*slot)) [[unlikely]] {
     return reject_request(&spec, port_.describe_refusal(slot));
   }
