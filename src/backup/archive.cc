@@ -135,8 +135,10 @@ std::optional<TimeRange> find_restorable_range(const Catalog& catalog) {
 }
 
 Result<Catalog> Archive::read_catalog() {
-  KEELKV_ASSIGN_OR_RETURN(const std::string bytes, read_object(*store_, kCatalogName));
-  return decode<Catalog>(bytes);
+  const Result<std::string> bytes = read_object(*store_, kCatalogName);
+  if (bytes) return decode<Catalog>(*bytes);
+  return make_error(bytes.error().code, "cannot read the archive's catalog: {}",
+                    bytes.error().message);
 }
 
 Status Archive::write_catalog(const Catalog& catalog) {
@@ -162,13 +164,16 @@ Status Archive::write_entries(ShardId shard, LogObject object, std::string_view 
   return write_object(*store_, get_log_name(shard, object), entries, Compression::kZstd);
 }
 
-Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDownload& source) {
+Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDownload& source,
+                                                 const std::stop_token& stop_token) {
   const log::SnapshotIndex& index = source.get_index();
   const std::string encoded_index = encode(index);
   const ArchivedSnapshot snapshot{index.description.lsn, index.description.timestamp,
                                   compute_checksum(encoded_index)};
   KEELKV_RETURN_IF_ERROR(run_in_parallel(
       index.sections.size(), kConcurrentSectionCount, [&](std::size_t section_index) -> Status {
+        if (stop_token.stop_requested())
+          return make_error(ErrorCode::kCancelled, "the backup stops");
         KEELKV_ASSIGN_OR_RETURN(const std::string bytes, source.read_section(section_index));
         return write_object(*store_,
                             get_snapshot_name(shard, snapshot, std::to_string(section_index)),

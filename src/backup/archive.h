@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "backup/object_store.h"
 #include "log/protocol/entry.h"
@@ -67,7 +68,8 @@ class Archive {
   Result<std::string> read_entries(ShardId shard, LogObject object);
   Status write_entries(ShardId shard, LogObject object, std::string_view entries);
 
-  Result<ArchivedSnapshot> write_snapshot(ShardId shard, log::SnapshotDownload& source);
+  Result<ArchivedSnapshot> write_snapshot(ShardId shard, log::SnapshotDownload& source,
+                                          const std::stop_token& stop_token);
 
   // The archive must outlive the result.
   Result<std::unique_ptr<log::SnapshotDownload>> open_snapshot(ShardId shard,

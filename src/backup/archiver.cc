@@ -36,9 +36,15 @@ Archiver::Archiver(Archive& archive, ArchiverOptions options)
       options_(std::move(options)),
       background_threads_("archive", kBackgroundThreadCount) {}
 
+Archiver::~Archiver() {
+  stop_source_.request_stop();
+  if (has_held_trimming_) survey_logs(options_.context, list_log_nodes(), log::HoldTrimming{});
+}
+
 Status Archiver::run_round() {
   KEELKV_RETURN_IF_ERROR(load_catalog());
   const UnixMilliseconds now = get_unix_milliseconds();
+  has_held_trimming_ |= was_archive_reachable_;
   Surveys surveys = survey_logs(options_.context, list_log_nodes(), make_trim_hold());
   KEELKV_RETURN_IF_ERROR(follow_system_log(surveys[kSystemShardId]));
   KEELKV_RETURN_IF_ERROR(update_shard_list(now));
@@ -231,7 +237,7 @@ void Archiver::start_snapshot_copy(ShardId shard, const LogSurvey& survey) {
         KEELKV_ASSIGN_OR_RETURN(const auto download,
                                 log::SnapshotDownload::open(options_.context, survey.list_nodes(),
                                                             shard, survey.get_snapshot_lsn()));
-        return archive_.write_snapshot(shard, *download);
+        return archive_.write_snapshot(shard, *download, stop_source_.get_token());
       });
 }
 

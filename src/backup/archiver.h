@@ -24,6 +24,9 @@ class Archiver {
  public:
   Archiver(Archive& archive, ArchiverOptions options);
 
+  // Lets the log nodes trim again, and abandons the snapshot copies.
+  ~Archiver();
+
   // Archives what is committed now, and updates the catalog. Snapshots are copied in the background
   // and enter the catalog in a later round. After an error, the next round makes up for it.
   Status run_round();
@@ -69,10 +72,12 @@ class Archiver {
   std::optional<Catalog> catalog_;
   Catalog durable_catalog_;
   bool was_archive_reachable_ = false;
+  bool has_held_trimming_ = false;
   control::ClusterMap map_;
   log::Position map_position_;
   UnixMilliseconds creation_time_ = 0;
   std::map<ShardId, ShardProgress> progress_;
+  std::stop_source stop_source_;
   io::ThreadPool background_threads_;
 };
 

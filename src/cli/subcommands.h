@@ -14,6 +14,8 @@ void set_action(CLI::App& command, std::function<Status()> action);
 
 using AddCommand = void (*)(CLI::App& application);
 
+void add_backup_command(CLI::App& application);
+void add_restore_command(CLI::App& application);
 void add_bench_command(CLI::App& application);
 void add_export_command(CLI::App& application);
 void add_import_command(CLI::App& application);
@@ -24,8 +26,9 @@ void add_log_node_command(CLI::App& application);
 void add_relay_command(CLI::App& application);
 
 inline constexpr std::initializer_list<AddCommand> kSubcommands = {
-    add_bench_command,  add_cluster_command, add_data_node_command, add_local_command,
-    add_export_command, add_import_command,  add_log_node_command,  add_relay_command,
+    add_backup_command,    add_restore_command, add_bench_command,  add_cluster_command,
+    add_data_node_command, add_local_command,   add_export_command, add_import_command,
+    add_log_node_command,  add_relay_command,
 };
 
 }  // namespace keelkv::cli

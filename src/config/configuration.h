@@ -90,7 +90,7 @@ struct SnapshotSettings {
   // Or once it has this many records, which bounds the replay time of a rebuild.
   std::uint64_t max_log_record_count = 50'000'000;
   std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
-  std::uint64_t max_read_bytes_per_second = 2 * kGiB;     // Per log node.
+  std::uint64_t max_rebuild_bytes_per_second = 2 * kGiB;  // Per log node.
 };
 
 // [controller]

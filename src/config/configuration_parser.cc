@@ -60,7 +60,8 @@ void read_snapshots(TableReader& reader, SnapshotSettings& settings) {
   reader.read_number("log_ratio", settings.log_ratio, 0, 1000);
   reader.read_integer("max_log_records", settings.max_log_record_count, 1000, INT64_MAX);
   reader.read_byte_count("max_write_size_per_second", settings.max_write_bytes_per_second, kMiB);
-  reader.read_byte_count("max_read_size_per_second", settings.max_read_bytes_per_second, kMiB);
+  reader.read_byte_count("max_rebuild_size_per_second", settings.max_rebuild_bytes_per_second,
+                         kMiB);
 }
 
 void read_controller(TableReader& reader, ControllerSettings& settings) {

@@ -99,6 +99,10 @@ std::size_t count_stored_scripts(Transaction& transaction) {
   return transaction.list_metadata_names(kScriptPrefix).size();
 }
 
+std::vector<std::string> list_stored_scripts(Transaction& transaction) {
+  return list_suffixes(transaction, kScriptPrefix);
+}
+
 std::optional<StoredFunction> find_stored_function(Transaction& transaction,
                                                    std::string_view name) {
   const auto value = MetadataKey(transaction, kFunctionPrefix, name).find_string();

@@ -28,7 +28,7 @@ Result<std::string> BulkSession::handle_frame(std::string_view frame) {
 
 Status BulkSession::handle_request(const BeginUpload& request) {
   KEELKV_RETURN_IF_ERROR(resources_.catalog.describe_log(request.shard));
-  upload_.emplace(resources_, request.shard);
+  upload_.emplace(resources_, request.shard, SnapshotOrigin::kUpload);
   return {};
 }
 
@@ -39,7 +39,7 @@ Status BulkSession::handle_request(const UploadSection& request) {
 
 Result<std::monostate> BulkSession::handle_request(const StoreUpload& request) {
   if (!upload_) return make_sequence_error("StoreUpload", "BeginUpload");
-  KEELKV_RETURN_IF_ERROR(upload_->store(request.description, /*must_be_in_log=*/false));
+  KEELKV_RETURN_IF_ERROR(upload_->store(request.description));
   upload_.reset();
   return std::monostate();
 }
@@ -55,7 +55,7 @@ Result<SnapshotIndex> BulkSession::handle_request(const OpenSnapshot& request) {
   open_shard_ = request.shard;
   KEELKV_ASSIGN_OR_RETURN(open_snapshot_,
                           resources_.catalog.open_snapshot(request.shard, request.index_checksum));
-  auto reader = SnapshotFileReader::open(resources_.file_system, open_shard_, *open_snapshot_);
+  auto reader = SnapshotFileReader::open(*resources_.rebuild_files, open_shard_, *open_snapshot_);
   if (!reader) return report_read_error(reader.error());
   reader_ = *std::move(reader);
   return reader_->get_index();
@@ -65,7 +65,6 @@ Result<std::string_view> BulkSession::handle_request(const ReadSection& request)
   if (!reader_) return make_sequence_error("ReadSection", "OpenSnapshot");
   const Result<std::string_view> bytes = reader_->read_section(request.section_index);
   if (!bytes) return report_read_error(bytes.error());
-  resources_.snapshot_read_limiter.acquire(bytes->size());
   resources_.counters.snapshot_read_bytes += bytes->size();
   return *bytes;
 }

@@ -14,6 +14,7 @@
 #include "log/client/peer_environment.h"
 #include "log/node/bulk_server.h"
 #include "log/node/node_metrics.h"
+#include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
 #include "log/node/snapshot_synchronizer.h"
 #include "log/node/thread_disk_executor.h"
@@ -24,6 +25,9 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxQueuedStatusBytes = kMiB;
+constexpr std::size_t kSnapshotRequestBytes = 128 * kKiB;
+constexpr std::size_t kRebuildRequestBytes = kMiB;
+constexpr Duration kShutdownTimeout = 5s;
 
 void start_thread(const char* name, std::function<void()> function) {
   std::thread([name, function = std::move(function)] {
@@ -57,14 +61,20 @@ class LogNode final : private Endpoint {
     return {};
   }
 
-  void run() {
+  [[noreturn]] void run() {
     start_thread("bulk", [this] { bulk_server_->run(); });
     start_thread("snapshot-sync", [this] { synchronizer_->run(); });
     start_thread("repair", [this] { repairer_->run(); });
     start_thread("scrub", [this] { scrubber_->run(); });
     environment_.set_endpoint(*this);
     tick_timer_.start_periodic(DiskStorage::kTickInterval);
-    loop_.run();
+    loop_.run_until([this] { return is_stopping_; });
+
+    // After a reboot, damage to the journal's last frame would look like a torn write.
+    storage_->request_checkpoint();
+    loop_.run_until([this] { return !storage_->is_checkpoint_requested(); },
+                    MonotonicClock::now() + kShutdownTimeout);
+    std::_Exit(EXIT_SUCCESS);
   }
 
  private:
@@ -88,11 +98,10 @@ class LogNode final : private Endpoint {
   }
 
   Status open_storage() {
-    KEELKV_ASSIGN_OR_RETURN(file_system_, open_data_directory(node_.directory));
-    if (node_.max_disk_bytes != 0) {
-      KEELKV_ASSIGN_OR_RETURN(file_system_,
-                              apply_quota(std::move(file_system_), node_.max_disk_bytes));
-    }
+    KEELKV_ASSIGN_OR_RETURN(directory_, open_data_directory(node_.directory));
+    const std::uint64_t max_bytes = node_.max_disk_bytes;
+    KEELKV_ASSIGN_OR_RETURN(file_system_,
+                            apply_quota(*directory_, max_bytes != 0 ? max_bytes : UINT64_MAX));
     KEELKV_ASSIGN_OR_RETURN(proof_, map_restart_proof(node_.directory));
     auto storage = DiskStorage::open(*file_system_, executor_, *proof_, make_storage_options());
     if (!storage) {
@@ -144,8 +153,12 @@ class LogNode final : private Endpoint {
         .context = context_,
         .file_system = *file_system_,
         .catalog = *catalog_,
-        .snapshot_write_limiter = RateLimiter(settings.max_write_bytes_per_second),
-        .snapshot_read_limiter = RateLimiter(settings.max_read_bytes_per_second)});
+        .snapshot_files =
+            apply_pacing(*file_system_, {settings.max_write_bytes_per_second, kSnapshotRequestBytes,
+                                         /*max_concurrent_requests=*/1}),
+        .rebuild_files =
+            apply_pacing(*file_system_, {settings.max_rebuild_bytes_per_second,
+                                         kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
     bulk_server_.emplace(*resources_);
     synchronizer_.emplace(*resources_);
     repairer_.emplace(*resources_);
@@ -219,7 +232,8 @@ class LogNode final : private Endpoint {
   void handle_signal(int signal) {
     if (signal != SIGHUP) {
       log_info("log node {:?} stops on signal {}", node_.name, signal);
-      std::_Exit(EXIT_SUCCESS);
+      is_stopping_ = true;
+      return;
     }
     if (!context_.tls) return;
     if (const Status status = context_.tls->reload()) {
@@ -233,6 +247,7 @@ class LogNode final : private Endpoint {
   const config::NodeConfiguration& node_;
   const io::PeerContext context_;
   io::EventLoop loop_;
+  std::unique_ptr<FileSystem> directory_;
   std::unique_ptr<FileSystem> file_system_;
   std::shared_ptr<RestartProof> proof_;
   ThreadDiskExecutor executor_;
@@ -252,6 +267,7 @@ class LogNode final : private Endpoint {
   std::unique_ptr<io::HttpServer> http_server_;
   io::Timer tick_timer_;
   io::SignalWatcher signal_watcher_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace
@@ -263,7 +279,6 @@ Status run_log_node(const config::Configuration& configuration,
   LogNode log_node(configuration, node, std::move(context));
   KEELKV_RETURN_IF_ERROR(log_node.start());
   log_node.run();
-  return {};
 }
 
 }  // namespace keelkv::log

@@ -7,9 +7,9 @@ namespace keelkv::log {
 
 // Runs log node `node` on the calling thread, and returns only if it cannot start.
 //
-// There is no shutdown sequence, because a crash must be safe anyway: the process exits with status
-// 0 on SIGTERM or SIGINT, and with status 1 after a failed write or sync. SIGHUP reloads the
-// certificates.
+// On SIGTERM or SIGINT, the process takes a checkpoint and exits with status 0. It exits with
+// status 1 after a failed write or sync. Neither stops the threads first, because a crash must be
+// safe anyway. SIGHUP reloads the certificates.
 Status run_log_node(const config::Configuration& configuration,
                     const config::NodeConfiguration& node);
 

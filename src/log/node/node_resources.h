@@ -6,7 +6,6 @@
 
 #include "io/peer_channel.h"
 #include "log/node/log_catalog.h"
-#include "log/node/rate_limiter.h"
 
 namespace keelkv::log {
 
@@ -61,8 +60,9 @@ struct NodeResources {
   const io::PeerContext& context;
   FileSystem& file_system;
   LogCatalog& catalog;
-  RateLimiter snapshot_write_limiter;
-  RateLimiter snapshot_read_limiter;
+  // Paced views of `file_system`: gently for routine snapshots, faster while a copy is missing.
+  std::unique_ptr<FileSystem> snapshot_files;
+  std::unique_ptr<FileSystem> rebuild_files;
   ConcurrentMultiset<ShardId> receiving_shards;  // Those of the existing SnapshotReceivers.
   BackgroundCounters counters;
 };

@@ -1,13 +1,15 @@
 #include "log/node/scrubber.h"
 
+#include <thread>
+
+#include "log/node/paced_file_system.h"
 #include "log/storage/segment_reader.h"
 #include "log/storage/snapshot_file.h"
 
 namespace keelkv::log {
 namespace {
 
-constexpr std::uint64_t kBytesPerSecond = 32 * kMiB;
-constexpr std::uint64_t kPacingBytes = 256 * kKiB;
+constexpr PacingOptions kPacing = {.bytes_per_second = 32 * kMiB, .request_bytes = 64 * kKiB};
 
 // The scrubber is active a tenth of the time, so it reads 2 TB in a week.
 constexpr int kPauseFactor = 9;
@@ -16,7 +18,9 @@ constexpr Duration kMinPause = 5s;
 }  // namespace
 
 Scrubber::Scrubber(NodeResources& resources, SegmentRepairer& repairer)
-    : resources_(resources), repairer_(repairer), limiter_(kBytesPerSecond) {}
+    : resources_(resources),
+      repairer_(repairer),
+      file_system_(apply_pacing(resources.file_system, kPacing)) {}
 
 void Scrubber::run() {
   while (true) {
@@ -51,11 +55,11 @@ void Scrubber::scrub_segments(ShardId shard) {
 Status Scrubber::verify_segment(ShardId shard, const SegmentDescriptor& segment, Lsn last_lsn) {
   KEELKV_ASSIGN_OR_RETURN(
       SegmentReader reader,
-      SegmentReader::open(resources_.file_system, get_segment_file_name(shard, segment.file_id),
+      SegmentReader::open(*file_system_, get_segment_file_name(shard, segment.file_id),
                           {segment.first_lsn, 0}, {.direct = true}));
   while (reader.get_cursor().lsn <= last_lsn) {
     KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
-    count_bytes(entry.bytes.size());
+    resources_.counters.scrubbed_bytes += entry.bytes.size();
   }
   return {};
 }
@@ -73,18 +77,12 @@ void Scrubber::scrub_snapshot(ShardId shard) {
 
 Status Scrubber::verify_snapshot(ShardId shard, const SnapshotDescriptor& snapshot) {
   KEELKV_ASSIGN_OR_RETURN(SnapshotFileReader reader,
-                          SnapshotFileReader::open(resources_.file_system, shard, snapshot));
+                          SnapshotFileReader::open(*file_system_, shard, snapshot));
   for (std::size_t index = 0; index < reader.get_index().sections.size(); ++index) {
     KEELKV_ASSIGN_OR_RETURN(const std::string_view bytes, reader.read_section(index));
-    count_bytes(bytes.size());
+    resources_.counters.scrubbed_bytes += bytes.size();
   }
   return {};
-}
-
-void Scrubber::count_bytes(std::uint64_t byte_count) {
-  resources_.counters.scrubbed_bytes.fetch_add(byte_count, std::memory_order_relaxed);
-  unpaced_bytes_ += byte_count;
-  if (unpaced_bytes_ >= kPacingBytes) limiter_.acquire(std::exchange(unpaced_bytes_, 0));
 }
 
 }  // namespace keelkv::log

@@ -19,12 +19,10 @@ class Scrubber {
   Status verify_segment(ShardId shard, const SegmentDescriptor& segment, Lsn last_lsn);
   void scrub_snapshot(ShardId shard);
   Status verify_snapshot(ShardId shard, const SnapshotDescriptor& snapshot);
-  void count_bytes(std::uint64_t byte_count);
 
   NodeResources& resources_;
   SegmentRepairer& repairer_;
-  RateLimiter limiter_;
-  std::uint64_t unpaced_bytes_ = 0;
+  std::unique_ptr<FileSystem> file_system_;
 };
 
 }  // namespace keelkv::log

@@ -1,5 +1,7 @@
 #include "log/node/segment_repairer.h"
 
+#include <thread>
+
 #include "base/injection.h"
 #include "base/logging.h"
 #include "base/random.h"

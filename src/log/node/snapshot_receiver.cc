@@ -6,8 +6,13 @@
 
 namespace keelkv::log {
 
-SnapshotReceiver::SnapshotReceiver(NodeResources& resources, ShardId shard)
-    : resources_(resources), shard_(shard), file_id_(generate_random_integer() | 1) {
+SnapshotReceiver::SnapshotReceiver(NodeResources& resources, ShardId shard, SnapshotOrigin origin)
+    : resources_(resources),
+      shard_(shard),
+      origin_(origin),
+      file_system_(origin == SnapshotOrigin::kInstall ? *resources.rebuild_files
+                                                      : *resources.snapshot_files),
+      file_id_(generate_random_integer() | 1) {
   resources_.receiving_shards.insert(shard_);
 }
 
@@ -19,20 +24,21 @@ SnapshotReceiver::~SnapshotReceiver() {
 Status SnapshotReceiver::add_section(std::uint64_t tag, std::uint64_t checksum,
                                      std::string_view bytes) {
   KEELKV_RETURN_IF_ERROR(create_writer());
-  resources_.snapshot_write_limiter.acquire(bytes.size());
   KEELKV_RETURN_IF_ERROR(writer_->add_section(tag, checksum, bytes));
   resources_.counters.snapshot_written_bytes += bytes.size();
   reach_injection_point("snapshot_section_written");
   return {};
 }
 
-Status SnapshotReceiver::store(const SnapshotDescription& description, bool must_be_in_log) {
+Status SnapshotReceiver::store(const SnapshotDescription& description) {
   KEELKV_RETURN_IF_ERROR(create_writer());
   KEELKV_ASSIGN_OR_RETURN(const SnapshotDescriptor descriptor, writer_->finish(description));
-  KEELKV_RETURN_IF_ERROR(verify_file(descriptor));
+  // The peer has verified the snapshot, and an install deletes no entry that was of use.
+  if (origin_ != SnapshotOrigin::kInstall) KEELKV_RETURN_IF_ERROR(verify_file(descriptor));
   reach_injection_point("snapshot_file_synced");
 
-  Status status = resources_.catalog.store_snapshot(shard_, descriptor, must_be_in_log);
+  Status status = resources_.catalog.store_snapshot(
+      shard_, descriptor, /*must_be_in_log=*/origin_ == SnapshotOrigin::kCopy);
   if (!status && status.error().code != ErrorCode::kAlreadyExists) return status;
   is_adopted_ = status.has_value();
   KEELKV_RETURN_IF_ERROR(resources_.catalog.wait_until_synced());
@@ -47,16 +53,14 @@ Status SnapshotReceiver::store(const SnapshotDescription& description, bool must
 
 Status SnapshotReceiver::create_writer() {
   if (writer_) return {};
-  KEELKV_ASSIGN_OR_RETURN(writer_,
-                          SnapshotFileWriter::create(resources_.file_system, shard_, file_id_));
+  KEELKV_ASSIGN_OR_RETURN(writer_, SnapshotFileWriter::create(file_system_, shard_, file_id_));
   return {};
 }
 
 Status SnapshotReceiver::verify_file(const SnapshotDescriptor& descriptor) {
   KEELKV_ASSIGN_OR_RETURN(SnapshotFileReader reader,
-                          SnapshotFileReader::open(resources_.file_system, shard_, descriptor));
+                          SnapshotFileReader::open(file_system_, shard_, descriptor));
   for (std::size_t index = 0; index < reader.get_index().sections.size(); ++index) {
-    resources_.snapshot_read_limiter.acquire(reader.get_index().sections[index].size_bytes);
     KEELKV_RETURN_IF_ERROR(reader.read_section(index));
   }
   return {};

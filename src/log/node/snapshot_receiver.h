@@ -7,20 +7,25 @@
 
 namespace keelkv::log {
 
-// Writes an incoming snapshot at the node's snapshot rate, verifies it and hands it to its log.
+enum class SnapshotOrigin {
+  kUpload,   // From a data node.
+  kCopy,     // From a peer, for a log that must contain its position.
+  kInstall,  // From a peer, for a log that cannot catch up without it.
+};
+
+// Writes an incoming snapshot, verifies it and hands it to its log.
 // Deletes the file if it is destroyed before that. All calls block.
 class SnapshotReceiver {
  public:
-  SnapshotReceiver(NodeResources& resources, ShardId shard);
+  SnapshotReceiver(NodeResources& resources, ShardId shard, SnapshotOrigin origin);
   SnapshotReceiver(const SnapshotReceiver&) = delete;
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
   ~SnapshotReceiver();
 
   Status add_section(std::uint64_t tag, std::uint64_t checksum, std::string_view bytes);
 
-  // Succeeds once the log durably holds this snapshot or a newer one. For `must_be_in_log`, see
-  // LogCatalog::store_snapshot.
-  Status store(const SnapshotDescription& description, bool must_be_in_log);
+  // Succeeds once the log durably holds this snapshot or a newer one.
+  Status store(const SnapshotDescription& description);
 
  private:
   Status create_writer();
@@ -28,6 +33,8 @@ class SnapshotReceiver {
 
   NodeResources& resources_;
   const ShardId shard_;
+  const SnapshotOrigin origin_;
+  FileSystem& file_system_;
   const std::uint64_t file_id_;
   std::optional<SnapshotFileWriter> writer_;
   bool is_adopted_ = false;

@@ -5,7 +5,6 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
-#include "log/node/snapshot_receiver.h"
 #include "log/snapshot/snapshot_client.h"
 
 namespace keelkv::log {
@@ -58,7 +57,7 @@ void SnapshotSynchronizer::run() {
 }
 
 void SnapshotSynchronizer::request_install(ShardId shard, const io::PeerAddress& peer) {
-  start_copy(shard, peer, /*must_be_in_log=*/false);
+  start_copy(shard, peer, SnapshotOrigin::kInstall);
 }
 
 void SnapshotSynchronizer::synchronize_logs() {
@@ -85,7 +84,7 @@ void SnapshotSynchronizer::synchronize_log(const LogExtent& log, const io::PeerA
   // A peer that missed a forced recovery can hold a snapshot of a discarded history.
   if ((!can_trim && !can_copy) || !resources_.catalog.contains(log.shard, peer_snapshot)) return;
   if (can_trim) std::ignore = resources_.catalog.trim_log(log.shard, peer_snapshot.lsn);
-  if (can_copy) start_copy(log.shard, peer, /*must_be_in_log=*/true);
+  if (can_copy) start_copy(log.shard, peer, SnapshotOrigin::kCopy);
 }
 
 SnapshotSynchronizer::SnapshotMap SnapshotSynchronizer::query_snapshots(
@@ -103,10 +102,10 @@ SnapshotSynchronizer::SnapshotMap SnapshotSynchronizer::query_snapshots(
 }
 
 void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer,
-                                      bool must_be_in_log) {
+                                      SnapshotOrigin origin) {
   if (!copying_shards_.insert_if_absent(shard)) return;
-  copy_threads_.submit([this, shard, peer, must_be_in_log] {
-    if (const Status status = copy_snapshot(shard, peer, must_be_in_log); !status) {
+  copy_threads_.submit([this, shard, peer, origin] {
+    if (const Status status = copy_snapshot(shard, peer, origin); !status) {
       log_warning("shard {}: cannot copy the snapshot of {:?}: {}", shard, peer.node,
                   status.error().message);
       std::this_thread::sleep_for(kRetryDelay);
@@ -116,15 +115,15 @@ void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer
 }
 
 Status SnapshotSynchronizer::copy_snapshot(ShardId shard, const io::PeerAddress& peer,
-                                           bool must_be_in_log) {
+                                           SnapshotOrigin origin) {
   KEELKV_ASSIGN_OR_RETURN(
       const auto download,
       SnapshotDownload::open_from(resources_.context, list_sources(resources_.catalog, shard, peer),
                                   shard));
   const SnapshotDescription& description = download->get_index().description;
-  SnapshotReceiver receiver(resources_, shard);
+  SnapshotReceiver receiver(resources_, shard, origin);
   KEELKV_RETURN_IF_ERROR(transfer_sections(*download, receiver));
-  KEELKV_RETURN_IF_ERROR(receiver.store(description, must_be_in_log));
+  KEELKV_RETURN_IF_ERROR(receiver.store(description));
   ++resources_.counters.copied_snapshot_count;
   reach_injection_point("snapshot_copied");
   // A member that moves copies from its own site, which attests no second site.

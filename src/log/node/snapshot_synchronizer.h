@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "io/thread_pool.h"
-#include "log/node/node_resources.h"
+#include "log/node/snapshot_receiver.h"
 #include "log/snapshot/bulk_client.h"
 
 namespace keelkv::log {
@@ -29,8 +29,8 @@ class SnapshotSynchronizer {
   void synchronize_logs();
   void synchronize_log(const LogExtent& log, const io::PeerAddress& peer, Position peer_snapshot);
   SnapshotMap query_snapshots(const io::PeerAddress& peer);
-  void start_copy(ShardId shard, const io::PeerAddress& peer, bool must_be_in_log);
-  Status copy_snapshot(ShardId shard, const io::PeerAddress& peer, bool must_be_in_log);
+  void start_copy(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
+  Status copy_snapshot(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
 
   NodeResources& resources_;
   std::map<io::PeerAddress, std::unique_ptr<BulkClient>> clients_;

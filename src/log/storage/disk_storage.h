@@ -59,6 +59,10 @@ class DiskStorage final : public LogStorage {
     return writeback_.find_open_snapshot(index_checksum);
   }
 
+  // The request is fulfilled once a checkpoint covers all mutations so far.
+  void request_checkpoint() { writeback_.request_checkpoint(); }
+  bool is_checkpoint_requested() const { return writeback_.is_checkpoint_requested(); }
+
   // Deletes, gradually, a file that no log has adopted.
   void discard_file(std::string name) { writeback_.discard_file(std::move(name)); }
 

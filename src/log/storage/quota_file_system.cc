@@ -4,6 +4,8 @@
 #include <map>
 #include <mutex>
 
+#include "log/storage/forwarding_file_system.h"
+
 namespace keelkv::log {
 namespace {
 
@@ -42,49 +44,41 @@ class Quota {
   std::uint64_t used_bytes_ = 0;
 };
 
-class QuotaFile final : public File {
+class QuotaFile final : public ForwardingFile {
  public:
   QuotaFile(std::unique_ptr<File> file, std::string name, Quota& quota)
-      : file_(std::move(file)), name_(std::move(name)), quota_(quota) {}
-
-  Result<std::size_t> read(std::uint64_t offset, std::span<char> output) override {
-    return file_->read(offset, output);
-  }
+      : ForwardingFile(std::move(file)), name_(std::move(name)), quota_(quota) {}
 
   Status write(std::uint64_t offset, std::string_view bytes) override {
     KEELKV_RETURN_IF_ERROR(quota_.grow_file(name_, offset + bytes.size()));
-    return file_->write(offset, bytes);
+    return ForwardingFile::write(offset, bytes);
   }
-
-  Status sync() override { return file_->sync(); }
-  Status write_back(bool should_wait) override { return file_->write_back(should_wait); }
-  Result<std::uint64_t> get_size() override { return file_->get_size(); }
 
   Status truncate(std::uint64_t size) override {
     quota_.set_file_size(name_, size);
-    return file_->truncate(size);
+    return ForwardingFile::truncate(size);
   }
 
   Status allocate(std::uint64_t size) override {
     KEELKV_RETURN_IF_ERROR(quota_.grow_file(name_, size));
-    return file_->allocate(size);
+    return ForwardingFile::allocate(size);
   }
 
  private:
-  std::unique_ptr<File> file_;
   std::string name_;
   Quota& quota_;
 };
 
-class QuotaFileSystem final : public FileSystem {
+class QuotaFileSystem final : public ForwardingFileSystem {
  public:
-  QuotaFileSystem(std::unique_ptr<FileSystem> file_system, std::uint64_t max_bytes)
-      : file_system_(std::move(file_system)), quota_(max_bytes) {}
+  QuotaFileSystem(FileSystem& file_system, std::uint64_t max_bytes)
+      : ForwardingFileSystem(file_system), quota_(max_bytes) {}
 
   Status count_existing_files() {
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_->list_files());
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                            ForwardingFileSystem::list_files());
     for (const std::string& name : names) {
-      const auto file = file_system_->open_file(name, {});
+      const auto file = ForwardingFileSystem::open_file(name, {});
       if (!file) continue;  // Not one of the node's files, for example lost+found.
       KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->get_size());
       quota_.set_file_size(name, size);
@@ -93,33 +87,28 @@ class QuotaFileSystem final : public FileSystem {
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
-    KEELKV_ASSIGN_OR_RETURN(auto file, file_system_->open_file(name, options));
+    KEELKV_ASSIGN_OR_RETURN(auto file, ForwardingFileSystem::open_file(name, options));
     return std::make_unique<QuotaFile>(std::move(file), name, quota_);
   }
 
   Status remove_file(const std::string& name) override {
     quota_.set_file_size(name, 0);
-    return file_system_->remove_file(name);
+    return ForwardingFileSystem::remove_file(name);
   }
 
-  Result<std::vector<std::string>> list_files() override { return file_system_->list_files(); }
-  Status sync_directory() override { return file_system_->sync_directory(); }
-
   Result<DiskSpace> get_space() override {
-    KEELKV_ASSIGN_OR_RETURN(const DiskSpace space, file_system_->get_space());
+    KEELKV_ASSIGN_OR_RETURN(const DiskSpace space, ForwardingFileSystem::get_space());
     return quota_.limit_space(space);
   }
 
  private:
-  std::unique_ptr<FileSystem> file_system_;
   Quota quota_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> apply_quota(std::unique_ptr<FileSystem> file_system,
-                                                std::uint64_t max_bytes) {
-  auto limited = std::make_unique<QuotaFileSystem>(std::move(file_system), max_bytes);
+Result<std::unique_ptr<FileSystem>> apply_quota(FileSystem& file_system, std::uint64_t max_bytes) {
+  auto limited = std::make_unique<QuotaFileSystem>(file_system, max_bytes);
   KEELKV_RETURN_IF_ERROR(limited->count_existing_files());
   return limited;
 }

@@ -6,8 +6,7 @@
 namespace keelkv::log {
 namespace {
 
-// The journal's writes queue behind at most this much snapshot data for each writer.
-constexpr std::uint64_t kWriteBytes = 256 * kKiB;
+constexpr std::uint64_t kWriteBytes = kMiB;
 
 }  // namespace
 

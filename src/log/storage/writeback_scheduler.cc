@@ -23,6 +23,7 @@ WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWrite
       executor_(executor),
       worker_(std::move(recovered.worker)),
       callback_(std::move(callback)),
+      checkpointed_sequence_(recovered.sequence),
       deletable_file_count_(state_.get_obsolete_files().size()) {
   update_space(recovered.first_checkpoint);
 }
@@ -53,6 +54,7 @@ SnapshotHandle WritebackScheduler::find_open_snapshot(std::uint64_t index_checks
 
 bool WritebackScheduler::is_checkpoint_due() const {
   if (journal_.get_used_bytes() >= journal_layout_.size_bytes / 2) return true;
+  if (is_checkpoint_requested()) return true;
   if (!is_tick_pending_) return false;
   return state_.get_obsolete_files().size() > deletable_file_count_ ||
          (journal_.get_used_bytes() > 0 && ticks_since_checkpoint_ >= kMaxTicksBetweenCheckpoints);
@@ -108,6 +110,7 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
   if (job.manifest && outcome.is_written) {
     journal_.release(position);
     deletable_file_count_ = checkpointed_file_count_;
+    checkpointed_sequence_ = position.sequence;
     ticks_since_checkpoint_ = 0;
   }
   update_space(outcome);

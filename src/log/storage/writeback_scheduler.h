@@ -25,6 +25,9 @@ class WritebackScheduler {
   // Also retries after a full disk, deletes obsolete files and measures the free space.
   void tick();
 
+  void request_checkpoint() { requested_sequence_ = journal_.get_last_sequence(); }
+  bool is_checkpoint_requested() const { return checkpointed_sequence_ < requested_sequence_; }
+
   // Deletes a file that no manifest has ever listed.
   void discard_file(std::string name) { pending_deletions_.push_back(std::move(name)); }
 
@@ -58,6 +61,8 @@ class WritebackScheduler {
   std::uint64_t ticks_since_checkpoint_ = 0;
   bool is_waiting_for_space_ = false;
   std::uint64_t checkpoint_number_ = 0;
+  std::uint64_t checkpointed_sequence_;
+  std::uint64_t requested_sequence_ = 0;
   std::uint64_t last_job_offset_ = 0;  // The journal's offset when the last job began.
   // This prefix of the state's obsolete files is in neither manifest copy.
   std::size_t deletable_file_count_ = 0;

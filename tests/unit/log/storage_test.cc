@@ -338,9 +338,9 @@ TEST(SnapshotFileTest, SectionsRoundTripAndABitFlipDamagesOnlyOne) {
 }
 
 TEST(QuotaFileSystemTest, CountsExistingFilesAndFreedSpace) {
-  auto disk = std::make_unique<SimulatedFileSystem>();
-  ASSERT_TRUE(disk->open_file("old", {.create = true}).value()->write(0, std::string(60, 'x')));
-  const auto limited = apply_quota(std::move(disk), 100).value();
+  SimulatedFileSystem disk;
+  ASSERT_TRUE(disk.open_file("old", {.create = true}).value()->write(0, std::string(60, 'x')));
+  const auto limited = apply_quota(disk, 100).value();
   const auto file = limited->open_file("new", {.create = true}).value();
   EXPECT_TRUE(file->write(0, std::string(30, 'x')));
   EXPECT_EQ(limited->get_space()->free_bytes, 10U);

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "backup/archive.h"
+#include "rdb/cluster_client.h"
+
+namespace keelkv::backup {
+
+struct RestoreOptions {
+  // Restores the entries that their primaries sealed before this time. Default: the latest.
+  std::optional<UnixMilliseconds> time;
+  // Without a target, the shards are only rebuilt and counted.
+  std::optional<rdb::ClusterOptions> target;
+  bool allows_existing_keys = false;
+  std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
+};
+
+struct RestoreSummary {
+  UnixMilliseconds time = 0;
+  std::uint64_t key_count = 0;
+  std::uint64_t expired_key_count = 0;  // Of those, the keys that have expired since.
+};
+
+// Rebuilds each archived shard in memory, and writes its keys, functions and scripts to the target
+// cluster, which may have any number of shards. Writes nothing if the archive lacks the time.
+Result<RestoreSummary> restore_cluster(Archive& archive, const RestoreOptions& options);
+
+}  // namespace keelkv::backup

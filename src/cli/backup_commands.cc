@@ -1,0 +1,176 @@
+// `keelkv backup` and `keelkv restore`.
+#include <csignal>
+#include <memory>
+
+#include "backup/backup_process.h"
+#include "backup/restore.h"
+#include "backup/timestamps.h"
+#include "cli/connection_options.h"
+#include "cli/subcommands.h"
+#include "config/peer_context.h"
+#include "config/quantity.h"
+#include "io/watcher.h"
+
+namespace keelkv::cli {
+namespace {
+
+// Leaves room for a slow round within the log nodes' trim hold.
+constexpr Duration kMaxInterval = log::kTrimHoldDuration / 2;
+
+void add_archive_options(CLI::App& command, backup::ArchiveLocation& location) {
+  command.add_option("--archive", location.url, "A directory, or s3://BUCKET[/PREFIX]")->required();
+  command.add_option("--s3-endpoint", location.s3_endpoint, "http[s]://HOST[:PORT] of the store")
+      ->envname("AWS_ENDPOINT_URL");
+  command.add_option("--s3-region", location.s3_region, "The bucket's region")
+      ->envname("AWS_REGION")
+      ->capture_default_str();
+  command.add_option("--s3-ca-file", location.s3_ca_file, "The store's certificate authority")
+      ->check(CLI::ExistingFile);
+}
+
+Result<backup::Archive> open_archive(const backup::ArchiveLocation& location) {
+  KEELKV_ASSIGN_OR_RETURN(auto store, backup::open_object_store(location));
+  return backup::Archive(std::move(store));
+}
+
+struct BackupArguments {
+  backup::ArchiveLocation location;
+  std::string configuration_path;
+  std::string interval = "5s";
+  std::string snapshot_interval = "6h";
+  std::string retention = "0s";
+  std::string metrics_address;
+  bool runs_once = false;
+};
+
+Result<backup::ArchiverOptions> load_archiver_options(const BackupArguments& arguments) {
+  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+                          config::load_configuration(arguments.configuration_path));
+  backup::ArchiverOptions options;
+  KEELKV_ASSIGN_OR_RETURN(options.context,
+                          config::make_peer_context(configuration, {.name = "backup"}));
+  for (const config::NodeConfiguration& node : configuration.nodes) {
+    if (node.role != config::NodeRole::kLog) continue;
+    options.log_nodes.insert({node.name, node.site, {node.host, node.peer_port}});
+  }
+  KEELKV_ASSIGN_OR_RETURN(options.snapshot_interval,
+                          config::parse_duration(arguments.snapshot_interval));
+  KEELKV_ASSIGN_OR_RETURN(options.retention, config::parse_duration(arguments.retention));
+  return options;
+}
+
+Status run_backup(const BackupArguments& arguments) {
+  KEELKV_ASSIGN_OR_RETURN(backup::ArchiverOptions options, load_archiver_options(arguments));
+  KEELKV_ASSIGN_OR_RETURN(const Duration interval, config::parse_duration(arguments.interval));
+  if (interval < 10ms || interval > kMaxInterval) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--interval {:?} is not between 10 ms and {:g} s", arguments.interval,
+                      to_seconds(kMaxInterval));
+  }
+  std::optional<io::Endpoint> metrics_endpoint;
+  if (!arguments.metrics_address.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(metrics_endpoint, io::parse_endpoint(arguments.metrics_address));
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  if (!arguments.runs_once) io::block_signals({SIGTERM, SIGINT});
+  backup::Archiver archiver(archive, std::move(options));
+  return arguments.runs_once ? backup::run_backup_once(archiver)
+                             : backup::run_continuous_backup(archiver, interval, metrics_endpoint);
+}
+
+Status print_backup_status(const backup::ArchiveLocation& location) {
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
+  KEELKV_ASSIGN_OR_RETURN(const backup::Catalog catalog, archive.read_catalog());
+  const std::optional<backup::TimeRange> range = backup::find_restorable_range(catalog);
+  if (!range) return make_error(ErrorCode::kNotFound, "a shard still lacks its snapshot");
+  fmt::print("cluster   {}\nearliest  {}\nlatest    {}\n", catalog.cluster_id,
+             backup::format_timestamp(range->earliest), backup::format_timestamp(range->latest));
+  return {};
+}
+
+struct RestoreArguments {
+  backup::ArchiveLocation location;
+  ConnectionOptions connection;
+  std::string time;
+  bool only_checks = false;
+  backup::RestoreOptions options;
+};
+
+Status run_restore(const RestoreArguments& arguments) {
+  backup::RestoreOptions options = arguments.options;
+  if (!arguments.time.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(arguments.time));
+  }
+  if (!arguments.only_checks) {
+    KEELKV_ASSIGN_OR_RETURN(options.target, arguments.connection.load());
+    if (options.target->seed_endpoints.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
+    }
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  KEELKV_ASSIGN_OR_RETURN(const backup::RestoreSummary summary,
+                          backup::restore_cluster(archive, options));
+  const std::string time = backup::format_timestamp(summary.time);
+  if (arguments.only_checks) {
+    fmt::print("The archive has {} keys as of {}.\n", summary.key_count, time);
+  } else {
+    fmt::print("Restored {} keys as of {}; skipped {} that have expired since.\n",
+               summary.key_count - summary.expired_key_count, time, summary.expired_key_count);
+  }
+  return {};
+}
+
+void add_backup_run_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("run", "Archive the log and the snapshots");
+  const auto arguments = std::make_shared<BackupArguments>();
+  command.add_option("--config", arguments->configuration_path, "The cluster's configuration file")
+      ->required();
+  add_archive_options(command, arguments->location);
+  command.add_flag("--once", arguments->runs_once, "Exit once the present is archived");
+  command.add_option("--interval", arguments->interval, "Time between uploads of the log")
+      ->capture_default_str();
+  command
+      .add_option("--snapshot-interval", arguments->snapshot_interval,
+                  "Least time between archived snapshots of a shard")
+      ->capture_default_str();
+  command.add_option("--retention", arguments->retention,
+                     "Delete what only older times need, for example 168h (default: keep all)");
+  command.add_option("--metrics-address", arguments->metrics_address,
+                     "HOST:PORT for /metrics, /health and /ready");
+  set_action(command, [arguments] { return run_backup(*arguments); });
+}
+
+}  // namespace
+
+void add_backup_command(CLI::App& application) {
+  CLI::App& command =
+      *application.add_subcommand("backup", "Archive a cluster to a directory or an S3 bucket");
+  command.require_subcommand(1);
+  add_backup_run_command(command);
+
+  CLI::App& status = *command.add_subcommand("status", "Print the times that can be restored");
+  const auto location = std::make_shared<backup::ArchiveLocation>();
+  add_archive_options(status, *location);
+  set_action(status, [location] { return print_backup_status(*location); });
+}
+
+void add_restore_command(CLI::App& application) {
+  CLI::App& command = *application.add_subcommand(
+      "restore", "Load an archive, as of a point in time, into a running cluster");
+  const auto arguments = std::make_shared<RestoreArguments>();
+  add_archive_options(command, arguments->location);
+  arguments->connection.add_to(command);
+  command.add_option("--time", arguments->time,
+                     "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
+  command.add_flag("--replace", arguments->options.allows_existing_keys,
+                   "Accept a cluster that has keys, and overwrite those with the same names");
+  command.add_flag("--check", arguments->only_checks, "Only rebuild the shards and count the keys");
+  command
+      .add_option("--parallel", arguments->options.concurrent_shard_count,
+                  "Shards to hold in memory at once")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  set_action(command, [arguments] { return run_restore(*arguments); });
+}
+
+}  // namespace keelkv::cli

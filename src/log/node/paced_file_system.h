@@ -1,0 +1,19 @@
+#pragma once
+
+#include <memory>
+
+#include "log/storage/file_system.h"
+
+namespace keelkv::log {
+
+struct PacingOptions {
+  std::uint64_t bytes_per_second = 0;  // For reads, and separately for writes.
+  std::size_t request_bytes = 0;       // A multiple of kBlockBytes.
+  std::size_t max_concurrent_requests = 1;
+};
+
+// Returns a view of `file_system` that splits reads and writes into evenly spaced requests. A
+// journal write then waits behind at most request_bytes x max_concurrent_requests of them.
+std::unique_ptr<FileSystem> apply_pacing(FileSystem& file_system, const PacingOptions& options);
+
+}  // namespace keelkv::log
