@@ -4,8 +4,10 @@ import time
 
 import pytest
 
-from harness import SITES
+from harness import KEELKV_INSTRUMENTED, SITES, wait_until
+from history.linearizability import check_history
 from history.operations import READ_ACTIONS, Action, Outcome
+from history.recorder import Recorder
 
 PRIMARY_PAUSE_S = 10
 # Longer than the lease and the write timeout.
@@ -89,3 +91,33 @@ def test_nothing_is_acknowledged_without_log_majority(
     ]
     assert any(write.outcome != Outcome.OK for write in writes)
     assert [write for write in writes if write.has_changed_state() and write.end_ns < end_ns] == []
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("bug", ["bug_skip_lease_check", "bug_commit_on_one_site", ""])
+def test_checker_catches_deliberate_bug(start_cluster, bug):
+    """Whether a bug shows depends on timing, so this is not part of `make test`."""
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug})
+    recorder = Recorder(cluster.seed_addresses)
+    recorder.start()
+
+    def wait_for_writes(other_than=None):
+        address = cluster.wait_for_primary(other_than=other_than)["address"]
+        counts = recorder.acknowledged_write_counts
+        expected_count = counts[address] + 1000
+        wait_until(lambda: counts[address] > expected_count, f"{address} acknowledges writes")
+
+    try:
+        for _ in range(3):
+            wait_for_writes()
+            node = cluster.wait_for_primary()["node"]
+            cluster.isolate_site(cluster.get_site(node))
+            time.sleep(0.1)
+            cluster.pause_nodes(node)
+            wait_for_writes(other_than=node)
+            cluster.resume_nodes(node)
+            time.sleep(0.5)
+            cluster.heal_network()
+    finally:
+        recorder.abort()
+    assert bool(check_history(recorder.operations)) == bool(bug)

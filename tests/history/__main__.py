@@ -21,7 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--address", nargs="+", required=True, metavar="HOST:PORT")
     record.add_argument("--duration", type=int, default=30, metavar="SECONDS")
     record.add_argument("--clients", type=int, default=12)
-    record.add_argument("--keys", type=int, default=18, help="keys in use at one time")
+    record.add_argument("--keys", type=int, default=27, help="keys in use at one time")
     record.add_argument("--types", nargs="+", choices=REGISTER_TYPES, default=list(REGISTER_TYPES))
     record.add_argument("--password", help="password of the default user")
     record.add_argument("--output", type=Path, help="file for the history, as JSON lines")

@@ -12,6 +12,8 @@ from history.registers import Command
 CONNECT_TIMEOUT_S = 0.5
 CONNECTION_LOST = "CONNECTION_LOST"
 
+Callback = Callable[[list[Any]], None]
+
 connection_ids = itertools.count(1)
 
 
@@ -22,21 +24,22 @@ class PipelinedConnection(asyncio.Protocol):
         self._transport: Any = None
         self._received = b""
         self._parser = ReplyParser(self._take_received)
-        # One entry per command sent; None discards the reply.
-        self._callbacks: deque[Callable[[Any], None] | None] = deque()
+        # For each pending request, its command count and its callback.
+        self._requests: deque[tuple[int, Callback]] = deque()
+        self._replies: list[Any] = []
 
     def is_open(self) -> bool:
         return not self._transport.is_closing()
 
     def get_pending_count(self) -> int:
-        return len(self._callbacks)
+        return len(self._requests)
 
-    def send_commands(self, commands: list[Command], callback: Callable[[Any], None]) -> None:
-        """Calls `callback` with the last command's reply, or with a CONNECTION_LOST error."""
+    def send_commands(self, commands: list[Command], callback: Callback) -> None:
+        """Calls `callback` with the commands' replies, or with one CONNECTION_LOST error."""
         if not self.is_open():
-            callback(ReplyError(CONNECTION_LOST))
+            callback([ReplyError(CONNECTION_LOST)])
             return
-        self._callbacks.extend([None] * (len(commands) - 1) + [callback])
+        self._requests.append((len(commands), callback))
         self._transport.write(b"".join(encode_command(*command) for command in commands))
 
     async def execute(self, *arguments: object, timeout_s: float) -> Any:
@@ -44,7 +47,7 @@ class PipelinedConnection(asyncio.Protocol):
         reply = asyncio.get_running_loop().create_future()
         self.send_commands([arguments], reply.set_result)
         await asyncio.wait([reply], timeout=timeout_s)
-        return reply.result() if reply.done() else None
+        return reply.result()[0] if reply.done() else None
 
     def close(self) -> None:
         self._transport.abort()
@@ -54,18 +57,18 @@ class PipelinedConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._received += data
-        while self._callbacks:
+        while self._requests:
             try:
-                reply = self._parser.parse_reply()
+                self._replies.append(self._parser.parse_reply())
             except BlockingIOError:
                 return
-            if callback := self._callbacks.popleft():
-                callback(reply)
+            if len(self._replies) == self._requests[0][0]:
+                replies, self._replies = self._replies, []
+                self._requests.popleft()[1](replies)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        while self._callbacks:
-            if callback := self._callbacks.popleft():
-                callback(ReplyError(CONNECTION_LOST))
+        while self._requests:
+            self._requests.popleft()[1]([ReplyError(CONNECTION_LOST)])
 
     def _take_received(self) -> bytes:
         if not self._received:
@@ -94,7 +97,7 @@ class ConnectionPool:
         except OSError:
             return None
         for command in self._setup_commands:
-            connection.send_commands([command], lambda _reply: None)
+            connection.send_commands([command], lambda _replies: None)
         self._connections[address] = connection
         return connection
 

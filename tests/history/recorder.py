@@ -1,12 +1,13 @@
 """Runs concurrent clients against a Redis Cluster and records every request and reply.
 
-Three kinds of client share a few contended keys:
+Four kinds of client share a few contended keys:
 
 - Routed clients follow CLUSTER SLOTS and MOVED, and send short pipelines to the primary.
 - One probe per shard copy sends requests to it at a fixed rate, whatever its role and whether or
   not it answers. A paused or isolated primary therefore has requests in its sockets that were sent
   after its successor's writes.
 - One reader per shard copy keeps a READONLY connection through every change of role.
+- A resender repeats requests with idempotency tokens: all of unknown outcome, and some answered.
 """
 
 import asyncio
@@ -15,14 +16,15 @@ import random
 import secrets
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 from harness.cluster_client import NOT_EXECUTED_CODES, compute_slot
 from harness.resp import ReplyError
-from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection
+from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection, connection_ids
 from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
 from history.registers import REGISTER_TYPES, Command, Request
 
@@ -34,6 +36,7 @@ REQUEST_TIMEOUT_S = 0.3
 RETRY_INTERVAL_S = 0.01
 TOPOLOGY_INTERVAL_S = 0.05
 PROBE_INTERVAL_S = 0.01
+RESEND_INTERVAL_S = 0.2
 REPLICA_READ_INTERVAL_S = 0.002
 MAX_PENDING_COMMANDS = 4000
 FINAL_READ_TIMEOUT_S = 120
@@ -55,20 +58,32 @@ class SlotRange:
     addresses: list[str]
 
 
+@dataclass
+class Resend:
+    register: Register
+    request: Request
+    operation: Operation
+
+
 def find_addresses(topology: list[SlotRange], slot: int) -> list[str]:
     return next((row.addresses for row in topology if slot in row.slots), [])
 
 
-def classify_reply(request: Request, reply: Any) -> tuple[Outcome, Any]:
-    if isinstance(reply, ReplyError):
-        if reply.code in REFUSAL_CODES:
-            return Outcome.REFUSED, reply.message
-        is_unknown = reply.code in UNKNOWN_OUTCOME_CODES
-        return Outcome.UNKNOWN if is_unknown else Outcome.INVALID, reply.message
+def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any]:
+    last_reply = replies[-1]
+    if isinstance(last_reply, ReplyError):
+        if last_reply.code in REFUSAL_CODES:
+            return Outcome.REFUSED, last_reply.message
+        is_unknown = last_reply.code in UNKNOWN_OUTCOME_CODES
+        return Outcome.UNKNOWN if is_unknown else Outcome.INVALID, last_reply.message
+    if last_reply is None and request.commands[-1] == ("EXEC",):
+        return Outcome.REFUSED, "a watched key changed"
+    if any(isinstance(reply, ReplyError) for reply in replies):
+        return Outcome.UNKNOWN, f"EXEC succeeded after an error: {replies!r}"
     try:
-        return Outcome.OK, request.decode(reply)
+        return Outcome.OK, request.decode(replies[request.result_index])
     except (ValueError, TypeError, IndexError) as error:
-        return Outcome.INVALID, f"{reply!r}: {error}"
+        return Outcome.INVALID, f"{replies!r}: {error}"
 
 
 class Recorder:
@@ -78,7 +93,7 @@ class Recorder:
         self,
         seed_addresses: Sequence[str],
         client_count: int = 12,
-        active_key_count: int = 18,
+        active_key_count: int = 27,
         type_names: Sequence[str] = tuple(REGISTER_TYPES),
         setup_commands: Sequence[Command] = (),
     ) -> None:
@@ -98,6 +113,7 @@ class Recorder:
         self._topology: list[SlotRange] = []
         self._pools: list[ConnectionPool] = []
         self._tasks: list[asyncio.Task[None]] = []
+        self._resends: deque[Resend] = deque()
         self._is_generating_load = True
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
@@ -139,6 +155,7 @@ class Recorder:
             self._start_copy_clients(address)
         for _ in range(self._client_count):
             self._start_task(self._run_routed_client())
+        self._start_task(self._run_resender())
 
     def _start_copy_clients(self, address: str) -> None:
         self._start_task(self._poll_topology(address))
@@ -200,11 +217,13 @@ class Recorder:
             self.operations.append(replace(operation, action=Action.EXPIRE))
         answered = self._loop.create_future()
 
-        def record_reply(reply: Any) -> None:
+        def record_reply(replies: list[Any]) -> None:
             operation.end_ns = time.monotonic_ns()
-            operation.outcome, operation.result = classify_reply(request, reply)
+            operation.outcome, operation.result = classify_replies(request, replies)
             register.answered_count += operation.outcome == Outcome.OK
             self.acknowledged_write_counts[operation.address] += operation.is_acknowledged_write()
+            if request.has_token:
+                self._schedule_resend(Resend(register, request, operation))
             answered.set_result(operation)
 
         connection.send_commands(request.commands, record_reply)
@@ -283,6 +302,37 @@ class Recorder:
                 register = self._choose_register_of_copy(address)
                 await asyncio.wait([self._send_request(connection, register, Action.REPLICA_READ)])
             await asyncio.sleep(REPLICA_READ_INTERVAL_S if connection else RETRY_INTERVAL_S)
+
+    def _schedule_resend(self, resend: Resend) -> None:
+        outcome = resend.operation.outcome
+        if outcome == Outcome.UNKNOWN or (outcome == Outcome.OK and random.random() < 0.1):
+            self._resends.append(resend)
+
+    async def _run_resender(self) -> None:
+        pool = self._create_pool()
+        while self._is_generating_load:
+            await asyncio.sleep(RESEND_INTERVAL_S)
+            for resend in [self._resends.popleft() for _ in range(len(self._resends))]:
+                primary = find_addresses(self._topology, resend.register.slot)[:1]
+                if connection := await pool.get_connection((primary or self._addresses)[0]):
+                    connection.send_commands(
+                        resend.request.commands, partial(self._record_resend, resend)
+                    )
+                else:
+                    self._resends.append(resend)
+
+    def _record_resend(self, resend: Resend, replies: list[Any]) -> None:
+        """All sends of a token are one operation, which ends with the first reply."""
+        operation = resend.operation
+        outcome, result = classify_replies(resend.request, replies)
+        if outcome in (Outcome.REFUSED, Outcome.UNKNOWN):
+            self._resends.append(resend)
+        elif operation.outcome == Outcome.UNKNOWN:
+            operation.outcome, operation.result = outcome, result
+            operation.end_ns, operation.connection_id = time.monotonic_ns(), next(connection_ids)
+        elif result != operation.result:
+            operation.outcome = Outcome.INVALID
+            operation.result = f"{operation.result}, but {result} when resent"
 
     async def _read_all_registers(self) -> None:
         self._is_generating_load = False

@@ -1,5 +1,6 @@
 """Implements the register of `operations.py` on each data type and atomicity mechanism."""
 
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -40,16 +41,29 @@ def decode_nothing(_reply: Any) -> None:
 
 @dataclass(frozen=True)
 class Request:
-    """`decode` turns the reply to the last of `commands` into the operation's result."""
+    """`decode` turns the reply to `commands[result_index]` into the operation's result."""
 
     action: Action
     commands: list[Command]
     decode: Callable[[Any], int | None] = decode_integer
+    result_index: int = -1
     expires: bool = False
+    # Sending the request again must return the first reply and change nothing.
+    has_token: bool = False
 
 
 def make_transaction(*commands: Command) -> list[Command]:
     return [("MULTI",), *commands, ("EXEC",)]
+
+
+def make_watched_swap(key: str, read: Command, write: Command) -> Request:
+    commands = [("WATCH", key), read, *make_transaction(write)]
+    return Request(Action.SWAP, commands, result_index=1)
+
+
+def make_element_name(key: str) -> str:
+    """Half of the keys get a name that is too long for a packed encoding."""
+    return "element" * (1 if zlib.crc32(key.encode()) % 2 else 50)
 
 
 def make_string_requests(key: str, value: int) -> list[Request]:
@@ -62,6 +76,7 @@ def make_string_requests(key: str, value: int) -> list[Request]:
         Request(Action.SWAP, [("SET", key, text, "GET", "PX", EXPIRY_MS)], expires=True),
         Request(Action.PUT_IF_ABSENT, [("SET", key, text, "NX", "GET")]),
         Request(Action.TAKE, [("GETDEL", key)]),
+        make_watched_swap(key, ("GET", key), ("SET", key, text)),
     ]
 
 
@@ -72,27 +87,41 @@ def make_counter_requests(key: str, _value: int) -> list[Request]:
     ]
 
 
+def make_token_counter_requests(key: str, value: int) -> list[Request]:
+    increment = ("IDEMPOTENT", f"{{{key}}}:{value}", "INCR", key)
+    return [
+        Request(Action.READ, [("GET", key)]),
+        Request(Action.INCREMENT, [increment], decode_incremented, has_token=True),
+    ]
+
+
 def make_hash_requests(key: str, value: int) -> list[Request]:
-    read = ("HGET", key, "item")
-    write = ("HSET", key, "item", value)
+    field = make_element_name(key)
+    expiring_write = ("HSETEX", key, "PX", EXPIRY_MS, "FIELDS", 1, field, value)
+    read = ("HGET", key, field)
+    write = ("HSET", key, field, value)
     return [
         Request(Action.READ, [read]),
         Request(Action.READ, [("HGETALL", key)], decode_last),
         Request(Action.WRITE, [write], decode_nothing),
         Request(Action.SWAP, make_transaction(read, write), decode_first),
-        Request(Action.TAKE, make_transaction(read, ("HDEL", key, "item")), decode_first),
+        Request(Action.TAKE, make_transaction(read, ("HDEL", key, field)), decode_first),
+        Request(Action.SWAP, make_transaction(read, expiring_write), decode_first, expires=True),
+        make_watched_swap(key, read, write),
     ]
 
 
 def make_sorted_set_requests(key: str, value: int) -> list[Request]:
-    read = ("ZSCORE", key, "player")
-    write = ("ZADD", key, value, "player")
+    member = make_element_name(key)
+    read = ("ZSCORE", key, member)
+    write = ("ZADD", key, value, member)
     return [
         Request(Action.READ, [read]),
         Request(Action.READ, [("ZREVRANGE", key, 0, 9, "WITHSCORES")], decode_last),
         Request(Action.WRITE, [write], decode_nothing),
         Request(Action.SWAP, make_transaction(read, write), decode_first),
         Request(Action.TAKE, [("ZPOPMAX", key)], decode_last),
+        make_watched_swap(key, read, write),
     ]
 
 
@@ -108,12 +137,28 @@ def make_list_requests(key: str, value: int) -> list[Request]:
         Request(Action.READ, [("LINDEX", key, 0)]),
         Request(Action.PUT_IF_ABSENT, [("EVAL", PUSH_IF_EMPTY_SCRIPT, 1, key, value)]),
         Request(Action.TAKE, [("LPOP", key)]),
+        Request(Action.TAKE, [("BLPOP", key, BLOCKING_TIMEOUT_S)], decode_last),
     ]
 
 
-def make_blocking_list_requests(key: str, value: int) -> list[Request]:
-    blocking_take = Request(Action.TAKE, [("BLPOP", key, BLOCKING_TIMEOUT_S)], decode_last)
-    return [*make_list_requests(key, value), blocking_take]
+def make_set_requests(key: str, value: int) -> list[Request]:
+    swap = make_transaction(("SPOP", key), ("SADD", key, value))
+    return [
+        Request(Action.READ, [("SMEMBERS", key)], decode_last),
+        Request(Action.SWAP, swap, decode_first),
+        Request(Action.TAKE, [("SPOP", key)]),
+    ]
+
+
+def decode_stream_entry(entries: list[Any]) -> int | None:
+    return decode_last(entries[0][1]) if entries else None
+
+
+def make_stream_requests(key: str, value: int) -> list[Request]:
+    return [
+        Request(Action.READ, [("XREVRANGE", key, "+", "-", "COUNT", 1)], decode_stream_entry),
+        Request(Action.WRITE, [("XADD", key, "MAXLEN", 3, "*", "value", value)], decode_nothing),
+    ]
 
 
 SWAP_PAIR_SCRIPT = """
@@ -144,8 +189,11 @@ def make_pair_requests(key: str, value: int) -> list[Request]:
 REGISTER_TYPES: dict[str, Callable[[str, int], list[Request]]] = {
     "string": make_string_requests,
     "counter": make_counter_requests,
+    "token_counter": make_token_counter_requests,
     "hash": make_hash_requests,
     "sorted_set": make_sorted_set_requests,
-    "list": make_blocking_list_requests,
+    "list": make_list_requests,
+    "set": make_set_requests,
+    "stream": make_stream_requests,
     "pair": make_pair_requests,
 }
