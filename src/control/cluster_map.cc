@@ -44,6 +44,21 @@ void ClusterMap::apply_change(const MapChange& change) {
              change);
 }
 
+std::vector<MapChange> ClusterMap::list_records() const {
+  std::vector<MapChange> records = {cluster};
+  const auto add_records = [&records](const auto& table) {
+    for (const auto& [key, record] : table) records.emplace_back(record);
+  };
+  add_records(nodes);
+  add_records(shards);
+  add_records(logs);
+  add_records(slot_moves);
+  for (const SharedTableId id : {SharedTableId::kUsers, SharedTableId::kSettings}) {
+    for (const auto& [key, value] : get_table(id)) records.emplace_back(SharedEntry{id, key, value});
+  }
+  return records;
+}
+
 std::string encode_map_record(const std::vector<MapChange>& changes) {
   return encode(kMapFormatVersion) + encode(changes);
 }

@@ -134,6 +134,8 @@ struct ClusterMap {
   const NodeRecord* find_node(std::string_view name) const;
   const SharedTable& get_table(SharedTableId id) const;
   void apply_change(const MapChange& change);
+  // Returns the changes that build this map from an empty one.
+  std::vector<MapChange> list_records() const;
 
   bool operator==(const ClusterMap&) const = default;
 };

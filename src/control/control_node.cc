@@ -15,6 +15,7 @@ using config::NodeRole;
 constexpr Duration kTickInterval = 250ms;
 // When many shards fail over at once, the Topology is rebuilt this often and not once for each.
 constexpr Duration kMinUpdateInterval = 3ms;
+constexpr std::uint64_t kMaxSystemLogBytes = 4 * kMiB;
 constexpr Duration kRefreshTimeout = 250ms;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kRequestRetryDelay = 50ms;
@@ -61,6 +62,8 @@ log::SessionOptions make_session_options(const config::Configuration& configurat
 void operate_on_session(log::LogSession& session, const CopyOperation& operation) {
   if (const auto* replace = std::get_if<ReplaceLogMember>(&operation)) {
     session.replace_member(replace->node);
+  } else if (const auto* discard = std::get_if<DiscardLogMember>(&operation)) {
+    session.discard_former_member(discard->node);
   } else if (std::holds_alternative<ForceRecover>(operation)) {
     session.force_recover();
   }
@@ -124,8 +127,11 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
                 .handle_broadcast = std::bind_front(&DataNodeHost::deliver_broadcast, &host)}),
       peers_(loop, context, view_, [this] { schedule_update(); }),
       log_client_(loop, context, make_client_options(configuration_.log, self_), lease_table),
-      system_log_(log_client_.get_client(), make_session_options(configuration_, self_),
-                  [this] { handle_system_log_change(); }) {
+      snapshots_(loop, context),
+      system_log_(log_client_.get_client(), snapshots_,
+                  {make_session_options(configuration_, self_),
+                   std::min(configuration_.snapshots.min_log_bytes, kMaxSystemLogBytes),
+                   [this] { handle_system_log_change(); }}) {
   NodeView& self = view_.nodes[self_.name];
   self.set_reachable(true, MonotonicClock::now());
   self.version = KEELKV_VERSION;
@@ -230,6 +236,7 @@ void ControlNode::run_update() {
 }
 
 void ControlNode::run_tick() {
+  system_log_.tick(MonotonicClock::now());
   report_system_log();
   local_status_.mark_stalled_copies(MonotonicClock::now());
   service_.publish_status();

@@ -77,6 +77,7 @@ class ControlNode {
   ControlService service_;
   PeerConnections peers_;
   log::NetworkLogClient log_client_;
+  MapSnapshots snapshots_;
   SystemLog system_log_;
   std::optional<Controller> controller_;
 };

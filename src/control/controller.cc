@@ -93,7 +93,7 @@ void Controller::run_step() {
   for (const MapChange& change : changes) log_planned_change(map, change);
   reach_injection_point("controller_before_planned_change");
   last_change_time_ = input.now;
-  dependencies_.system_log.propose(std::move(changes), [](const Result<Lsn>&) {});
+  dependencies_.system_log.propose(changes, [](const Result<Lsn>&) {});
 }
 
 bool Controller::propose_next_request() {

@@ -31,10 +31,7 @@ class Diagnosis {
   std::vector<Problem> run() {
     for (const NodeRecord& node : state_.nodes) check_node(node);
     if (state_.map.is_initialized()) {
-      if (state_.map.find_node(state_.reporting_node) == nullptr) {
-        add_problem(fmt::format("node {} is not in the cluster map", state_.reporting_node),
-                    "run `keelkv cluster add-node`, or stop it if it was removed");
-      }
+      check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);
     } else {
@@ -53,6 +50,20 @@ class Diagnosis {
 
   void add_shard_problem(ShardId id, std::string message, std::string advice) {
     shard_problems_[{std::move(message), std::move(advice)}].push_back(id);
+  }
+
+  void check_reporting_node() {
+    const std::string& name = state_.reporting_node;
+    const NodeRecord* recorded = state_.map.find_node(name);
+    if (recorded == nullptr) {
+      return add_problem(fmt::format("node {} is not in the cluster map", name),
+                         "run `keelkv cluster add-node`, or stop it if it was removed");
+    }
+    const auto configured = config::find_node(state_.configuration, name, NodeRole::kData);
+    if (configured && !recorded->is_leaving && make_node_record(*configured) != *recorded) {
+      add_problem(fmt::format("the addresses of node {} differ from those in the cluster map", name),
+                  "run `keelkv cluster add-node` with its configuration file to update the map");
+    }
   }
 
   void explain_missing_map() {

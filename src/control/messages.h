@@ -54,6 +54,11 @@ struct ReplaceLogMember {
   log::NodeAddress node;
 };
 
+// Deletes the log from a node that was unreachable when its member moved away.
+struct DiscardLogMember {
+  log::NodeAddress node;
+};
+
 struct StartSlotMove {
   SlotMove move;
 };
@@ -69,7 +74,7 @@ struct TakeSnapshot {};
 struct ForceRecover {};
 
 using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, DeliverMoveMessage,
-                                   TakeSnapshot, ForceRecover>;
+                                   TakeSnapshot, ForceRecover, DiscardLogMember>;
 
 struct CopyCommand {
   std::string node;

@@ -23,6 +23,7 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
                {"capacity_bytes", view.capacity_bytes}};
   if (node.role == config::NodeRole::kLog) {
     json["used_bytes"] = view.disk_used_bytes;
+    json["stored_log_count"] = view.stored_logs.size();
     json["shard_count"] = std::ranges::count_if(state.map.logs, [&node](const auto& entry) {
       return entry.first != kSystemShardId && std::ranges::count(entry.second.nodes, node.name) > 0;
     });

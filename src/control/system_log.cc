@@ -4,15 +4,40 @@
 
 namespace keelkv::control {
 
-SystemLog::SystemLog(log::LogClient& client, log::SessionOptions options,
-                     std::function<void()> handle_change)
-    : handle_change_(std::move(handle_change)),
-      session_(client.open_session(std::move(options), *this)) {}
+namespace {
 
-void SystemLog::propose(std::vector<MapChange> changes, CommitCallback callback) {
+// A copy that has caught up with a member, but not with a leader, may hold an outdated map. It acts
+// on that only after this long, so that data nodes can start while the system log has no majority.
+constexpr Duration kLeaderTimeout = 2s;
+
+}  // namespace
+
+SystemLog::SystemLog(log::LogClient& client, MapSnapshots& snapshots, Options options)
+    : snapshots_(snapshots),
+      options_(std::move(options)),
+      session_(client.open_session(options_.session, *this)) {}
+
+void SystemLog::tick(MonotonicTime now) {
+  const log::SessionStatus& status = session_->get_status();
+  if (!is_loaded_ && status.is_caught_up && !needs_snapshot_) {
+    if (!caught_up_time_) caught_up_time_ = now;
+    is_loaded_ = now - *caught_up_time_ >= kLeaderTimeout;
+    if (is_loaded_) options_.handle_change();
+  }
+  if (snapshots_.is_busy()) return;
+  if (needs_snapshot_) {
+    snapshots_.download(status, std::bind_front(&SystemLog::install_snapshot, this));
+  } else if (session_->is_leader() && bytes_since_snapshot_ >= options_.snapshot_after_bytes) {
+    bytes_since_snapshot_ = 0;
+    snapshots_.upload(status, {session_->get_commit_position(), map_});
+  }
+}
+
+void SystemLog::propose(const std::vector<MapChange>& changes, CommitCallback callback) {
   KEELKV_CHECK(can_propose());
-  const Lsn lsn = session_->append(encode_map_record(changes));
-  proposal_ = Proposal{lsn, std::move(changes), std::move(callback)};
+  std::string record = encode_map_record(changes);
+  const Lsn lsn = session_->append(record);
+  proposal_ = Proposal{lsn, std::move(record), std::move(callback)};
 }
 
 void SystemLog::set_eligible(bool is_eligible) {
@@ -30,31 +55,26 @@ CopyStatus SystemLog::make_status() const {
           .epoch = session_->get_epoch(),
           .applied_lsn = session_->get_commit_lsn(),
           .commit_lsn = session_->get_commit_lsn(),
+          .snapshot_lsn = status.snapshot.lsn,
           .log_bytes = status.log_bytes,
           .log_members = status.members};
 }
 
 void SystemLog::apply_entry(const log::EntryView& entry, bool /*is_own*/) {
-  entry.for_each_record([this](Lsn lsn, std::string_view record) {
-    if (record.empty()) return;
-    const Result<std::vector<MapChange>> changes = decode_map_record(record);
-    KEELKV_CHECK(changes, "cannot apply record {} of the system log: {}", lsn,
-                 changes.error().message);
-    apply_changes(lsn, *changes);
-  });
+  entry.for_each_record(std::bind_front(&SystemLog::apply_record, this));
   handle_status_changed();
 }
 
 void SystemLog::handle_leadership_started() {
   is_loaded_ = true;
-  handle_change_();
+  options_.handle_change();
 }
 
 void SystemLog::handle_commit(Lsn commit_lsn) {
   if (!proposal_ || proposal_->lsn > commit_lsn) return;
   const Proposal proposal = *std::exchange(proposal_, std::nullopt);
-  apply_changes(proposal.lsn, proposal.changes);
-  handle_change_();
+  apply_record(proposal.lsn, proposal.record);
+  options_.handle_change();
   proposal.callback(proposal.lsn);
 }
 
@@ -65,26 +85,43 @@ void SystemLog::handle_leadership_ended() {
         make_error(ErrorCode::kTimeout,
                    "the controller changed; the request may or may not have been applied"));
   }
-  handle_change_();
+  options_.handle_change();
 }
 
-// The system log is never trimmed, so only a forced recovery leads here.
-void SystemLog::handle_snapshot_required(bool /*has_diverged*/) {
-  map_ = {};
-  map_lsn_ = 0;
-  is_loaded_ = false;
-  session_->restart_from({});
-  handle_change_();
+void SystemLog::handle_snapshot_required(bool has_diverged) {
+  if (has_diverged) {
+    is_loaded_ = false;
+    caught_up_time_.reset();
+  }
+  needs_snapshot_ = true;
+  if (session_->get_status().snapshot.lsn == 0) return install_snapshot({});
+  tick(MonotonicClock::now());
 }
 
 void SystemLog::handle_status_changed() {
-  is_loaded_ = is_loaded_ || session_->get_status().is_caught_up;
-  handle_change_();
+  const log::SessionStatus& status = session_->get_status();
+  is_loaded_ |= !needs_snapshot_ && status.is_caught_up && status.has_live_leader &&
+                session_->get_commit_position().epoch >= status.leader_epoch;
+  options_.handle_change();
 }
 
-void SystemLog::apply_changes(Lsn lsn, const std::vector<MapChange>& changes) {
-  for (const MapChange& change : changes) map_.apply_change(change);
+void SystemLog::apply_record(Lsn lsn, std::string_view record) {
+  if (record.empty()) return;
+  const Result<std::vector<MapChange>> changes = decode_map_record(record);
+  KEELKV_CHECK(changes, "cannot apply record {} of the system log: {}", lsn, changes.error().message);
+  for (const MapChange& change : *changes) map_.apply_change(change);
   map_lsn_ = lsn;
+  bytes_since_snapshot_ += record.size();
+}
+
+void SystemLog::install_snapshot(MapSnapshot snapshot) {
+  if (!std::exchange(needs_snapshot_, false)) return;
+  if (snapshot.position.lsn < map_lsn_) is_loaded_ = false;
+  map_ = std::move(snapshot.map);
+  map_lsn_ = snapshot.position.lsn;
+  bytes_since_snapshot_ = 0;
+  session_->restart_from(snapshot.position);
+  options_.handle_change();
 }
 
 }  // namespace keelkv::control

@@ -6,6 +6,7 @@
 
 #include "control/cluster_map.h"
 #include "control/copy_status.h"
+#include "control/map_snapshots.h"
 #include "log/client/log_client.h"
 
 namespace keelkv::control {
@@ -15,9 +16,18 @@ using CommitCallback = std::function<void(Result<Lsn> lsn)>;
 // The map holds only committed changes, on the leader too, so nothing is ever undone.
 class SystemLog final : private log::SessionListener {
  public:
-  // `handle_change` follows every change of the map, the role or the session's status.
-  SystemLog(log::LogClient& client, log::SessionOptions options,
-            std::function<void()> handle_change);
+  struct Options {
+    log::SessionOptions session;
+    std::uint64_t snapshot_after_bytes = 0;  // Of records since the last snapshot.
+    // Follows every change of the map, the role or the session's status.
+    std::function<void()> handle_change;
+  };
+
+  // `client` and `snapshots` must outlive this object.
+  SystemLog(log::LogClient& client, MapSnapshots& snapshots, Options options);
+
+  // Starts a snapshot transfer that is due. Call it periodically.
+  void tick(MonotonicTime now);
 
   const ClusterMap& get_map() const { return map_; }
   Lsn get_map_lsn() const { return map_lsn_; }
@@ -30,7 +40,7 @@ class SystemLog final : private log::SessionListener {
 
   // Commits `changes` atomically. Fails with kTimeout if leadership ends first; the changes may
   // then still commit. Precondition: can_propose().
-  void propose(std::vector<MapChange> changes, CommitCallback callback);
+  void propose(const std::vector<MapChange>& changes, CommitCallback callback);
 
   // An ineligible copy gives up its leadership and never stands.
   void set_eligible(bool is_eligible);
@@ -41,7 +51,7 @@ class SystemLog final : private log::SessionListener {
  private:
   struct Proposal {
     Lsn lsn = 0;
-    std::vector<MapChange> changes;
+    std::string record;
     CommitCallback callback;
   };
 
@@ -53,12 +63,17 @@ class SystemLog final : private log::SessionListener {
   void handle_snapshot_required(bool has_diverged) override;
   void handle_status_changed() override;
 
-  void apply_changes(Lsn lsn, const std::vector<MapChange>& changes);
+  void apply_record(Lsn lsn, std::string_view record);
+  void install_snapshot(MapSnapshot snapshot);
 
-  std::function<void()> handle_change_;
+  MapSnapshots& snapshots_;
+  const Options options_;
   ClusterMap map_;
   Lsn map_lsn_ = 0;
   bool is_loaded_ = false;
+  std::optional<MonotonicTime> caught_up_time_;
+  bool needs_snapshot_ = false;
+  std::uint64_t bytes_since_snapshot_ = 0;
   bool is_resigning_ = false;
   std::optional<Proposal> proposal_;
   std::unique_ptr<log::LogSession> session_;

@@ -44,6 +44,12 @@ def test_dead_nodes_are_replaced_and_refilled_when_they_return(start_cluster, st
     cluster.start_nodes(controller, "log-b1")
     cluster.run_cluster("rebalance")
     assert set(count_shards_by_node(cluster).values()) == {2}
+
+    def count_stored_logs():
+        return sum(node.get("stored_log_count", 0) for node in get_cluster_status(cluster)["nodes"])
+
+    # Three members for each of four shards and the system shard.
+    wait_until(lambda: count_stored_logs() == 15, "log-b1 deletes the logs that moved away")
     load.finish()
 
 
@@ -123,3 +129,22 @@ def test_only_force_recover_restarts_a_log_that_lost_two_members(start_cluster):
         cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
         assert client.execute("GET", "key") == "value"
     wait_until(lambda: is_fully_replicated(cluster), "every member votes again")
+
+
+def test_cluster_map_is_restored_from_its_snapshot(start_cluster):
+    cluster = start_cluster(settings={"snapshots.min_log_size": "1KiB"})
+    with cluster.connect_to_primary() as connection:
+        for index in range(20):
+            connection.execute("ACL", "SETUSER", f"user{index}", "on", ">password")
+        users = connection.execute("ACL", "LIST")
+
+    def is_trimmed():
+        members = get_cluster_status(cluster)["cluster"]["log_members"]
+        return members and all(member["snapshot_lsn"] > 0 for member in members)
+
+    wait_until(is_trimmed, "every member stores a snapshot of the system shard")
+    cluster.wipe_nodes("data-a1", "data-b1", "data-c1", "log-a1")
+    cluster.start_nodes("a", "b", "c")
+    with cluster.connect_to_primary() as connection:
+        assert connection.execute("ACL", "LIST") == users
+    wait_until(is_trimmed, "the wiped member has installed the snapshot")

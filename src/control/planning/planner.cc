@@ -1,5 +1,7 @@
 #include "control/planning/planner.h"
 
+#include <algorithm>
+
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
@@ -65,6 +67,16 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
   for (const auto& [id, log] : map.logs) {
     if (const NodeRecord* node = map.find_node(log.incoming_node)) {
       send_to_primary(id, ReplaceLogMember{make_node_address(*node)});
+    }
+  }
+  for (const auto& [name, node] : map.nodes) {
+    if (!input.view.is_available(name)) continue;
+    for (const ShardId id : input.view.get_node(name).stored_logs) {
+      const auto log = map.logs.find(id);
+      if (log != map.logs.end() && log->second.incoming_node.empty() &&
+          std::ranges::count(log->second.nodes, name) == 0) {
+        send_to_primary(id, DiscardLogMember{make_node_address(node)});
+      }
     }
   }
   for (const auto& [id, move] : map.slot_moves) send_to_primary(move.source, StartSlotMove{move});

@@ -123,6 +123,17 @@ TEST(LocalStatus, ChangesReproduceTheNodeOnAPeer) {
   EXPECT_TRUE(peer_view.copies.at(1).is_stalled);
 }
 
+TEST(ClusterMap, ItsRecordsRebuildIt) {
+  ModelCluster cluster(2, 1);
+  ASSERT_TRUE(cluster.submit_request(SharedEntryWrite{SharedTableId::kUsers, "a", {}, "b"}));
+  ASSERT_TRUE(cluster.submit_request(SharedEntryWrite{SharedTableId::kSettings, "c", {}, "d"}));
+  cluster.map.apply_change(SlotMove{1, 0, 1, {{5, 9}}});
+  const auto records = decode_map_record(encode_map_record(cluster.map.list_records()));
+  ClusterMap rebuilt;
+  for (const MapChange& record : records.value()) rebuilt.apply_change(record);
+  EXPECT_EQ(rebuilt, cluster.map);
+}
+
 TEST(ClusterMap, RefusesAnUnknownFormatVersion) {
   std::string record = encode_map_record({EraseNode{"name"}});
   EXPECT_EQ(record, std::string("\x01\x01\x06\x04name"));

@@ -1,0 +1,45 @@
+// Stores snapshots of the ClusterMap on the system log's members, and fetches them.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "control/cluster_map.h"
+#include "io/peer_channel.h"
+#include "io/thread_pool.h"
+#include "log/client/log_session.h"
+
+namespace keelkv::control {
+
+struct MapSnapshot {
+  log::Position position;
+  ClusterMap map;
+};
+
+// Blocks until it has a snapshot with an LSN of at least `min_lsn`, or fails.
+Result<MapSnapshot> download_map_snapshot(const io::PeerContext& context,
+                                          const std::vector<io::PeerAddress>& members, Lsn min_lsn);
+
+// Runs one transfer at a time on a background thread. Failures are logged, and the caller retries.
+class MapSnapshots {
+ public:
+  MapSnapshots(io::EventLoop& loop, io::PeerContext context)
+      : loop_(loop), context_(std::move(context)) {}
+
+  bool is_busy() const { return is_busy_; }
+
+  // Precondition of both: !is_busy(). `callback` runs on the loop, and only after a success.
+  void upload(const log::SessionStatus& status, MapSnapshot snapshot);
+  void download(const log::SessionStatus& status, std::function<void(MapSnapshot)> callback);
+
+ private:
+  // `transfer` returns what remains to be done on the loop.
+  void run_transfer(std::function<Result<io::Task>()> transfer);
+
+  io::EventLoop& loop_;
+  const io::PeerContext context_;
+  bool is_busy_ = false;
+  io::ThreadPool thread_{"map-snapshot", 1};
+};
+
+}  // namespace keelkv::control
