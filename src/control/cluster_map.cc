@@ -54,7 +54,8 @@ std::vector<MapChange> ClusterMap::list_records() const {
   add_records(logs);
   add_records(slot_moves);
   for (const SharedTableId id : {SharedTableId::kUsers, SharedTableId::kSettings}) {
-    for (const auto& [key, value] : get_table(id)) records.emplace_back(SharedEntry{id, key, value});
+    for (const auto& [key, value] : get_table(id))
+      records.emplace_back(SharedEntry{id, key, value});
   }
   return records;
 }

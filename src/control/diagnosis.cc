@@ -61,8 +61,9 @@ class Diagnosis {
     }
     const auto configured = config::find_node(state_.configuration, name, NodeRole::kData);
     if (configured && !recorded->is_leaving && make_node_record(*configured) != *recorded) {
-      add_problem(fmt::format("the addresses of node {} differ from those in the cluster map", name),
-                  "run `keelkv cluster add-node` with its configuration file to update the map");
+      add_problem(
+          fmt::format("the addresses of node {} differ from those in the cluster map", name),
+          "run `keelkv cluster add-node` with its configuration file to update the map");
     }
   }
 
@@ -216,6 +217,21 @@ bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node) {
   return std::ranges::all_of(state.map.shards, [&](const auto& entry) {
     return can_spare_data_node(state.view, entry.second, node.name);
   });
+}
+
+bool needs_forced_recovery(const ClusterView& view, ShardId shard_id) {
+  const std::vector<log::MemberStatus> members = list_log_members(view, shard_id);
+  if (members.empty() || view.find_primary(shard_id)) return false;
+  std::map<MemberHealth, std::size_t> counts;
+  for (const log::MemberStatus& member : members) {
+    // A copy that has just started has yet to hear from this member.
+    if (member.health == MemberHealth::kUnreachable && view.is_available(member.node.name)) {
+      return false;
+    }
+    ++counts[member.health];
+  }
+  return counts[MemberHealth::kVoting] < log::kQuorumSize &&
+         (counts[MemberHealth::kUnreachable] > 0 || counts[MemberHealth::kDamaged] > 1);
 }
 
 std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id) {

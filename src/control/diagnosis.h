@@ -31,6 +31,9 @@ std::vector<Problem> find_problems(const ClusterState& state);
 // Whether every shard would keep a serving copy and two voting log members without `node`.
 bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
 
+// Whether the log's reachable members can elect no primary, however long they try.
+bool needs_forced_recovery(const ClusterView& view, ShardId shard_id);
+
 // Returns the members of a log as its newest copy sees them. One on an unreachable node does not
 // count as voting.
 std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id);

@@ -18,7 +18,8 @@ std::vector<io::PeerAddress> list_member_addresses(const log::SessionStatus& sta
 }  // namespace
 
 Result<MapSnapshot> download_map_snapshot(const io::PeerContext& context,
-                                          const std::vector<io::PeerAddress>& members, Lsn min_lsn) {
+                                          const std::vector<io::PeerAddress>& members,
+                                          Lsn min_lsn) {
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           log::SnapshotDownload::open(context, members, kSystemShardId, min_lsn));
   const log::SnapshotIndex& index = download->get_index();
@@ -47,7 +48,8 @@ void MapSnapshots::download(const log::SessionStatus& status,
                             std::function<void(MapSnapshot)> callback) {
   run_transfer([this, members = list_member_addresses(status), min_lsn = status.snapshot.lsn,
                 callback = std::move(callback)]() -> Result<io::Task> {
-    KEELKV_ASSIGN_OR_RETURN(MapSnapshot snapshot, download_map_snapshot(context_, members, min_lsn));
+    KEELKV_ASSIGN_OR_RETURN(MapSnapshot snapshot,
+                            download_map_snapshot(context_, members, min_lsn));
     return std::bind_front(callback, std::move(snapshot));
   });
 }

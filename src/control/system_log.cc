@@ -108,7 +108,8 @@ void SystemLog::handle_status_changed() {
 void SystemLog::apply_record(Lsn lsn, std::string_view record) {
   if (record.empty()) return;
   const Result<std::vector<MapChange>> changes = decode_map_record(record);
-  KEELKV_CHECK(changes, "cannot apply record {} of the system log: {}", lsn, changes.error().message);
+  KEELKV_CHECK(changes, "cannot apply record {} of the system log: {}", lsn,
+               changes.error().message);
   for (const MapChange& change : *changes) map_.apply_change(change);
   map_lsn_ = lsn;
   bytes_since_snapshot_ += record.size();

@@ -118,8 +118,9 @@ def test_only_force_recover_restarts_a_log_that_lost_two_members(start_cluster):
         cluster.start_nodes("a", "b", "c")
 
         def is_diagnosed():
-            problems = get_cluster_status(cluster)["problems"]
-            return any("more than one member has lost data" in p["advice"] for p in problems)
+            status = get_cluster_status(cluster)
+            is_advised = any("force-recover" in problem["advice"] for problem in status["problems"])
+            return is_advised and status["cluster"]["needs_forced_recovery"]
 
         wait_until(is_diagnosed, "status advises force-recover")
         refusal = cluster.run_cluster("force-recover", address=cluster.address, check=False)

@@ -21,6 +21,10 @@ constexpr Duration kElectionTimeout = 30s;
 constexpr Duration kSnapshotRetryInterval = 3s;
 constexpr std::size_t kMaxConcurrentSnapshots = 16;
 constexpr const char* kSystemShardName = "system";
+constexpr const char* kDataLossWarning =
+    "Each of these shards continues from the most recent log among its reachable members.\n"
+    "Acknowledged writes after that LSN would be lost for good, also if a missing member "
+    "returns.\n";
 constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
 
 void print_text(std::string_view text) {
@@ -45,6 +49,15 @@ std::string describe_missing_primaries(const Json& status) {
   const Json& shards = status.at("shards");
   return describe_pending(shards.size() - std::ranges::count_if(shards, has_primary),
                           "shards have no primary");
+}
+
+std::string describe_undiagnosed_shards(const Json& status) {
+  if (!status.at("cluster").at("is_initialized")) return describe_missing_primaries(status);
+  const auto is_undiagnosed = [](const Json& shard) {
+    return !has_primary(shard) && !shard.at("needs_forced_recovery");
+  };
+  return describe_pending(std::ranges::count_if(status.at("shards"), is_undiagnosed),
+                          "shards are starting");
 }
 
 std::string describe_rebalancing(const Json& status) {
@@ -156,30 +169,35 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
   KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
+  const Json& cluster = status.at("cluster");
   std::vector<std::string> shard_names;
   const auto add_shard = [&](const std::string& name, const Json& members) {
     shard_names.push_back(name);
     print_text(describe_possible_loss(name, members));
   };
-  if (const Json& cluster = status.at("cluster"); !shard_id && cluster.at("controller").is_null()) {
-    add_shard(kSystemShardName, cluster.at("log_members"));
-  }
+  const bool recovers_system = !shard_id && cluster.at("needs_forced_recovery");
+  if (recovers_system) add_shard(kSystemShardName, cluster.at("log_members"));
   for (const Json& shard : shards) {
-    if (!has_primary(shard)) add_shard(shard.at("id").dump(), shard.at("log_members"));
+    if (shard_id ? !has_primary(shard) : shard.at("needs_forced_recovery").get<bool>()) {
+      add_shard(shard.at("id").dump(), shard.at("log_members"));
+    }
   }
   if (shard_names.empty()) {
-    print_text("Every selected shard has a primary. There is nothing to recover.\n");
+    print_text("No selected shard needs a forced recovery.\n");
     return {};
   }
-  print_text(
-      "Each of these shards would continue from the most recent log among its reachable members.\n"
-      "Acknowledged writes after that LSN would be lost for good, also if a missing member "
-      "returns.\n");
+  print_text(kDataLossWarning);
   if (!accepts_data_loss) {
+    if (shards.empty())
+      print_text("The other shards are known only once the system shard serves.\n");
     return make_error(ErrorCode::kCancelled,
                       "nothing was changed; repeat with --accept-data-loss to proceed");
   }
-  return recover_shards(shard_names);
+  KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
+  if (!recovers_system) return {};
+  // The map may only now be readable, and the copies of its shards are then just starting.
+  KEELKV_RETURN_IF_ERROR(wait_until_done(describe_undiagnosed_shards, kElectionTimeout));
+  return force_recover(std::nullopt, accepts_data_loss);
 }
 
 Status ClusterOperations::fail_over_shard(ShardId shard_id, const std::string& successor) {
@@ -244,15 +262,18 @@ Result<Json> ClusterOperations::start_change(const std::vector<std::string>& arg
   return client_.execute_command(arguments);
 }
 
-Status ClusterOperations::wait_until_done(const ProgressCheck& check) {
+Status ClusterOperations::wait_until_done(const ProgressCheck& check,
+                                          std::optional<Duration> default_timeout) {
   MonotonicTime answer_time = MonotonicClock::now();
+  const bool uses_default = default_timeout && deadline_ == MonotonicTime::max();
+  const MonotonicTime deadline = uses_default ? answer_time + *default_timeout : deadline_;
   MonotonicTime print_time = answer_time;
   std::string printed_progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<Json> status = client_.fetch_status();
     const MonotonicTime now = MonotonicClock::now();
     if (!status) {
-      if (now - answer_time < kUnreachableTimeout && now < deadline_) continue;
+      if (now - answer_time < kUnreachableTimeout && now < deadline) continue;
       return std::unexpected(status.error());
     }
     answer_time = now;
@@ -260,7 +281,7 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check) {
     if (progress.empty()) return {};
     if (!status->at("problems").empty()) progress += "\n" + format_problems(*status);
     if (!progress.ends_with('\n')) progress += '\n';
-    if (now >= deadline_) return make_error(ErrorCode::kTimeout, "timed out: {}", progress);
+    if (now >= deadline) return make_error(ErrorCode::kTimeout, "timed out: {}", progress);
     if (progress != printed_progress && now - print_time >= kProgressInterval) {
       print_text(printed_progress = progress);
       print_time = now;
@@ -272,15 +293,17 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check) {
 
 Status ClusterOperations::wait_for_handovers(const Json& reply) {
   const Json& handovers = reply.at("handovers");
-  deadline_ = std::min(deadline_, MonotonicClock::now() + kElectionTimeout);
-  KEELKV_RETURN_IF_ERROR(wait_until_done([&handovers](const Json& status) {
-    const auto is_pending = [&status](const Json& handover) {
-      const Json* shard = find_shard_status(status, handover.at("shard"));
-      return shard == nullptr || !has_primary(*shard) ||
-             shard->at("primary").at("node") != handover.at("node");
-    };
-    return describe_pending(std::ranges::count_if(handovers, is_pending), "handovers are pending");
-  }));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(
+      [&handovers](const Json& status) {
+        const auto is_pending = [&status](const Json& handover) {
+          const Json* shard = find_shard_status(status, handover.at("shard"));
+          return shard == nullptr || !has_primary(*shard) ||
+                 shard->at("primary").at("node") != handover.at("node");
+        };
+        return describe_pending(std::ranges::count_if(handovers, is_pending),
+                                "handovers are pending");
+      },
+      kElectionTimeout));
   for (const Json& handover : handovers) {
     print_text(fmt::format("The primary of shard {} is on {}.\n", handover.at("shard").dump(),
                            handover.at("node").get<std::string>()));
@@ -289,19 +312,20 @@ Status ClusterOperations::wait_for_handovers(const Json& reply) {
 }
 
 Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names) {
-  deadline_ = std::min(deadline_, MonotonicClock::now() + kElectionTimeout);
   for (const std::string& name : shard_names) {
     KEELKV_RETURN_IF_ERROR(client_.execute_command({"FORCE-RECOVER", name}));
   }
-  KEELKV_RETURN_IF_ERROR(wait_until_done([&shard_names](const Json& status) {
-    const auto is_pending = [&status](const std::string& name) {
-      if (name == kSystemShardName) return status.at("cluster").at("controller").is_null();
-      const Json* shard = find_shard_status(status, std::stoul(name));
-      return shard != nullptr && !has_primary(*shard);
-    };
-    return describe_pending(std::ranges::count_if(shard_names, is_pending),
-                            "shards have no primary; each needs two reachable log members");
-  }));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(
+      [&shard_names](const Json& status) {
+        const auto is_pending = [&status](const std::string& name) {
+          if (name == kSystemShardName) return status.at("cluster").at("controller").is_null();
+          const Json* shard = find_shard_status(status, std::stoul(name));
+          return shard != nullptr && !has_primary(*shard);
+        };
+        return describe_pending(std::ranges::count_if(shard_names, is_pending),
+                                "shards have no primary; each needs two reachable log members");
+      },
+      kElectionTimeout));
   print_text(fmt::format("Recovered shards: {}.\n", fmt::join(shard_names, ", ")));
   return {};
 }

@@ -35,7 +35,8 @@ class ClusterOperations {
   using ProgressCheck = std::function<Result<std::string>(const Json& status)>;
 
   Result<Json> start_change(const std::vector<std::string>& arguments);
-  Status wait_until_done(const ProgressCheck& check);
+  Status wait_until_done(const ProgressCheck& check,
+                         std::optional<Duration> default_timeout = std::nullopt);
   Status wait_for_handovers(const Json& reply);
   Status recover_shards(const std::vector<std::string>& shard_names);
 

@@ -74,7 +74,8 @@ std::string format_node_table(const Json& status) {
          format_value(node.value("address", node.at("peer_address"))),
          format_value(node.at("shard_count")), format_value(node.value("primary_count", Json())),
          format_size(node.at("used_bytes")), format_size(node.at("capacity_bytes")),
-         format_value(node.value("version", Json())), node.at("is_safe_to_restart") ? "yes" : "NO"});
+         format_value(node.value("version", Json())),
+         node.at("is_safe_to_restart") ? "yes" : "NO"});
   }
   return format_table(rows);
 }

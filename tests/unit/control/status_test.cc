@@ -85,6 +85,24 @@ TEST(Diagnosis, NamesTheMissingLogNodes) {
   EXPECT_THAT(problems, Contains(HasSubstr("start or reconnect log-a1 and log-b1")));
 }
 
+TEST(Diagnosis, ForcedRecoveryIsNeededOnlyIfNoElectionCanSucceed) {
+  using enum log::MemberHealth;
+  const auto is_needed = [](std::array<log::MemberHealth, log::kMemberCount> healths) {
+    ModelCluster cluster(1, 1);
+    for (const char* node : {"data-a1", "data-b1", "log-c1"}) cluster.set_reachable(node, false);
+    cluster.set_reachable("log-c1", healths[2] != kUnreachable);
+    auto& members = cluster.view.nodes["data-c1"].copies.at(0).log_members;
+    for (std::size_t index = 0; index < healths.size(); ++index)
+      members[index].health = healths[index];
+    return needs_forced_recovery(cluster.view, 0);
+  };
+  EXPECT_FALSE(is_needed({kVoting, kVoting, kUnreachable}));
+  EXPECT_FALSE(is_needed({kRecovering, kRecovering, kDamaged}));
+  EXPECT_FALSE(is_needed({kUnreachable, kVoting, kDamaged})) << "log-a1 runs, and will answer";
+  EXPECT_TRUE(is_needed({kVoting, kRecovering, kUnreachable}));
+  EXPECT_TRUE(is_needed({kVoting, kDamaged, kDamaged}));
+}
+
 TEST(Diagnosis, NodeIsUnsafeToRestartWhileItsShardsNeedIt) {
   ModelCluster cluster(1, 1);
   const auto list_unsafe_nodes = [&cluster] {
