@@ -14,7 +14,7 @@ struct SnapshotOptions {
   std::optional<SlotSet> slots;
   std::size_t lane_count = 1;
   // A section ends with the effect that reaches this size.
-  std::size_t section_bytes = 512 * kKiB;
+  std::size_t section_bytes = 256 * kKiB;
   // A value that takes more memory is copied in steps.
   std::size_t max_immediate_value_bytes = 64 * kKiB;
 };
