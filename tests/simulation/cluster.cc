@@ -86,15 +86,14 @@ SimulatedDataNode* Cluster::find_leader(ShardId shard_id) {
 }
 
 std::optional<log::Membership> Cluster::find_membership(ShardId shard_id) {
-  std::optional<log::Membership> membership;
+  std::deque<log::LogStatus> statuses;
+  std::vector<log::NodeReport> reports;
   for (const auto& node : log_nodes_) {
-    const auto status =
-        node->is_running() ? node->get_service()->get_status(shard_id) : std::nullopt;
-    if (!status) continue;
-    if (!membership) membership = status->state.membership;
-    log::merge_membership(*membership, status->state.membership);
+    if (node->find_log(shard_id) == nullptr) continue;
+    statuses.push_back(*node->get_service()->get_status(shard_id));
+    reports.push_back({node->get_address().name, &statuses.back()});
   }
-  return membership;
+  return log::merge_reported_memberships(reports);
 }
 
 bool Cluster::are_all_members_voting() {

@@ -21,6 +21,30 @@ bool can_force(const MemberReports& reports) {
 
 }  // namespace
 
+std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports) {
+  if (reports.empty()) return std::nullopt;
+  const auto get_elected_epoch = [](const NodeReport& report) {
+    return std::max(report.status->leader_epoch, report.status->end.epoch);
+  };
+  const NodeReport& newest = *std::ranges::max_element(reports, {}, get_elected_epoch);
+  const Membership& elected = newest.status->state.membership;
+  Membership membership = elected;
+  const auto is_member = [&elected](const NodeReport& report) {
+    return find_member_index(elected, report.node_name).has_value();
+  };
+  // A majority of the members knows of every later election. Another node may have promised to a
+  // candidate that lost, and no leader will ever correct it.
+  const bool has_majority =
+      std::ranges::count_if(reports, is_member) >= std::ptrdiff_t{kQuorumSize};
+  for (const NodeReport& report : reports) {
+    const AcceptorState& state = report.status->state;
+    if (is_member(report) || (!has_majority && state.promised_epoch > get_elected_epoch(newest))) {
+      merge_membership(membership, state.membership);
+    }
+  }
+  return membership;
+}
+
 bool has_obsolete_data(const Member& member, const LogStatus& status) {
   return status.state.discard_epoch < member.discard_epoch;
 }

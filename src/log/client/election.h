@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 
 #include "log/client/log_session.h"
 #include "log/protocol/messages.h"
@@ -11,6 +12,15 @@ namespace keelkv::log {
 
 // By member index. Null for a member that has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
+
+struct NodeReport {
+  std::string_view node_name;
+  const LogStatus* status = nullptr;  // Of an existing log.
+};
+
+// Returns the newest members that `reports` name, or nothing if it is empty. A former member's view
+// counts only if it may be newer than the last election.
+std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports);
 
 MemberHealth get_member_health(const Member& member, const LogStatus* status);
 

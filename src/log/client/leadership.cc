@@ -158,6 +158,7 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
         status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
   }
   const bool is_move_ready = is_serving && update_move();
+  needs_raise |= last_used_epoch_ > epoch;
   if (!needs_raise && !is_move_ready) return;
 
   ElectionInput input{.proposer = proposer_,
@@ -193,6 +194,12 @@ bool Leadership::update_move() {
                 [this](const NodeAddress& node) { return delete_former_copy(node); });
   std::vector<NodeAddress> extra_nodes(former_nodes_.begin(), former_nodes_.end());
   if (incoming_node_) extra_nodes.push_back(*incoming_node_);
+  for (const NodeAddress& node : extra_nodes) {
+    // A node that has promised to a failed candidate obeys only a leader of a higher epoch.
+    if (const LogStatus* status = members_.find_status(node.name)) {
+      last_used_epoch_ = std::max(last_used_epoch_, status->state.promised_epoch);
+    }
+  }
   members_.set_extra_nodes(std::move(extra_nodes));
 
   const LogStatus* status = incoming_node_ ? members_.find_status(incoming_node_->name) : nullptr;

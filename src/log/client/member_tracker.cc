@@ -111,13 +111,11 @@ MemberTracker::Peer* MemberTracker::find_peer(ConnectionId connection) {
 }
 
 void MemberTracker::update_membership() {
-  std::optional<Membership> merged;
+  std::vector<NodeReport> reports;
   for (const Peer& peer : peers_) {
-    if (!peer.status || !peer.status->exists) continue;
-    if (!merged) merged = peer.status->state.membership;
-    merge_membership(*merged, peer.status->state.membership);
+    if (peer.status && peer.status->exists) reports.push_back({peer.node.name, &*peer.status});
   }
-  if (merged) membership_ = std::move(merged);
+  if (!reports.empty()) membership_ = merge_reported_memberships(reports);
   if (!membership_) return;
   // The configuration knows better than the stored membership where a node listens.
   for (Member& member : *membership_) {

@@ -91,6 +91,20 @@ TEST_F(ElectionTest, ForcesOnlyWithoutQuorumAndMarksMissingMember) {
   EXPECT_EQ(election.get_elected_membership()[2].discard_epoch, election.get_epoch());
 }
 
+TEST(ReportedMemberships, FailedProposalCountsOnlyOnCurrentMember) {
+  LogStatus elected{.leader_epoch = 6};
+  elected.state.membership = make_membership();
+  LogStatus outdated;
+  outdated.state.promised_epoch = 5;
+  outdated.state.membership = make_membership();
+  outdated.state.membership[2] = {{"log-c2", "c"}, 400, 5};
+  EXPECT_EQ(merge_reported_memberships({{{"log-c2", &outdated}, {"log-a", &elected}}}),
+            elected.state.membership);
+  // A member would refuse a candidate that does not know its view.
+  EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}}),
+            outdated.state.membership);
+}
+
 class LeaseTest : public testing::Test {
  protected:
   static constexpr MonotonicTime kStart{100s};
