@@ -3,13 +3,18 @@
 import argparse
 from pathlib import Path
 
-from comparison import game_cluster, recovery, single_shard
+from comparison import game_cluster, recovery, single_shard, variations
 from comparison.experiment import Settings
 from comparison.plots import draw_plots
 from comparison.results import Results, format_table
 from harness import REPOSITORY_ROOT
 
-EXPERIMENTS = game_cluster.EXPERIMENTS | single_shard.EXPERIMENTS | recovery.EXPERIMENTS
+EXPERIMENTS = (
+    game_cluster.EXPERIMENTS
+    | single_shard.EXPERIMENTS
+    | recovery.EXPERIMENTS
+    | variations.EXPERIMENTS
+)
 
 
 def parse_arguments() -> argparse.Namespace:
