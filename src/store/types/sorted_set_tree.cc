@@ -190,6 +190,7 @@ std::optional<double> SortedSetTree::set(const ScoredMember& entry) {
     return std::nullopt;
   }
   PackedArray& records = leaves_.get_records(match.leaf);
+  records.prefetch(records.get_used_bytes());  // Removing the record moves the rest of the leaf.
   const double previous_score = leaf::get_score(records, match.index);
   if (match.leaf == target && leaf::update_score_in_place(records, match.index, entry)) {
     return previous_score;
