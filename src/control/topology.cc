@@ -9,6 +9,12 @@ const Endpoint* ShardRoute::find_copy(std::string_view node_name) const {
   return copy == copies.end() ? nullptr : &*copy;
 }
 
+bool ShardRoute::has_reachable_copy_besides(std::string_view node_name) const {
+  return std::ranges::any_of(copies, [node_name](const Endpoint& copy) {
+    return copy.is_reachable && copy.node_name != node_name;
+  });
+}
+
 const ShardRoute* Topology::find_shard(ShardId id) const {
   const auto shard = std::ranges::lower_bound(shards, id, {}, &ShardRoute::id);
   return shard != shards.end() && shard->id == id ? &*shard : nullptr;

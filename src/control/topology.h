@@ -43,6 +43,7 @@ struct ShardRoute {
   const Endpoint& get_primary() const { return copies[primary_index]; }
   // Returns the copy on `node_name`, or nullptr. A node holds at most one copy of a shard.
   const Endpoint* find_copy(std::string_view node_name) const;
+  bool has_reachable_copy_besides(std::string_view node_name) const;
 
   bool operator==(const ShardRoute&) const = default;
 };

@@ -37,6 +37,15 @@ void select_primary(ShardRoute& route, const ShardRecord& shard, const ClusterVi
   route.primary_index = shard.find_copy(node) - shard.copies.data();
 }
 
+// An isolated node that has lost its lease must not name itself, or its clients would never leave.
+// The other copies have elected a primary if anyone has, and either one redirects to it.
+void avoid_isolated_primary(ShardRoute& route, const std::string& own_name) {
+  if (!route.has_live_primary && route.epoch > 0 && route.get_primary().node_name == own_name &&
+      !route.has_reachable_copy_besides(own_name)) {
+    route.primary_index = (route.primary_index + 1) % route.copies.size();
+  }
+}
+
 ShardRoute build_route(const std::string& cluster_name, const ClusterMap& map,
                        const ClusterView& view, const ShardRecord& shard) {
   ShardRoute route{.id = shard.id, .slots = shard.slots};
@@ -82,6 +91,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
     }
     ShardRoute& route = topology.shards.emplace_back(build_route(cluster_name, map, view, shard));
     select_primary(route, shard, view, previous.find_shard(id));
+    avoid_isolated_primary(route, self.name);
 
     const CopyRecord* copy = shard.find_copy(self.name);
     if (copy == nullptr || shard.state != ShardState::kActive) continue;

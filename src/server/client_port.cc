@@ -131,10 +131,15 @@ const control::Endpoint* ClientPort::find_redirection_target(std::optional<Slot>
   const control::ShardRoute* const route = find_route(slot);
   if (route == nullptr) return nullptr;
   const shard::Shard* const shard = find_shard();
+  const bool is_own_shard = shard != nullptr && route->id == shard->get_id();
   // The log knows this shard's primary sooner than the Topology does.
-  const control::Endpoint* const target = shard != nullptr && route->id == shard->get_id()
-                                              ? route->find_copy(shard->get_primary_node())
-                                              : select_reachable_copy(*route);
+  const control::Endpoint* target =
+      is_own_shard ? route->find_copy(shard->get_primary_node()) : nullptr;
+  if (target == nullptr && slot && !route->has_reachable_copy_besides(get_node().self.name)) {
+    target = &route->get_primary();  // This node may be the isolated one, and the client not.
+  } else if (!is_own_shard) {
+    target = select_reachable_copy(*route);
+  }
   return target != nullptr && target->cluster_node_id != self_.cluster_node_id ? target : nullptr;
 }
 

@@ -98,3 +98,16 @@ def test_client_kill_closes_the_connection(connect, client):
     assert client.execute("CLIENT", "KILL", "ID", other.execute("CLIENT", "ID")) == 1
     with pytest.raises(ConnectionError):
         other.read_reply()
+
+
+def test_isolated_primary_redirects_its_clients_to_another_site(cluster):
+    with cluster.connect_to_primary() as client:
+        cluster.isolate_site(cluster.get_site(cluster.wait_for_primary()["node"]))
+
+        def is_redirected():
+            (reply,) = client.execute_pipeline([("GET", "key")])
+            return isinstance(reply, ReplyError) and reply.code == "MOVED"
+
+        wait_until(is_redirected, "the isolated node redirects")
+        host, port, *_ = client.execute("CLUSTER", "SLOTS")[0][2]
+        assert f"{host}:{port}" != client.address
