@@ -37,7 +37,7 @@ struct ShardArchive {
 // Lists what is complete. Other objects are ignored.
 struct Catalog {
   std::string cluster_id;
-  UnixMilliseconds creation_time = 0;  // Of the cluster.
+  UnixMilliseconds creation_time = 0;  // Of the cluster, or 0 if that record was trimmed.
   std::map<ShardId, ShardArchive> shards;
 };
 

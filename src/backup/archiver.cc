@@ -5,6 +5,7 @@
 #include "backup/parallel.h"
 #include "backup/system_log_replay.h"
 #include "base/logging.h"
+#include "control/map_snapshots.h"
 
 namespace keelkv::backup {
 namespace {
@@ -92,6 +93,13 @@ std::optional<log::HoldTrimming> Archiver::make_trim_hold() const {
 }
 
 Status Archiver::follow_system_log(const LogSurvey& survey) {
+  if (survey.is_trimmed(map_position_.lsn + 1)) {
+    KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot,
+                            control::download_map_snapshot(options_.context, survey.list_nodes(),
+                                                           survey.get_snapshot_lsn()));
+    map_ = std::move(snapshot.map);
+    map_position_ = snapshot.position;
+  }
   for (CommittedReader reader(options_.context, kSystemShardId, survey, map_position_);
        !reader.is_at_end();) {
     KEELKV_ASSIGN_OR_RETURN(const std::string entries, reader.read_entries());
@@ -111,7 +119,7 @@ Status Archiver::update_shard_list(UnixMilliseconds now) {
                       catalog_->cluster_id, map_.cluster.id);
   }
   catalog_->cluster_id = map_.cluster.id;
-  catalog_->creation_time = creation_time_;
+  catalog_->creation_time = std::max(catalog_->creation_time, creation_time_);
   catalog_->shards.try_emplace(kSystemShardId);
   for (const auto& [id, shard] : map_.shards) {
     if (shard.state == control::ShardState::kActive) catalog_->shards.try_emplace(id);

@@ -9,7 +9,9 @@
 #include "backup/timestamps.h"
 #include "base/logging.h"
 #include "commands/scripting/stored_code.h"
+#include "control/map_snapshots.h"
 #include "rdb/cluster_importer.h"
+#include "shard/divergence_monitor.h"
 #include "shard/slot_ownership.h"
 #include "shard/snapshot_format.h"
 
@@ -36,15 +38,25 @@ Result<std::unique_ptr<store::Database>> load_base(Archive& archive, const Repla
 
 Result<std::unique_ptr<store::Database>> rebuild_shard(Archive& archive, const ReplayPlan& plan) {
   KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database, load_base(archive, plan));
-  std::vector<std::string_view> records;
+  Lsn mismatch_lsn = 0;
   KEELKV_RETURN_IF_ERROR(replay_entries(archive, plan, [&](const log::EntryView& entry) {
-    records.clear();
-    entry.for_each_record([&](Lsn, std::string_view record) {
-      if (!record.empty()) records.push_back(record);
+    Status status;
+    entry.for_each_record([&](Lsn lsn, std::string_view record) {
+      if (!status || record.empty()) return;
+      if (!shard::is_digest_record(record)) {
+        status = database->apply_record(record);
+      } else {
+        mismatch_lsn = record == shard::encode_digest_record(database->get_digest()) ? 0 : lsn;
+      }
     });
     while (database->has_background_work()) database->run_background_step();
-    return database->apply_records(records);
+    return status;
   }));
+  // As on a replica, the log is the source of truth.
+  if (mismatch_lsn != 0) {
+    log_warning("shard {}: the primary's state differed from its log at lsn {}", plan.shard,
+                mismatch_lsn);
+  }
   return database;
 }
 
@@ -115,6 +127,12 @@ class Restore {
     KEELKV_ASSIGN_OR_RETURN(const ReplayPlan plan,
                             plan_replay(archive_, catalog, kSystemShardId, summary_.time));
     control::ClusterMap map;
+    if (plan.snapshot) {
+      KEELKV_ASSIGN_OR_RETURN(const auto download,
+                              archive_.open_snapshot(kSystemShardId, *plan.snapshot));
+      KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, control::read_map_snapshot(*download));
+      map = std::move(snapshot.map);
+    }
     KEELKV_RETURN_IF_ERROR(replay_entries(archive_, plan, [&](const log::EntryView& entry) {
       return apply_system_entry(entry, map);
     }));

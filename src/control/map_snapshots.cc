@@ -1,7 +1,6 @@
 #include "control/map_snapshots.h"
 
 #include "base/logging.h"
-#include "log/snapshot/snapshot_client.h"
 
 namespace keelkv::control {
 namespace {
@@ -22,10 +21,14 @@ Result<MapSnapshot> download_map_snapshot(const io::PeerContext& context,
                                           Lsn min_lsn) {
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           log::SnapshotDownload::open(context, members, kSystemShardId, min_lsn));
-  const log::SnapshotIndex& index = download->get_index();
+  return read_map_snapshot(*download);
+}
+
+Result<MapSnapshot> read_map_snapshot(log::SnapshotDownload& download) {
+  const log::SnapshotIndex& index = download.get_index();
   MapSnapshot snapshot{{index.description.epoch, index.description.lsn}};
   for (std::size_t section = 0; section < index.sections.size(); ++section) {
-    KEELKV_ASSIGN_OR_RETURN(const std::string record, download->read_section(section));
+    KEELKV_ASSIGN_OR_RETURN(const std::string record, download.read_section(section));
     KEELKV_ASSIGN_OR_RETURN(const std::vector<MapChange> changes, decode_map_record(record));
     for (const MapChange& change : changes) snapshot.map.apply_change(change);
   }

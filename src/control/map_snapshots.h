@@ -8,6 +8,7 @@
 #include "io/peer_channel.h"
 #include "io/thread_pool.h"
 #include "log/client/log_session.h"
+#include "log/snapshot/snapshot_client.h"
 
 namespace keelkv::control {
 
@@ -15,6 +16,8 @@ struct MapSnapshot {
   log::Position position;
   ClusterMap map;
 };
+
+Result<MapSnapshot> read_map_snapshot(log::SnapshotDownload& download);
 
 // Blocks until it has a snapshot with an LSN of at least `min_lsn`, or fails.
 Result<MapSnapshot> download_map_snapshot(const io::PeerContext& context,

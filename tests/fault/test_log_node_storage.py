@@ -1,0 +1,185 @@
+"""Log nodes crash at each step of their file handling, and repair damaged files from each other."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import KEELKV_INSTRUMENTED, SITES, run_keelkv, wait_until
+from harness.metrics import read_metrics
+
+DATA_NODES = [f"data-{site}1" for site in SITES]
+LOG_NODES = [f"log-{site}1" for site in SITES]
+UPLOAD_CRASH_POINTS = [
+    "snapshot_section_written",
+    "snapshot_file_synced",
+    "snapshot_stored",
+    "log_trimmed",
+    "obsolete_file_deleted",
+]
+INSTALL_CRASH_POINTS = [
+    "checkpoint_segments_synced",
+    "checkpoint_manifest_copy_written",
+    "recovery_checkpoint_written",
+    "snapshot_section_written",
+    "snapshot_file_synced",
+    "snapshot_copied",
+    "log_reset_to_snapshot",
+]
+KEY_COUNT = 90
+VALUE_SIZE = 10_000
+
+
+def read_metric(cluster, node, name):
+    """Returns None while the node does not answer."""
+    try:
+        return read_metrics(cluster.get_node(node)["metrics_address"]).get(f"keelkv_log_{name}")
+    except OSError:
+        return None
+
+
+def list_files(cluster, node, pattern):
+    return sorted(Path(cluster.get_node(node)["directory"]).glob(pattern))
+
+
+def start_until_crash(cluster, node, crash_point):
+    # `local start` fails if the process is already gone.
+    cluster.run_local("start", node, environment={"KEELKV_CRASH_AT": crash_point}, check=False)
+
+
+def wait_for_crash(cluster, node):
+    wait_until(lambda: cluster.get_node(node)["pid"] is None, f"{node} crashes")
+
+
+def wait_until_trimmed(cluster, node):
+    lsn = cluster.get_shard()["snapshot_lsn"]
+    wait_until(lambda: (read_metric(cluster, node, "trim_lsn") or 0) >= lsn, f"{node} trims")
+
+
+def rebuild_from(cluster, log_node):
+    """Rebuilds the data node beside `log_node`, which then holds the only copy in memory."""
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(log_node.replace("log", "data"))
+
+
+def make_value(index):
+    return str(index).ljust(VALUE_SIZE, ".")
+
+
+def write_keys(cluster):
+    with cluster.create_client() as client:
+        for index in range(KEY_COUNT):
+            client.execute("SET", f"key:{index}", make_value(index))
+
+
+def check_keys(cluster):
+    with cluster.create_client(timeout_s=60) as client:
+        assert all(client.execute("GET", f"key:{i}") == make_value(i) for i in range(KEY_COUNT))
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([byte ^ 1]))
+
+
+def test_log_node_crashes_at_each_step_of_a_snapshot_and_trim(start_cluster, start_load):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    load = start_load(cluster)
+    for crash_point in UPLOAD_CRASH_POINTS:
+        cluster.kill_nodes("log-b1")
+        start_until_crash(cluster, "log-b1", crash_point)
+        load.wait_for_progress()
+        cluster.run_cluster("snapshot")
+        wait_for_crash(cluster, "log-b1")
+        cluster.start_nodes("log-b1")
+        wait_until_trimmed(cluster, "log-b1")
+        wait_until(
+            lambda: len(list_files(cluster, "log-b1", "snapshot-0-*")) == 1,
+            f"one snapshot file is left after {crash_point}",
+        )
+    rebuild_from(cluster, "log-b1")
+    load.wait_for_progress()
+    cluster.start_nodes("data-a1", "data-c1")
+    load.finish()
+
+
+def test_log_node_crashes_at_each_step_of_a_refill(start_cluster, start_load):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    load = start_load(cluster)
+    cluster.run_cluster("snapshot")
+    for crash_point in INSTALL_CRASH_POINTS:
+        cluster.wipe_nodes("log-b1")
+        start_until_crash(cluster, "log-b1", crash_point)
+        wait_for_crash(cluster, "log-b1")
+        cluster.start_nodes("log-b1")
+        wait_until_trimmed(cluster, "log-b1")
+        cluster.wait_until_healthy()
+    cluster.kill_nodes("log-a1")
+    rebuild_from(cluster, "log-b1")
+    load.wait_for_progress()
+    cluster.start_nodes("log-a1", "data-a1", "data-c1")
+    load.finish()
+
+
+def test_log_nodes_finish_the_trim_of_a_crashed_uploader(start_cluster):
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_CRASH_AT": "snapshot_stored_before_trim"},
+        settings={"snapshots.min_log_size": "512KiB"},
+    )
+    write_keys(cluster)
+    for node in LOG_NODES:
+        wait_until(lambda: read_metric(cluster, node, "trim_lsn"), f"{node} trims")
+    assert any(node["pid"] is None for node in cluster.get_status()["nodes"])
+    check_keys(cluster)
+
+
+def test_segment_that_is_damaged_on_every_node_is_rebuilt_from_its_intact_entries(cluster):
+    write_keys(cluster)
+    cluster.wait_until_replicated()
+    cluster.kill_nodes(*DATA_NODES)
+    for index, node in enumerate(LOG_NODES):
+        cluster.terminate_node(node)
+        [segment] = list_files(cluster, node, "segment-0-*")
+        contents = segment.read_bytes()
+        flip_bit(segment, contents.index(make_value(10 + 30 * index).encode()) + 100)
+    cluster.start_nodes(*LOG_NODES)
+    for node in LOG_NODES:
+        wait_until(lambda: read_metric(cluster, node, "repaired_segments_total"), f"{node} repairs")
+    rebuild_from(cluster, "log-a1")
+    check_keys(cluster)
+
+
+@pytest.mark.parametrize("damage", ["flipped", "deleted"])
+def test_scrubbing_replaces_a_damaged_snapshot(cluster, damage):
+    write_keys(cluster)
+    cluster.run_cluster("snapshot")
+    wait_until_trimmed(cluster, "log-b1")
+    [snapshot] = list_files(cluster, "log-b1", "snapshot-0-*")
+    contents = snapshot.read_bytes()
+    if damage == "flipped":
+        flip_bit(snapshot, 10)
+    else:
+        snapshot.unlink()
+
+    def is_replaced():
+        paths = list_files(cluster, "log-b1", "snapshot-0-*")
+        return len(paths) == 1 and paths != [snapshot] and paths[0].read_bytes() == contents
+
+    wait_until(is_replaced, "the snapshot is copied from another site")
+    wait_until(lambda: read_metric(cluster, "log-b1", "damaged_files") == 0, "no damage is left")
+
+
+def test_directory_in_use_or_of_another_node_is_refused(cluster):
+    configuration = cluster.directory / "keelkv.toml"
+    result = run_keelkv("log-node", "--config", configuration, "--name", "log-a1", check=False)
+    assert "in use by another log node" in result.stderr
+
+    cluster.kill_nodes("log-a1", "log-b1")
+    first, second = (Path(cluster.get_node(node)["directory"]) for node in LOG_NODES[:2])
+    second.rename(second.with_name("unused"))
+    first.rename(second)
+    result = run_keelkv("log-node", "--config", configuration, "--name", "log-b1", check=False)
+    assert "belongs to" in result.stderr
