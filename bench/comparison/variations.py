@@ -28,7 +28,8 @@ def measure_workloads(name: str, settings: Settings, results: Results) -> None:
 def measure_tls(name: str, settings: Settings, results: Results) -> None:
     """The server named KeelKV uses TLS for clients and between nodes."""
     cluster_settings = {}
-    options: dict[str, Any] = {"connections": 500, "duration": settings.seconds}
+    # The warm-up covers the handshakes.
+    options: dict[str, Any] = {"connections": 500, "warmup": 4, "duration": settings.seconds}
     with create_server_directory() as directory:
         if name == "KeelKV":
             authority = CertificateAuthority(directory / "certificates")
