@@ -30,9 +30,12 @@ void check_snapshot(Database& database) {
   SnapshotWriter writer(database, {.section_bytes = 50, .max_immediate_value_bytes = 100});
   while (!writer.is_complete()) writer.run_step();
   Database loaded;
+  SnapshotVerifier verifier;
   while (const auto section = writer.take_section()) {
+    KEELKV_CHECK(verifier.add_section(section->effects));
     KEELKV_CHECK(loaded.load_snapshot_section(section->effects));
   }
+  KEELKV_CHECK(verifier.finish(database.get_digest()));
   KEELKV_CHECK(loaded.get_digest() == database.get_digest());
 }
 

@@ -76,8 +76,8 @@ SnapshotVerifier::PartialKey SnapshotVerifier::resume_key(TableId table, std::st
 
 void SnapshotVerifier::suspend_key(TableId table, std::string_view name, const PartialKey& key) {
   if (key.type == ValueType::kNone) return;
-  // A stream without records is complete at once, but its deadline may be in the next section.
-  if (key.remaining_count > 0 || (key.type == ValueType::kStream && key.value_digest == 0)) {
+  // An empty container is complete at once, but its deadline may be in the next section.
+  if (key.remaining_count > 0 || (key.type != ValueType::kString && key.value_digest == 0)) {
     partial_keys_[{table, std::string(name)}] = key;
   } else {
     add_key(table, name, key);

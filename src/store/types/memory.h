@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <cstdlib>
 
 #include "base/check.h"
@@ -27,7 +28,9 @@ inline char* allocate_bytes(std::size_t size) {
 
 inline void prefetch_bytes(const void* address, std::size_t size) {
   for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
+    // `address` may be null, which allows no pointer arithmetic.
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(address) + offset));
   }
 }
 
