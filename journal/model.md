@@ -35,11 +35,11 @@ Without a deliberate bug for each rule, the hole in the model would have stayed.
 
 ## A second model
 
-A second model was written independently of `log.pml`, from the design of the protocol. It also
-covered a leader that raises its own epoch, repeated faults and up to four epochs. It found no
-violation either, and each of its seven deliberate bugs gave one. Two models of one protocol would
-both need maintenance, so it was removed; commit 4ceaae8 has it as `spec/log_protocol.pml`, with
-`spec/check` to run it.
+The sections above describe the first model, `spec/log.pml` of commit 35845f1. A second one was
+written independently, from the design of the protocol. It made the same choices on channels and
+clocks, and also covers a leader that raises its own epoch, repeated faults and up to four epochs. The
+two agreed: no violation in the protocol, and one for each deliberate bug. Two models would both need
+maintenance, so only the wider second one stays, as `spec/log_protocol.pml`.
 
 | Epochs | Reboots | Lost or rolled-back disks, one at a time | Leases and raises | States |
 |---|---|---|---|---|
@@ -48,3 +48,6 @@ both need maintenance, so it was removed; commit 4ceaae8 has it as `spec/log_pro
 | 3 | 0 | 0 | yes | 1.1 M |
 | 3 | 1 | 2 | no | 16.4 M |
 | 4 | 0 | 0 | no | 0.75 M |
+
+Neither model has liveness, snapshots or a former member that keeps running. Every fault that the
+simulator found later was in one of those (see [simulator.md](simulator.md)).

@@ -1,4 +1,4 @@
-"""Checks spec/log.pml exhaustively with Spin, and that each deliberate bug violates it."""
+"""Checks spec/log_protocol.pml exhaustively with Spin, and that each deliberate bug violates it."""
 
 import re
 import subprocess
@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-MODEL_PATH = Path(__file__).resolve().parents[2] / "spec" / "log.pml"
+MODEL_PATH = Path(__file__).resolve().parents[2] / "spec" / "log_protocol.pml"
+TWO_EPOCHS = "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=2 LEASES RAISES"
 
 
 def run_spin(definitions, directory):
@@ -18,18 +19,26 @@ def run_spin(definitions, directory):
     ):
         subprocess.run(command, cwd=directory, check=True)
     return subprocess.run(
-        ["./pan", "-n", "-w26"], cwd=directory, capture_output=True, text=True
+        ["./pan", "-n", "-w24"], cwd=directory, capture_output=True, text=True
     ).stdout
 
 
 @pytest.mark.parametrize(
     "definitions",
     [
-        "LEASES DISK_LOSS",
-        "LEASES POWER_LOSS",
-        "PROPOSER_COUNT=3",
-        pytest.param("PROPOSER_COUNT=3 DISK_LOSS", marks=pytest.mark.soak),
-        pytest.param("PROPOSER_COUNT=3 POWER_LOSS MAX_LOG_SIZE=3", marks=pytest.mark.soak),
+        f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=1",
+        "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=3 DATA_LOSSES=0",
+        "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 LEASES RAISES REBOOTS=0 DATA_LOSSES=0",
+        "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=1",
+        *(
+            pytest.param(definitions, marks=pytest.mark.soak)
+            for definitions in (
+                f"{TWO_EPOCHS} REBOOTS=1 DATA_LOSSES=1",
+                "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=3 DATA_LOSSES=2",
+                "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=1 DATA_LOSSES=2",
+                "EPOCHS=4 MAX_LENGTH=4 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=0",
+            )
+        ),
     ],
 )
 def test_protocol_violates_no_assertion(definitions, tmp_path):
@@ -39,15 +48,17 @@ def test_protocol_violates_no_assertion(definitions, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "definitions",
+    "bug",
     [
         "BUG_COMMIT_ON_ONE_SITE",
-        "BUG_ACKNOWLEDGE_BEFORE_SYNC POWER_LOSS",
-        "BUG_SKIP_LEASE_CHECK LEASES",
-        "BUG_SERVE_BEFORE_EPOCH_COMMIT LEASES",
-        "BUG_TRUST_RESTARTED_DISK DISK_LOSS",
-        "BUG_COUNT_SUPERSEDED_INCARNATION DISK_LOSS",
+        "BUG_ACKNOWLEDGE_BEFORE_SYNC",
+        "BUG_SKIP_DIRTY_CHECK",
+        "BUG_SKIP_LEASE_CHECK",
+        "BUG_SERVE_BEFORE_EPOCH_COMMIT",
+        "BUG_TRUST_REBOOTED_MEMBER",
+        "BUG_COUNT_SUPERSEDED_INCARNATION",
     ],
 )
-def test_deliberate_bug_violates_an_assertion(definitions, tmp_path):
-    assert "assertion violated" in run_spin(definitions, tmp_path)
+def test_deliberate_bug_violates_an_assertion(bug, tmp_path):
+    report = run_spin(f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=1 {bug}", tmp_path)
+    assert "pan:1: assertion violated" in report, report

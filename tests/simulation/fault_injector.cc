@@ -58,6 +58,35 @@ void FaultInjector::start() {
   check_redundancy();
 }
 
+void FaultInjector::exceed_fault_model() {
+  const std::optional<log::Membership> membership = cluster_.find_membership(0);
+  if (is_redundancy_spent_ || !membership) return;
+  is_redundancy_spent_ = true;
+  cluster_.get_application().allow_data_loss();
+  const std::size_t spared_index = scheduler_.draw_index(log::kMemberCount);
+  for (std::size_t index = 0; index < log::kMemberCount; ++index) {
+    if (index == spared_index) continue;
+    SimulatedLogNode& node = cluster_.find_log_node((*membership)[index].node.name);
+    scheduler_.trace("fault: the disk of {} is wiped", node.get_address().name);
+    node.wipe_disk();
+    restart_later(node);
+  }
+  std::erase(faults_, &FaultInjector::lose_disk);
+  force_recovery(draw_data_node());
+}
+
+void FaultInjector::force_recovery(SimulatedDataNode& node) {
+  scheduler_.schedule(1s, [this, &node] {
+    force_recovery(node);
+    if (!node.is_running() || node.get_worker().is_paused()) return;
+    for (ShardId shard_id = 0; shard_id < cluster_.get_options().shard_count; ++shard_id) {
+      if (cluster_.find_leader(shard_id) != nullptr) continue;
+      scheduler_.trace("operator: {} forces shard {}", node.get_name(), shard_id);
+      node.get_application().get_session(shard_id).force_recover();
+    }
+  });
+}
+
 void FaultInjector::stop() {
   is_active_ = false;
   for (std::function<void()>& repair : repairs_) {

@@ -18,6 +18,9 @@ class FaultInjector {
   void handle_injection_point(std::string_view name);
 
   void start();
+  // Wipes two members of shard 0, unless a member has lost data already, and from then on forces a
+  // recovery on one copy of each shard that has no leader.
+  void exceed_fault_model();
   // Ends the faults, and restarts every node. Pauses and disk stalls run out by themselves.
   void stop();
 
@@ -27,6 +30,7 @@ class FaultInjector {
   void inject_fault();
   void schedule_next_fault();
   void check_redundancy();
+  void force_recovery(SimulatedDataNode& node);
   // Runs `repair` after a random time, or at stop().
   void schedule_repair(std::function<void()> repair);
   Duration draw_fault_duration();

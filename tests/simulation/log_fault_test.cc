@@ -7,14 +7,22 @@
 namespace keelkv::simulation {
 namespace {
 
+std::unique_ptr<Application> make_record_application(Cluster& cluster) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  const RecordWorkload workload{
+      .mean_write_interval = scheduler.draw_log_uniform_duration(4ms, 100ms),
+      .mean_snapshot_interval = scheduler.draw_chance(0.6) ? 1500ms : 0ms,
+      .pauses_feeds = scheduler.draw_chance(0.3)};
+  return std::make_unique<RecordApplication>(cluster, workload);
+}
+
 RunResult run_record_application(std::uint64_t seed) {
-  return run_with_faults(seed, [](Cluster& cluster) {
-    Scheduler& scheduler = cluster.get_scheduler();
-    const RecordWorkload workload{
-        .mean_write_interval = scheduler.draw_log_uniform_duration(4ms, 100ms),
-        .mean_snapshot_interval = scheduler.draw_chance(0.6) ? 1500ms : 0ms,
-        .pauses_feeds = scheduler.draw_chance(0.3)};
-    return std::make_unique<RecordApplication>(cluster, workload);
+  return run_with_faults(seed, make_record_application);
+}
+
+TEST(LogFaults, CopiesConvergeAfterForcedRecovery) {
+  expect_seeds_pass({.first = 0, .count = 30}, [](std::uint64_t seed) {
+    return run_with_faults(seed, make_record_application, true);
   });
 }
 

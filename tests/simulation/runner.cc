@@ -89,7 +89,8 @@ bool InjectionScope::handle_point(std::string_view name) {
   return false;
 }
 
-RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application) {
+RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
+                          bool exceeds_fault_model) {
   Cluster cluster(seed, draw_cluster_options(seed));
   Scheduler& scheduler = cluster.get_scheduler();
   cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
@@ -105,6 +106,10 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
   current_injector = &injector;
   injector.start();
   scheduler.run_until(scheduler.draw_duration(2s, 8s));
+  if (exceeds_fault_model) {
+    injector.exceed_fault_model();
+    scheduler.run_until(scheduler.draw_duration(1s, 4s));
+  }
   scheduler.trace("the faults end");
   current_injector = nullptr;
   injector.stop();

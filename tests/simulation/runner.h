@@ -35,7 +35,9 @@ class InjectionScope {
 
 // Draws a cluster from `seed` and runs the application under random faults. Then it ends the faults
 // and requires that the application is available again, all members vote and all copies converge.
-RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application);
+// With `exceeds_fault_model`, two disks are also lost at once, and an operator forces a recovery.
+RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
+                          bool exceeds_fault_model = false);
 
 // Requires what run_with_faults requires after its faults.
 void check_recovery(Cluster& cluster);

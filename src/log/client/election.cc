@@ -24,7 +24,7 @@ bool can_force(const MemberReports& reports) {
 std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports) {
   if (reports.empty()) return std::nullopt;
   const auto get_elected_epoch = [](const NodeReport& report) {
-    return std::max(report.status->leader_epoch, report.status->end.epoch);
+    return report.status->state.followed_epoch;
   };
   const NodeReport& newest = *std::ranges::max_element(reports, {}, get_elected_epoch);
   const Membership& elected = newest.status->state.membership;
@@ -46,7 +46,7 @@ std::optional<Membership> merge_reported_memberships(std::span<const NodeReport>
 }
 
 bool has_obsolete_data(const Member& member, const LogStatus& status) {
-  return status.state.discard_epoch < member.discard_epoch;
+  return status.state.followed_epoch < member.discard_epoch;
 }
 
 MemberHealth get_member_health(const Member& member, const LogStatus* status) {
@@ -108,6 +108,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       member.incarnation = incarnation;
       member.generation = epoch;
     }
+    if (member.node.name != input.membership[index].node.name) member.move_epoch = epoch;
   }
   election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
   return election;
@@ -146,15 +147,25 @@ Membership Election::get_elected_membership() const {
 
 std::size_t Election::get_donor_index() const {
   const MemberReports logs = get_usable_logs();
-  const auto get_end = [](const LogStatus* status) {
-    return status ? std::optional(status->end) : std::nullopt;
+  const auto get_end = [this](const LogStatus* status) {
+    return status ? std::optional(get_usable_end(*status)) : std::nullopt;
   };
   return std::ranges::max_element(logs, {}, get_end) - logs.begin();
 }
 
 Position Election::get_adopted_end() const {
   const LogStatus* donor = get_usable_logs()[get_donor_index()];
-  return donor ? donor->end : Position{};
+  return donor ? get_usable_end(*donor) : Position{};
+}
+
+bool Election::adopts_snapshot() const {
+  const LogStatus* donor = get_usable_logs()[get_donor_index()];
+  return donor != nullptr && get_usable_end(*donor) != donor->end;
+}
+
+// After a loss of two members, the survivor's snapshot can be newer than any log.
+Position Election::get_usable_end(const LogStatus& status) const {
+  return is_forced_ ? std::max(status.end, status.snapshot) : status.end;
 }
 
 Lsn Election::get_known_commit_lsn() const {

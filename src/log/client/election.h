@@ -60,9 +60,12 @@ class Election {
   // The promiser with the most recent log, which the winner adopts, and that log's end.
   std::size_t get_donor_index() const;
   Position get_adopted_end() const;
+  // The adopted end is a snapshot, and the entries before it cannot be read.
+  bool adopts_snapshot() const;
   Lsn get_known_commit_lsn() const;
 
  private:
+  Position get_usable_end(const LogStatus& status) const;
   MemberReports get_promises() const;
   // Like get_promises(), without the members whose data is obsolete.
   MemberReports get_usable_logs() const;

@@ -157,16 +157,28 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
     needs_raise |=
         status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
   }
-  const bool is_move_ready = is_serving && update_move();
-  needs_raise |= last_used_epoch_ > epoch;
-  if (!needs_raise && !is_move_ready) return;
+  if (is_serving) {
+    const bool is_move_ready = update_move();
+    needs_raise |= last_used_epoch_ > epoch;
+    if (needs_raise || is_move_ready) start_raise(needs_raise, is_move_ready, now);
+  } else if (needs_raise && now - replicator_->get_progress_time() > kRaiseTimeout) {
+    // Before the first epoch record has committed, a raise would be a new election.
+    failure_ = "a member changed during its election";
+  }
+}
 
+void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime now) {
+  if (now < next_raise_time_) {
+    next_check_time_ = std::min(next_check_time_, next_raise_time_);
+    return;
+  }
   ElectionInput input{.proposer = proposer_,
                       .last_used_epoch = last_used_epoch_,
-                      .membership = *members_.get_membership(),
-                      .reports = members_.get_reports()};
-  if (has_newer_member(membership_, input.membership))
-    merge_membership(input.membership, membership_);
+                      .membership = *members_.get_membership()};
+  merge_membership(input.membership, membership_);
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    input.reports[index] = members_.find_status(input.membership[index].node.name);
+  }
   std::optional<Election> election;
   if (is_move_ready) {
     ElectionInput move_input = input;
@@ -176,16 +188,8 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
   }
   if (!election && needs_raise) election = Election::plan(input);
   if (!election) return;
-  if (now < next_raise_time_) {
-    next_check_time_ = std::min(next_check_time_, next_raise_time_);
-  } else if (is_serving || now - replicator_->get_progress_time() < kRaiseTimeout) {
-    // Before the first epoch record has committed, a raise would be a new election.
-    if (!is_serving) return;
-    last_used_epoch_ = election->get_epoch();
-    raise_.emplace(context_, shard_id_, *std::move(election), now);
-  } else {
-    failure_ = "a member changed during its election";
-  }
+  last_used_epoch_ = election->get_epoch();
+  raise_.emplace(context_, shard_id_, *std::move(election), now);
 }
 
 // Advances a member move. Returns whether the incoming node is ready to take over.

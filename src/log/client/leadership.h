@@ -55,6 +55,7 @@ class Leadership {
   void start_confirmation_round(MonotonicTime now);
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
+  void start_raise(bool needs_raise, bool is_move_ready, MonotonicTime now);
   bool update_move();
   bool delete_former_copy(const NodeAddress& node);
   void finish_raise(MonotonicTime now);

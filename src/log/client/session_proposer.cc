@@ -68,6 +68,10 @@ void Session::continue_adoption(MonotonicTime now) {
   const Position end =
       adopted_entries_ ? adopted_entries_->get_buffer().get_sealed_end() : applied_;
   const Position adopted_end = election.get_adopted_end();
+  if (end.lsn < adopted_end.lsn && election.adopts_snapshot()) {
+    become_follower("it has to load the adopted snapshot first");
+    return require_snapshot(false);
+  }
   if (end.lsn < adopted_end.lsn) {
     context_.send(candidacy_->get_connection(election.get_donor_index()), shard_id_,
                   ReadRequest{election.get_epoch(), end, adopted_end.lsn});

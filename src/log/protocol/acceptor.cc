@@ -9,7 +9,7 @@
 namespace keelkv::log {
 namespace {
 
-constexpr char kStateFormatVersion = 1;
+constexpr char kStateFormatVersion = 2;
 
 std::string encode_state(const AcceptorState& state) { return kStateFormatVersion + encode(state); }
 
@@ -89,8 +89,7 @@ void Acceptor::delete_log(const DeleteLog& request) {
 }
 
 bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
-  const Member* member = find_own_member(prepare.proposed_membership);
-  if (member == nullptr) return false;
+  if (find_own_member(prepare.proposed_membership) == nullptr) return false;
   const bool is_same_proposer = prepare.proposer == state_.promised_proposer;
   if (prepare.epoch <= state_.promised_epoch) {
     return prepare.epoch == state_.promised_epoch && is_same_proposer;
@@ -106,7 +105,7 @@ bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
     return false;
   }
   record_promise(prepare.epoch, prepare.proposer, prepare.proposed_membership,
-                 member->discard_epoch);
+                 state_.followed_epoch);
   extend_lease(now);
   return true;
 }
@@ -118,14 +117,13 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
 
   if (lead.epoch != get_accepted_epoch()) {
     // A learner's data may stem from an earlier membership, and has no known relation to this log.
-    const bool must_discard = member == nullptr ? lead.epoch != state_.promised_epoch
-                                                : member->discard_epoch > state_.discard_epoch;
+    const bool must_discard = member == nullptr ? lead.epoch != state_.followed_epoch
+                                                : member->discard_epoch > state_.followed_epoch;
     if (must_discard && log_ != nullptr) {
       reach_injection_point("log_discarded_by_leader");
       discard_log();
     }
-    const Epoch discard_epoch = member ? member->discard_epoch : lead.epoch;
-    record_promise(lead.epoch, lead.proposer, lead.membership, discard_epoch);
+    record_promise(lead.epoch, lead.proposer, lead.membership, lead.epoch);
     leader_epoch_ = lead.epoch;
     leader_name_ = lead.leader_name;
     leader_commit_lsn_ = 0;
@@ -225,7 +223,7 @@ void Acceptor::discard_log() {
 }
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
-                              Epoch discard_epoch) {
+                              Epoch followed_epoch) {
   if (proposer != state_.promised_proposer) {
     tenure_start_epoch_ = epoch;
     released_epoch_ = 0;
@@ -235,10 +233,8 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
   state.promised_epoch = epoch;
   state.promised_proposer = proposer;
   state.membership = membership;
-  if (log_ == nullptr) {
-    state.is_damaged = true;
-    state.discard_epoch = discard_epoch;
-  }
+  state.followed_epoch = followed_epoch;
+  state.is_damaged |= log_ == nullptr;
   write_state(state);
 }
 

@@ -62,7 +62,7 @@ class Acceptor {
   void write_state(const AcceptorState& state);
   void discard_log();
   void record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
-                      Epoch discard_epoch);
+                      Epoch followed_epoch);
   void extend_lease(MonotonicTime now);
   void match_position(Position position);
   bool store_entries(std::string_view entries, Lsn max_lsn);

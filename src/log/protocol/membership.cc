@@ -1,24 +1,34 @@
 #include "log/protocol/membership.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace keelkv::log {
 
 bool supersedes(const Member& member, const Member& other) {
-  return std::tie(member.generation, member.discard_epoch, member.incarnation) >
-         std::tie(other.generation, other.discard_epoch, other.incarnation);
+  // A move outranks any generation of the former node, whose data is stale but looks intact.
+  const auto get_order = [](const Member& value) {
+    return std::tie(value.move_epoch, value.generation, value.incarnation);
+  };
+  return get_order(member) > get_order(other);
 }
 
 bool has_newer_member(const Membership& membership, const Membership& other) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (supersedes(membership[index], other[index])) return true;
+    if (supersedes(membership[index], other[index]) ||
+        membership[index].discard_epoch > other[index].discard_epoch) {
+      return true;
+    }
   }
   return false;
 }
 
 void merge_membership(Membership& membership, const Membership& other) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (supersedes(other[index], membership[index])) membership[index] = other[index];
+    Member& member = membership[index];
+    const Epoch discard_epoch = std::max(member.discard_epoch, other[index].discard_epoch);
+    if (supersedes(other[index], member)) member = other[index];
+    member.discard_epoch = discard_epoch;
   }
 }
 

@@ -35,6 +35,8 @@ struct Member {
   Incarnation incarnation = 0;
   // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
   Epoch generation = 0;
+  // Epoch of the election in which `node` took over from another node of its site.
+  Epoch move_epoch = 0;
   // Epoch of the last forced recovery that the member missed. It discards all older data.
   Epoch discard_epoch = 0;
 
@@ -46,10 +48,11 @@ using Membership = std::array<Member, kMemberCount>;
 // Returns true if `member` replaces `other`, which has the same index.
 bool supersedes(const Member& member, const Member& other);
 
-// Returns true if any member of `membership` supersedes its counterpart in `other`.
+// Returns true if merging `membership` into `other` would change `other`.
 bool has_newer_member(const Membership& membership, const Membership& other);
 
-// Replaces each member of `membership` that its counterpart in `other` supersedes.
+// Replaces each member of `membership` that its counterpart in `other` supersedes, and keeps the
+// higher discard_epoch of the two.
 void merge_membership(Membership& membership, const Membership& other);
 
 std::optional<std::size_t> find_member_index(const Membership& membership,

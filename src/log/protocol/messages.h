@@ -27,8 +27,8 @@ struct AcceptorState {
   // Under which incarnation and generation this node last caught up. It votes while both match.
   Incarnation voting_incarnation = 0;
   Epoch voting_generation = 0;
-  Epoch discard_epoch = 0;  // The last Member::discard_epoch that this node has obeyed.
-  bool is_damaged = false;  // It has lost data, or never had it, and has not caught up since.
+  Epoch followed_epoch = 0;  // Of the last leader that this node has accepted.
+  bool is_damaged = false;   // It has lost data, or never had it, and has not caught up since.
 
   bool operator==(const AcceptorState&) const = default;
 };

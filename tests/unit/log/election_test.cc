@@ -91,8 +91,22 @@ TEST_F(ElectionTest, ForcesOnlyWithoutQuorumAndMarksMissingMember) {
   EXPECT_EQ(election.get_elected_membership()[2].discard_epoch, election.get_epoch());
 }
 
+TEST_F(ElectionTest, MovedMemberSupersedesAnyLaterGenerationOfFormerNode) {
+  plan("vvv");
+  const NodeAddress node{"log-b2", "b"};
+  const LogStatus learner{.incarnation = 400};
+  const Election election = *Election::plan({.membership = make_membership(),
+                                             .reports = {&statuses_[0], nullptr, &statuses_[2]},
+                                             .replacement_node = &node,
+                                             .replacement_status = &learner});
+  const Member& moved = election.get_prepare().proposed_membership[1];
+  EXPECT_EQ(moved.node, node);
+  EXPECT_TRUE(supersedes(moved, {{"log-b", "b"}, 201, election.get_epoch() + 1}));
+}
+
 TEST(ReportedMemberships, FailedProposalCountsOnlyOnCurrentMember) {
-  LogStatus elected{.leader_epoch = 6};
+  LogStatus elected;
+  elected.state.followed_epoch = 6;
   elected.state.membership = make_membership();
   LogStatus outdated;
   outdated.state.promised_epoch = 5;
