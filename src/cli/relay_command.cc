@@ -10,7 +10,7 @@ namespace {
 constexpr unsigned kCoresPerThread = 4;
 constexpr unsigned kMinCoresToSpin = 8;
 // journal/delay-relay.md has the gain and the cost of spinning.
-constexpr unsigned kDefaultSpinMicroseconds = 100;
+constexpr unsigned kDefaultSpinMicroseconds = 50;
 
 struct RelayArguments {
   std::string address;
