@@ -108,18 +108,19 @@ void visit_runs(std::string_view sketch, auto visit) {
   if (index != kRegisterCount) throw_corruption_error();
 }
 
-// Calls `visit(index, value)` for each register of a dense sketch. Three bytes hold four.
-void visit_dense_registers(std::string_view sketch, auto visit) {
+// Spreads each six bytes of a dense sketch over eight registers.
+Registers unpack_registers(std::string_view sketch) {
+  Registers registers;
   const char* group = sketch.data() + kHeaderBytes;
-  for (std::size_t index = 0; index < kRegisterCount; index += 4, group += 3) {
-    // Loads from the preceding byte, so that the last group does not read past the end.
-    const std::uint32_t bits = load_unaligned<std::uint32_t>(group - 1) >> 8;
-#pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < 4; ++lane) {
-      visit(index + lane,
-            static_cast<std::uint8_t>((bits >> (lane * kRegisterBits)) & kRegisterMask));
-    }
+  for (std::size_t index = 0; index < kRegisterCount; index += 8, group += 6) {
+    // Loads the two preceding bytes too, so that the last group does not read past the end.
+    std::uint64_t bits = load_unaligned<std::uint64_t>(group - 2) >> 16;
+    bits = (bits & 0xFFFFFF) | ((bits >> 24) << 32);
+    bits = (bits & 0x00000FFF00000FFF) | ((bits & 0x00FFF00000FFF000) << 4);
+    bits = (bits & 0x003F003F003F003F) | ((bits & 0x0FC00FC00FC00FC0) << 2);
+    store_unaligned(&registers[index], bits);
   }
+  return registers;
 }
 
 std::string encode_dense(const Registers& registers) {
@@ -209,16 +210,17 @@ std::string encode_sketch(const Registers& registers) {
 }
 
 void merge_sketch(std::string_view sketch, Registers& registers) {
-  const auto raise_register = [&](std::size_t index, std::uint8_t value) {
-    registers[index] = std::max(registers[index], value);
-  };
   if (is_dense(sketch)) {
-    visit_dense_registers(sketch, raise_register);
+    const Registers others = unpack_registers(sketch);
+    for (std::size_t index = 0; index < kRegisterCount; ++index) {
+      registers[index] = std::max(registers[index], others[index]);
+    }
     return;
   }
   visit_runs(sketch, [&](std::size_t first_index, Run run) {
-    for (std::size_t offset = 0; run.value != 0 && offset < run.length; ++offset) {
-      raise_register(first_index + offset, run.value);
+    for (std::size_t index = first_index; run.value != 0 && index < first_index + run.length;
+         ++index) {
+      registers[index] = std::max(registers[index], run.value);
     }
   });
 }
@@ -274,8 +276,20 @@ std::optional<Patch> invalidate_cached_count(std::string_view sketch) {
 }
 
 std::uint64_t estimate_count(const Registers& registers) {
+  // One histogram for each lane, so that equal neighbors do not wait for each other's increment.
+  constexpr std::size_t kLaneCount = sizeof(std::uint64_t);
+  std::array<Histogram, kLaneCount> lanes{};
   Histogram histogram{};
-  for (const std::uint8_t value : registers) ++histogram[value];
+  for (std::size_t index = 0; index < kRegisterCount; index += kLaneCount) {
+    if (load_unaligned<std::uint64_t>(&registers[index]) == 0) continue;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) ++lanes[lane][registers[index + lane]];
+  }
+  histogram[0] = kRegisterCount;
+  for (std::size_t value = 1; value < histogram.size(); ++value) {
+    for (const Histogram& lane : lanes) histogram[value] += lane[value];
+    histogram[0] -= histogram[value];
+  }
   return estimate_from_histogram(histogram);
 }
 
@@ -283,12 +297,9 @@ std::uint64_t estimate_count(std::string_view sketch) {
   if ((sketch[kHeaderBytes - 1] & kStaleFlag) == 0) {
     return load_unaligned<std::uint64_t>(&sketch[kCachedCountOffset]);
   }
+  if (is_dense(sketch)) return estimate_count(unpack_registers(sketch));
   Histogram histogram{};
-  if (is_dense(sketch)) {
-    visit_dense_registers(sketch, [&](std::size_t /*index*/, auto value) { ++histogram[value]; });
-  } else {
-    visit_runs(sketch, [&](std::size_t /*index*/, Run run) { histogram[run.value] += run.length; });
-  }
+  visit_runs(sketch, [&](std::size_t /*index*/, Run run) { histogram[run.value] += run.length; });
   return estimate_from_histogram(histogram);
 }
 

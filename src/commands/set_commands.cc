@@ -220,9 +220,12 @@ void execute_set_operation(CommandContext& context) {
 }
 
 void store_set_operation(CommandContext& context, SetOperation operation, std::string_view event) {
-  Set result;
+  std::vector<std::string_view> members;
   operation(read_operands(context, context.arguments.subspan(2)),
-            [&](std::string_view member) { result.insert(member); });
+            [&](std::string_view member) { members.push_back(member); });
+  Set result;
+  result.reserve(members.size());
+  for (const std::string_view member : members) result.insert(member);
   context.reply.write_integer(result.size());
   Key destination = context.transaction.open(context.arguments[1]);
   if (result.empty()) {
