@@ -3,6 +3,7 @@
 #include "store/snapshot/slot_exporter.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
+#include "store/types/key_hash.h"
 #include "unit/store/database_model.h"
 
 namespace keelkv::store {
@@ -132,16 +133,34 @@ class SnapshotTest : public testing::Test {
   Lsn lsn_ = 0;
 };
 
-TEST_F(SnapshotTest, SurvivesTableThatIsEmptiedAndRefilledDuringScan) {
-  set_strings(0, 20'000, "old");
-  SnapshotWriter writer(*database_, {});
-  writer.run_step();
-  set_strings(0, 20'000, "");
-  set_strings(0, 900, "new");
-  while (!writer.is_complete()) writer.run_step();
+// The refilled table has one segment, whose scan positions have only 18 bits.
+TEST_F(SnapshotTest, SkipsNewKeyJustBehindScanInTableThatWasEmptiedAndRefilled) {
+  constexpr int kKeyCount = 20'000;
+  const auto get_hash = [](int index) { return compute_key_hash(fmt::format("{{tag}}{}", index)); };
+  std::vector<std::uint64_t> hashes(kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index) hashes[index] = get_hash(index);
+  std::ranges::sort(hashes);
+  set_strings(0, kKeyCount, "old");
+
+  SnapshotWriter writer(*database_, {.section_bytes = 1});
   Database loaded;
-  load_sections(take_sections(writer), writer.get_digest(), loaded);
-  EXPECT_EQ(loaded.get_statistics().key_count, 20'000);
+  const auto step_and_load = [&] {
+    writer.run_step();
+    for (const SnapshotSection& section : take_sections(writer)) {
+      ASSERT_TRUE(loaded.load_snapshot_section(section.effects));
+    }
+  };
+  const auto get_next_hash = [&] { return hashes.at(loaded.get_statistics().key_count); };
+  do {
+    step_and_load();
+  } while ((get_next_hash() >> 45) % 2 == 0);
+  int new_index = kKeyCount;
+  while (get_hash(new_index) >> 45 != (get_next_hash() >> 45) - 1) ++new_index;
+
+  set_strings(0, kKeyCount, "");
+  set_strings(new_index, 1, "new");
+  while (!writer.is_complete()) step_and_load();
+  EXPECT_EQ(loaded.get_digest(), writer.get_digest());
 }
 
 TEST_F(SnapshotTest, UndoOfWriteBeforeCutAborts) {
