@@ -53,6 +53,8 @@ void ReplyWriter::insert_map_header(std::size_t position, std::size_t pair_count
 
 void ReplyWriter::throw_limit_error() { throw ReplyLimitError(); }
 
+void ReplyWriter::grow_buffer(std::size_t capacity) { buffer_->reserve(capacity); }
+
 void ReplyWriter::write_line(char type, std::string_view text) {
   append_with(1 + text.size() + 2, [=](char* output) {
     *output++ = type;

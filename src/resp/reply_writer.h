@@ -42,8 +42,7 @@ class ReplyWriter {
   void write_bulk_string(std::string_view value) {
     append_with(kMaxHeaderBytes + value.size() + 2, [value](char* output) {
       output = encode_header(output, '$', static_cast<std::int64_t>(value.size()));
-      if (!value.empty()) std::memcpy(output, value.data(), value.size());
-      return encode_line_end(output + value.size());
+      return encode_line_end(copy_bytes(output, value));
     });
   }
   void write_bulk_string_or_null(std::optional<std::string_view> value) {
@@ -89,10 +88,7 @@ class ReplyWriter {
 
   // `bytes` must be valid RESP.
   void write_raw(std::string_view bytes) {
-    append_with(bytes.size(), [bytes](char* output) {
-      if (!bytes.empty()) std::memcpy(output, bytes.data(), bytes.size());
-      return output + bytes.size();
-    });
+    append_with(bytes.size(), [bytes](char* output) { return copy_bytes(output, bytes); });
   }
 
   std::size_t get_position() const { return buffer_->size(); }
@@ -111,6 +107,25 @@ class ReplyWriter {
   static constexpr std::size_t kMaxDigitBytes = 20;
   static constexpr std::size_t kMaxHeaderBytes = 1 + kMaxDigitBytes + 2;
 
+  // Most fields and members are short enough for two overlapping moves instead of a call.
+  static char* copy_bytes(char* output, std::string_view bytes) {
+    const std::size_t size = bytes.size();
+    const auto copy_both_ends = [&](std::size_t width) {
+      std::memcpy(output, bytes.data(), width);
+      std::memcpy(output + size - width, bytes.data() + size - width, width);
+    };
+    if (size > 16) {
+      std::memcpy(output, bytes.data(), size);
+    } else if (size >= 8) {
+      copy_both_ends(8);
+    } else if (size >= 4) {
+      copy_both_ends(4);
+    } else if (size > 0) {
+      copy_both_ends(1);
+      output[size / 2] = bytes[size / 2];
+    }
+    return output + size;
+  }
   static char* encode_line_end(char* output) {
     output[0] = '\r';
     output[1] = '\n';
@@ -120,6 +135,9 @@ class ReplyWriter {
     *output++ = type;
     if (value >= 0 && value < 10) {
       *output++ = static_cast<char>('0' + value);
+    } else if (value >= 10 && value < 100) {
+      *output++ = static_cast<char>('0' + (value / 10));
+      *output++ = static_cast<char>('0' + (value % 10));
     } else {
       output = std::to_chars(output, output + kMaxDigitBytes, value).ptr;
     }
@@ -132,6 +150,10 @@ class ReplyWriter {
     const std::size_t old_size = buffer_->size();
     if (old_size + max_bytes > position_limit_) [[unlikely]]
       throw_limit_error();
+    if (old_size + max_bytes > buffer_->capacity()) [[unlikely]]
+      grow_buffer(old_size + max_bytes);
+    // Lets the compiler drop the reallocation code of resize_and_overwrite().
+    if (old_size + max_bytes > buffer_->capacity()) std::unreachable();
     buffer_->resize_and_overwrite(old_size + max_bytes, [&](char* data, std::size_t /*size*/) {
       return static_cast<std::size_t>(encode(data + old_size) - data);
     });
@@ -144,6 +166,7 @@ class ReplyWriter {
     write_header(type, static_cast<std::int64_t>(count));
   }
   [[noreturn, gnu::cold]] static void throw_limit_error();
+  void grow_buffer(std::size_t capacity);
   void write_line(char type, std::string_view text);
   void insert_header(std::size_t position, char type, std::size_t count);
 
