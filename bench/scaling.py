@@ -82,10 +82,6 @@ def reshard(cluster: LocalCluster, shard_count: int) -> float:
     return round(time.monotonic() - start_time, 2)
 
 
-def find_largest_shard(cluster: LocalCluster) -> Any:
-    return max(cluster.get_status()["shards"], key=lambda shard: shard["memory_bytes"])
-
-
 def measure_game_resharding(directory: Path, player_count: int = 1_000_000) -> Result:
     with LocalCluster(directory, 4, WORKER_COUNT) as cluster:
         with start_load(cluster, players=player_count, rate=100_000, pipeline=16) as load:
@@ -95,13 +91,12 @@ def measure_game_resharding(directory: Path, player_count: int = 1_000_000) -> R
 
 
 def measure_leaderboard_move(directory: Path, member_count: int = 10_000_000) -> Result:
-    """Doubles the shard count until the slot of the only sorted set has moved."""
+    """Loads two sorted sets of `member_count` members, and moves one to a new shard."""
     with LocalCluster(directory, 1, WORKER_COUNT) as cluster:
-        options = {"workload": "leaderboard", "keys": member_count, "seed": 1}
-        with start_load(cluster, rate=20_000, pipeline=16, **options) as load:
-            result = {"data_bytes": find_largest_shard(cluster)["memory_bytes"]}
-            while find_largest_shard(cluster)["id"] == 0:
-                result["move_s"] = reshard(cluster, 2 * len(cluster.get_status()["shards"]))
+        options = {"workload": "leaderboard", "leaderboards": 2, "keys": 2 * member_count}
+        with start_load(cluster, rate=20_000, pipeline=16, no_audit=True, **options) as load:
+            result = {"move_s": reshard(cluster, 2)}
+            result["moved_bytes"] = cluster.get_shard(1)["memory_bytes"]
             return result | summarize_load(load)
 
 

@@ -7,9 +7,10 @@
 namespace keelkv::shard {
 namespace {
 
-constexpr std::size_t kMaxInFlightBytes = 4 * kMiB;
+// Client requests queue behind this much on the target (journal/resharding.md).
+constexpr std::size_t kMaxInFlightBytes = 256 * kKiB;
 // The slots stay frozen while the target commits this much.
-constexpr std::size_t kMaxBytesAtFreeze = kMiB;
+constexpr std::size_t kMaxBytesAtFreeze = 256 * kKiB;
 // Concurrent writes that the target has not taken. Above this it cannot keep up.
 constexpr std::size_t kMaxPendingBytes = 256 * kMiB;
 

@@ -8,7 +8,6 @@ namespace {
 
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
-constexpr std::size_t kMaxConcurrentMoves = 16;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 1s;
 
@@ -62,14 +61,17 @@ std::set<ShardId> list_moving_shards(const ClusterMap& map) {
 void start_moves(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
   const std::set<ShardId> moving_shards = list_moving_shards(map);
+  // A move keeps one worker of every copy of its target busy.
+  const std::size_t max_move_count = std::ranges::count_if(
+      map.nodes, [](const auto& entry) { return entry.second.role == config::NodeRole::kData; });
   std::vector<std::pair<ShardId, std::int64_t>> sources;
   std::vector<std::pair<ShardId, std::int64_t>> targets;
   for (const auto& [id, surplus] : compute_surpluses(map)) {
     if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
     (surplus > 0 ? sources : targets).emplace_back(id, std::abs(surplus));
   }
-  for (std::size_t index = 0; index < std::min(sources.size(), targets.size()) &&
-                              map.slot_moves.size() < kMaxConcurrentMoves;
+  for (std::size_t index = 0;
+       index < std::min(sources.size(), targets.size()) && map.slot_moves.size() < max_move_count;
        ++index) {
     const auto [source, surplus] = sources[index];
     const auto [target, deficit] = targets[index];

@@ -6,7 +6,7 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kChunkBytes = 256 * kKiB;
+constexpr std::size_t kChunkBytes = 64 * kKiB;
 constexpr std::size_t kMaxTailBytes = 1 * kGiB;
 
 }  // namespace

@@ -23,7 +23,7 @@ class SlotExporter {
 
   // The size of the chunks that can be taken now. Writes during the scan count only after it.
   std::size_t get_pending_bytes() const;
-  // Returns up to about 256 KiB, plus one value or transaction, or an empty string.
+  // Returns up to about 64 KiB, plus one value or transaction, or an empty string.
   std::string take_chunk();
 
   // The export must start again: the slots were cleared during the scan, a finished transaction was
