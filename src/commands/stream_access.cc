@@ -96,6 +96,11 @@ StreamIdRange make_range_after(StreamId id) {
   return next_id ? StreamIdRange{*next_id} : StreamIdRange{kMaxStreamId, kMinStreamId};
 }
 
+std::size_t get_trim_batch_entries(const CommandContext& context) {
+  return std::clamp<std::size_t>(context.environment.get_settings().stream_trim_batch_entries, 1,
+                                 UINT32_MAX);
+}
+
 std::int64_t compute_elapsed_ms(const CommandContext& context, std::int64_t time_ms) {
   const std::int64_t now_ms = context.transaction.get_now_ms();
   return now_ms - std::clamp<std::int64_t>(time_ms, 0, now_ms);

@@ -61,6 +61,8 @@ StreamId parse_range_start(std::string_view text);
 StreamId parse_range_end(std::string_view text);
 StreamIdRange make_range_after(StreamId id);
 
+std::size_t get_trim_batch_entries(const CommandContext& context);
+
 // Returns 0 for a time in the future, which an earlier primary with a faster clock may have stored.
 std::int64_t compute_elapsed_ms(const CommandContext& context, std::int64_t time_ms);
 

@@ -68,8 +68,7 @@ std::size_t trim_stream(CommandContext& context, Stream& stream, const TrimOptio
   std::size_t count = length - (options.min_id ? stream.count_entries({.first = *options.min_id})
                                                : std::min(length, *options.max_length));
   if (options.is_approximate) {
-    const std::size_t batch_entries =
-        std::max<std::size_t>(context.environment.get_settings().stream_trim_batch_entries, 1);
+    const std::size_t batch_entries = get_trim_batch_entries(context);
     const std::size_t limit =
         options.max_removed_count.value_or(kDefaultTrimBatchCount * batch_entries);
     if (limit != 0) count = std::min(count, limit);

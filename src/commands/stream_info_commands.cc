@@ -128,12 +128,15 @@ std::optional<std::size_t> parse_full_option(Arguments arguments) {
 }
 
 // Writes the seven fields that both forms of XINFO STREAM start with.
-void write_stream_summary(resp::ReplyWriter& reply, const Stream& stream) {
+void write_stream_summary(CommandContext& context, const Stream& stream) {
+  resp::ReplyWriter& reply = context.reply;
   const store::StreamMetadata metadata = stream.get_metadata();
   write_field(reply, "length", stream.count_entries());
-  // There is no radix tree, but clients require these fields.
-  write_field(reply, "radix-tree-keys", 0);
-  write_field(reply, "radix-tree-nodes", 0);
+  // There is no radix tree. Its keys correspond to the batches of approximate trimming.
+  const std::size_t batch_entries = get_trim_batch_entries(context);
+  const std::size_t batch_count = (stream.count_entries() + batch_entries - 1) / batch_entries;
+  write_field(reply, "radix-tree-keys", batch_count);
+  write_field(reply, "radix-tree-nodes", batch_count + 1);
   write_field(reply, "last-generated-id", metadata.last_id);
   write_field(reply, "max-deleted-entry-id", metadata.max_deleted_id);
   write_field(reply, "entries-added", metadata.added_count);
@@ -146,7 +149,7 @@ void execute_xinfo_stream(CommandContext& context) {
   const std::vector<store::StreamGroup> groups = stream.list_groups();
   resp::ReplyWriter& reply = context.reply;
   reply.write_map_header(max_count ? 9 : 10);
-  write_stream_summary(reply, stream);
+  write_stream_summary(context, stream);
   if (max_count) {
     reply.write_bulk_string("entries");
     write_entries(reply, stream, {}, *max_count);

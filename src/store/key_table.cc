@@ -210,7 +210,7 @@ void KeyTable::split(std::uint64_t hash) {
 
   // The first bit of the old tag selects the half. The new tag needs one more bit of the hash.
   const auto low_count = std::ranges::count_if(cells, [](Cell cell) { return cell >> 63 == 0; });
-  for (const Cell cell : cells) __builtin_prefetch(get_entry(cell));
+  for (const Cell cell : cells) prefetch_line(get_entry(cell));
   for (Cell& cell : cells) {
     const Entry* entry = get_entry(cell);
     cell = make_cell(low.get_tag(compute_key_hash(entry->get_name())), entry,
@@ -266,7 +266,7 @@ std::optional<std::uint64_t> KeyTable::scan(std::uint64_t position, std::size_t 
       }
       previous_tag = tag;
       entries.push_back(get_entry(*cell));
-      __builtin_prefetch(entries.back());
+      prefetch_line(entries.back());
     }
     const std::optional<std::uint64_t> next = get_segment_end(position, segment.depth);
     if (!next) return std::nullopt;
@@ -281,7 +281,7 @@ KeyTable::SweepResult KeyTable::sweep(std::uint64_t position, UnixMilliseconds n
   if (segment.earliest_deadline < now_ms) {
     std::vector<Cell>& cells = collect_cells(segment);
     std::erase_if(cells, [](Cell cell) { return (cell & kDeadlineBit) == 0; });
-    for (const Cell cell : cells) __builtin_prefetch(get_entry(cell));
+    for (const Cell cell : cells) prefetch_line(get_entry(cell));
     segment.earliest_deadline = kNeverMs;
     for (const Cell cell : cells) {
       const UnixMilliseconds deadline = get_earliest_deadline(*get_entry(cell));
@@ -302,7 +302,7 @@ std::optional<std::uint64_t> KeyTable::release_segment(std::uint64_t position,
   Segment& segment = get_first_alias(position);
   for (const Cell cell : collect_cells(segment)) {
     entries.push_back(get_entry(cell));
-    __builtin_prefetch(entries.back());
+    prefetch_line(entries.back());
   }
   size_ -= segment.size;
   free_cells(segment);

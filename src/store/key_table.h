@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "store/entry.h"
+#include "store/types/memory.h"
 
 namespace keelkv::store {
 
@@ -68,13 +69,13 @@ class KeyTable {
   }
 
   // The stages of a batched lookup. Each reads what the one before it prefetched.
-  void prefetch_segment(std::uint64_t hash) const { __builtin_prefetch(&get_segment(hash)); }
+  void prefetch_segment(std::uint64_t hash) const { prefetch_line(&get_segment(hash)); }
 
   void prefetch_cell(std::uint64_t hash) const {
     const Segment& segment = get_segment(hash);
     const Cell* home = segment.cells + segment.get_home(segment.get_tag(hash));
-    __builtin_prefetch(home);
-    __builtin_prefetch(home + 4);
+    prefetch_line(home);
+    prefetch_line(home + 4);
   }
 
   // Returns the first entry with a matching tag without reading it, or null.

@@ -81,7 +81,7 @@ void Keyspace::prefetch_batch(std::span<const std::string_view> names,
     const std::string_view name = names[index];
     const Table* table = find_table(get_key_slot(name));
     if (table == nullptr) continue;
-    __builtin_prefetch(table);
+    prefetch_line(table);
     storage[count++] = {.keys = &table->keys, .hash = compute_key_hash(name), .index = index};
   }
   const std::span lookups(storage.data(), count);
@@ -93,7 +93,7 @@ void Keyspace::prefetch_batch(std::span<const std::string_view> names,
   }
   for (Lookup& lookup : lookups) {
     if (lookup.entry != nullptr) lookup.value = lookup.entry->get_value();
-    if (lookup.value != nullptr) __builtin_prefetch(lookup.value);
+    if (lookup.value != nullptr) prefetch_line(lookup.value);
   }
   MemberPrefetcher member_prefetcher;
   for (const Lookup& lookup : lookups) {

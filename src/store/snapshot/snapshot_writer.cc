@@ -226,8 +226,8 @@ class SnapshotWriter::Implementation final : public MutationListener {
 
   void prefetch_values() const {
     for (const Entry* entry : entries_)
-      __builtin_prefetch(reinterpret_cast<const char*>(entry) + kCacheLineBytes);
-    for (const Entry* entry : entries_) __builtin_prefetch(entry->get_value());
+      prefetch_line(reinterpret_cast<const char*>(entry) + kCacheLineBytes);
+    for (const Entry* entry : entries_) prefetch_line(entry->get_value());
     for (const Entry* entry : entries_) {
       if (!entry->is_inline()) entry->get_value()->prefetch_container();
     }

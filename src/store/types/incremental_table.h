@@ -130,7 +130,7 @@ class IncrementalTable {
     const Slots::Slot* ahead = begin;
     for (const Slots::Slot* slot = begin; slot < end; ++slot) {
       for (; ahead < end && ahead - slot < kPrefetchDistance; ++ahead) {
-        if (*ahead != Slots::kEmptySlot) __builtin_prefetch(to_entry(*ahead));
+        if (*ahead != Slots::kEmptySlot) prefetch_line(to_entry(*ahead));
       }
       if (*slot == Slots::kEmptySlot) continue;
       visit(to_entry(*slot));

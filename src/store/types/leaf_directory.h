@@ -54,7 +54,7 @@ class LeafDirectory {
   // `extends_next_sibling`, or else to either adjacent leaf, preferring the previous sibling.
   void remove_leaf(LeafId id, bool extends_next_sibling);
 
-  void prefetch_identifier(LeafId id) const { __builtin_prefetch(&get_leaf(id)); }
+  void prefetch_identifier(LeafId id) const { prefetch_line(&get_leaf(id)); }
   void prefetch_parent(LeafId id) const {
     prefetch_bytes(get_leaf(id).link.get_parent(), offsetof(Node, children));
   }

@@ -26,10 +26,17 @@ inline char* allocate_bytes(std::size_t size) {
   return static_cast<char*>(bytes);
 }
 
+// Use this instead of the builtin. GCC considers a function that only prefetches to be free of side
+// effects, and removes calls to it; the empty statement is a side effect.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 inline void prefetch_bytes(const void* address, std::size_t size) {
   for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
     // `address` may be null, which allows no pointer arithmetic.
-    __builtin_prefetch(
+    prefetch_line(
         reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(address) + offset));
   }
 }

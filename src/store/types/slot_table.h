@@ -9,6 +9,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "store/types/memory.h"
+
 namespace keelkv::store {
 
 // With 16 tag bits the payload holds a pointer, and a segment split asks the caller for hashes.
@@ -62,8 +64,8 @@ class SlotTable {
   void prefetch(std::uint64_t hash) const {
     const Segment& segment = get_segment(hash);
     const Slot* home = segment.slots + segment.get_home(segment.get_tag(hash));
-    __builtin_prefetch(home);
-    __builtin_prefetch(home + 4);
+    prefetch_line(home);
+    prefetch_line(home + 4);
   }
 
   // Consecutive slots of one segment, some of them empty, that cover a range of hashes.

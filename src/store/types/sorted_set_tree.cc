@@ -353,8 +353,8 @@ void SortedSetTree::prefetch_record(LeafId id, std::uint64_t hash) const {
   const std::size_t index = records.find_tag(0, leaf::get_fingerprint(hash));
   if (index == records.size()) return;
   const std::string_view record = records.get_record(index);
-  __builtin_prefetch(&record.front());
-  __builtin_prefetch(&record.back());
+  prefetch_line(&record.front());
+  prefetch_line(&record.back());
 }
 
 bool SortedSetTree::release_memory(std::size_t& budget) {
