@@ -1,7 +1,7 @@
-#!/usr/bin/python3
 """Measures three log nodes on loopback, without site delay or data nodes. Prints one JSON line.
 
-Build the targets keelkv and log_load first. Unknown options are passed to log_load.
+Build the targets keelkv and log_load, then run `PYTHONPATH=tests python3 bench/log_node.py`.
+Unknown options are passed to log_load.
 """
 
 import argparse
@@ -10,11 +10,11 @@ import shutil
 import subprocess
 import tempfile
 import time
-import urllib.request
 from pathlib import Path
 
-BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
-SITES = ("a", "b", "c")
+from harness import BUILD_DIRECTORY, SITES
+from harness.metrics import read_metrics
+
 PORTS_PER_NODE = 4
 
 
@@ -51,14 +51,8 @@ class LogNodes:
         process.wait()
 
     def read_metrics(self, site: str) -> dict[str, float]:
-        """Returns each metric, summed over its labels."""
-        metrics: dict[str, float] = {}
-        with urllib.request.urlopen(f"http://127.0.0.1:{self.ports[site] + 2}/metrics") as reply:
-            for line in reply.read().decode().splitlines():
-                if not line.startswith("#"):
-                    name = line.split()[0].split("{")[0].removeprefix("keelkv_log_")
-                    metrics[name] = metrics.get(name, 0) + float(line.split()[-1])
-        return metrics
+        metrics = read_metrics(f"127.0.0.1:{self.ports[site] + 2}")
+        return {name.removeprefix("keelkv_log_"): value for name, value in metrics.items()}
 
     def read_cpu_seconds(self, site: str) -> dict[str, float]:
         """Returns the CPU time of the node's threads, by thread name."""
@@ -84,6 +78,7 @@ def measure_load(nodes: LogNodes, load_arguments: list[str]) -> dict[str, object
     sync_count = metrics["sync_seconds_count"]
     return result | {
         "entries": int(metrics["appended_entries_total"]),
+        "rejected": int(metrics["rejected_appends_total"]),
         "syncs": int(sync_count),
         "mean_sync_us": round(1e6 * metrics["sync_seconds_sum"] / sync_count),
         "cpu_seconds": {name: round(s, 2) for name, s in cpu.items() if s >= 0.01},

@@ -172,6 +172,23 @@ def test_scrubbing_replaces_a_damaged_snapshot(cluster, damage):
     wait_until(lambda: read_metric(cluster, "log-b1", "damaged_files") == 0, "no damage is left")
 
 
+def test_snapshot_that_is_damaged_on_every_node_is_rebuilt_from_its_intact_sections(cluster):
+    write_keys(cluster)
+    cluster.run_cluster("snapshot")
+    for node in LOG_NODES:
+        wait_until_trimmed(cluster, node)
+    cluster.kill_nodes(*DATA_NODES, *LOG_NODES)
+    contents = list_files(cluster, "log-a1", "snapshot-0-*")[0].read_bytes()
+    for index, node in enumerate(LOG_NODES):
+        [snapshot] = list_files(cluster, node, "snapshot-0-*")
+        flip_bit(snapshot, index * len(contents.rstrip(b"\0")) // 4)
+    cluster.start_nodes(*LOG_NODES)
+    for node in LOG_NODES:
+        wait_until(lambda: read_metric(cluster, node, "copied_snapshots_total"), f"{node} repairs")
+    rebuild_from(cluster, "log-a1")
+    check_keys(cluster)
+
+
 def test_directory_in_use_or_of_another_node_is_refused(cluster):
     configuration = cluster.directory / "keelkv.toml"
     result = run_keelkv("log-node", "--config", configuration, "--name", "log-a1", check=False)

@@ -49,10 +49,24 @@ LogExtent LogCatalog::get_extent(ShardId shard) const {
   const DiskLog& log = *storage_.find_log(shard);
   return {.shard = shard,
           .trim_lsn = log.get_start().lsn,
-          .snapshot = log.has_intact_snapshot() ? log.get_snapshot_position() : Position(),
+          .snapshot = log.get_snapshot_position(),
+          .is_snapshot_intact = log.has_intact_snapshot(),
           .commit_lsn = log.get_commit_hint(),
           .last_lsn = log.get_end().lsn,
           .is_voting = service_.is_voting(shard)};
+}
+
+LogOverview LogCatalog::make_overview(ShardId shard) const {
+  LogOverview log{.extent = get_extent(shard)};
+  const LogStatus status = service_.get_status(shard).value();
+  for (const Member& member : status.state.membership) {
+    if (member.node.site == site_) {
+      log.local_member = get_peer_address(member.node);
+    } else {
+      log.peers.push_back(get_peer_address(member.node));
+    }
+  }
+  return log;
 }
 
 bool LogCatalog::is_trim_held(ShardId shard, Lsn lsn) const {
@@ -94,16 +108,13 @@ Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
 std::vector<LogOverview> LogCatalog::list_logs() {
   return run_on_loop([this] {
     std::vector<LogOverview> logs;
-    for (const ShardId shard : storage_.list_logs()) {
-      const std::optional<LogStatus> status = service_.get_status(shard);
-      if (!status) continue;
-      LogOverview& log = logs.emplace_back(get_extent(shard));
-      for (const Member& member : status->state.membership) {
-        if (member.node.site != site_) log.peers.push_back(get_peer_address(member.node));
-      }
-    }
+    for (const ShardId shard : storage_.list_logs()) logs.push_back(make_overview(shard));
     return logs;
   });
+}
+
+Result<LogOverview> LogCatalog::get_overview(ShardId shard) {
+  return run_on_log(shard, [&](DiskLog&) -> Result<LogOverview> { return make_overview(shard); });
 }
 
 Result<LogDescription> LogCatalog::describe_log(ShardId shard) {

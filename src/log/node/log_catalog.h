@@ -21,6 +21,7 @@ struct LogDescription {
 struct LogOverview {
   LogExtent extent;
   std::vector<io::PeerAddress> peers;  // The members in the other sites.
+  io::PeerAddress local_member;        // This node, or the one that it replaces.
 };
 
 // Gives background threads access to the logs. Each call blocks until the event loop has run it,
@@ -36,6 +37,7 @@ class LogCatalog {
   // Everything that the result describes is durable.
   Result<std::vector<LogExtent>> list_durable_extents();
   std::vector<LogOverview> list_logs();
+  Result<LogOverview> get_overview(ShardId shard);
   Result<LogDescription> describe_log(ShardId shard);
   bool contains(ShardId shard, Position position);
   Result<std::string> read_entries(const ReadEntries& request);
@@ -69,6 +71,7 @@ class LogCatalog {
   std::invoke_result_t<Function, DiskLog&> run_on_log(ShardId shard, Function function);
 
   LogExtent get_extent(ShardId shard) const;
+  LogOverview make_overview(ShardId shard) const;
   bool is_trim_held(ShardId shard, Lsn lsn) const;
 
   io::EventLoop& loop_;

@@ -27,7 +27,7 @@ void Scrubber::run() {
     const MonotonicTime start_time = MonotonicClock::now();
     for (const LogOverview& log : resources_.catalog.list_logs()) {
       scrub_segments(log.extent.shard);
-      if (log.extent.snapshot.lsn != 0) scrub_snapshot(log.extent.shard);
+      if (log.extent.is_snapshot_intact) scrub_snapshot(log.extent.shard);
     }
     const Duration pass_duration = MonotonicClock::now() - start_time;
     std::this_thread::sleep_for(std::max(kMinPause, kPauseFactor * pass_duration));

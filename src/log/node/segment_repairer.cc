@@ -15,12 +15,9 @@ constexpr Duration kRetryInterval = 500ms;
 // Collects a log's entries from this node and its peers, trying the next source when one fails.
 class EntryCollector {
  public:
-  EntryCollector(NodeResources& resources, const LogManifest& log)
-      : resources_(resources), log_(log) {
-    for (LogOverview& other : resources.catalog.list_logs()) {
-      if (other.extent.shard == log.shard) peers_ = std::move(other.peers);
-    }
-  }
+  EntryCollector(NodeResources& resources, const LogManifest& log,
+                 std::vector<io::PeerAddress> peers)
+      : resources_(resources), log_(log), peers_(std::move(peers)) {}
 
   Result<std::string> collect_entries(Lsn first_lsn, Lsn last_lsn) {
     std::string entries;
@@ -127,8 +124,9 @@ Status SegmentRepairer::repair_segment(ShardId shard, std::uint64_t file_id) {
       .file_id = generate_random_integer(),
       .first_lsn = std::max(segment->first_lsn, log->manifest.start.lsn + 1),
       .last_lsn = segment->last_lsn};
+  KEELKV_ASSIGN_OR_RETURN(const LogOverview overview, resources_.catalog.get_overview(shard));
   KEELKV_ASSIGN_OR_RETURN(const std::string entries,
-                          EntryCollector(resources_, log->manifest)
+                          EntryCollector(resources_, log->manifest, overview.peers)
                               .collect_entries(replacement.first_lsn, replacement.last_lsn));
   replacement.size_bytes = entries.size();
 

@@ -11,7 +11,7 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
-constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMinRetryDelay = 1s;
 constexpr std::size_t kCopyThreadCount = 4;
 
 // Hides the round trip between the sites.
@@ -33,15 +33,18 @@ Status transfer_sections(SnapshotDownload& download, SnapshotReceiver& receiver)
   return {};
 }
 
-// Returns `peer`, then the log's other members, which may have the same snapshot.
-std::vector<io::PeerAddress> list_sources(LogCatalog& catalog, ShardId shard,
-                                          const io::PeerAddress& peer) {
+// Returns `peer`, then the log's other members. If all hold one snapshot and each copy is damaged,
+// their intact sections can still add up to a whole.
+std::vector<io::PeerAddress> list_sources(const LogOverview& log, const io::PeerAddress& peer) {
   std::vector<io::PeerAddress> sources = {peer};
-  for (const LogOverview& log : catalog.list_logs()) {
-    if (log.extent.shard != shard) continue;
-    std::ranges::remove_copy(log.peers, std::back_inserter(sources), peer);
-  }
+  std::ranges::remove_copy(log.peers, std::back_inserter(sources), peer);
+  sources.push_back(log.local_member);
   return sources;
+}
+
+bool is_improvement(const LogExtent& log, Lsn snapshot_lsn) {
+  return snapshot_lsn > log.snapshot.lsn ||
+         (snapshot_lsn == log.snapshot.lsn && snapshot_lsn != 0 && !log.is_snapshot_intact);
 }
 
 }  // namespace
@@ -61,54 +64,59 @@ void SnapshotSynchronizer::request_install(ShardId shard, const io::PeerAddress&
 }
 
 void SnapshotSynchronizer::synchronize_logs() {
-  std::map<io::PeerAddress, SnapshotMap> peer_snapshots;
+  std::map<io::PeerAddress, ExtentMap> peer_logs;
   for (const LogOverview& log : resources_.catalog.list_logs()) {
-    for (const io::PeerAddress& peer : log.peers) peer_snapshots.try_emplace(peer);
+    for (const io::PeerAddress& peer : log.peers) peer_logs.try_emplace(peer);
   }
-  std::erase_if(clients_, [&](const auto& item) { return !peer_snapshots.contains(item.first); });
-  for (auto& [peer, snapshots] : peer_snapshots) snapshots = query_snapshots(peer);
+  std::erase_if(clients_, [&](const auto& item) { return !peer_logs.contains(item.first); });
+  for (auto& [peer, extents] : peer_logs) extents = query_extents(peer);
 
   // The queries can take seconds, so the logs are listed again.
-  for (const LogOverview& log : resources_.catalog.list_logs()) {
+  ++round_count_;
+  for (LogOverview& log : resources_.catalog.list_logs()) {
+    // A peer whose snapshot cannot be read must not always be the first choice.
+    if ((round_count_ + log.extent.shard) % 2 == 0) std::ranges::reverse(log.peers);
     for (const io::PeerAddress& peer : log.peers) {
-      synchronize_log(log.extent, peer, peer_snapshots[peer][log.extent.shard]);
+      synchronize_log(log.extent, peer, peer_logs[peer][log.extent.shard]);
     }
   }
 }
 
 void SnapshotSynchronizer::synchronize_log(const LogExtent& log, const io::PeerAddress& peer,
-                                           Position peer_snapshot) {
-  const bool can_trim = log.trim_lsn < log.snapshot.lsn && peer_snapshot.lsn >= log.snapshot.lsn;
+                                           const LogExtent& peer_log) {
+  const Position snapshot = peer_log.snapshot;
+  const bool can_trim = log.trim_lsn < log.snapshot.lsn && snapshot.lsn >= log.snapshot.lsn &&
+                        peer_log.is_snapshot_intact;
   const bool can_copy =
-      peer_snapshot.lsn > log.snapshot.lsn && !resources_.receiving_shards.contains(log.shard);
+      is_improvement(log, snapshot.lsn) && !resources_.receiving_shards.contains(log.shard);
   // A peer that missed a forced recovery can hold a snapshot of a discarded history.
-  if ((!can_trim && !can_copy) || !resources_.catalog.contains(log.shard, peer_snapshot)) return;
-  if (can_trim) std::ignore = resources_.catalog.trim_log(log.shard, peer_snapshot.lsn);
+  if ((!can_trim && !can_copy) || !resources_.catalog.contains(log.shard, snapshot)) return;
+  if (can_trim) std::ignore = resources_.catalog.trim_log(log.shard, snapshot.lsn);
   if (can_copy) start_copy(log.shard, peer, SnapshotOrigin::kCopy);
 }
 
-SnapshotSynchronizer::SnapshotMap SnapshotSynchronizer::query_snapshots(
-    const io::PeerAddress& peer) {
+SnapshotSynchronizer::ExtentMap SnapshotSynchronizer::query_extents(const io::PeerAddress& peer) {
   std::unique_ptr<BulkClient>& client = clients_[peer];
   if (!client) client = std::make_unique<BulkClient>(resources_.context, peer);
   const Result<std::vector<LogExtent>> logs = client->call(ListLogs{});
-  SnapshotMap snapshots;
+  ExtentMap extents;
   if (!logs) {
     client.reset();
-    return snapshots;
+    return extents;
   }
-  for (const LogExtent& log : *logs) snapshots[log.shard] = log.snapshot;
-  return snapshots;
+  for (const LogExtent& log : *logs) extents[log.shard] = log;
+  return extents;
 }
 
 void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer,
                                       SnapshotOrigin origin) {
   if (!copying_shards_.insert_if_absent(shard)) return;
   copy_threads_.submit([this, shard, peer, origin] {
+    const MonotonicTime start_time = MonotonicClock::now();
     if (const Status status = copy_snapshot(shard, peer, origin); !status) {
       log_warning("shard {}: cannot copy the snapshot of {:?}: {}", shard, peer.node,
                   status.error().message);
-      std::this_thread::sleep_for(kRetryDelay);
+      std::this_thread::sleep_for(std::max(kMinRetryDelay, MonotonicClock::now() - start_time));
     }
     copying_shards_.erase_one(shard);
   });
@@ -116,19 +124,18 @@ void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer
 
 Status SnapshotSynchronizer::copy_snapshot(ShardId shard, const io::PeerAddress& peer,
                                            SnapshotOrigin origin) {
+  KEELKV_ASSIGN_OR_RETURN(const LogOverview log, resources_.catalog.get_overview(shard));
   KEELKV_ASSIGN_OR_RETURN(
       const auto download,
-      SnapshotDownload::open_from(resources_.context, list_sources(resources_.catalog, shard, peer),
-                                  shard));
+      SnapshotDownload::open_from(resources_.context, list_sources(log, peer), shard));
   const SnapshotDescription& description = download->get_index().description;
+  if (!is_improvement(log.extent, description.lsn)) return {};
   SnapshotReceiver receiver(resources_, shard, origin);
   KEELKV_RETURN_IF_ERROR(transfer_sections(*download, receiver));
   KEELKV_RETURN_IF_ERROR(receiver.store(description));
   ++resources_.counters.copied_snapshot_count;
   reach_injection_point("snapshot_copied");
-  // A member that moves copies from its own site, which attests no second site.
-  if (peer.site == resources_.context.site) return {};
-  return resources_.catalog.trim_log(shard, description.lsn);
+  return {};
 }
 
 }  // namespace keelkv::log

@@ -24,16 +24,18 @@ class SnapshotSynchronizer {
   void request_install(ShardId shard, const io::PeerAddress& peer);
 
  private:
-  using SnapshotMap = std::map<ShardId, Position>;
+  using ExtentMap = std::map<ShardId, LogExtent>;
 
   void synchronize_logs();
-  void synchronize_log(const LogExtent& log, const io::PeerAddress& peer, Position peer_snapshot);
-  SnapshotMap query_snapshots(const io::PeerAddress& peer);
+  void synchronize_log(const LogExtent& log, const io::PeerAddress& peer,
+                       const LogExtent& peer_log);
+  ExtentMap query_extents(const io::PeerAddress& peer);
   void start_copy(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
   Status copy_snapshot(ShardId shard, const io::PeerAddress& peer, SnapshotOrigin origin);
 
   NodeResources& resources_;
   std::map<io::PeerAddress, std::unique_ptr<BulkClient>> clients_;
+  std::uint64_t round_count_ = 0;
   ConcurrentMultiset<ShardId> copying_shards_;
   io::ThreadPool copy_threads_;
 };

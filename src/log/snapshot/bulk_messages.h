@@ -73,7 +73,8 @@ struct ReadSection {
 struct LogExtent {
   ShardId shard = 0;
   Lsn trim_lsn = 0;
-  Position snapshot;  // {0, 0} if the node has no intact snapshot.
+  Position snapshot;  // {0, 0} if the node has none.
+  bool is_snapshot_intact = false;
   Lsn commit_lsn = 0;
   Lsn last_lsn = 0;
   bool is_voting = false;

@@ -1,9 +1,14 @@
 #include "log/storage/tail_cache.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace keelkv::log {
+namespace {
+
+constexpr std::size_t kCacheLineBytes = 64;
+constexpr std::size_t kPrefetchBytes = 4 * kCacheLineBytes;
+
+}  // namespace
 
 std::size_t Chunk::find_entry(Lsn lsn) const {
   const auto next = std::ranges::upper_bound(entry_starts, lsn, {}, &EntryStart::first_lsn);
@@ -22,6 +27,12 @@ void TailCache::append(const EntryView& entry, std::uint64_t file_id, std::uint6
   chunk.size += entry.bytes.size();
   chunk.last_lsn = entry.get_last_lsn();
   chunk.is_sealed = chunk.size == chunk.capacity;
+
+  // The memory is cold, and the log's next entry arrives only after those of many other logs.
+  const std::size_t prefetch_end = std::min(chunk.size + kPrefetchBytes, chunk.capacity);
+  for (std::size_t offset = chunk.size; offset < prefetch_end; offset += kCacheLineBytes) {
+    __builtin_prefetch(chunk.data.get() + offset, /*rw=*/1);
+  }
 }
 
 void TailCache::add_chunk(std::size_t min_bytes, std::uint64_t file_id, std::uint64_t file_offset) {

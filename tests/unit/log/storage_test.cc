@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "base/logging.h"
 #include "log/storage/quota_file_system.h"
 #include "log/storage/snapshot_file.h"
 #include "storage_fixture.h"
@@ -314,6 +315,44 @@ TEST_F(StorageTest, WritebackResumesWhenSpaceReturns) {
   lose_power();
   start();
   EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(StorageTest, StalledFrameIsNotOverwrittenAfterACheckpointCoversIt) {
+  kill_process();
+  options.max_concurrent_syncs = 2;
+  start();
+  storage->create_log(kShard, "stalled");
+  storage->request_checkpoint();
+  storage->flush();
+  executor.run_job(DiskQueue::kWriteback)();
+  ASSERT_EQ(storage->get_synced_sequence(), 1U);
+  get_log().write_state(std::string(options.journal_bytes - kBlockBytes / 2, 'x'));
+  storage->flush();
+  EXPECT_EQ(executor.get_job_count(DiskQueue::kJournal), 1U);
+}
+
+// Two interrupted stores in a row must not tear both copies, nor revert to an older manifest than
+// the one that was loaded in between.
+TEST(ManifestFilesTest, OneCopySurvivesRepeatedCrashes) {
+  set_log_level(LogLevel::kError);
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    SimulatedFileSystem disk(seed);
+    std::mt19937_64 random(seed);
+    std::uint64_t loaded_number = 0;
+    for (std::uint64_t number = 1; number <= 8; ++number) {
+      {
+        ManifestFiles files(disk);
+        const std::uint64_t previous_number = loaded_number;
+        loaded_number = files.load().value_or(Manifest()).checkpoint_number;
+        ASSERT_TRUE(loaded_number >= previous_number && (number == 1 || loaded_number > 0)) << seed;
+        ASSERT_TRUE(disk.sync_directory());
+        if (number > 1) disk.fail_after(random() % 5);
+        std::ignore = files.store({.checkpoint_number = number});
+      }
+      disk.clear_failure();
+      if (random() % 2 == 0) disk.lose_power();
+    }
+  }
 }
 
 TEST(SnapshotFileTest, SectionsRoundTripAndABitFlipDamagesOnlyOne) {
