@@ -149,3 +149,16 @@ def test_tokens_count_100000_increments_exactly(start_cluster, start_client, cli
         cluster.wait_until_replicated()
     assert sum(read_counters(cluster)) == 100_000
     assert set(read_counters(cluster)) == {counter["value"] for counter in client.counters}
+
+
+@pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
+def test_resharding_returns_no_error(start_cluster, start_client, client_name):
+    cluster = start_cluster(shard_count=2)
+    client = start_client(client_name, "default", cluster)
+    client.set_limit(UNLIMITED)
+    for shard_count in (4, 3):
+        client.wait_for_progress()
+        cluster.run_cluster("reshard", "--shards", shard_count)
+    client.wait_for_progress()
+    for counter in client.counters:
+        assert counter["failed"] == 0 and counter["value"] == counter["acknowledged"], counter

@@ -9,7 +9,7 @@ namespace {
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
-constexpr Duration kEmptyShardLifetime = 1s;
+constexpr Duration kEmptyShardLifetime = 3s;
 
 // Returns, for each shard, its slot count minus its share.
 std::map<ShardId, std::int64_t> compute_surpluses(const ClusterMap& map) {
