@@ -1,0 +1,63 @@
+# The log protocol
+
+[docs/log-protocol.md](../docs/log-protocol.md) describes the result. Except where figures are given,
+the options here were compared on paper.
+
+## How a lagging member catches up
+
+| Option | Verdict |
+|---|---|
+| The leader reads from one member and forwards to the other | Rejected: a refill of many gigabytes would pass through a primary's worker |
+| Members exchange any part of their logs, with epoch histories to find the divergence | Rejected: a second way to truncate, with its own fencing |
+| The leader holds everything uncommitted; members read only *committed* entries from each other | Chosen. Committed entries need no fencing, and both paths end in one function, `Acceptor::store_entries`. |
+
+A first sketch let a member take any committed entry or snapshot from a peer. That is wrong for a member
+that still follows a deposed leader: an entry that a later leader committed can contradict the log that
+it is acknowledging. Catch-up therefore stops at the commit LSN that the member's own leader announced.
+That bound later caused a deadlock; see [simulator.md](simulator.md).
+
+## How a replica learns of a vacancy
+
+The starting design had a candidate first ask the members for their epochs and leases. Here every copy
+watches all three members, which push their status when a lease expires or is released. The asking
+round trip is gone from each failover, and so is polling. A stale status is harmless, because `Prepare`
+is checked again by each member.
+
+## Where leases are renewed
+
+The starting design put renewals on appends, plus heartbeats. A renewal must not wait for a long script,
+so a separate thread was needed anyway. With it, renewals on appends add nothing, and they would queue
+behind bulk data exactly when the node is overloaded. Appends carry none. The worker sends a renewal of
+its own only when a reply is waiting for one, which is also all that quorum reads need.
+
+## Incarnations
+
+An empty disk cannot count its restarts, so incarnations are random, and their order comes from the
+epoch that installed them. Three wrong versions were found by working through schedules before the code
+ran, or while reading a simulator trace:
+
+1. **Checking the candidate's proposed members against the acceptor's.** A candidate that reinstalls all
+   three members with a high epoch passes that check for ever, and can collect its promises across two
+   successive disk losses. `Prepare` now also carries the membership that the candidate *knew*.
+2. **Letting an epoch raise keep any lease claim of the same proposer.** If another leader came in
+   between, the raise's promise would renew the lease of the old epoch. An acceptor now grants only for
+   epochs since it last promised to anyone else.
+3. **Ordering members by generation alone.** A node that was moved away keeps a stale log that looks
+   intact. A stale candidate could reinstall it with a higher generation, after which it would count as
+   undamaged in an election by all three. A move now outranks any generation.
+
+The starting design kept a leader's memory across a raise only if every promiser's previous epoch was its
+own. That would demote a healthy primary whenever a stray candidate had obtained one promise. The rule
+here is that no promiser has a *record* of a later epoch, which is enough: a leader without a committed
+epoch record has served nothing.
+
+## Creating a log
+
+Repeating a half-finished creation with fresh incarnations can give two memberships of generation 0, and
+with them two winners of epoch 1. The creator therefore reuses the membership of any node that has the
+log, and otherwise needs two equal rounds of answers.
+
+## What remains
+
+A member move uses up the shard's redundancy for a few milliseconds, between the promises and the new
+member's sync. If a second site goes dark exactly then, the shard waits for it to return. Nothing is lost.

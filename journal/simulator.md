@@ -1,0 +1,48 @@
+# The deterministic simulator
+
+## Problem
+
+The model covers safety in a few steps of an abstraction. Timers, retries, flow control, snapshots and
+member moves exist only in the code, and their faults need coincidences that real processes rarely give.
+
+## Choices
+
+- **Connections behave like TCP by default.** A partition holds data back and delivers it later, also
+  after the sender has reconnected. Loss, duplication and reordering are a separate fault on top.
+- **Each run enables a random subset of the fault kinds**, so some runs concentrate on a few. In half of
+  the runs, an election or a truncation triggers a further fault within 8 ms.
+- **Every run ends with a liveness check.** All faults below were found by it; no run has violated
+  safety without a deliberate bug.
+- **Buffers are tiny** (a 256 KiB journal, a 16 KiB cache, in half of the runs 1 KiB of retained entries),
+  so that a few hundred records reach the disk-read, catch-up and snapshot paths.
+
+A run covers 2 to 8 simulated seconds of faults and takes about 30 ms of CPU.
+
+## Faults found
+
+The first 100 seeds passed on the first run, which said little.
+
+| Fault | Frequency | Cause | Fix |
+|---|---|---|---|
+| A shard stayed unavailable | 4 in 8,000 seeds | A primary published a snapshot beyond the commit LSN that it had announced, then died. The new leader needed a second member for its epoch record, and that member needed the snapshot, which was beyond the leader's commit LSN. | A starting leader announces a member's snapshot as committed if its adopted log contains it |
+| Copies tracked the wrong members, and a move never finished | 5 in 40,000 | A node outside the membership had promised to a candidate that lost. No leader ever corrects such a node, its view outranked the real one, and it refused to be a learner in a lower epoch. | Its view is ignored while two members report. The leader raises its epoch above it. |
+| Forced recovery looped | Most of 40 in 2,000 seeds with two disks wiped | The survivor's snapshot was newer than its log, so the candidate loaded it, found itself ahead of the adopted log and started again | A forced election adopts the snapshot |
+| A member never recovered after two forced recoveries | The rest of those | The mark that tells a member to discard its log was lost in a merge, or applied to the member with the newer history | The mark is merged by maximum, and compared with the last leader that the member followed |
+| The winner of a forced election kept its lease but never committed | 5 in 2,000 | Its only source of data rebooted, and it stepped down only if a new election was possible | It steps down regardless |
+
+The scenario tests for forced recovery had passed: they inject no second fault during the recovery.
+
+## How sharp it is
+
+The first seed that exposed each deliberate bug, when this was first measured:
+
+| Bug | Seed |
+|---|---|
+| Skipping the lease check | 2 |
+| Committing on one site | 8 |
+| Serving before the epoch record commits | 18 |
+| Acknowledging before the sync | 160 |
+| Letting a rebooted member vote | 201 |
+
+Random faults reach the refusal of a candidate that misses a newer member in only about 1 of 5,000 seeds.
+That rule rests on the model and on `AcceptorTest.RefusesProposerThatMissesNewerMember`.
