@@ -28,6 +28,7 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     replace_reply(error.what());
   } catch (const resp::ReplyLimitError&) {
     context.transaction.roll_back(savepoint);
+    if (!context.is_script_call) context.environment.discard_command_messages();
     replace_reply(fmt::format("ERR the reply exceeds the limit of {} bytes", max_reply_bytes));
   }
 }

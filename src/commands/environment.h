@@ -89,8 +89,8 @@ class Environment {
   // Returns whether commands flagged kDenyOom are refused.
   virtual bool is_memory_limit_reached() const = 0;
 
-  // Drops the events and messages that a script queued, because it was undone.
-  virtual void discard_script_messages() {}
+  // Drops the events and messages that the current command or script queued, because it was undone.
+  virtual void discard_command_messages() {}
 
  private:
   const CommandSettings* settings_;

@@ -147,7 +147,7 @@ void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_
   if (!error) return;
   if (sandbox_->is_aborted()) {
     context.transaction.roll_back(savepoint);
-    context.environment.discard_script_messages();
+    context.environment.discard_command_messages();
     reset_interpreter();
   }
   if (error->location.empty()) throw_error("{}", error->message);

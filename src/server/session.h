@@ -211,7 +211,7 @@ class Session final : public commands::Environment,
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override;
-  void discard_script_messages() override;
+  void discard_command_messages() override;
 
   // Subscriber
   void receive_message(const Message& message, const std::string* pattern) override;
@@ -302,7 +302,7 @@ class Session final : public commands::Environment,
   std::size_t socket_queued_bytes_ = 0;  // As of the last release of replies.
   std::size_t held_message_bytes_ = 0;   // Published since the gate was last empty.
   std::size_t accounted_buffer_bytes_ = 0;
-  std::size_t first_script_message_index_ = 0;
+  std::size_t first_command_message_index_ = 0;
   shard::Dependency last_dependency_;  // The highest among the held replies.
   std::unique_ptr<CommandQueue> command_queue_;
   std::unique_ptr<BlockedCommand> blocked_command_;

@@ -170,7 +170,7 @@ bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
 void Session::run_handler(const CommandSpec& spec, Arguments arguments,
                           store::Transaction& transaction) {
   if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
-  first_script_message_index_ = port_.get_queued_message_count();
+  first_command_message_index_ = port_.get_queued_message_count();
   commands::CommandContext context{transaction, arguments, reply_, *this};
   commands::execute_command(spec, context);
 }
@@ -301,8 +301,8 @@ bool Session::is_memory_limit_reached() const {
                                 port_.get_settings().max_memory_bytes);
 }
 
-void Session::discard_script_messages() {
-  port_.discard_queued_messages(first_script_message_index_);
+void Session::discard_command_messages() {
+  port_.discard_queued_messages(first_command_message_index_);
 }
 
 }  // namespace keelkv::server
