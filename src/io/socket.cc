@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "io/backend.h"
 #include "io/connector.h"
+#include "io/thread_pool.h"
 #include "io/tls.h"
 
 namespace keelkv::io {
@@ -40,16 +41,17 @@ void set_socket_options(int socket) {
 Socket::Socket(Backend& backend) : backend_(backend) {}
 Socket::~Socket() = default;
 
-void Socket::configure(StreamHandler& handler, const StreamOptions& options,
+void Socket::configure(EventLoop& loop, StreamHandler& handler, const StreamOptions& options,
                        const Endpoint* server) {
+  loop_ = &loop;
   handler_ = &handler;
   is_urgent_ = options.is_urgent;
   sending_ = options.preamble;
   if (options.tls) tls_ = std::make_shared<TlsSession>(*options.tls, server);
 }
 
-void Socket::connect(EventLoop& loop, const Endpoint& endpoint) {
-  connector_ = std::make_unique<Connector>(loop, endpoint, [this](Result<FileDescriptor> result) {
+void Socket::connect(const Endpoint& endpoint) {
+  connector_ = std::make_unique<Connector>(*loop_, endpoint, [this](Result<FileDescriptor> result) {
     if (result) {
       open(*std::move(result));
     } else {
@@ -141,7 +143,7 @@ void Socket::schedule_notification() {
 
 void Socket::flush() {
   is_flush_scheduled_ = false;
-  if (!is_open() || is_sending_) return;
+  if (!is_open() || is_sending_ || is_handshake_running_) return;
   if (tls_) {
     if (Status status = tls_->encrypt(output_, sending_); !status) {
       close(std::move(status).error());
@@ -174,20 +176,50 @@ void Socket::handle_sent(std::size_t byte_count) {
 
 void Socket::handle_received(std::string_view bytes) {
   if (should_close_after_flush_) return;
-  if (tls_) {
+  if (is_handshake_running_) {
+    waiting_ciphertext_.append(bytes);
+  } else if (tls_ && !is_urgent_ && !tls_->is_established()) {
+    start_handshake_step(bytes);
+  } else if (tls_) {
     const std::size_t previous_size = input_.size();
-    if (Status status = tls_->decrypt(bytes, input_); !status) {
-      close(std::move(status).error());
-      return;
-    }
-    if (tls_->has_output() || !output_.empty()) schedule_flush();
-    if (input_.size() > previous_size) present_buffered_input();
+    Status status = tls_->decrypt(bytes, input_);
+    handle_decrypted(std::move(status), input_.size() > previous_size);
   } else if (input_.empty() && !is_input_paused_) [[likely]] {
     input_.append(bytes.substr(handler_->handle_input(bytes)));
   } else {
     input_.append(bytes);
     present_buffered_input();
   }
+}
+
+// A handshake takes about a millisecond, so thousands of connecting clients would stall the loop.
+// Urgent streams are few, and must not queue behind those.
+void Socket::start_handshake_step(std::string_view ciphertext) {
+  static ThreadPool& pool = *new ThreadPool(
+      "tls-handshake", (std::thread::hardware_concurrency() + 3) / 4, ThreadPriority::kBackground);
+  is_handshake_running_ = true;
+  pool.submit([this, tls = tls_, mailbox = loop_->get_mailbox(), bytes = std::string(ciphertext)] {
+    std::string plaintext;
+    Status status = tls->decrypt(bytes, plaintext);
+    mailbox->post([this, status = std::move(status), plaintext = std::move(plaintext)] {
+      is_handshake_running_ = false;
+      if (!is_open()) return;
+      input_.append(plaintext);
+      update_receiving();
+      schedule_notification();
+      handle_decrypted(status, !plaintext.empty());
+      if (is_open() && !waiting_ciphertext_.empty()) handle_received(std::exchange(waiting_ciphertext_, {}));
+    });
+  });
+}
+
+void Socket::handle_decrypted(Status status, bool has_new_input) {
+  if (!status) {
+    close(std::move(status).error());
+    return;
+  }
+  if (tls_->has_output() || !output_.empty()) schedule_flush();
+  if (has_new_input) present_buffered_input();
 }
 
 void Socket::present_buffered_input() {
@@ -211,7 +243,7 @@ void Socket::handle_end_of_input() {
 
 void Socket::notify_handler() {
   is_notification_scheduled_ = false;
-  const auto is_active = [this] { return handler_ != nullptr && !close_reason_; };
+  const auto is_active = [this] { return handler_ != nullptr && !close_reason_ && !is_handshake_running_; };
   if (is_active() && should_present_input_) present_buffered_input();
   // A receive that was in flight when input was paused can deliver both bytes and the end.
   if (is_active() && !should_present_input_ && std::exchange(should_report_end_of_input_, false) &&

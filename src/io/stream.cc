@@ -9,20 +9,20 @@ namespace keelkv::io {
 Stream::Stream(EventLoop& loop, FileDescriptor socket, StreamHandler& handler,
                const StreamOptions& options)
     : loop_(loop), socket_(loop.get_backend().make_socket()) {
-  socket_->configure(handler, options, nullptr);
+  socket_->configure(loop, handler, options, nullptr);
   socket_->open(std::move(socket));
 }
 
 Stream::Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler,
                const StreamOptions& options)
     : loop_(loop), socket_(loop.get_backend().make_socket()) {
-  socket_->configure(handler, options, &endpoint);
-  socket_->connect(loop, endpoint);
+  socket_->configure(loop, handler, options, &endpoint);
+  socket_->connect(endpoint);
 }
 
 Stream::Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler)
     : loop_(loop), socket_(loop.get_backend().make_socket()) {
-  socket_->configure(handler, {}, nullptr);
+  socket_->configure(loop, handler, {}, nullptr);
   socket_->adopt(std::move(released));
 }
 
