@@ -95,7 +95,7 @@ Name Dataset::make_key(std::string_view prefix, Item item) const {
 }
 
 Name Dataset::make_short_key(Item item) const {
-  // A slot holds fewer than 2^20 consecutive items, so five digits tell them apart.
+  // A slot holds at most kMaxItemsPerSlot consecutive items, so five digits tell them apart.
   Name key;
   return key.append(hash_tags_[get_slot(item)]).append_hex(options_.seed, 6).append_hex(item, 5);
 }

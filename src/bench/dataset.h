@@ -42,12 +42,16 @@ class Dataset {
   static constexpr std::uint32_t kMembersPerBlock = 64;
   // A value starts with its version in hexadecimal.
   static constexpr std::uint32_t kMinValueBytes = 8;
+  static constexpr std::uint32_t kMaxItemsPerSlot = 1 << 20;
   static constexpr std::uint32_t kMaxSeed = 0xFFFFFF;
 
   explicit Dataset(const DatasetOptions& options);
 
   const DatasetOptions& get_options() const { return options_; }
-  Slot get_slot(Item item) const { return std::uint64_t{item} * kSlotCount / options_.item_count; }
+  Slot get_slot(Item item) const {
+    const auto [first, last] = options_.slots;
+    return first + (std::uint64_t{item} * (last - first + 1) / options_.item_count);
+  }
 
   // Returns `prefix` followed by 19 bytes that identify the slot, the seed and `item`.
   Name make_key(std::string_view prefix, Item item) const;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/slot.h"
 #include "io/endpoint.h"
 #include "io/event_loop.h"
 #include "io/tls.h"
@@ -22,6 +23,7 @@ struct DatasetOptions {
   // Players, string keys or leaderboard members.
   std::uint32_t item_count = 100'000;
   std::uint32_t leaderboard_count = 64;
+  SlotRange slots{0, kSlotCount - 1};  // The items are spread over these.
   // Only for WorkloadKind::kStrings.
   std::uint32_t value_bytes = 100;
   bool has_ttl = false;

@@ -54,6 +54,8 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
       items_(items),
       waits_for_aof_(options.waits_for_aof),
       scatter_factor_(choose_scatter_factor(items.end - items.first)),
+      scatter_offset_(RandomGenerator(std::uint64_t{options.dataset.seed} << 32 | items.first)
+                          .generate_below(items.end - items.first)),
       inverse_exponent_(1 / (1 - options.skew)),
       rank_scale_(std::pow(items.end - items.first + 1.0, 1 - options.skew) - 1),
       random_(generate_random_integer()),
@@ -108,7 +110,7 @@ Item RequestGenerator::draw_skewed_item() {
   const std::uint64_t item_count = items_.end - items_.first;
   const auto rank = static_cast<std::uint64_t>(
       std::pow(1 + rank_scale_ * random_.generate_fraction(), inverse_exponent_));
-  return items_.first + rank * scatter_factor_ % item_count;
+  return items_.first + (rank * scatter_factor_ + scatter_offset_) % item_count;
 }
 
 Item RequestGenerator::take_item() {

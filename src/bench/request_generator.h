@@ -51,6 +51,8 @@ class RequestGenerator {
   const ItemRange items_;
   const bool waits_for_aof_;
   const std::uint64_t scatter_factor_;
+  // Depends on the seed, so that generators that share a cluster have different hot shards.
+  const std::uint64_t scatter_offset_;
   const double inverse_exponent_;
   const double rank_scale_;
   RandomGenerator random_;

@@ -23,6 +23,7 @@ struct BenchArguments {
   std::vector<std::string> addresses;
   std::optional<std::uint32_t> seed;
   std::optional<std::uint32_t> leaderboard_count;
+  std::pair<Slot, Slot> slots{0, kSlotCount - 1};
   bool uses_tls = false;
   io::TlsOptions tls;
   bool prints_json = false;
@@ -42,6 +43,14 @@ Result<bench::Options> make_options(const BenchArguments& arguments) {
   options.dataset.seed = arguments.seed.value_or(generate_random_integer() % Dataset::kMaxSeed);
   if (options.dataset.workload == WorkloadKind::kLeaderboard) options.dataset.leaderboard_count = 1;
   if (arguments.leaderboard_count) options.dataset.leaderboard_count = *arguments.leaderboard_count;
+  const auto [first_slot, last_slot] = arguments.slots;
+  options.dataset.slots = {first_slot, last_slot};
+  if (first_slot > last_slot ||
+      options.dataset.item_count / (last_slot - first_slot + 1) >= Dataset::kMaxItemsPerSlot) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--slots {}-{} must include a slot for every {} items", first_slot, last_slot,
+                      Dataset::kMaxItemsPerSlot);
+  }
   if (options.request_limit) options.warmup = {};
   // Each thread needs a connection, and at least one match's players.
   options.thread_count = std::min({options.thread_count, options.connection_count,
@@ -108,6 +117,12 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       .add_option("--leaderboards", arguments.leaderboard_count,
                   "Sorted sets that the players are divided among; default 64 for game, else 1")
       ->check(CLI::Range(1, 1'000'000));
+  group
+      .add_option("--slots", arguments.slots,
+                  "Use only these hash slots, as a partitioned application does")
+      ->delimiter('-')
+      ->check(CLI::Range(std::size_t{0}, kSlotCount - 1))
+      ->type_name("FIRST-LAST");
   group.add_option("--value-bytes", dataset.value_bytes, "Value size of the strings workload")
       ->check(CLI::Range(std::size_t{Dataset::kMinValueBytes}, std::size_t{64 * kMiB}))
       ->capture_default_str();

@@ -208,7 +208,8 @@ void Socket::start_handshake_step(std::string_view ciphertext) {
       update_receiving();
       schedule_notification();
       handle_decrypted(status, !plaintext.empty());
-      if (is_open() && !waiting_ciphertext_.empty()) handle_received(std::exchange(waiting_ciphertext_, {}));
+      if (is_open() && !waiting_ciphertext_.empty())
+        handle_received(std::exchange(waiting_ciphertext_, {}));
     });
   });
 }
@@ -243,7 +244,9 @@ void Socket::handle_end_of_input() {
 
 void Socket::notify_handler() {
   is_notification_scheduled_ = false;
-  const auto is_active = [this] { return handler_ != nullptr && !close_reason_ && !is_handshake_running_; };
+  const auto is_active = [this] {
+    return handler_ != nullptr && !close_reason_ && !is_handshake_running_;
+  };
   if (is_active() && should_present_input_) present_buffered_input();
   // A receive that was in flight when input was paused can deliver both bytes and the end.
   if (is_active() && !should_present_input_ && std::exchange(should_report_end_of_input_, false) &&

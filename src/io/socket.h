@@ -20,7 +20,8 @@ class Socket {
   virtual ~Socket();
 
   // For Stream. `server` is null for an accepted connection.
-  void configure(EventLoop& loop, StreamHandler& handler, const StreamOptions& options, const Endpoint* server);
+  void configure(EventLoop& loop, StreamHandler& handler, const StreamOptions& options,
+                 const Endpoint* server);
   void connect(const Endpoint& endpoint);
   void open(FileDescriptor descriptor);
   void adopt(ReleasedStream released);
@@ -39,7 +40,8 @@ class Socket {
   void flush();
   void notify_handler();
   bool is_referenced() const {
-    return is_flush_scheduled_ || is_notification_scheduled_ || is_handshake_running_ || has_pending_operation();
+    return is_flush_scheduled_ || is_notification_scheduled_ || is_handshake_running_ ||
+           has_pending_operation();
   }
 
  protected:
@@ -56,7 +58,9 @@ class Socket {
   std::size_t get_max_send_bytes() const { return is_urgent_ ? kGiB : 256 * kKiB; }
 
   bool is_open() const { return descriptor_.is_valid(); }
-  bool should_receive() const { return is_open() && !is_input_paused_ && !has_input_ended_ && !is_handshake_running_; }
+  bool should_receive() const {
+    return is_open() && !is_input_paused_ && !has_input_ended_ && !is_handshake_running_;
+  }
   bool has_input_ended() const { return has_input_ended_; }
   std::string_view get_unsent() const { return std::string_view(sending_).substr(sent_bytes_); }
 
@@ -96,7 +100,7 @@ class Socket {
   bool should_report_drain_ = false;
   bool should_close_after_flush_ = false;
   bool is_handshake_running_ = false;  // Another thread is using tls_.
-  std::string waiting_ciphertext_;  // Received meanwhile.
+  std::string waiting_ciphertext_;     // Received meanwhile.
   std::shared_ptr<TlsSession> tls_;
   std::move_only_function<void(ReleasedStream)> release_callback_;
   std::unique_ptr<Connector> connector_;
