@@ -72,7 +72,9 @@ std::size_t trim_stream(CommandContext& context, Stream& stream, const TrimOptio
     const std::size_t limit =
         options.max_removed_count.value_or(kDefaultTrimBatchCount * batch_entries);
     if (limit != 0) count = std::min(count, limit);
-    if (count < length) count -= count % batch_entries;
+    // Batches are counted from the first entry ever added, like the nodes of a Valkey stream.
+    const std::uint64_t removed_count = stream.get_metadata().added_count - length;
+    if (count < length) count -= std::min(count, (removed_count + count) % batch_entries);
   }
   stream.trim_oldest_entries(count);
   if (count > 0) stream.notify_event("xtrim");

@@ -21,13 +21,15 @@ constexpr std::size_t kMaxPackedBytes = 48 * 1024;
 constexpr std::uint16_t kInlineNameFlag = 0x8000;
 static_assert(kMaxSharedNameCount <= kInlineNameFlag);
 
-HashField get_packed_field(const PackedArray& fields, std::size_t index) {
-  const std::uint16_t tag = fields.get_tag(index);
-  const std::string_view record = fields.get_record(index);
+inline HashField decode_field(std::uint16_t tag, std::string_view record) {
   if (tag < kInlineNameFlag) return {get_shared_name(tag), record};
   const std::size_t name_bytes = static_cast<std::uint8_t>(record[0]);
   return {{record.data() + 1, name_bytes},
           {record.data() + 1 + name_bytes, record.size() - 1 - name_bytes}};
+}
+
+HashField get_packed_field(const PackedArray& fields, std::size_t index) {
+  return decode_field(fields.get_tag(index), fields.get_record(index));
 }
 
 // A field name with the tags that it may have. A hash written before the name was shared has it
@@ -163,9 +165,8 @@ void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit)
 
 std::uint64_t Hash::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {
   if (!is_packed()) return storage_.get_large().scan(cursor, count, visit);
-  const PackedArray& fields = storage_.get_packed();
-  for (std::size_t index = 0; index < fields.size(); ++index)
-    visit(get_packed_field(fields, index));
+  storage_.get_packed().for_each(
+      [visit](std::uint16_t tag, std::string_view record) { visit(decode_field(tag, record)); });
   return 0;
 }
 

@@ -40,6 +40,20 @@ class PackedArray {
     return {get_records() + begin, get_ends()[index] - begin};
   }
 
+  // Calls visit(tag, record) for each record. It loads the header only once.
+  template <typename Visitor>
+  void for_each(Visitor&& visit) const {
+    if (empty()) return;
+    const std::span<const std::uint16_t> tags(get_tags(), header_->count);
+    const std::uint16_t* end = get_ends();
+    const char* const records = get_records();
+    std::size_t begin = 0;
+    for (const std::uint16_t tag : tags) {
+      visit(tag, std::string_view(records + begin, *end - begin));
+      begin = *end++;
+    }
+  }
+
   // Returns the first index from `first_index` on with `tag` or `other_tag`, or else size().
   std::size_t find_tag(std::size_t first_index, std::uint16_t tag, std::uint16_t other_tag) const;
   std::size_t find_tag(std::size_t first_index, std::uint16_t tag) const {

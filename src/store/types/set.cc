@@ -149,8 +149,8 @@ std::uint64_t Set::scan(std::uint64_t cursor, std::size_t count, Visitor visit) 
     return storage_.get_large().get_entries().scan(
         cursor, count, [&](const MemberEntry* entry) { visit(entry->get_key()); });
   }
-  const PackedArray& members = storage_.get_packed();
-  for (std::size_t index = 0; index < members.size(); ++index) visit(members.get_record(index));
+  storage_.get_packed().for_each(
+      [visit](std::uint16_t, std::string_view member) { visit(member); });
   return 0;
 }
 

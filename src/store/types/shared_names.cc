@@ -13,12 +13,6 @@ constexpr std::size_t kCandidateCount = 8192;
 constexpr std::uint16_t kUsesBeforeSharing = 8;
 constexpr std::uint16_t kUseCountMask = 0xF;
 
-struct alignas(32) Name {
-  std::uint8_t size;
-  std::array<char, kMaxSharedNameBytes> bytes;
-};
-
-std::array<Name, kMaxSharedNameCount> names;
 // Open addressing. A slot holds an identifier plus one, stored after the name is complete.
 std::array<std::atomic<std::uint16_t>, kSlotCount> slots;
 std::atomic<std::size_t> name_count;
@@ -44,10 +38,6 @@ bool count_use(std::uint64_t hash) {
 
 }  // namespace
 
-std::string_view get_shared_name(SharedNameId id) {
-  return {names[id].bytes.data(), names[id].size};
-}
-
 std::optional<SharedNameId> find_shared_name(std::string_view name, std::uint64_t hash) {
   for (std::size_t index = hash % kSlotCount;; index = (index + 1) % kSlotCount) {
     const std::uint16_t slot = slots[index].load(std::memory_order_acquire);
@@ -65,8 +55,8 @@ std::optional<SharedNameId> share_name_if_common(std::string_view name, std::uin
   if (name_count == kMaxSharedNameCount) return std::nullopt;
 
   const SharedNameId id = name_count++;
-  names[id].size = name.size();
-  std::ranges::copy(name, names[id].bytes.begin());
+  shared_names[id].size = name.size();
+  std::ranges::copy(name, shared_names[id].bytes.begin());
   std::size_t index = hash % kSlotCount;
   while (slots[index].load(std::memory_order_relaxed) != 0) index = (index + 1) % kSlotCount;
   slots[index].store(id + 1, std::memory_order_release);

@@ -3,6 +3,7 @@
 // are stored in each hash. Identifiers never leave the process. Thread-safe; reads take no lock.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -20,6 +21,16 @@ std::optional<SharedNameId> find_shared_name(std::string_view name, std::uint64_
 // Notes one more use of `name`, and adds it to the dictionary if it has been used repeatedly.
 std::optional<SharedNameId> share_name_if_common(std::string_view name, std::uint64_t hash);
 
-std::string_view get_shared_name(SharedNameId id);
+struct alignas(32) SharedName {
+  std::uint8_t size;
+  std::array<char, kMaxSharedNameBytes> bytes;
+};
+
+// Only share_name_if_common() writes to it.
+inline std::array<SharedName, kMaxSharedNameCount> shared_names;
+
+inline std::string_view get_shared_name(SharedNameId id) {
+  return {shared_names[id].bytes.data(), shared_names[id].size};
+}
 
 }  // namespace keelkv::store

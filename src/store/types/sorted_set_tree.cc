@@ -12,6 +12,8 @@ constexpr std::size_t kMaxLeafMemberCount = 64;
 constexpr std::size_t kMaxLeafBytes = 4096;
 // A bulk load leaves some room, so that the first updates do not split every leaf.
 constexpr std::size_t kLoadedLeafMemberCount = kMaxLeafMemberCount * 15 / 16;
+constexpr std::size_t kLoadBatchSize = 1024;
+constexpr std::size_t kLoadPrefetchDistance = 16;
 constexpr std::size_t kLeafTableBytes = (kMaxLeafMemberCount + 2) * 4;
 constexpr std::size_t kTypicalLeafBytes = kMaxLeafMemberCount * 20;
 constexpr std::size_t kMaxMemberCount = UINT32_MAX;
@@ -297,6 +299,9 @@ std::size_t SortedSetTree::append_ascending(std::span<const ScoredMember> entrie
   std::size_t count = 0;
   std::size_t bytes = 0;
   do {
+    if (count + kLoadPrefetchDistance < entries.size()) {
+      index_.prefetch(hashes[count + kLoadPrefetchDistance]);
+    }
     add_to_index(hashes[count], id);
     tags[count] = leaf::make_tag(entries[count].member, hashes[count]);
     sizes[count] = leaf::get_record_bytes(entries[count].member);
@@ -317,21 +322,23 @@ std::size_t SortedSetTree::append_ascending(std::span<const ScoredMember> entrie
 }
 
 void SortedSetTree::insert_missing(std::span<const ScoredMember> entries) {
-  std::array<std::uint64_t, kLoadedLeafMemberCount> hashes;
+  std::array<std::uint64_t, kLoadBatchSize> hashes;
   while (!entries.empty()) {
-    const std::span batch = entries.first(std::min(entries.size(), hashes.size()));
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      hashes[index] = leaf::compute_member_hash(batch[index].member);
-      index_.prefetch(hashes[index]);
+    const std::size_t count = std::min(entries.size(), hashes.size());
+    for (std::size_t index = 0; index < count; ++index) {
+      hashes[index] = leaf::compute_member_hash(entries[index].member);
+      if (index < kLoadPrefetchDistance) index_.prefetch(hashes[index]);
     }
-    for (std::size_t index = 0; index < batch.size();) {
-      const std::size_t appended_count = append_ascending(batch.subspan(index), &hashes[index]);
-      if (appended_count == 0 && find_member(batch[index].member, hashes[index]).slot == nullptr) {
-        set(batch[index]);
+    for (std::size_t index = 0; index < count;) {
+      const std::size_t appended_count =
+          append_ascending(entries.first(count).subspan(index), &hashes[index]);
+      if (appended_count == 0 &&
+          find_member(entries[index].member, hashes[index]).slot == nullptr) {
+        set(entries[index]);
       }
       index += std::max<std::size_t>(appended_count, 1);
     }
-    entries = entries.subspan(batch.size());
+    entries = entries.subspan(count);
   }
 }
 
