@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
 #include "config/configuration.h"
@@ -113,14 +114,18 @@ NodeConfiguration read_node(TableReader& reader) {
   NodeConfiguration node;
   reader.require_keys({"name", "role", "site", "host", "peer_port"});
   reader.read_identifier("name", node.name);
-  reader.read_choice("role", node.role, {{"log", NodeRole::kLog}, {"data", NodeRole::kData}});
+  std::optional<NodeRole> role;
+  reader.read_choice("role", role, {{"log", NodeRole::kLog}, {"data", NodeRole::kData}});
   reader.read_identifier("site", node.site);
   reader.read_host("host", node.host);
   node.bind_host = node.host;
   reader.read_host("bind_host", node.bind_host);
   reader.read_integer("peer_port", node.peer_port, 1, kPortLimit - kLogNodePortCount);
   reader.read_integer("metrics_port", node.metrics_port, 0);
-  if (node.role == NodeRole::kLog) {
+  node.role = role.value_or(node.role);
+  if (!role) {
+    reader.ignore_unread_keys();
+  } else if (role == NodeRole::kLog) {
     read_log_node(reader, node);
   } else {
     read_data_node(reader, node);
@@ -237,7 +242,8 @@ Result<Configuration> parse_configuration(std::string_view text,
     root = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
-                      error.source().begin.line, error.description());
+                      error.source().begin.line,
+                      boost::replace_all_copy(std::string(error.description()), "\r", "\\r"));
   }
   Configuration configuration;
   TableReader reader(root, "the file", path);

@@ -125,6 +125,10 @@ void TableReader::read_table_array(std::string_view key, const ReadTable& read) 
   for (const toml::node& element : *node->as_array()) read_child(*element.as_table(), title, read);
 }
 
+void TableReader::ignore_unread_keys() {
+  for (const auto& [key, node] : table_) known_keys_.push_back(key.str());
+}
+
 void TableReader::reject(std::string_view key, std::string_view cause) {
   if (status_) status_ = make_located_error(key, fmt::format("{} in {}: {}", key, title_, cause));
 }

@@ -59,6 +59,9 @@ class TableReader {
   void read_table(std::string_view key, std::string title, const ReadTable& read);
   void read_table_array(std::string_view key, const ReadTable& read);
 
+  // Keeps finish() from reporting unread keys, for when an error hides which keys are valid.
+  void ignore_unread_keys();
+
   // Records an error at the line of `key`, or of the table if `key` is absent.
   void reject(std::string_view key, std::string_view cause);
 

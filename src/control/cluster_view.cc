@@ -10,6 +10,12 @@ constexpr Lsn kMaxHandoverLagRecords = 100'000;
 
 }  // namespace
 
+std::uint64_t NodeView::get_used_bytes() const {
+  std::uint64_t used_bytes = disk_used_bytes;
+  for (const auto& [id, copy] : copies) used_bytes += copy.memory_bytes;
+  return used_bytes;
+}
+
 void NodeView::set_reachable(bool is_now_reachable, MonotonicTime now) {
   if (is_reachable == is_now_reachable) return;
   has_failed = has_failed || is_reachable;

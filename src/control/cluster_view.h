@@ -10,6 +10,9 @@
 
 namespace keelkv::control {
 
+// A node receives nothing that would fill more than this part of its memory or disk.
+inline constexpr double kMaxFillRatio = 0.9;
+
 struct NodeView {
   bool is_reachable = false;
   bool has_failed = false;    // It was reachable, and then unreachable, at least once.
@@ -22,6 +25,8 @@ struct NodeView {
   std::vector<ShardId> stored_logs;      // Log nodes only.
   std::map<ShardId, CopyStatus> copies;  // Includes the system shard. Kept while unreachable.
 
+  // Memory of a data node, disk of a log node.
+  std::uint64_t get_used_bytes() const;
   void set_reachable(bool is_now_reachable, MonotonicTime now);
 };
 

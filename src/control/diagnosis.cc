@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "control/planning/resharding.h"
+
 namespace keelkv::control {
 namespace {
 
@@ -12,7 +14,6 @@ using config::NodeRole;
 using log::MemberHealth;
 
 constexpr std::size_t kMaxListedShards = 8;
-constexpr double kWarningFillRatio = 0.9;
 
 std::string describe_shards(const std::vector<ShardId>& ids) {
   std::vector<std::string> names;
@@ -34,6 +35,10 @@ class Diagnosis {
       check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);
+      for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
+        add_problem(fmt::format("resharding waits for memory on node {}", node),
+                    "add a data node to its site, or run `keelkv cluster rebalance`");
+      }
     } else {
       explain_missing_map();
     }
@@ -110,9 +115,8 @@ class Diagnosis {
           fmt::format("node {}: {}", node.name, view.problem),
           "see its log. If its disk is full, run `keelkv cluster snapshot`, " + advice);
     }
-    std::uint64_t used_bytes = view.disk_used_bytes;
-    for (const auto& [id, copy] : view.copies) used_bytes += copy.memory_bytes;
-    if (used_bytes > kWarningFillRatio * view.capacity_bytes) {
+    const std::uint64_t used_bytes = view.get_used_bytes();
+    if (used_bytes > kMaxFillRatio * view.capacity_bytes) {
       add_problem(fmt::format("node {} uses {} of {} bytes; at the limit it refuses writes",
                               node.name, used_bytes, view.capacity_bytes),
                   advice);
@@ -185,13 +189,12 @@ class Diagnosis {
 };
 
 bool can_spare_log_node(const ClusterView& view, const LogRecord& log, const std::string& node) {
-  bool is_member = std::ranges::count(log.nodes, node) > 0;
-  std::size_t other_voter_count = 0;
-  for (const log::MemberStatus& member : list_log_members(view, log.id)) {
-    is_member |= member.node.name == node;
-    other_voter_count += member.node.name != node && member.health == MemberHealth::kVoting;
-  }
-  return !is_member || other_voter_count >= log::kQuorumSize;
+  if (std::ranges::count(log.nodes, node) == 0 && log.incoming_node != node) return true;
+  const auto is_other_voter = [&node](const log::MemberStatus& member) {
+    return member.node.name != node && member.health == MemberHealth::kVoting;
+  };
+  return std::cmp_greater_equal(
+      std::ranges::count_if(list_log_members(view, log.id), is_other_voter), log::kQuorumSize);
 }
 
 bool can_spare_data_node(const ClusterView& view, const ShardRecord& shard,

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <thread>
 
@@ -14,6 +15,7 @@ namespace keelkv::cli {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr int kIdleTimePerRequestTime = 4;
 constexpr Duration kProgressInterval = 1s;
 constexpr Duration kUnreachableTimeout = 60s;
 // A handover or a forced recovery takes well under a second, or does not happen.
@@ -28,7 +30,7 @@ constexpr const char* kDataLossWarning =
 constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
 
 void print_text(std::string_view text) {
-  fmt::print("{}", text);
+  std::fwrite(text.data(), 1, text.size(), stdout);
   std::fflush(stdout);
 }
 
@@ -82,10 +84,16 @@ Result<std::vector<Json>> select_shards(const Json& status, std::optional<ShardI
 class SnapshotRun {
  public:
   SnapshotRun(AdminClient& client, const std::vector<Json>& shards) : client_(client) {
-    for (const Json& shard : shards) targets_[shard.at("id")] = {shard.at("commit_lsn")};
+    for (const Json& shard : shards) targets_[shard.at("id")] = {};
   }
 
   std::string advance(const Json& status) {
+    for (const Json& shard : status.at("shards")) {
+      const auto target = targets_.find(shard.at("id"));
+      if (target != targets_.end() && target->second.lsn == kUnknownLsn && has_primary(shard)) {
+        target->second.lsn = shard.at("commit_lsn");
+      }
+    }
     std::erase_if(targets_, [&status](const auto& entry) {
       const Json* shard = find_shard_status(status, entry.first);
       return shard == nullptr ? status.at("cluster").at("is_initialized").get<bool>()
@@ -94,7 +102,10 @@ class SnapshotRun {
     std::size_t running_count = 0;
     for (auto& [id, target] : targets_) {
       const Json* shard = find_shard_status(status, id);
-      if (shard == nullptr || shard->at("snapshot_lsn") >= target.lsn) continue;
+      if (shard == nullptr || target.lsn == kUnknownLsn ||
+          shard->at("snapshot_lsn") >= target.lsn) {
+        continue;
+      }
       if (++running_count > kMaxConcurrentSnapshots) break;
       if (shard->at("is_taking_snapshot") || MonotonicClock::now() < target.retry_time) continue;
       target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
@@ -105,8 +116,11 @@ class SnapshotRun {
   }
 
  private:
+  // Only a primary knows that no later write is committed.
+  static constexpr Lsn kUnknownLsn = std::numeric_limits<std::int64_t>::max();
+
   struct Target {
-    Lsn lsn = 0;
+    Lsn lsn = kUnknownLsn;
     MonotonicTime retry_time;
   };
 
@@ -269,9 +283,13 @@ Status ClusterOperations::wait_until_done(const ProgressCheck& check,
   const MonotonicTime deadline = uses_default ? answer_time + *default_timeout : deadline_;
   MonotonicTime print_time = answer_time;
   std::string printed_progress;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (Duration interval{};; std::this_thread::sleep_for(interval)) {
+    const MonotonicTime request_time = MonotonicClock::now();
     const Result<Json> status = client_.fetch_status();
     const MonotonicTime now = MonotonicClock::now();
+    // The status of hundreds of shards keeps the node's control thread busy for a while.
+    interval = std::clamp(kIdleTimePerRequestTime * (now - request_time), kPollInterval,
+                          kProgressInterval);
     if (!status) {
       if (now - answer_time < kUnreachableTimeout && now < deadline) continue;
       return std::unexpected(status.error());

@@ -322,7 +322,7 @@ Result<Json> LocalCluster::wait_until_serving() const {
   std::optional<MonotonicTime> settle_deadline;
   Json previous_progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    KEELKV_ASSIGN_OR_RETURN(const Json status, collect_status());
+    KEELKV_ASSIGN_OR_RETURN(Json status, collect_status());
     const MonotonicTime now = MonotonicClock::now();
     if (is_serving(status)) {
       if (!settle_deadline) settle_deadline = now + kSettleTimeout;

@@ -102,7 +102,8 @@ Status ManagedProcess::start(const std::vector<std::string>& arguments) const {
 
   KEELKV_ASSIGN_OR_RETURN(const pid_t pid, spawn_detached(executable, arguments, output_file_));
   const ProcessState state = read_process_state(get_proc_directory(pid)).value_or(ProcessState{});
-  if (!(std::ofstream(pid_file_) << pid << ' ' << make_process_identity(state) << std::endl)) {
+  if (!(std::ofstream(pid_file_) << pid << ' ' << make_process_identity(state) << '\n'
+                                 << std::flush)) {
     const int error_number = errno;
     kill(pid, SIGKILL);
     return make_system_error(error_number, "write " + pid_file_.string());

@@ -133,6 +133,8 @@ void RelayConnection::read_request() {
 void RelayConnection::connect_to_destination() {
   io::FileDescriptor socket(
       ::socket(destination_->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Otherwise its ephemeral port could keep a restarting node from listening there.
+  enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
   if (connect(socket.get(), destination_->get_pointer(), destination_->size) != 0 &&
       errno != EINPROGRESS) {
     return end_side(sides_[1]);

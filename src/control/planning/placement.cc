@@ -8,9 +8,6 @@ namespace {
 
 using config::NodeRole;
 
-// A node receives nothing that would fill more than this part of its memory or disk.
-constexpr double kMaxFillRatio = 0.9;
-
 // Returns the node of `site` that passes `is_candidate` and has the lowest `get_cost`, or nullptr.
 const NodeRecord* find_cheapest_node(const ClusterMap& map, const std::string& site,
                                      const auto& is_candidate, const auto& get_cost) {

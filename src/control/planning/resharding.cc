@@ -8,6 +8,7 @@ namespace {
 
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
+constexpr std::uint64_t kMaxBytesPerMove = kGiB;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
 
@@ -57,28 +58,74 @@ std::set<ShardId> list_moving_shards(const ClusterMap& map) {
   return shards;
 }
 
-// A shard takes part in one move at a time, so its surplus is exact when a move is planned.
-void start_moves(MapEditor& editor, const ClusterView& view) {
-  const ClusterMap& map = editor.get_map();
-  const std::set<ShardId> moving_shards = list_moving_shards(map);
-  // A move keeps one worker of every copy of its target busy.
-  const std::size_t max_move_count = std::ranges::count_if(
-      map.nodes, [](const auto& entry) { return entry.second.role == config::NodeRole::kData; });
-  std::vector<std::pair<ShardId, std::int64_t>> sources;
-  std::vector<std::pair<ShardId, std::int64_t>> targets;
-  for (const auto& [id, surplus] : compute_surpluses(map)) {
-    if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
-    (surplus > 0 ? sources : targets).emplace_back(id, std::abs(surplus));
+// Pairs idle shards that have too many slots with those that have too few. A shard takes part in
+// one move at a time, so its surplus is exact when a move is planned.
+class MoveSelection {
+ public:
+  MoveSelection(const ClusterMap& map, const ClusterView& view) : map_(map), view_(view) {
+    const std::set<ShardId> moving_shards = list_moving_shards(map);
+    std::vector<Imbalance> targets;
+    for (const auto& [id, surplus] : compute_surpluses(map)) {
+      if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
+      (surplus > 0 ? sources_ : targets).push_back({id, std::abs(surplus)});
+    }
+    // A move keeps one worker of every copy of its target busy.
+    const std::size_t max_move_count = std::ranges::count_if(
+        map.nodes, [](const auto& entry) { return entry.second.role == config::NodeRole::kData; });
+    for (const Imbalance& target : targets) {
+      if (moves_.size() == sources_.size() ||
+          map.slot_moves.size() + moves_.size() >= max_move_count) {
+        break;
+      }
+      add_move(sources_[moves_.size()], target);
+    }
   }
-  for (std::size_t index = 0;
-       index < std::min(sources.size(), targets.size()) && map.slot_moves.size() < max_move_count;
-       ++index) {
-    const auto [source, surplus] = sources[index];
-    const auto [target, deficit] = targets[index];
-    const std::int64_t count = std::min({surplus, deficit, kMaxSlotsPerMove});
-    ClusterRecord cluster = map.cluster;
-    editor.apply_change(SlotMove{cluster.next_move_id++, source, target,
-                                 select_last_slots(map.shards.at(source).slots, count)});
+
+  // Their ids are not set.
+  const std::vector<SlotMove>& get_moves() const { return moves_; }
+  const std::set<std::string>& get_full_nodes() const { return full_nodes_; }
+
+ private:
+  struct Imbalance {
+    ShardId shard_id = 0;
+    std::int64_t slot_count = 0;
+  };
+
+  void add_move(const Imbalance& source, const Imbalance& target) {
+    const ShardRecord& shard = map_.shards.at(source.shard_id);
+    const std::uint64_t bytes_per_slot =
+        1 + view_.find_primary(shard.id)->status->memory_bytes / count_slots(shard.slots);
+    const auto size_limit = std::max<std::int64_t>(1, kMaxBytesPerMove / bytes_per_slot);
+    const std::int64_t count =
+        std::min({source.slot_count, target.slot_count, kMaxSlotsPerMove, size_limit});
+    bool has_room = true;
+    for (const CopyRecord& copy : map_.shards.at(target.shard_id).copies) {
+      const NodeView& node = view_.get_node(copy.node);
+      // A node that also holds the source gets the memory back.
+      if (!node.is_reachable || shard.find_copy(copy.node) != nullptr ||
+          node.get_used_bytes() + count * bytes_per_slot <= kMaxFillRatio * node.capacity_bytes) {
+        continue;
+      }
+      full_nodes_.insert(copy.node);
+      has_room = false;
+    }
+    if (has_room)
+      moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
+  }
+
+  const ClusterMap& map_;
+  const ClusterView& view_;
+  std::vector<Imbalance> sources_;
+  std::vector<SlotMove> moves_;
+  std::set<std::string> full_nodes_;
+};
+
+void start_moves(MapEditor& editor, const ClusterView& view) {
+  const MoveSelection selection(editor.get_map(), view);
+  for (SlotMove move : selection.get_moves()) {
+    ClusterRecord cluster = editor.get_map().cluster;
+    move.id = cluster.next_move_id++;
+    editor.apply_change(std::move(move));
     editor.apply_change(cluster);
   }
 }
@@ -117,6 +164,10 @@ std::size_t count_misplaced_slots(const ClusterMap& map) {
 bool is_resharding(const ClusterMap& map) {
   return !map.slot_moves.empty() || map.shards.size() != map.cluster.target_shard_count ||
          count_misplaced_slots(map) > 0;
+}
+
+std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const ClusterView& view) {
+  return MoveSelection(map, view).get_full_nodes();
 }
 
 void plan_resharding(MapEditor& editor, const PlanningInput& input) {

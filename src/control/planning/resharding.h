@@ -2,6 +2,8 @@
 // with the lowest ids; the others are emptied and deleted.
 #pragma once
 
+#include <set>
+
 #include "control/planning/map_editor.h"
 
 namespace keelkv::control {
@@ -13,6 +15,9 @@ SlotRange get_slot_share(std::size_t index, std::size_t share_count);
 std::size_t count_misplaced_slots(const ClusterMap& map);
 
 bool is_resharding(const ClusterMap& map);
+
+// Returns the data nodes that lack the memory for the next slot moves.
+std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const ClusterView& view);
 
 // Records the outcome of finished slot moves, starts new ones, and erases emptied shards.
 void plan_resharding(MapEditor& editor, const PlanningInput& input);

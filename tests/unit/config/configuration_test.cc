@@ -104,6 +104,9 @@ TEST(Configuration, RejectsInvalidNodes) {
               HasSubstr(":7: unknown setting \"peerport\""));
   EXPECT_THAT(get_error(replace_in_nodes("site = \"a\"", "")), HasSubstr("lacks site"));
   EXPECT_THAT(get_error(replace_in_nodes("9000", "70000")), HasSubstr("from 1 to 65534"));
+  EXPECT_THAT(get_error(replace_in_nodes("\"log\"", "\"logs\"")),
+              HasSubstr("not one of log, data"));
+  EXPECT_THAT(get_error(replace_in_nodes("role = \"log\"", "")), HasSubstr("lacks role"));
   EXPECT_THAT(get_error(replace_in_nodes("log-b1", "log-a1")), HasSubstr("used twice"));
   EXPECT_THAT(get_error(replace_in_nodes("log-b1", "../b")), HasSubstr("letters, digits"));
   EXPECT_THAT(get_error(replace_in_nodes("9003", "7511")), HasSubstr("overlap client_port"));

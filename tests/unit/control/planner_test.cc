@@ -199,10 +199,25 @@ TEST(Planner, ReshardingEndsWithEqualShares) {
     expect_converged(cluster);
     ASSERT_EQ(cluster.map.shards.size(), shard_count);
     for (const auto& [id, shard] : cluster.map.shards) {
-      EXPECT_NEAR(count_slots(shard.slots), kSlotCount / shard_count, 1);
+      EXPECT_NEAR(count_slots(shard.slots), double{kSlotCount} / shard_count, 1);
     }
   }
   EXPECT_EQ(cluster.map.shards.rbegin()->first, 9U) << "ids are not reused";
+}
+
+TEST(Planner, ReshardingWaitsForMemoryOnTheTargetsNodes) {
+  ModelCluster cluster(2, 2);
+  cluster.memory_bytes = {{0, ModelCluster::kCapacityBytes * 9 / 10}, {1, 64 * kGiB}};
+  ASSERT_TRUE(cluster.submit_request(SetShardCount{1}));
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_misplaced_slots(cluster.map), kSlotCount / 2);
+  EXPECT_THAT(list_nodes_blocking_moves(cluster.map, cluster.view), testing::SizeIs(3));
+
+  cluster.memory_bytes[0] = 0;
+  cluster.run_step();
+  EXPECT_NEAR(count_slots(cluster.map.slot_moves.at(1).slots), 128, 1) << "1 GiB";
+  cluster.memory_bytes[1] = 0;
+  expect_converged(cluster);
 }
 
 TEST(Planner, InvalidRequestsChangeNothing) {
