@@ -6,6 +6,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kSyncTimeout = 10s;
+// Long enough to load the largest shard.
+constexpr Duration kMaxTrimDelay = 2min;
 constexpr std::size_t kMaxReadBytes = 512 * kKiB;
 
 LogDescription describe(const DiskLog& log) {
@@ -69,12 +71,24 @@ LogOverview LogCatalog::make_overview(ShardId shard) const {
   return log;
 }
 
-bool LogCatalog::is_trim_held(ShardId shard, Lsn lsn) const {
-  const auto hold = trim_hold_.archived_lsns.find(shard);
-  if (hold == trim_hold_.archived_lsns.end() || hold->second >= lsn) return false;
+// A reader that a trim overtakes loads the whole snapshot, and that load makes other readers lag.
+bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   const StorageStatistics statistics = storage_.get_statistics();
-  return MonotonicClock::now() < trim_hold_deadline_ && !statistics.is_disk_full &&
-         statistics.space.free_bytes >= 2 * statistics.headroom_bytes;
+  if (statistics.is_disk_full || statistics.space.free_bytes < 2 * statistics.headroom_bytes) {
+    return false;
+  }
+  if (is_held_by_backup(shard, lsn)) return true;
+  if (!service_.has_reader_before(shard, lsn) && storage_.list_open_snapshots(shard).empty()) {
+    return false;
+  }
+  const MonotonicTime now = MonotonicClock::now();
+  return now < trim_deadlines_.try_emplace(shard, now + kMaxTrimDelay).first->second;
+}
+
+bool LogCatalog::is_held_by_backup(ShardId shard, Lsn lsn) const {
+  const auto hold = trim_hold_.archived_lsns.find(shard);
+  return hold != trim_hold_.archived_lsns.end() && hold->second < lsn &&
+         MonotonicClock::now() < trim_hold_deadline_;
 }
 
 void LogCatalog::handle_sync() {
@@ -154,11 +168,13 @@ Result<SnapshotHandle> LogCatalog::open_snapshot(ShardId shard,
                                                  std::optional<std::uint64_t> index_checksum) {
   return run_on_log(shard, [&](DiskLog& log) -> Result<SnapshotHandle> {
     // A corrupt snapshot is served too: its other sections may be the only intact ones.
-    SnapshotHandle snapshot = log.get_contents().get_snapshot();
-    if (index_checksum && (!snapshot || snapshot->index_checksum != *index_checksum)) {
-      snapshot = storage_.find_open_snapshot(*index_checksum);
+    const SnapshotHandle& current = log.get_contents().get_snapshot();
+    if (current && index_checksum.value_or(current->index_checksum) == current->index_checksum) {
+      return current;
     }
-    if (snapshot) return snapshot;
+    for (const SnapshotHandle& snapshot : storage_.list_open_snapshots(shard)) {
+      if (snapshot->index_checksum == index_checksum) return snapshot;
+    }
     return make_error(ErrorCode::kNotFound, "shard {} has no such snapshot here", shard);
   });
 }
@@ -179,7 +195,8 @@ Status LogCatalog::store_snapshot(ShardId shard, const SnapshotDescriptor& snaps
 Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
   return run_on_log(shard, [&](DiskLog& log) -> Status {
     const Lsn lsn = log.get_snapshot_position().lsn;
-    if (lsn <= attested_lsn && !is_trim_held(shard, lsn) && log.trim_to_snapshot()) {
+    if (lsn <= attested_lsn && !should_delay_trim(shard, lsn) && log.trim_to_snapshot()) {
+      trim_deadlines_.erase(shard);
       service_.handle_snapshot_stored(shard);
     }
     return {};

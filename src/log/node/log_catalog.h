@@ -50,7 +50,7 @@ class LogCatalog {
   Status wait_until_synced();
 
   // Trims the log to its snapshot, if that is at or below `attested_lsn`, at which two sites hold a
-  // snapshot. Does nothing yet if the log has not committed that far, or a backup holds it.
+  // snapshot. Does nothing yet if the log has not committed that far, or a reader lags.
   Status trim_log(ShardId shard, Lsn attested_lsn);
   void hold_trimming(const HoldTrimming& request);
 
@@ -72,7 +72,8 @@ class LogCatalog {
 
   LogExtent get_extent(ShardId shard) const;
   LogOverview make_overview(ShardId shard) const;
-  bool is_trim_held(ShardId shard, Lsn lsn) const;
+  bool should_delay_trim(ShardId shard, Lsn lsn);
+  bool is_held_by_backup(ShardId shard, Lsn lsn) const;
 
   io::EventLoop& loop_;
   DiskStorage& storage_;
@@ -80,6 +81,7 @@ class LogCatalog {
   const std::string site_;
   const std::function<void()> request_poll_;
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
+  std::map<ShardId, MonotonicTime> trim_deadlines_;  // Of the trims that wait for a reader.
   HoldTrimming trim_hold_;
   MonotonicTime trim_hold_deadline_;
 };

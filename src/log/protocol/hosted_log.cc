@@ -11,6 +11,9 @@ namespace {
 // The receiver verifies and copies this much without interruption, in about half a millisecond.
 constexpr std::size_t kMaxReadBytes = 1 * kMiB;
 
+// Followers repeat their Watch every second.
+constexpr Duration kReaderTimeout = 3s;
+
 }  // namespace
 
 HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
@@ -92,6 +95,15 @@ void HostedLog::send_feeds() {
   }
 }
 
+bool HostedLog::has_reader_before(Lsn lsn) const {
+  const MonotonicTime since = context_.environment.get_time() - kReaderTimeout;
+  const std::optional<CatchUpRead>& read = last_catch_up_read_;
+  if (read && read->time > since && read->previous_lsn < lsn) return true;
+  return std::ranges::any_of(watchers_, [&](const Watcher& watcher) {
+    return watcher.watch_time > since && watcher.feed && watcher.feed->is_before(lsn);
+  });
+}
+
 void HostedLog::send_status_if_changed(MonotonicTime now) {
   const bool is_leased = now < acceptor_.get_lease_expiry();
   const bool is_voting = acceptor_.is_voting();
@@ -151,6 +163,7 @@ void HostedLog::handle_prepare(ConnectionId connection, const Prepare& prepare) 
 void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
+  watcher->watch_time = context_.environment.get_time();
   std::shared_ptr<FeedSender>& feed = watcher->feed;
   if (watch.feed_id == 0) {
     feed.reset();
@@ -180,6 +193,7 @@ void HostedLog::handle_read(ConnectionId connection, const ReadRequest& request)
   if (const ReadOutcome outcome = check_read(request); outcome != ReadOutcome::kSucceeded) {
     return send_result(*this, outcome, {});
   }
+  if (request.is_catch_up) last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
   StoredLog& log = *acceptor_.get_log();
   const Lsn first_lsn = request.previous.lsn + 1;
   const Lsn last_lsn = std::min(

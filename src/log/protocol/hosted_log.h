@@ -37,6 +37,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
 
   bool has_unsent_commits() const { return acceptor_.get_commit_lsn() != fed_commit_lsn_; }
   void send_feeds();
+  bool has_reader_before(Lsn lsn) const;
 
   // Tells the watchers if the status has changed in a way that can start or end an election.
   void send_status_if_changed(MonotonicTime now);
@@ -49,6 +50,11 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   struct Watcher {
     ConnectionId connection = 0;
     std::shared_ptr<FeedSender> feed;
+    MonotonicTime watch_time;
+  };
+  struct CatchUpRead {
+    Lsn previous_lsn = 0;
+    MonotonicTime time;
   };
   struct UnsyncedMatch {
     std::uint64_t write_sequence = 0;
@@ -83,6 +89,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   std::optional<UnsyncedPromise> unsynced_promise_;
 
   std::vector<Watcher> watchers_;
+  std::optional<CatchUpRead> last_catch_up_read_;
   Lsn fed_commit_lsn_ = 0;
   bool is_status_due_ = false;
   bool is_reported_leased_ = false;

@@ -99,6 +99,11 @@ class LogServiceImplementation final : public LogService {
     return slot != slots_.end() && slot->second.log->get_acceptor().is_voting();
   }
 
+  bool has_reader_before(ShardId shard_id, Lsn lsn) const override {
+    const auto slot = slots_.find(shard_id);
+    return slot != slots_.end() && slot->second.log->has_reader_before(lsn);
+  }
+
   const LogServiceCounters& get_counters() const override { return context_.counters; }
 
  private:

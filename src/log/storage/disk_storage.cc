@@ -75,6 +75,17 @@ bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
   return !writeback_.is_disk_full() && journal_.get_used_bytes() < max_used_bytes;
 }
 
+std::vector<SnapshotHandle> DiskStorage::list_open_snapshots(ShardId shard) const {
+  std::vector<SnapshotHandle> snapshots;
+  for (const ObsoleteFile& file : state_->get_obsolete_files()) {
+    SnapshotHandle snapshot = file.snapshot.lock();
+    if (snapshot && file.name == get_snapshot_file_name(shard, snapshot->file_id)) {
+      snapshots.push_back(std::move(snapshot));
+    }
+  }
+  return snapshots;
+}
+
 StorageStatistics DiskStorage::get_statistics() const {
   return {.space = writeback_.get_space(),
           .headroom_bytes = writeback_.get_headroom_bytes(),

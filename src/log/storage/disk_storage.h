@@ -54,10 +54,8 @@ class DiskStorage final : public LogStorage {
   std::uint64_t get_write_sequence() const override { return journal_.get_last_sequence(); }
   std::uint64_t get_synced_sequence() const override { return synced_sequence_; }
 
-  // Returns a superseded snapshot that still has a handle, or null.
-  SnapshotHandle find_open_snapshot(std::uint64_t index_checksum) const {
-    return writeback_.find_open_snapshot(index_checksum);
-  }
+  // Returns the shard's superseded snapshots that still have a handle.
+  std::vector<SnapshotHandle> list_open_snapshots(ShardId shard) const;
 
   // The request is fulfilled once a checkpoint covers all mutations so far.
   void request_checkpoint() { writeback_.request_checkpoint(); }

@@ -44,14 +44,6 @@ void WritebackScheduler::tick() {
   poll();
 }
 
-SnapshotHandle WritebackScheduler::find_open_snapshot(std::uint64_t index_checksum) const {
-  for (const ObsoleteFile& file : state_.get_obsolete_files()) {
-    SnapshotHandle snapshot = file.snapshot.lock();
-    if (snapshot && snapshot->index_checksum == index_checksum) return snapshot;
-  }
-  return nullptr;
-}
-
 bool WritebackScheduler::is_checkpoint_due() const {
   if (journal_.get_used_bytes() >= journal_layout_.size_bytes / 2) return true;
   if (is_checkpoint_requested()) return true;

@@ -34,9 +34,6 @@ class WritebackScheduler {
   // True while appends would use the space of the reserve file or of the next snapshot.
   bool is_disk_full() const { return is_disk_full_; }
 
-  // Returns a superseded snapshot that still has a handle, or null.
-  SnapshotHandle find_open_snapshot(std::uint64_t index_checksum) const;
-
   DiskSpace get_space() const { return space_; }
   std::uint64_t get_headroom_bytes() const { return headroom_bytes_; }
   std::uint64_t get_checkpoint_count() const { return checkpoint_number_; }

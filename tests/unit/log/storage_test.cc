@@ -270,7 +270,7 @@ TEST_F(StorageTest, SupersededSnapshotIsKeptWhileItHasAHandle) {
   SnapshotHandle handle = get_log().get_contents().get_snapshot();
   trim_all_entries();
   tick(3);
-  EXPECT_EQ(storage->find_open_snapshot(handle->index_checksum), handle);
+  EXPECT_EQ(storage->list_open_snapshots(kShard), std::vector{handle});
   EXPECT_EQ(list_files("snapshot").size(), 2U);
   handle.reset();
   tick();
