@@ -104,3 +104,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 journal sync on {{ $labels.instance }} exceeds 10 ms."
+      - alert: KeelKVBackupBehind
+        expr: keelkv_backup_failing == 1 or keelkv_backup_lag_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup on {{ $labels.instance }} fails or lags. See its output."

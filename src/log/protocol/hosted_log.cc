@@ -193,7 +193,8 @@ void HostedLog::handle_read(ConnectionId connection, const ReadRequest& request)
   if (const ReadOutcome outcome = check_read(request); outcome != ReadOutcome::kSucceeded) {
     return send_result(*this, outcome, {});
   }
-  if (request.is_catch_up) last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
+  if (request.is_catch_up)
+    last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
   StoredLog& log = *acceptor_.get_log();
   const Lsn first_lsn = request.previous.lsn + 1;
   const Lsn last_lsn = std::min(

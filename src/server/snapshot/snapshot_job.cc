@@ -95,9 +95,9 @@ Status SnapshotJob::publish_when_confirmed() {
       shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
   const bool has_timed_out = MonotonicClock::now() > last_slice_end_ + kDigestTimeout;
   // Full log disks refuse the digest record too, and only a snapshot frees them.
-  const bool is_log_stalled =
-      has_timed_out && shard_.get_log_session().get_status().has_live_leader &&
-      shard_.get_commit_lsn() == position_.lsn;
+  const bool is_log_stalled = has_timed_out &&
+                              shard_.get_log_session().get_status().has_live_leader &&
+                              shard_.get_commit_lsn() == position_.lsn;
   if (is_cut_committed_ && (is_state_confirmed || is_log_stalled)) {
     is_publishing_ = true;
     uploader_.publish(position_, timestamp_, writer_.get_digest());
