@@ -16,10 +16,18 @@ from comparison.measuring import load_data, measure, measure_floor, measure_rate
 from comparison.servers import SERVER_CORES, Server, start_keelkv
 from harness import Connection
 
-SECONDS = 3
+SECONDS = 2
 PLAYER_COUNT = 300_000
-RATES = (300_000, 900_000)
-APPEND_INTERVALS = ("0us", "100us", "250us", "500us")
+RATES = (300_000, 900_000, 1_800_000)
+# Of log.min_append_interval, log.min_local_append_interval and log.feed_interval, in microseconds.
+PACING_INTERVALS = (
+    (0, 0, 0),
+    (0, 0, 2000),
+    (100, 0, 2000),
+    (250, 0, 2000),
+    (500, 0, 2000),
+    (250, 1000, 2000),
+)
 WRITES = {"workload": "strings", "write_fraction": 1, "skew": 0, "no_audit": True}
 
 
@@ -45,7 +53,7 @@ def print_load_curve(label: str, settings: dict[str, str]) -> None:
     for run in runs:
         print(
             f"{label} {run['operations_per_second'] / 1000:.0f}k/s:"
-            f" write {format_latency(run['write'])} read {format_latency(run['read'])}"
+            f" w {format_latency(run['write'])} r {format_latency(run['read'])}"
             f" cores {run['server_cores']:.1f}",
             flush=True,
         )
@@ -59,8 +67,10 @@ def measure_single_write() -> None:
 
 
 def measure_pacing() -> None:
-    for interval in APPEND_INTERVALS:
-        print_load_curve(f"pacing {interval}", {"log.min_append_interval": interval})
+    names = ("log.min_append_interval", "log.min_local_append_interval", "log.feed_interval")
+    for intervals in PACING_INTERVALS:
+        settings = {name: f"{interval}us" for name, interval in zip(names, intervals)}
+        print_load_curve("/".join(map(str, intervals)), settings)
 
 
 def measure_quorum_reads() -> None:

@@ -117,6 +117,18 @@ TEST_F(LogScenario, LeaderThatCannotReceiveLetsItsLeaseExpire) {
   get_data_node(kSiteA).kill();
 }
 
+TEST_F(LogScenario, ElectsAndRecoversWhenEverySyncTakesLongerThanLease) {
+  start({}, {.mean_write_interval = 5ms});
+  for (const auto& node : cluster_->get_log_nodes()) {
+    node->min_sync_duration = node->max_sync_duration = 800ms;
+  }
+  get_data_node(kSiteA).kill();
+  EXPECT_TRUE(commits_within(10s));
+  get_log_node(kSiteC).lose_power();
+  get_log_node(kSiteC).start();
+  get_data_node(kSiteA).start(*application_);
+}
+
 TEST_F(LogScenario, NothingCommitsWithoutMajority) {
   start();
   get_log_node(kSiteB).kill();

@@ -173,7 +173,7 @@ void SimulatedLogNode::schedule_disk_job(log::DiskQueue queue) {
   Process& process = *process_;
   Duration& end_time = process.queue_end_times[static_cast<std::size_t>(queue)];
   end_time = std::max({end_time, scheduler_.get_time(), disk_stall_end_}) +
-             scheduler_.draw_duration(max_sync_duration / 4, max_sync_duration);
+             scheduler_.draw_duration(min_sync_duration, max_sync_duration);
   process.disk_thread.schedule(end_time - scheduler_.get_time(), [&process, queue] {
     process.thread.schedule(10us,
                             [&process, completion = process.executor.run_job(queue)]() mutable {

@@ -33,6 +33,7 @@ class SimulatedLogNode {
   void stall_disk_for(Duration duration);
   // Lets the disk hold only `free_bytes` more, or any amount.
   void limit_disk(std::optional<std::uint64_t> free_bytes);
+  Duration min_sync_duration = 50us;  // Of any disk job.
   Duration max_sync_duration = 300us;
 
   // Each of these stops the node first.

@@ -10,6 +10,22 @@
 
 namespace keelkv::log {
 
+// Lets the sessions send together, in passes that are at least `interval` apart.
+class Pacer {
+ public:
+  explicit Pacer(Duration interval) : interval_(interval) {}
+
+  // Returns `now` if the caller may send in the pass that began at `now`, or else when it may.
+  MonotonicTime reserve_send_time(MonotonicTime now) {
+    if (now >= last_send_time_ + interval_) last_send_time_ = now;
+    return now == last_send_time_ ? now : last_send_time_ + interval_;
+  }
+
+ private:
+  const Duration interval_;
+  MonotonicTime last_send_time_;
+};
+
 class ClientContext {
  public:
   ClientContext(LogClientOptions options, Environment& environment, LeaseTable& lease_table,
@@ -34,11 +50,8 @@ class ClientContext {
   bool is_connected(ConnectionId connection) const;
   void set_connected(ConnectionId connection, bool is_connected);
 
-  // Returns `now` if a session may send new records in this pass, and otherwise when it may.
-  MonotonicTime reserve_append_time(MonotonicTime now) {
-    if (now >= last_append_time_ + options_.min_append_interval) last_append_time_ = now;
-    return now == last_append_time_ ? now : last_append_time_ + options_.min_append_interval;
-  }
+  Pacer& get_append_pacer() { return append_pacer_; }
+  Pacer& get_local_append_pacer() { return local_append_pacer_; }
 
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
@@ -63,7 +76,8 @@ class ClientContext {
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;
-  MonotonicTime last_append_time_;
+  Pacer append_pacer_{options_.min_append_interval};
+  Pacer local_append_pacer_{options_.min_local_append_interval};
   bool has_unsent_claims_ = false;
   std::size_t lagging_feed_count_ = 0;
 };

@@ -25,6 +25,9 @@ struct LogClientOptions {
   // The client sends appends at most this often, for all its sessions at once. After a longer pause
   // it sends at once. See journal/append-pacing.md.
   Duration min_append_interval{};
+  // The same for the member in the own site, whose acknowledgement is needed only once another
+  // site's has arrived. It adds no latency while it is below the round trip between sites.
+  Duration min_local_append_interval{};
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.
   std::uint64_t max_retained_bytes = 8 * kMiB;

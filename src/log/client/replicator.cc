@@ -90,7 +90,7 @@ void Replicator::handle_connection_change(ConnectionId connection) {
 MonotonicTime Replicator::poll(MonotonicTime now) {
   if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
   if (buffer_.get_open_entry_bytes() > 0) {
-    const MonotonicTime append_time = context_.reserve_append_time(now);
+    const MonotonicTime append_time = context_.get_append_pacer().reserve_send_time(now);
     if (append_time > now) return append_time;
     seal_entry();
   }
@@ -141,6 +141,7 @@ void Replicator::release_entries() {
 
 Replicator::Stream Replicator::make_stream(const NodeAddress& node, Incarnation incarnation) {
   Stream stream{.connection = ConnectionHandle(context_, node), .incarnation = incarnation};
+  stream.is_local = node.site == context_.get_options().site;
   stream.is_connected = context_.is_connected(stream.connection.get_id());
   return stream;
 }
@@ -149,6 +150,10 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   if (stream.state == StreamState::kStreaming) {
     const bool has_timed_out = stream.durable_lsn < stream.sent_lsn && now >= stream.deadline;
     if (!has_timed_out && stream.sent_lsn >= buffer_.get_base().lsn) [[likely]] {
+      if (stream.is_local && stream.sent_lsn < buffer_.get_sealed_end().lsn) {
+        const MonotonicTime send_time = context_.get_local_append_pacer().reserve_send_time(now);
+        if (send_time > now) return send_time;
+      }
       if (!send_entries(stream, now)) return now + kCongestionRetryDelay;
       return stream.durable_lsn < stream.sent_lsn ? stream.deadline : MonotonicTime::max();
     }

@@ -76,6 +76,7 @@ class Replicator {
   struct Stream {
     ConnectionHandle connection;
     Incarnation incarnation = 0;
+    bool is_local = false;  // In the leader's site.
     bool is_connected = false;
     StreamState state = StreamState::kRestarting;
     Lsn sent_lsn = 0;
