@@ -30,6 +30,14 @@ The first 100 seeds passed on the first run, which said little.
 | A member never recovered after two forced recoveries | The rest of those | The mark that tells a member to discard its log was lost in a merge, or applied to the member with the newer history | The mark is merged by maximum, and compared with the last leader that the member followed |
 | The winner of a forced election kept its lease but never committed | 5 in 2,000 | Its only source of data rebooted, and it stepped down only if a new election was possible | It steps down regardless |
 
+Two more faults were found by reading the code, and then reproduced in scenario tests. Random disk
+stalls always end, so they showed neither.
+
+- With syncs slower than the fixed election timeout of 500 ms, no election ever succeeded. Timeouts now
+  double, and a candidate renews the leases of its promises.
+- A leader with only one working member took that member's acknowledgements for progress, and did not
+  step down.
+
 The scenario tests for forced recovery had passed: they inject no second fault during the recovery.
 
 ## How sharp it is

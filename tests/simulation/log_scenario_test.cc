@@ -129,6 +129,14 @@ TEST_F(LogScenario, ElectsAndRecoversWhenEverySyncTakesLongerThanLease) {
   get_data_node(kSiteA).start(*application_);
 }
 
+TEST_F(LogScenario, LeaderStepsDownWhenOnlyOneDiskWorks) {
+  start({}, {.mean_write_interval = 5ms});
+  get_log_node(kSiteB).stall_disk_for(8s);
+  get_log_node(kSiteC).stall_disk_for(8s);
+  run_for(6s);
+  EXPECT_EQ(get_leader_name(), "");
+}
+
 TEST_F(LogScenario, NothingCommitsWithoutMajority) {
   start();
   get_log_node(kSiteB).kill();

@@ -31,6 +31,20 @@ class Candidacy {
     }
   }
 
+  // Keeps other candidates off while a slow disk syncs the promise. Returns when to call it again.
+  MonotonicTime renew_promise_leases(MonotonicTime now) {
+    const Duration interval = context_.get_options().lease_duration / kRenewalsPerLease;
+    if (now >= renewal_time_ + interval) {
+      renewal_time_ = now;
+      const LeaseClaim claim{shard_id_, election_.get_epoch(), election_.get_prepare().proposer,
+                             true};
+      for (const ConnectionHandle& connection : connections_) {
+        context_.add_lease_claim(connection.get_id(), claim);
+      }
+    }
+    return renewal_time_ + interval;
+  }
+
   // Frees the promisers for other candidates. This ends all of the proposer's leases.
   void release_promises() {
     const Release release{election_.get_epoch(), election_.get_prepare().proposer};
@@ -44,6 +58,7 @@ class Candidacy {
   const ShardId shard_id_;
   Election election_;
   const MonotonicTime start_time_;
+  MonotonicTime renewal_time_ = start_time_;
   std::vector<ConnectionHandle> connections_;
 };
 

@@ -1,6 +1,7 @@
 // What the sessions of one LogClient share.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <random>
 #include <vector>
@@ -103,6 +104,12 @@ class ConnectionHandle {
   ClientContext* context_;
   ConnectionId id_;
 };
+
+// Doubles `timeout` for each of up to five earlier attempts that ran into it, so that a slow disk
+// or link delays an operation and does not prevent it.
+inline Duration extend_timeout(Duration timeout, int timeout_count) {
+  return timeout * (1 << std::min(timeout_count, 5));
+}
 
 // Rounds up to a multiple of `period`, so that the timers of all sessions expire together.
 inline MonotonicTime get_next_tick(MonotonicTime now, Duration period) {

@@ -29,7 +29,8 @@ bool FeedReader::update_source(Position applied, MonotonicTime now) {
 
   stall_time_ =
       has_later_entries && source_ != 0 ? std::min(stall_time_, now) : MonotonicTime::max();
-  if (stall_time_ <= now - kStallTimeout) {
+  if (stall_time_ <= now - extend_timeout(kStallTimeout, stall_count_)) {
+    ++stall_count_;
     reach_injection_point("log_feed_stalled");
     avoid_source(now);
   }
@@ -74,6 +75,7 @@ void FeedReader::consume_data(const FeedData& data, std::size_t payload_bytes, M
   if (source_ == 0 || payload_bytes == 0) return;
   progress_time_ = now;
   stall_time_ = MonotonicTime::max();
+  if (data.state == FeedState::kCurrent) stall_count_ = 0;
   set_lagging(data.state == FeedState::kBehind);
   consumed_bytes_ += payload_bytes;
   const std::uint64_t window_bytes = context_.get_feed_window_bytes();

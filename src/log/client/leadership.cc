@@ -11,6 +11,7 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kConfirmationRetryDelay = 20ms;
 constexpr Duration kRaiseTimeout = 500ms;
 constexpr Duration kMinRaiseInterval = 20ms;
+constexpr Duration kStartStallTimeout = 2s;
 // A leader without a majority answers nothing, but it outlasts a short outage with its backlog.
 constexpr int kIsolationTimeoutInLeases = 4;
 // Another copy may reach a majority whose disks work.
@@ -19,20 +20,20 @@ constexpr Duration kCommitStallTimeout = 5s;
 }  // namespace
 
 Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
-                       const Candidacy& won_candidacy)
+                       const Election& won_election, MonotonicTime now)
     : context_(context),
       shard_id_(shard_id),
       members_(members),
-      proposer_(won_candidacy.get_election().get_prepare().proposer),
-      membership_(won_candidacy.get_election().get_elected_membership()),
-      won_epochs_{won_candidacy.get_election().get_epoch()},
+      proposer_(won_election.get_prepare().proposer),
+      membership_(won_election.get_elected_membership()),
+      won_epochs_{won_election.get_epoch()},
       last_used_epoch_(won_epochs_.back()),
-      connected_time_(won_candidacy.get_start_time()) {
+      connected_time_(now) {
   const LogClientOptions& options = context.get_options();
   lease_ =
       std::make_shared<Lease>(Lease::Options{shard_id, proposer_, options.use_quorum_reads,
                                              options.lease_duration, options.worker_stall_timeout},
-                              won_candidacy.get_start_time());
+                              now);
   lease_->set_membership(last_used_epoch_, membership_);
   context.get_lease_table().add_lease(lease_);
   for (const Member& member : membership_) connections_.emplace_back(context, member.node);
@@ -125,7 +126,6 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
   const auto connected_count = std::ranges::count_if(
       connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
   if (connected_count >= std::ptrdiff_t{kQuorumSize}) connected_time_ = now;
-  // A check that runs late, after a long command, does not count the time since the previous one.
   const Duration timeout = kIsolationTimeoutInLeases * context_.get_options().lease_duration;
   if (now - lease_->get_majority_contact_time() > timeout) {
     failure_ = "no majority of the log nodes has renewed its lease";
@@ -136,7 +136,9 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
              now - replicator_->get_progress_time() > kCommitStallTimeout) {
     failure_ = "its records do not commit";
   }
-  if (raise_ && now - raise_->get_start_time() > kRaiseTimeout) {
+  if (raise_ &&
+      now - raise_->get_start_time() > extend_timeout(kRaiseTimeout, raise_timeout_count_)) {
+    ++raise_timeout_count_;
     reach_injection_point("log_raise_timed_out");
     raise_.reset();
   }
@@ -161,7 +163,7 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
     const bool is_move_ready = update_move();
     needs_raise |= last_used_epoch_ > epoch;
     if (needs_raise || is_move_ready) start_raise(needs_raise, is_move_ready, now);
-  } else if (needs_raise && now - replicator_->get_progress_time() > kRaiseTimeout) {
+  } else if (needs_raise && now - replicator_->get_progress_time() > kStartStallTimeout) {
     // Before the first epoch record has committed, a raise would be a new election.
     failure_ = "a member changed during its election";
   }
@@ -239,6 +241,7 @@ void Leadership::finish_raise(MonotonicTime now) {
     return;
   }
   reach_injection_point("log_epoch_raised");
+  raise_timeout_count_ = 0;
   const Membership previous_membership =
       std::exchange(membership_, election.get_elected_membership());
   std::vector<ConnectionHandle> connections;

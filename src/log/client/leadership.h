@@ -17,7 +17,7 @@ class Leadership {
  public:
   // Starts to renew the lease. The epoch starts once the adopted log is complete.
   Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
-             const Candidacy& won_candidacy);
+             const Election& won_election, MonotonicTime now);
   ~Leadership();
 
   // `replicator` holds the adopted entries that are not known to be committed.
@@ -81,6 +81,7 @@ class Leadership {
 
   std::optional<Candidacy> raise_;
   MonotonicTime next_raise_time_;
+  int raise_timeout_count_ = 0;
   std::optional<NodeAddress> incoming_node_;  // Of a member move, before the switch.
   std::set<NodeAddress> former_nodes_;        // Until their copies are deleted.
 };

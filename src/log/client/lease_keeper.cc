@@ -3,7 +3,6 @@
 namespace keelkv::log {
 namespace {
 
-constexpr int kRenewalsPerLease = 6;
 constexpr Duration kUnusedConnectionTimeout = 10s;
 
 }  // namespace

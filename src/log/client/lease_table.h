@@ -13,6 +13,8 @@
 
 namespace keelkv::log {
 
+inline constexpr int kRenewalsPerLease = 6;
+
 // The lease of one leadership. Thread-safe.
 class Lease {
  public:
@@ -24,7 +26,7 @@ class Lease {
     Duration worker_stall_timeout{};
   };
 
-  // `election_time` is when the proposer asked for the promises that elected it.
+  // `election_time` is when a majority's promises had arrived.
   Lease(Options options, MonotonicTime election_time);
 
   ProposerId get_proposer() const { return options_.proposer; }

@@ -210,11 +210,13 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     return;
   }
   if (result.durable_lsn > stream.durable_lsn) {
+    // The member that is furthest ahead brings no commit closer by advancing alone.
+    const auto is_ahead = [&stream](const Stream& other) {
+      return other.durable_lsn > stream.durable_lsn;
+    };
+    if (std::ranges::any_of(streams_, is_ahead)) progress_time_ = now;
     stream.durable_lsn = result.durable_lsn;
     stream.restart_count = 0;
-    if (stream.durable_lsn > commit_.lsn || stream.state == StreamState::kCatchingUp) {
-      progress_time_ = now;
-    }
     if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;
   }
   // A member that restarts loses what it had matched but not synced.

@@ -22,7 +22,7 @@ class Replicator {
   std::uint64_t get_backlog_bytes() const {
     return buffer_.get_bytes_after(buffer_.get_base().lsn) - retained_bytes_;
   }
-  // When a member last matched more of the log, or the log was last found fully committed.
+  // When a member last gained on another, or the log was last found fully committed.
   MonotonicTime get_progress_time() const { return progress_time_; }
   ConnectionId get_connection(std::size_t index) const {
     return streams_[index].connection.get_id();

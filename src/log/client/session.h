@@ -125,6 +125,7 @@ class Session final : public LogSession {
   MonotonicTime priority_end_;  // Of stand_now().
   MonotonicTime force_end_;     // Of force_recover().
   int failed_election_count_ = 0;
+  int election_timeout_count_ = 0;
   Epoch last_used_epoch_ = 0;
   std::vector<Epoch> own_epochs_;  // Of the last leadership that served.
 

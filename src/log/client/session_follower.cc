@@ -98,7 +98,7 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
                                .may_force = now < force_end_});
   }
   if (!election) {
-    if (status_.has_live_leader) failed_election_count_ = 0;
+    if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
     vacancy_time_ = MonotonicTime::max();
     return vacancy_time_;
   }
@@ -120,8 +120,8 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
   vacancy_time_ = MonotonicTime::max();
   last_used_epoch_ = election->get_epoch();
   candidacy_.emplace(context_, shard_id_, *std::move(election), now);
-  candidacy_deadline_ = now + kPromiseTimeout;
-  return candidacy_deadline_;
+  candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
+  return candidacy_->renew_promise_leases(now);
 }
 
 Duration Session::get_election_delay() const {

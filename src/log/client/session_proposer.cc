@@ -19,10 +19,11 @@ constexpr Duration kFormerLeaderDelay = 100ms;
 MonotonicTime Session::poll_proposer(MonotonicTime now) {
   if (candidacy_ && now >= candidacy_deadline_) {
     reach_injection_point("log_election_timed_out");
+    ++election_timeout_count_;
     become_follower("the election timed out");
     return now;
   }
-  if (!leadership_) return candidacy_deadline_;
+  if (!leadership_) return std::min(candidacy_deadline_, candidacy_->renew_promise_leases(now));
 
   if (leadership_->take_confirmation_progress() && is_leader()) listener_.handle_confirmation();
   MonotonicTime deadline = leadership_->poll(now, is_leader());
@@ -59,7 +60,7 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
 
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   role_ = Role::kAdopting;
-  leadership_.emplace(context_, shard_id_, members_, *candidacy_);
+  leadership_.emplace(context_, shard_id_, members_, election, now);
   continue_adoption(now);
 }
 
@@ -75,7 +76,7 @@ void Session::continue_adoption(MonotonicTime now) {
   if (end.lsn < adopted_end.lsn) {
     context_.send(candidacy_->get_connection(election.get_donor_index()), shard_id_,
                   ReadRequest{election.get_epoch(), end, adopted_end.lsn});
-    candidacy_deadline_ = now + kReadTimeout;
+    candidacy_deadline_ = now + extend_timeout(kReadTimeout, election_timeout_count_);
     return;
   }
   if (end != adopted_end) {
@@ -155,7 +156,7 @@ void Session::start_serving() {
            replicator_->get_epoch(), applied_.lsn);
   role_ = Role::kLeader;
   own_epochs_.clear();
-  failed_election_count_ = 0;
+  failed_election_count_ = election_timeout_count_ = 0;
   force_end_ = {};
   is_caught_up_ = true;
   leadership_->handle_members_changed();

@@ -137,7 +137,7 @@ class LogNode final : private Endpoint {
   Status create_service() {
     LogServiceOptions options{.node_name = node_.name,
                               .lease_duration = configuration_.log.lease_duration,
-.feed_interval = configuration_.log.feed_interval,
+                              .feed_interval = configuration_.log.feed_interval,
                               .request_snapshot = [this](ShardId shard, const NodeAddress& peer) {
                                 synchronizer_->request_install(shard, get_peer_address(peer));
                               }};
