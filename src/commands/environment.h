@@ -24,6 +24,7 @@ enum EventClass : std::uint32_t {
   kSortedSetEvent = 1U << 5,  // z
   kExpiredEvent = 1U << 6,    // x
   kStreamEvent = 1U << 7,     // t
+  kNewKeyEvent = 1U << 10,    // n
 };
 
 // Asks the session to execute the command again whenever one of `keys` changes.
@@ -46,7 +47,7 @@ struct CommandSettings {
   // Approximate trimming removes stream entries in multiples of this (stream-node-max-entries).
   std::size_t stream_trim_batch_entries = 100;
   // A script that runs longer, or whose log record grows larger, is stopped and undone.
-  std::chrono::milliseconds script_timeout{2000};
+  std::chrono::milliseconds script_timeout{1000};
   std::size_t max_effects_bytes = std::size_t{64} << 20;
 };
 

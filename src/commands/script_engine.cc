@@ -21,6 +21,9 @@ constexpr std::size_t kMaxCompilationCount = 10'000;
 constexpr std::size_t kMaxCompiledSourceBytes = std::size_t{64} << 20;
 
 constexpr std::chrono::milliseconds kCompilationTimeout{500};
+// Lua collects once its heap has doubled, so a larger heap could make a later script, which only
+// adds garbage, hit the memory limit.
+constexpr std::size_t kMaxRetainedHeapBytes = scripting::kMaxHeapBytes / 4;
 constexpr std::size_t kMaxRetainedBufferBytes = std::size_t{1} << 20;
 
 void push_array(lua_State* lua, Arguments elements) {
@@ -144,12 +147,13 @@ void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_
       });
   if (command_reply_buffer_.capacity() > kMaxRetainedBufferBytes)
     std::string().swap(command_reply_buffer_);
-  if (!error) return;
   if (sandbox_->is_aborted()) {
     context.transaction.roll_back(savepoint);
     context.environment.discard_command_messages();
-    reset_interpreter();
   }
+  if (sandbox_->is_aborted() || sandbox_->get_heap_bytes() > kMaxRetainedHeapBytes)
+    reset_interpreter();
+  if (!error) return;
   if (error->location.empty()) throw_error("{}", error->message);
   throw_error("{} script: on {}.", error->message, error->location);
 }

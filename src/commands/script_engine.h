@@ -53,6 +53,7 @@ class ScriptEngine {
 
   // For INFO.
   std::size_t get_heap_bytes() const;
+  std::size_t get_script_count() const { return scripts_by_sha_.size(); }
 
  private:
   // Starts a new interpreter if there is none, or if the cache has no room for `source`.

@@ -150,6 +150,7 @@ class ClientPort final : private store::KeyObserver {
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;
   void on_all_keys_changed() override;
+  void on_key_created(std::string_view name) override;
   void on_key_expired(std::string_view name) override;
   void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override;
 

@@ -65,6 +65,12 @@ void ClientPort::queue_keyspace_event(std::string_view event, std::string_view k
   }
 }
 
+void ClientPort::on_key_created(std::string_view name) {
+  if ((get_settings().commands.enabled_event_classes & commands::kNewKeyEvent) != 0) {
+    queue_keyspace_event("new", name);
+  }
+}
+
 void ClientPort::on_key_expired(std::string_view name) {
   if ((get_settings().commands.enabled_event_classes & commands::kExpiredEvent) != 0) {
     queue_keyspace_event("expired", name);

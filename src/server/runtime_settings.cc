@@ -66,7 +66,7 @@ constexpr std::pair<std::string_view, std::string_view> kConstantParameters[] = 
 };
 
 // Letter i stands for bit i of commands::EventClass. 'A' stands for all of them. There are no
-// events of the classes e, d, n and m.
+// events of the classes e, d and m.
 constexpr std::string_view kEventClassLetters = "g$lshzxted";
 constexpr std::string_view kOtherEventLetters = "nKEm";
 
@@ -140,6 +140,7 @@ void apply_event_flags(RuntimeSettings& settings, std::string_view flags) {
   settings.publishes_keyspace_channel = flags.contains('K');
   settings.publishes_keyevent_channel = flags.contains('E');
   if (!settings.publishes_keyspace_channel && !settings.publishes_keyevent_channel) return;
+  if (flags.contains('n')) settings.commands.enabled_event_classes |= commands::kNewKeyEvent;
   for (std::size_t bit = 0; bit < kEventClassLetters.size(); ++bit) {
     if (flags.contains('A') || flags.contains(kEventClassLetters[bit])) {
       settings.commands.enabled_event_classes |= 1U << bit;

@@ -24,6 +24,7 @@ class KeyObserver {
   // After delete_all_keys() or delete_slots().
   virtual void on_all_keys_changed() = 0;
   // Only on a primary, after on_key_changed().
+  virtual void on_key_created(std::string_view /*name*/) {}
   virtual void on_key_expired(std::string_view name) = 0;
   virtual void on_hash_fields_expired(std::string_view name, bool is_key_deleted) = 0;
 };

@@ -64,6 +64,9 @@ void Transaction::replace_entry(Key& key, Entry* new_entry) {
   key.version_ = state_.keyspace.get_version();
   notify_change(key);
   if (!is_replaying_) {
+    if (state_.observer != nullptr && old_entry == nullptr && key.location_.table < kSlotCount) {
+      state_.observer->on_key_created(key.get_name());
+    }
     UndoRecord record =
         make_undo_record(UndoRecord::Kind::kReplaceEntry, options_.lsn, key.location_, new_entry);
     record.old_entry = old_entry;

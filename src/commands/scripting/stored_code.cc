@@ -95,10 +95,6 @@ void delete_stored_scripts(Transaction& transaction) {
   delete_metadata(transaction, kEvaluatedScriptsName, "");
 }
 
-std::size_t count_stored_scripts(Transaction& transaction) {
-  return transaction.list_metadata_names(kScriptPrefix).size();
-}
-
 std::vector<std::string> list_stored_scripts(Transaction& transaction) {
   return list_suffixes(transaction, kScriptPrefix);
 }

@@ -28,7 +28,6 @@ void store_loaded_script(store::Transaction& transaction, const CompiledScript& 
 // Precondition: the script is not stored.
 void store_evaluated_script(store::Transaction& transaction, const CompiledScript& script);
 void delete_stored_scripts(store::Transaction& transaction);
-std::size_t count_stored_scripts(store::Transaction& transaction);
 // Returns their SHAs.
 std::vector<std::string> list_stored_scripts(store::Transaction& transaction);
 

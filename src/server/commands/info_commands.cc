@@ -94,6 +94,8 @@ void add_memory_fields(ClientPort& port, InfoText& info) {
   info.add_field("used_memory_human", format_size(statistics.memory_bytes));
   info.add_field("used_memory_rss", read_resident_bytes());
   info.add_field("used_memory_lua", port.get_worker().get_script_engine().get_heap_bytes());
+  info.add_field("number_of_cached_scripts",
+                 port.get_worker().get_script_engine().get_script_count());
   info.add_field("maxmemory", port.get_settings().max_memory_bytes);
   info.add_field("maxmemory_human", format_size(port.get_settings().max_memory_bytes));
   info.add_field("maxmemory_policy", "noeviction");

@@ -171,6 +171,14 @@ TEST_F(ScriptingTest, ExceedingTheHeapOrRecordLimitUndoesTheScript) {
   EXPECT_EQ(execute("EXISTS k"), "0");
 }
 
+TEST_F(ScriptingTest, ALargeScriptLeavesNoGarbageForLaterOnes) {
+  EXPECT_EQ(
+      evaluate(
+          "local s, t = string.rep('x', 2^20), {} for i = 1, 200 do t[i] = s .. i end return #t"),
+      "200");
+  EXPECT_LT(environment_.script_engine->get_heap_bytes(), 1 << 20);
+}
+
 TEST_F(ScriptingTest, NoFileProcessOrBytecodeFacilityExists) {
   for (const std::string name : {"io", "package", "require", "module", "debug", "dofile",
                                  "loadfile", "print", "getfenv", "setfenv", "newproxy"}) {
