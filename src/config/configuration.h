@@ -88,9 +88,9 @@ struct ServerSettings {
 struct SnapshotSettings {
   // A shard takes a snapshot once its log exceeds both min_log_bytes and log_ratio x its data size.
   std::uint64_t min_log_bytes = 64 * kMiB;
-  double log_ratio = 0.5;
+  double log_ratio = 1;
   // Or once it has this many records, which bounds the replay time of a rebuild.
-  std::uint64_t max_log_record_count = 50'000'000;
+  std::uint64_t max_log_record_count = 100'000'000;
   // Experimental: a replica stops applying the log while it scans. See journal/snapshots.md.
   bool pause_replica = false;
   std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
@@ -101,6 +101,9 @@ struct SnapshotSettings {
 struct ControllerSettings {
   // The copies and log members of a node that is unreachable for this long move to other nodes.
   Duration replace_node_after = 60s;
+  // Asks for snapshots ahead of their schedule when a log node's disk has less space left than its
+  // logs take.
+  bool trim_when_disk_is_low = true;
   bool spread_primaries = true;
   // A preferred copy takes its shard back once its node has been reachable for this long.
   Duration spread_primaries_after = 10s;

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "control/control_node.h"
 #include "control/planning/planner.h"
+#include "control/planning/trimming.h"
 #include "control/status_report.h"
 
 namespace keelkv::control {
@@ -176,21 +177,10 @@ Status fail_over_node(ControlNode& node, Arguments arguments, const ReplyCallbac
 
 Status take_snapshot(ControlNode& node, Arguments arguments, const ReplyCallback& callback) {
   KEELKV_ASSIGN_OR_RETURN(const ShardRecord* shard, find_shard(node.get_map(), arguments[0]));
-  std::vector<LocatedCopy> copies = node.get_view().list_copies(shard->id);
-  std::erase_if(copies, [](const LocatedCopy& copy) {
-    return copy.status->role == CopyRole::kLoading || copy.status->is_stalled;
-  });
-  if (copies.empty()) {
-    return make_error(ErrorCode::kUnavailable, "no copy of shard {} serves", shard->id);
-  }
-  const LocatedCopy chosen = std::ranges::max(copies, {}, [](const LocatedCopy& copy) {
-    const CopyStatus& status = *copy.status;
-    const bool is_connected = count_voting_members(status) >= log::kQuorumSize;
-    return std::tuple(is_connected, status.is_taking_snapshot, status.role == CopyRole::kReplica,
-                      status.applied_lsn);
-  });
-  node.send_command({chosen.node, shard->id, TakeSnapshot{}});
-  callback(nlohmann::json{{"node", chosen.node}}.dump());
+  const std::optional<CopyCommand> command = plan_snapshot(node.get_view(), shard->id);
+  if (!command) return make_error(ErrorCode::kUnavailable, "no copy of shard {} serves", shard->id);
+  node.send_command(*command);
+  callback(nlohmann::json{{"node", command->node}}.dump());
   return {};
 }
 

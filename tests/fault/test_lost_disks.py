@@ -178,7 +178,11 @@ def test_bits_flip_on_one_log_node(start_cluster, start_load, pattern):
 
 
 def test_disks_fill_and_a_snapshot_frees_them(start_cluster, start_load):
-    settings = {"log_nodes.max_disk_size": "200MiB", "snapshots.min_log_size": "100GiB"}
+    settings = {
+        "log_nodes.max_disk_size": "200MiB",
+        "snapshots.min_log_size": "100GiB",
+        "controller.trim_when_disk_is_low": "false",
+    }
     cluster = start_cluster(settings=settings)
     load = start_load(cluster)
     value = random.Random(0).randbytes(1 << 20)

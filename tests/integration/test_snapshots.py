@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, LocalCluster, wait_until
+from harness import KEELKV_INSTRUMENTED, LocalCluster, ReplyError, wait_until
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -80,6 +80,21 @@ def test_primary_without_replicas_trims_its_log(start_cluster: StartCluster) -> 
     cluster.wait_until_replicated()
     with cluster.connect_to_replica() as connection:
         assert connection.execute("GET", "key") == "last"
+
+
+def test_full_disks_are_trimmed_without_an_operator(start_cluster: StartCluster) -> None:
+    settings = {"log_nodes.max_disk_size": "200MiB", "snapshots.min_log_size": "100GiB"}
+    cluster = start_cluster(settings=settings)
+
+    def try_write() -> bool:
+        try:
+            return bool(client.execute("SET", "key", "x" * (1 << 20)))
+        except ReplyError:
+            return False
+
+    with cluster.create_client() as client:
+        for _ in range(300):
+            wait_until(try_write, "a write succeeds")
 
 
 @pytest.mark.parametrize("point", ["snapshot_section_loaded", "snapshot_before_install"])

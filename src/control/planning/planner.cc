@@ -5,6 +5,7 @@
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
+#include "control/planning/trimming.h"
 
 namespace keelkv::control {
 namespace {
@@ -80,6 +81,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
     }
   }
   for (const auto& [id, move] : map.slot_moves) send_to_primary(move.source, StartSlotMove{move});
+  plan_trimming(map, input, commands);
   return commands;
 }
 

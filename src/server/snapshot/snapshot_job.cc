@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/injection.h"
+#include "base/logging.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::server {
@@ -13,8 +14,9 @@ constexpr std::size_t kPauseQueuedBytes = 4 * kMiB;
 // Writes produce sections even then. The job fails if the upload falls this far behind them.
 constexpr std::size_t kMaxQueuedBytes = 1 * kGiB;
 constexpr Duration kPollInterval = 2ms;
-// A primary logs its digest every second, so this expires only while the shard has none.
-constexpr Duration kDigestTimeout = 10s;
+// A primary logs its digest every second, unless the log is stalled. A full disk stalls it, and
+// only a snapshot frees that disk, so the job must not wait longer.
+constexpr Duration kDigestTimeout = 2500ms;
 
 // A slice is one step, or on a busy worker this fraction of the time since the previous slice.
 constexpr int kSliceDivisor = 8;
@@ -48,8 +50,7 @@ void SnapshotJob::resume() {
   const bool may_scan = !writer_.is_complete() && uploader_.get_queued_bytes() < kPauseQueuedBytes;
   if (may_scan) scan_for_one_slice();
   while (auto section = writer_.take_section()) uploader_.add_section(*std::move(section));
-  if (Status status = publish_when_confirmed(); !status)
-    return finish(std::unexpected(status.error()));
+  publish_when_confirmed();
 
   if (may_scan) {
     slice_hook_.schedule_next_iteration();
@@ -88,24 +89,18 @@ void SnapshotJob::scan_for_one_slice() {
   } while (last_slice_end_ < end && !writer_.is_complete());
 }
 
-Status SnapshotJob::publish_when_confirmed() {
-  if (is_publishing_ || !writer_.is_complete()) return {};
+void SnapshotJob::publish_when_confirmed() {
+  if (is_publishing_ || !writer_.is_complete() || !is_cut_committed_) return;
   const bool is_state_confirmed =
       shard_.get_role() == shard::Role::kPrimary ||
       shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
-  const bool has_timed_out = MonotonicClock::now() > last_slice_end_ + kDigestTimeout;
-  // Full log disks refuse the digest record too, and only a snapshot frees them.
-  const bool is_log_stalled = has_timed_out &&
-                              shard_.get_log_session().get_status().has_live_leader &&
-                              shard_.get_commit_lsn() == position_.lsn;
-  if (is_cut_committed_ && (is_state_confirmed || is_log_stalled)) {
-    is_publishing_ = true;
-    uploader_.publish(position_, timestamp_, writer_.get_digest());
-  } else if (has_timed_out) {
-    return make_error(ErrorCode::kCancelled, "no primary has confirmed the state at LSN {}",
-                      position_.lsn);
+  if (!is_state_confirmed) {
+    if (MonotonicClock::now() < last_slice_end_ + kDigestTimeout) return;
+    log_info("shard {}: publishing the snapshot at LSN {} without a later digest of the primary",
+             shard_.get_id(), position_.lsn);
   }
-  return {};
+  is_publishing_ = true;
+  uploader_.publish(position_, timestamp_, writer_.get_digest());
 }
 
 void SnapshotJob::finish(Result<std::uint64_t> size_bytes) {

@@ -11,8 +11,8 @@ namespace keelkv::server {
 
 // Takes one snapshot of a replica or a primary, in slices between the worker's I/O.
 //
-// It is published only once the cut is committed and, on a replica, once a digest of the primary at
-// or after the cut has matched. Otherwise trimming could make a diverged state permanent.
+// It is published only once the cut is committed. A replica also waits, for a limited time, until a
+// digest of the primary at or after the cut has matched: trimming makes a diverged state permanent.
 class SnapshotJob {
  public:
   // Receives the stored size in bytes. May destroy the job.
@@ -29,7 +29,7 @@ class SnapshotJob {
   void resume();
   Status check_cut();
   void scan_for_one_slice();
-  Status publish_when_confirmed();
+  void publish_when_confirmed();
   void finish(Result<std::uint64_t> size_bytes);
 
   shard::Shard& shard_;

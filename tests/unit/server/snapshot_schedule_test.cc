@@ -9,15 +9,15 @@ double compute_urgency(const log::SessionStatus& status, Lsn commit_lsn, std::ui
   return compute_snapshot_urgency({}, status, commit_lsn, data_bytes);
 }
 
-TEST(SnapshotScheduleTest, LogMustExceedMinimumAndFractionOfData) {
+TEST(SnapshotScheduleTest, LogMustExceedMinimumAndSizeOfData) {
   EXPECT_LT(compute_urgency({.log_bytes = 63 * kMiB}, 1000, kMiB), 1);
   EXPECT_GT(compute_urgency({.log_bytes = 65 * kMiB}, 1000, kMiB), 1);
-  EXPECT_LT(compute_urgency({.log_bytes = 4 * kGiB}, 1000, 10 * kGiB), 1);
-  EXPECT_GT(compute_urgency({.log_bytes = 6 * kGiB}, 1000, 10 * kGiB), 1);
+  EXPECT_LT(compute_urgency({.log_bytes = 9 * kGiB}, 1000, 10 * kGiB), 1);
+  EXPECT_GT(compute_urgency({.log_bytes = 11 * kGiB}, 1000, 10 * kGiB), 1);
 }
 
 TEST(SnapshotScheduleTest, ManySmallRecordsNeedSnapshot) {
-  EXPECT_GT(compute_urgency({.log_bytes = 2 * kGiB}, 51'000'000, 31 * kGiB), 1);
+  EXPECT_GT(compute_urgency({.log_bytes = 2 * kGiB}, 101'000'000, 31 * kGiB), 1);
 }
 
 TEST(SnapshotScheduleTest, MemberThatHasNotTrimmedCausesNoFurtherSnapshot) {

@@ -1,0 +1,70 @@
+#include "control/planning/trimming.h"
+
+#include <algorithm>
+#include <set>
+
+namespace keelkv::control {
+namespace {
+
+// A smaller log is not worth a snapshot: the disk is then full of something else.
+constexpr std::uint64_t kMinLogBytes = 1 * kMiB;
+constexpr std::uint64_t kMaxDataBytesPerLogByte = 8;
+
+bool is_worth_trimming(const CopyStatus& copy) {
+  return copy.commit_lsn > copy.snapshot_lsn && copy.trim_lsn >= copy.snapshot_lsn &&
+         copy.log_bytes >= std::max(kMinLogBytes, copy.memory_bytes / kMaxDataBytesPerLogByte);
+}
+
+std::optional<ShardId> find_log_to_trim(const ClusterView& view, const NodeView& node) {
+  std::uint64_t log_bytes = 0;
+  std::uint64_t snapshot_reserve_bytes = 0;
+  const CopyStatus* largest = nullptr;
+  for (const ShardId id : node.stored_logs) {
+    const std::optional<LocatedCopy> copy = view.find_newest_copy(id);
+    if (!copy || id == kSystemShardId) continue;
+    const CopyStatus& status = *copy->status;
+    log_bytes += status.log_bytes;
+    snapshot_reserve_bytes = std::max(snapshot_reserve_bytes, status.memory_bytes);
+    if (is_worth_trimming(status) &&
+        (largest == nullptr || status.log_bytes > largest->log_bytes)) {
+      largest = &status;
+    }
+  }
+  const bool is_short_of_space =
+      node.disk_used_bytes + snapshot_reserve_bytes + log_bytes > node.capacity_bytes;
+  if (node.capacity_bytes == 0 || !is_short_of_space || largest == nullptr) return std::nullopt;
+  return largest->shard_id;
+}
+
+}  // namespace
+
+std::optional<CopyCommand> plan_snapshot(const ClusterView& view, ShardId shard_id) {
+  std::vector<LocatedCopy> copies = view.list_copies(shard_id);
+  std::erase_if(copies, [](const LocatedCopy& copy) {
+    return copy.status->role == CopyRole::kLoading || copy.status->is_stalled;
+  });
+  if (copies.empty()) return std::nullopt;
+  const LocatedCopy chosen = std::ranges::max(copies, {}, [](const LocatedCopy& copy) {
+    const CopyStatus& status = *copy.status;
+    const bool is_connected = count_voting_members(status) >= log::kQuorumSize;
+    return std::tuple(is_connected, status.is_taking_snapshot, status.role == CopyRole::kReplica,
+                      status.applied_lsn);
+  });
+  return CopyCommand{chosen.node, shard_id, TakeSnapshot{}};
+}
+
+void plan_trimming(const ClusterMap& map, const PlanningInput& input,
+                   std::vector<CopyCommand>& commands) {
+  if (!input.settings.trim_when_disk_is_low) return;
+  std::set<ShardId> shard_ids;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role != config::NodeRole::kLog || !input.view.is_available(name)) continue;
+    if (const auto id = find_log_to_trim(input.view, input.view.get_node(name)))
+      shard_ids.insert(*id);
+  }
+  for (const ShardId id : shard_ids) {
+    if (auto command = plan_snapshot(input.view, id)) commands.push_back(std::move(*command));
+  }
+}
+
+}  // namespace keelkv::control
