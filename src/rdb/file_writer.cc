@@ -25,7 +25,7 @@ FileWriter::FileWriter(std::filesystem::path path, Dialect dialect)
     : path_(std::move(path)),
       temporary_path_(fmt::format("{}.{}.partial", path_.string(), generate_random_hex(8))),
       dialect_(dialect),
-      buffer_(make_header(version_)) {
+      buffer_(make_header(kCommonVersion)) {
   Encoder encoder(buffer_);
   encoder.write_opcode(Opcode::kSelectDatabase);
   encoder.write_length(0);

@@ -162,6 +162,8 @@ def test_file_survives_import_and_export(
 
     (tmp_path / "target").mkdir()
     run_keelkv("export", "--address", cluster.address, tmp_path / "target/dump.rdb")
+    result = run_keelkv("import", "--check", tmp_path / "target/dump.rdb")
+    assert f"Checked {len(expected)} keys and 1 function libraries" in result.stdout
     if server_name == "redis":
         return  # Redis 7.0 predates RDB version 11.
     with start_server(executable, tmp_path / "target") as target:

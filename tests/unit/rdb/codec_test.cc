@@ -2,8 +2,11 @@
 
 #include <random>
 
+#include "base/random.h"
 #include "rdb/dump_payload.h"
 #include "rdb/file_reader.h"
+#include "rdb/file_writer.h"
+#include "rdb/mapped_file.h"
 #include "rdb/packed_encodings.h"
 
 namespace keelkv::rdb {
@@ -175,6 +178,25 @@ TEST(RdbFileTest, DeadlineAppliesOnlyToTheNextKey) {
   ASSERT_TRUE(read_file(
       make_file("\xF5\3lib\xFD\2\0\0\0\xF9\1\0\1a\1v\xFE\3\1\5empty\0\0\1b\xC0\7"s), visitor));
   EXPECT_THAT(visitor.items, ElementsAre("lib", "0 a 2000", "3 b -1"));
+}
+
+TEST(RdbFileTest, WrittenFileHasTheVersionOfItsDialect) {
+  for (const auto& [dialect, header] :
+       {std::pair(Dialect::kValkey, "VALKEY080"), std::pair(Dialect::kRedis, "REDIS0012")}) {
+    const std::filesystem::path path = testing::TempDir() + generate_random_hex(16);
+    const std::unique_ptr<FileWriter> writer = FileWriter::create(path, dialect).value();
+    for (const Value& value : make_values()) {
+      ASSERT_TRUE(writer->add_key(std::to_string(value.index()), dump_value(make_view(value)), 9));
+    }
+    EXPECT_FALSE(std::filesystem::exists(path));
+    ASSERT_TRUE(writer->finish());
+    const MappedFile file = MappedFile::open(path).value();
+    std::filesystem::remove(path);
+    EXPECT_TRUE(file.get_contents().starts_with(header));
+    RecordingVisitor visitor;
+    ASSERT_TRUE(read_file(file.get_contents(), visitor));
+    EXPECT_THAT(visitor.items, ElementsAre("0 0 9", "0 1 9", "0 2 9", "0 3 9", "0 4 9", "0 5 9"));
+  }
 }
 
 TEST(RdbFileTest, EveryDamagedOrMissingByteIsRefused) {
