@@ -51,7 +51,7 @@ The map only follows the facts that a log owns: slot ownership, and log membersh
 
 Each data node streams changes of its copies' status to every other one, so an idle node sends only
 pings. `cluster status` first asks all nodes for fresh figures and waits up to 250 ms; without that,
-the figures were up to half a second old, which would mislead any script that writes and then looks.
+they could be half a second old, which would mislead any script that writes and then looks.
 
 With 512 idle shards, the controller's thread used 2.1% of a core against 0.7% on the other nodes
 (shared machine, 10 s). Computing per-node totals in every step was the suspect, and is now done only

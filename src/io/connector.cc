@@ -25,7 +25,10 @@ void Connector::connect(const Result<SocketAddress>& address) {
   }
   socket_ = FileDescriptor(
       socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Without SO_REUSEADDR, the ephemeral port could keep a node on this machine from listening.
+  const int enabled = 1;
   if (!socket_.is_valid() ||
+      setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
       (::connect(socket_.get(), address->get_pointer(), address->size) != 0 &&
        errno != EINPROGRESS)) {
     finish(errno);

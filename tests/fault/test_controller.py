@@ -1,8 +1,12 @@
 """The controller repairs and rebalances under load, also when it fails itself."""
 
 import json
+import random
+import time
 
-from harness import wait_until
+import pytest
+
+from harness import SITES, wait_until
 
 TWO_NODES_PER_SITE = ("--data-nodes", 2, "--log-nodes", 2)
 FAST_REPAIR = {"controller.replace_node_after": "1s", "controller.spread_primaries_after": "0s"}
@@ -149,3 +153,53 @@ def test_cluster_map_is_restored_from_its_snapshot(start_cluster):
     with cluster.connect_to_primary() as connection:
         assert connection.execute("ACL", "LIST") == users
     wait_until(is_trimmed, "the wiped member has installed the snapshot")
+
+
+def inject_site_fault(cluster, generator):
+    """Fails some nodes of one site for up to twice replace_node_after, and then repairs them."""
+    site = generator.choice(SITES)
+    names = [f"{role}-{site}{number}" for role in ("data", "log") for number in (1, 2)]
+    nodes = generator.sample(names, generator.randint(1, len(names)))
+    inject, repair = generator.choice(
+        [
+            (cluster.kill_nodes, cluster.start_nodes),
+            (cluster.reboot_nodes, cluster.start_nodes),
+            (cluster.wipe_nodes, cluster.start_nodes),
+            (cluster.pause_nodes, cluster.resume_nodes),
+            (lambda *_: cluster.isolate_site(site), lambda *_: cluster.heal_network()),
+        ]
+    )
+    time.sleep(generator.uniform(0, 0.5))
+    inject(*nodes)
+    time.sleep(generator.uniform(0, 2))
+    repair(*nodes)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("seed", range(6))
+def test_random_faults_during_random_changes(start_cluster, start_load, seed):
+    generator = random.Random(seed)
+    cluster = start_cluster(shard_count=4, up_arguments=TWO_NODES_PER_SITE, settings=FAST_REPAIR)
+    load = start_load(cluster)
+
+    def run_cluster(*arguments):
+        cluster.run_cluster(*arguments, "--timeout", 90, address=",".join(cluster.seed_addresses))
+
+    def start_change(*arguments):
+        cluster.run_cluster(*arguments, "--timeout", 0, check=False)
+
+    def is_healthy():
+        status = get_cluster_status(cluster)
+        return not status["problems"] and not status["cluster"]["is_resharding"]
+
+    for _ in range(10):
+        node = f"{generator.choice(['data', 'log'])}-{generator.choice(SITES)}2"
+        start_change("reshard", "--shards", generator.randint(1, 6))
+        start_change("remove-node", "--name", node)
+        start_change("snapshot")
+        inject_site_fault(cluster, generator)
+        wait_until(is_healthy, "the cluster is repaired and resharded", timeout_s=90)
+        run_cluster("add-node", "--config", cluster.directory / "keelkv.toml", "--name", node)
+        run_cluster("rebalance")
+        wait_until(lambda: is_healthy() and is_fully_replicated(cluster), "every member votes")
+    load.finish()
