@@ -47,7 +47,7 @@ def measure_idle_processes(cluster: LocalCluster) -> Result:
 
 
 def start_load(cluster: LocalCluster, **options: object) -> Any:
-    load = BenchProcess(cluster.seed_addresses, duration=LOAD_DURATION_S, threads=4, **options)
+    load = BenchProcess(cluster.seed_addresses, duration=LOAD_DURATION_S, threads=2, **options)
     load.wait_until_measuring()
     return load
 
@@ -68,7 +68,9 @@ def measure_many_shards(directory: Path, shard_count: int = 512) -> Result:
     with LocalCluster(directory, shard_count, WORKER_COUNT) as cluster:
         result = {"startup_s": round(time.monotonic() - start_time, 2)}
         result |= measure_idle_processes(cluster)
-        with start_load(cluster, rate=100_000, pipeline=16) as load:
+        # Uniform writes, so that a gap between a shard's writes is an outage and not chance.
+        options = {"workload": "strings", "write_fraction": 1, "skew": 0}
+        with start_load(cluster, rate=100_000, pipeline=16, **options) as load:
             time.sleep(2)
             cluster.isolate_site("a")
             time.sleep(4)
