@@ -2,6 +2,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "commands/scripting/stored_code.h"
 #include "log/protocol/entry.h"
 
 namespace keelkv::shard {
@@ -100,8 +101,7 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish) {
   return context_.execute_internal(
       [&](store::Transaction& transaction) {
         for (const auto& [name, value] : finish.metadata) {
-          store::Key key = transaction.open_metadata(name);
-          if (!key.exists()) transaction.set_string(key, value);
+          commands::scripting::merge_metadata(transaction, name, value);
         }
       },
       &state);

@@ -144,4 +144,12 @@ void delete_stored_libraries(Transaction& transaction) {
   delete_with_prefix(transaction, kFunctionPrefix);
 }
 
+void merge_metadata(Transaction& transaction, std::string_view name, std::string_view value) {
+  // This shard's version of the library may lack the function.
+  if (name.starts_with(kFunctionPrefix) && find_stored_library(transaction, value.substr(kShaSize)))
+    return;
+  Key key = transaction.open_metadata(name);
+  if (!key.exists()) transaction.set_string(key, value);
+}
+
 }  // namespace keelkv::commands::scripting

@@ -53,4 +53,8 @@ void store_library(store::Transaction& transaction, std::string_view name, std::
 bool delete_stored_library(store::Transaction& transaction, std::string_view name);
 void delete_stored_libraries(store::Transaction& transaction);
 
+// Adds the string `value` under the metadata key `name` of another shard, unless this shard has its
+// own version. Call it in the order of the names, which puts functions before their libraries.
+void merge_metadata(store::Transaction& transaction, std::string_view name, std::string_view value);
+
 }  // namespace keelkv::commands::scripting
