@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <charconv>
 
-#include "backup/parallel.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/parallel.h"
 
 namespace keelkv::backup {
 namespace {

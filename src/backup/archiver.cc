@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "backup/parallel.h"
 #include "backup/system_log_replay.h"
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "control/map_snapshots.h"
 
 namespace keelkv::backup {

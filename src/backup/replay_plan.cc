@@ -1,9 +1,13 @@
 #include "backup/replay_plan.h"
 
 #include "backup/timestamps.h"
+#include "base/parallel.h"
 
 namespace keelkv::backup {
 namespace {
+
+// Most log objects are small, so a replay is bound by the store's latency.
+constexpr std::size_t kObjectsInFlight = 16;
 
 Lsn get_base_lsn(const ReplayPlan& plan) { return plan.snapshot ? plan.snapshot->lsn : 0; }
 
@@ -56,8 +60,11 @@ Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId
 Status replay_entries(Archive& archive, const ReplayPlan& plan,
                       const std::function<Status(const log::EntryView&)>& visit) {
   Lsn last_lsn = get_base_lsn(plan);
+  ReadAhead reads(plan.objects.size(), kObjectsInFlight, [&](std::size_t index) {
+    return archive.read_entries(plan.shard, plan.objects[index]);
+  });
   for (const LogObject& object : plan.objects) {
-    KEELKV_ASSIGN_OR_RETURN(const std::string entries, archive.read_entries(plan.shard, object));
+    KEELKV_ASSIGN_OR_RETURN(const std::string entries, reads.take_next());
     for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
       if (entry->get_last_lsn() <= last_lsn) continue;
       if (entry->header.first_lsn != last_lsn + 1) break;

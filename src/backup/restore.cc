@@ -3,11 +3,11 @@
 #include <mutex>
 #include <set>
 
-#include "backup/parallel.h"
 #include "backup/replay_plan.h"
 #include "backup/system_log_replay.h"
 #include "backup/timestamps.h"
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "commands/scripting/stored_code.h"
 #include "control/map_snapshots.h"
 #include "rdb/cluster_importer.h"

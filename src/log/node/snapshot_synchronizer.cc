@@ -1,10 +1,10 @@
 #include "log/node/snapshot_synchronizer.h"
 
-#include <deque>
-#include <future>
+#include <algorithm>
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "base/parallel.h"
 #include "log/snapshot/snapshot_client.h"
 
 namespace keelkv::log {
@@ -15,20 +15,15 @@ constexpr Duration kMinRetryDelay = 1s;
 constexpr std::size_t kCopyThreadCount = 4;
 
 // Hides the round trip between the sites.
-constexpr std::size_t kSectionsInFlight = 4;
+constexpr std::size_t kSectionsInFlight = 8;
 
 Status transfer_sections(SnapshotDownload& download, SnapshotReceiver& receiver) {
   const std::vector<SnapshotSection>& sections = download.get_index().sections;
-  std::deque<std::future<Result<std::string>>> reads;
-  for (std::size_t index = 0; index < sections.size(); ++index) {
-    while (reads.size() < kSectionsInFlight && index + reads.size() < sections.size()) {
-      reads.push_back(std::async(std::launch::async, &SnapshotDownload::read_section, &download,
-                                 index + reads.size()));
-    }
-    KEELKV_ASSIGN_OR_RETURN(const std::string bytes, reads.front().get());
-    reads.pop_front();
-    KEELKV_RETURN_IF_ERROR(
-        receiver.add_section(sections[index].tag, sections[index].checksum, bytes));
+  ReadAhead reads(sections.size(), kSectionsInFlight,
+                  [&](std::size_t index) { return download.read_section(index); });
+  for (const SnapshotSection& section : sections) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string bytes, reads.take_next());
+    KEELKV_RETURN_IF_ERROR(receiver.add_section(section.tag, section.checksum, bytes));
   }
   return {};
 }

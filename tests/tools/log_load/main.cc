@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "backup/parallel.h"
 #include "base/check.h"
 #include "base/histogram.h"
+#include "base/parallel.h"
 #include "config/configuration.h"
 #include "log/client/network_log_client.h"
 #include "log/snapshot/bulk_messages.h"
@@ -156,7 +156,7 @@ class LogLoad {
   Status download_snapshot(Position position) const {
     KEELKV_ASSIGN_OR_RETURN(const auto download,
                             SnapshotDownload::open(context_, addresses_, 0, position.lsn));
-    return backup::run_in_parallel(arguments_.snapshot_mib, 8, [&](std::size_t index) -> Status {
+    return run_in_parallel(arguments_.snapshot_mib, 8, [&](std::size_t index) -> Status {
       KEELKV_RETURN_IF_ERROR(download->read_section(index));
       return {};
     });
