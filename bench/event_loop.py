@@ -5,11 +5,13 @@ usage: PYTHONPATH=tests:bench python3 bench/event_loop.py [--seconds N] [SCENARI
 """
 
 import argparse
+import os
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from comparison.measuring import load_data, measure
-from comparison.servers import start_keelkv
+from comparison.servers import SERVER_CORES, Server, start_keelkv
 from harness.processes import read_cpu_seconds
 
 VARIANTS: dict[str, dict[str, object]] = {
@@ -17,6 +19,9 @@ VARIANTS: dict[str, dict[str, object]] = {
     "uring": {"cluster.io_backend": "io_uring"},
     "poll50": {"server.busy_poll": "50us"},
     "poll3000": {"server.busy_poll": "3ms"},
+    "poll500": {"server.busy_poll": "500us"},
+    "sleep150": {"server.min_iteration_interval": "150us"},
+    "pinned": {},
     "unspread": {"server.spread_connections": "false"},
 }
 STRINGS: dict[str, Any] = {"workload": "strings", "skew": 0, "keys": 100_000}
@@ -43,22 +48,59 @@ SCENARIOS = {
         worker_count=4,
     ),
     "game": Scenario(
-        ["epoll", "uring", "poll50"],
+        ["epoll", "uring", "poll50", "sleep150", "pinned"],
         {"players": 200_000, "connections": 2048, "pipeline": 16, "rate": 300_000},
         shard_count=64,
         worker_count=4,
     ),
+    "peak": Scenario(
+        ["epoll", "pinned", "poll50", "poll500", "sleep150", "unspread"],
+        {
+            **{"players": 500_000, "connections": 512, "pipeline": 256},
+            **{"arrival_interval": 0.00025, "rate": 900_000},
+        },
+        shard_count=64,
+        worker_count=5,
+    ),
 }
+
+
+def list_threads(pids: list[int]) -> list[Path]:
+    return [thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()]
+
+
+def pin_workers(server: Server) -> None:
+    """Gives each worker its own core, and all other threads the remaining server cores."""
+    pids = [int(path.read_text().split()[0]) for path in server.directory.rglob("*.pid")]
+    cores = list(SERVER_CORES)
+    other_threads = []
+    for thread in list_threads(pids):
+        if (thread / "comm").read_text().startswith("worker") and len(cores) > 1:
+            os.sched_setaffinity(int(thread.name), [cores.pop()])
+        else:
+            other_threads.append(thread)
+    for thread in other_threads:
+        os.sched_setaffinity(int(thread.name), cores)
+
+
+def read_run_queue_seconds(server: Server) -> float:
+    """Returns how long the servers' threads have waited for a core."""
+    statistics = [(thread / "schedstat").read_text() for thread in list_threads(server.pids)]
+    return sum(int(line.split()[1]) for line in statistics) / 1e9
 
 
 def measure_variant(scenario: Scenario, variant: str, seconds: int) -> str:
     settings = VARIANTS[variant]
     with start_keelkv(scenario.shard_count, scenario.worker_count, settings=settings) as server:
         options = load_data(server, **scenario.bench_options)
+        if variant == "pinned":
+            pin_workers(server)
+        start_queue_seconds = read_run_queue_seconds(server)
         start_cpu_seconds = read_cpu_seconds(server.pids[0])
         run = measure(server, duration=seconds, no_audit=True, **options)
         # The benchmark warms up for one second.
         primary_cores = (read_cpu_seconds(server.pids[0]) - start_cpu_seconds) / (seconds + 1)
+        queued_thread_count = (read_run_queue_seconds(server) - start_queue_seconds) / (seconds + 1)
     latencies = [
         f"{kind} {run[kind]['p50_ms']:.3f}/{run[kind]['p99_ms']:.3f} ms"
         for kind in ("read", "write")
@@ -66,7 +108,7 @@ def measure_variant(scenario: Scenario, variant: str, seconds: int) -> str:
     ]
     return (
         f"{run['operations_per_second']:.0f}/s, cores {primary_cores:.2f} of "
-        f"{run['server_cores']:.2f}, p50/p99 {', '.join(latencies)}"
+        f"{run['server_cores']:.2f}, queued {queued_thread_count:.2f}, p50/p99 {', '.join(latencies)}"
     )
 
 

@@ -25,7 +25,7 @@ inline constexpr std::uint16_t kLogNodePortCount = 2;
 
 enum class NodeRole { kLog, kData };
 enum class ReadMode { kLease, kQuorum };
-enum class IoBackend { kAuto, kEpoll, kIoUring };
+enum class IoBackend { kEpoll, kIoUring };
 
 // One [[nodes]] table.
 struct NodeConfiguration {
@@ -53,7 +53,9 @@ struct NodeConfiguration {
 struct ClusterSettings {
   std::string name = "keelkv";
   LogLevel log_level = LogLevel::kInfo;
-  IoBackend io_backend = IoBackend::kAuto;
+  // io_uring was no faster on the measured machine, and Docker's default profile blocks it. Try it
+  // where entering the kernel is more expensive (journal/event-loop.md).
+  IoBackend io_backend = IoBackend::kEpoll;
   // "HOST:PORT" of the delay relay that carries traffic between sites. Empty: connect directly.
   std::string relay_address;
 };
@@ -82,6 +84,7 @@ struct ServerSettings {
   std::uint64_t max_client_buffer_bytes = 2 * kGiB;  // Large buffers of all connections.
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
   Duration busy_poll_duration{};
+  Duration min_iteration_interval{};
 };
 
 // [snapshots]

@@ -23,9 +23,7 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
                       {"warning", LogLevel::kWarning},
                       {"error", LogLevel::kError}});
   reader.read_choice("io_backend", settings.io_backend,
-                     {{"auto", IoBackend::kAuto},
-                      {"epoll", IoBackend::kEpoll},
-                      {"io_uring", IoBackend::kIoUring}});
+                     {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}});
   reader.read_string("relay_address", settings.relay_address);
   if (const auto relay = io::parse_endpoint(settings.relay_address);
       !relay && !settings.relay_address.empty()) {
@@ -56,6 +54,7 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_byte_count("max_client_buffer_size", settings.max_client_buffer_bytes, kMiB);
   reader.read_boolean("spread_connections", settings.spread_connections);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
+  reader.read_duration("min_iteration_interval", settings.min_iteration_interval, 0s);
 }
 
 void read_snapshots(TableReader& reader, SnapshotSettings& settings) {

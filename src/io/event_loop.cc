@@ -3,11 +3,18 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "io/backend.h"
 #include "io/watcher.h"
 
 namespace keelkv::io {
+namespace {
+
+constexpr Duration kLongIterationDuration = 250us;
+
+}  // namespace
 
 Mailbox::Mailbox() : wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   KEELKV_CHECK(wake_event_.is_valid(), "eventfd failed with errno {}", errno);
@@ -100,7 +107,16 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->deadline_);
   MonotonicTime now = MonotonicClock::now();
   Duration timeout{};
-  if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_) {
+  // After a long iteration, events are likely. Polling for them keeps the time in which io_uring
+  // receives their bytes from counting as idle.
+  const bool was_long_iteration = now - kLongIterationDuration > get_busy_since();
+  if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_ &&
+      !was_long_iteration) {
+    if (now < coalescing_deadline_) {
+      std::this_thread::sleep_for(std::min(coalescing_deadline_, deadline) - now);
+      const MonotonicTime sleep_start = std::exchange(now, MonotonicClock::now());
+      idle_duration_ += now - sleep_start;
+    }
     mailbox_->is_sleeping_ = true;
     if (!mailbox_->has_tasks_) timeout = std::clamp<Duration>(deadline - now, {}, 1h);
   }
@@ -112,7 +128,10 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
     idle_duration_ += now - wait_start;
   }
   busy_since_.store(now, std::memory_order_relaxed);
-  if (has_events) busy_poll_deadline_ = now + options_.busy_poll_duration;
+  if (has_events) {
+    busy_poll_deadline_ = now + options_.busy_poll_duration;
+    coalescing_deadline_ = now + options_.min_iteration_interval;
+  }
 }
 
 void EventLoop::run_posted_tasks() {

@@ -60,6 +60,11 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     copy_->apply_assignment(*assignment);
   } else {
     log_info("shard {}: starting a copy on port {}", assignment->shard_id, self_.port);
+    // The new copy may be behind what an earlier copy has shown to these clients.
+    for (const auto& [id, session] : sessions_) {
+      if (has_had_copy_ && session->is_read_only()) session->close_after_replies();
+    }
+    has_had_copy_ = true;
     copy_ = std::make_unique<ShardCopy>(*this, *assignment);
     update_key_observer();
   }

@@ -172,6 +172,7 @@ class ClientPort final : private store::KeyObserver {
   io::Timer pause_timer_;
   bool are_reads_paused_ = false;
   bool must_serve_all_blocked_ = false;
+  bool has_had_copy_ = false;
   bool is_closing_ = false;
   BlockingRegistry blocked_sessions_;
   WatchRegistry watches_;

@@ -89,7 +89,9 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
 }
 
 Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
-  io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration};
+  io::EventLoopOptions options{
+      .busy_poll_duration = configuration.server.busy_poll_duration,
+      .min_iteration_interval = configuration.server.min_iteration_interval};
   if (configuration.cluster.io_backend == config::IoBackend::kIoUring) {
     KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
     options.backend = io::BackendKind::kIoUring;
@@ -161,9 +163,9 @@ class DataNode final : public control::DataNodeHost {
 
   void apply_topology(std::shared_ptr<const control::Topology> topology) override {
     state_ = make_shared_state(node_, state_, std::move(topology));
-    auto assignments = placement_.assign_copies(state_.topology->local_copies);
+    const auto assignments = placement_.assign_copies(state_.topology->local_copies);
     for (Worker* worker : node_.workers) {
-      worker->post([worker, state = state_, copies = std::move(assignments[worker->get_index()])] {
+      worker->post([worker, state = state_, copies = assignments[worker->get_index()]] {
         worker->apply_state(state, copies);
       });
     }
@@ -182,7 +184,7 @@ class DataNode final : public control::DataNodeHost {
   }
 
   void request_reports(std::function<void()> callback) override {
-    run_on_workers(node_, &Worker::report_copies, std::move(callback));
+    run_on_workers(node_, &Worker::report_copies, callback);
   }
 
   void deliver_broadcast(std::string payload) override {

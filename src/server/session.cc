@@ -141,14 +141,14 @@ void Session::release_replies() {
   if (!gate_.is_empty()) return;
   held_message_bytes_ = 0;
   last_dependency_ = {};
-  if (is_closing_) connection_.close_after_flush();
+  if (is_closing_ && !is_suspended_) connection_.close_after_flush();
 }
 
 void Session::update_flow_control(bool is_input_exhausted) {
   // The socket then has so much of the output that only its progress lets the session continue.
   const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
   const std::size_t max_input_bytes =
-      is_output_stalled ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
+      is_output_stalled && user_ != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
   connection_.set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
@@ -183,8 +183,8 @@ void Session::watch_output_stall() {
 }
 
 // Changes whenever the client reads or sends.
-std::uint64_t Session::measure_progress() const {
-  return connection_.get_total_sent_bytes() + input_.get_size();
+std::pair<std::uint64_t, std::size_t> Session::measure_progress() const {
+  return {connection_.get_total_sent_bytes(), input_.get_size()};
 }
 
 // At the node's limit, a session that grows is disconnected unless it is smaller than the mean.

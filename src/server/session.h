@@ -254,7 +254,7 @@ class Session final : public commands::Environment,
   void release_replies();
   void update_flow_control(bool is_input_exhausted);
   void watch_output_stall();
-  std::uint64_t measure_progress() const;
+  std::pair<std::uint64_t, std::size_t> measure_progress() const;
   void account_buffers(std::size_t buffer_bytes);
   void abort_at_limit(std::string_view cause);
 

@@ -286,6 +286,10 @@ std::optional<std::string> Session::check_script_command(const CommandSpec& spec
   if (const auto error = check_permissions(spec, arguments)) {
     return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
+  if (spec.handler != nullptr && !spec.has_keys() && port_.get_role() == shard::Role::kPrimary &&
+      !get_shard().get_slot_ownership().is_served(std::nullopt)) {
+    return fmt::format("ERR Script cannot call '{}' while a slot is being moved", spec.name);
+  }
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
   for (const std::uint32_t index : commands::get_key_indexes(spec, arguments)) {
     if (!get_shard().get_slot_ownership().is_served(get_key_slot(arguments[index]))) {

@@ -9,6 +9,8 @@ namespace keelkv::server {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
+// A batch is sent once it has this size, so that it fits a frame between nodes.
+constexpr std::size_t kMaxBroadcastBytes = kMiB;
 constexpr std::size_t kMaxIncomingMessageBytes = 64 * kMiB;
 
 log::LogClientOptions make_log_client_options(const NodeContext& node) {
@@ -201,11 +203,14 @@ void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
 
 void Worker::broadcast_message(Message message) {
   for (const ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
+  outgoing_message_bytes_ += message.channel.size() + message.payload.size();
   outgoing_messages_.push_back(std::move(message));
-  broadcast_hook_.schedule();
+  outgoing_message_bytes_ < kMaxBroadcastBytes ? broadcast_hook_.schedule() : flush_broadcasts();
 }
 
 void Worker::flush_broadcasts() {
+  broadcast_hook_.cancel();
+  outgoing_message_bytes_ = 0;
   const auto messages =
       std::make_shared<const std::vector<Message>>(std::exchange(outgoing_messages_, {}));
   std::string payload = encode(*messages);

@@ -93,6 +93,7 @@ class Worker {
 
   io::IterationHook broadcast_hook_;
   std::vector<Message> outgoing_messages_;
+  std::size_t outgoing_message_bytes_ = 0;
   std::set<ClientPort*> ports_with_subscribers_;
   std::atomic<bool> has_subscribers_ = false;
   std::atomic<std::size_t> incoming_message_bytes_ = 0;

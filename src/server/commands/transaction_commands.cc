@@ -95,6 +95,13 @@ void execute_with_error_reply(Session& session, const shard::Request& request, B
   });
 }
 
+bool uses_all_slots(const CommandSpec& spec) { return spec.handler != nullptr && !spec.has_keys(); }
+
+// A command such as FLUSHALL has to wait while any slot is frozen for a move.
+bool admit_transaction(Session& session, const shard::Request& request, bool needs_all_slots) {
+  return session.admit(request) && (!needs_all_slots || session.admit({.access = request.access}));
+}
+
 const CommandSpec& resolve_wrapped_command(Session& session, Arguments arguments,
                                            std::optional<Slot>& slot) {
   if (arguments.empty()) throw_error("ERR IDEMPOTENT needs a command, except directly after MULTI");
@@ -113,7 +120,7 @@ void execute_idempotent(Session& session, Arguments arguments, ReplyWriter& repl
   std::optional<Slot> slot = get_key_slot(token_request.name);
   const CommandSpec& spec = resolve_wrapped_command(session, token_request.command, slot);
   const shard::Request request = session.make_shard_request(kWrite, slot);
-  if (!session.admit(request)) return;
+  if (!admit_transaction(session, request, uses_all_slots(spec))) return;
   execute_with_error_reply(session, request, [&](store::Transaction& transaction) {
     const Token token(transaction, token_request,
                       extend_fingerprint(0, spec, token_request.command), reply.get_protocol());
@@ -142,15 +149,21 @@ class QueueExecution {
   QueueExecution(Session& session, const CommandQueue& queue)
       : session_(session), reply_(session.get_reply()), queue_(queue), commands_(queue.commands) {}
 
-  // `transaction` is null if the queue needs no keys.
-  void run(store::Transaction* transaction) {
+  // For a queue that needs no keys.
+  void run_without_transaction() const {
+    check_permissions();
+    reply_.write_array_header(commands_.size());
+    run_commands(nullptr);
+  }
+
+  void run(store::Transaction& transaction) {
     const std::optional<TokenRequest> token_request = take_token_request();
     check_permissions();
     if (token_request) {
-      run_with_token(*transaction, *token_request);
+      run_with_token(transaction, *token_request);
     } else if (may_run(transaction)) {
       reply_.write_array_header(commands_.size());
-      run_commands(transaction);
+      run_commands(&transaction);
     }
   }
 
@@ -184,11 +197,11 @@ class QueueExecution {
   }
 
   // Writes the null reply if a watched key has changed.
-  bool may_run(store::Transaction* transaction) const {
+  bool may_run(store::Transaction& transaction) const {
     // Opening a key deletes it if it has expired, and makes the reply depend on its last write.
     for (const std::string& key : session_.get_watched_keys()) {
       if (session_.get_port().find_shard()->get_slot_ownership().is_served(get_key_slot(key))) {
-        transaction->open(key);
+        transaction.open(key);
       } else {
         session_.invalidate_watches();
       }
@@ -222,7 +235,7 @@ class QueueExecution {
       reply_.write_array_header(1 + commands_.size());
       reply_.write_simple_string("DUPLICATE");
       reply_.write_raw(*first_replies);
-    } else if (may_run(&transaction)) {
+    } else if (may_run(transaction)) {
       reply_.write_array_header(1 + commands_.size());
       reply_.write_ok();
       const std::size_t replies_begin = reply_.get_position();
@@ -251,11 +264,14 @@ void execute_queue(Session& session, const CommandQueue& queue, ReplyWriter& rep
   } else if (queue.has_several_slots) {
     reply.write_error(kCrossSlotError);
   } else if (!needs_keyspace(session, queue)) {
-    QueueExecution(session, queue).run(nullptr);
-  } else if (const shard::Request request = session.make_shard_request(queue.flags, queue.slot);
-             session.admit(request)) {
+    QueueExecution(session, queue).run_without_transaction();
+  } else {
+    const shard::Request request = session.make_shard_request(queue.flags, queue.slot);
+    const bool needs_all_slots = std::ranges::any_of(
+        queue.commands, [](const auto& command) { return uses_all_slots(*command.spec); });
+    if (!admit_transaction(session, request, needs_all_slots)) return;
     execute_with_error_reply(session, request, [&](store::Transaction& transaction) {
-      QueueExecution(session, queue).run(&transaction);
+      QueueExecution(session, queue).run(transaction);
     });
   }
 }
