@@ -9,7 +9,7 @@ namespace keelkv::server {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
-// A batch is sent once it has this size, so that it fits a frame between nodes.
+// A batch is sent once it has this size, so that the limits of the queues that it passes apply.
 constexpr std::size_t kMaxBroadcastBytes = kMiB;
 constexpr std::size_t kMaxIncomingMessageBytes = 64 * kMiB;
 
