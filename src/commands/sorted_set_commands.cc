@@ -77,6 +77,15 @@ std::optional<double> resolve_score(const Key& key, std::string_view member, dou
   return score;
 }
 
+// `pairs` alternates scores and members.
+void prefetch_members(const store::SortedSet& sorted_set, Arguments pairs) {
+  const std::size_t end = std::min(pairs.size(), 2 * store::MemberPrefetcher::kMaxLookupCount);
+  store::MemberPrefetcher prefetcher;
+  for (std::size_t index = 1; index < end; index += 2)
+    prefetcher.add_lookup(sorted_set, pairs[index]);
+  prefetcher.prefetch_all();
+}
+
 void add_members(CommandContext& context, Arguments arguments, AddOptions options) {
   ArgumentReader reader(arguments, 0);
   read_add_options(reader, options);
@@ -92,6 +101,10 @@ void add_members(CommandContext& context, Arguments arguments, AddOptions option
   std::size_t changed_count = 0;
   std::optional<double> score;
   for (std::size_t index = 0; index < scores.size(); ++index) {
+    if (scores.size() > 1 && index % store::MemberPrefetcher::kMaxLookupCount == 0 &&
+        key.exists()) {
+      prefetch_members(*key.get_sorted_set(), pairs.subspan(2 * index));
+    }
     const std::string_view member = pairs[2 * index + 1];
     score = resolve_score(key, member, scores[index], options);
     if (!score) continue;

@@ -136,8 +136,7 @@ void execute_xadd(CommandContext& context) {
   // No ID that is valid so far can fail in a new stream.
   if (!key.exists()) context.transaction.create_stream(key);
   Stream stream(context, key);
-  const StreamId id =
-      assign_id(requested, stream.get_metadata().last_id, context.transaction.get_now_ms());
+  const StreamId id = assign_id(requested, stream.get_last_id(), context.transaction.get_now_ms());
   stream.append_entry(id, strings);
   stream.notify_event("xadd");
   trim_stream(context, stream, trim_options);

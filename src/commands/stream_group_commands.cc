@@ -55,7 +55,7 @@ void execute_xgroup_create(CommandContext& context) {
   const std::string_view name = context.arguments[3];
   if (stream.find_group(name)) throw_error("BUSYGROUP Consumer Group name already exists");
   stream.put_group(
-      {std::string(name), starts_at_end ? stream.get_metadata().last_id : id, options.read_count});
+      {std::string(name), starts_at_end ? stream.get_last_id() : id, options.read_count});
   stream.notify_event("xgroup-create");
   context.reply.write_ok();
 }
@@ -65,7 +65,7 @@ void execute_xgroup_setid(CommandContext& context) {
   Stream stream(context, open_group_key(context));
   store::StreamGroup group = require_group(stream, context.arguments[3]);
   const std::string_view id = context.arguments[4];
-  group.last_delivered_id = id == "$" ? stream.get_metadata().last_id : parse_id_or_extreme(id);
+  group.last_delivered_id = id == "$" ? stream.get_last_id() : parse_id_or_extreme(id);
   group.read_count = options.read_count;
   stream.put_group(group);
   stream.notify_event("xgroup-setid");

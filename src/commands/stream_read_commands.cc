@@ -106,7 +106,7 @@ StreamId resolve_read_id(const Key& key, std::string_view text) {
   if (text != "$" && text != "+") return parse_id(text);
   if (key.get_stream() == nullptr) return kMinStreamId;
   const store::StreamReader stream(*key.get_stream());
-  if (text == "$") return stream.get_metadata().last_id;
+  if (text == "$") return stream.get_last_id();
   const std::optional<store::StreamEntry> last = stream.find_entry({}, true);
   return last ? last->id.get_previous().value_or(kMinStreamId) : kMinStreamId;
 }

@@ -85,6 +85,10 @@ std::optional<RankedScore> SortedSetTree::find_rank(std::string_view member) con
 }
 
 ScoredMember SortedSetTree::get_at_rank(std::size_t rank) const {
+  if (rank + 1 == size()) {
+    const PackedArray& records = leaves_.get_records(leaves_.get_last_leaf());
+    return leaf::get_entry(records, records.size() - 1);
+  }
   const auto [id, index] = leaves_.find_rank(rank);
   return leaf::get_entry(leaves_.get_records(id), index);
 }
@@ -178,25 +182,30 @@ void SortedSetTree::merge_if_sparse(LeafId id) {
   }
 }
 
+// Returns the leaf for a new record, which starts loading.
+LeafId SortedSetTree::find_target_leaf(const ScoredMember& entry) const {
+  const LeafId id = leaves_.find_leaf({entry});
+  leaves_.get_records(id).prefetch(kTypicalLeafBytes);
+  return id;
+}
+
 std::optional<double> SortedSetTree::set(const ScoredMember& entry) {
-  // The lookup of the member and the descent to its new leaf are independent, so their cache misses
-  // overlap.
   const std::uint64_t hash = leaf::compute_member_hash(entry.member);
-  index_.prefetch(hash);
-  const LeafId target = leaves_.find_leaf({entry});
-  leaves_.get_records(target).prefetch(kTypicalLeafBytes);
   const Match match = find_member(entry.member, hash);
   if (match.slot == nullptr) {
+    if (append_ascending({&entry, 1}, &hash) > 0) return std::nullopt;
+    const LeafId target = find_target_leaf(entry);
     add_to_index(hash, target);
     insert_record(target, entry, hash);
     return std::nullopt;
   }
   PackedArray& records = leaves_.get_records(match.leaf);
-  records.prefetch(records.get_used_bytes());  // Removing the record moves the rest of the leaf.
   const double previous_score = leaf::get_score(records, match.index);
-  if (match.leaf == target && leaf::update_score_in_place(records, match.index, entry)) {
-    return previous_score;
-  }
+  if (leaf::update_score_in_place(records, match.index, entry)) return previous_score;
+
+  // The old leaf loads during the descent, and the new one during the removal.
+  records.prefetch(records.get_used_bytes());
+  const LeafId target = find_target_leaf(entry);
   erase_records(match.leaf, match.index, 1);
   MemberIndex::set_payload(match.slot, target);
   insert_record(target, entry, hash);

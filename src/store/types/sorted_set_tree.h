@@ -59,6 +59,7 @@ class SortedSetTree {
   };
 
   Match find_member(std::string_view member, std::uint64_t hash) const;
+  LeafId find_target_leaf(const ScoredMember& entry) const;
   MemberIndex::Slot* find_slot(std::uint64_t hash, LeafId id) const;
   template <typename Visitor>
   void visit_slots(LeafId id, std::size_t first_index, std::size_t count, Visitor&& visit) const;

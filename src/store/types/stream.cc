@@ -75,8 +75,14 @@ std::optional<StreamId> StreamId::get_previous() const {
 }
 
 std::string StreamId::encode() const {
+  std::string bytes;
+  append_to(bytes);
+  return bytes;
+}
+
+void StreamId::append_to(std::string& output) const {
   const std::uint64_t words[] = {std::byteswap(milliseconds), std::byteswap(sequence)};
-  return {reinterpret_cast<const char*>(words), sizeof(words)};
+  output.append(reinterpret_cast<const char*>(words), sizeof(words));
 }
 
 StreamId StreamId::read(ByteReader& reader) {
@@ -131,19 +137,25 @@ void StreamReader::visit_records(Ranks ranks, bool is_reversed,
 }
 
 // The record holds only what the entries do not show, so that appending an entry leaves it alone.
+StreamMetadata StreamReader::get_stored_metadata() const {
+  if (records_.empty()) return {};
+  const ScoredMember first = records_.get_at_rank(0);
+  if (first.score != std::to_underlying(Kind::kMetadata)) return {};
+  ByteReader reader(get_record(first));
+  return {read_id(reader), read_id(reader), reader.read_varint()};
+}
+
+StreamId StreamReader::get_last_id() const {
+  const StreamId stored_id = get_stored_metadata().last_id;
+  if (records_.empty()) return stored_id;
+  const ScoredMember last = records_.get_at_rank(records_.size() - 1);
+  if (last.score != std::to_underlying(Kind::kEntry)) return stored_id;
+  return std::max(stored_id, decode_entry(get_record(last)).id);
+}
+
 StreamMetadata StreamReader::get_metadata() const {
-  StreamMetadata metadata;
-  if (auto record = find_record(Kind::kMetadata, {})) {
-    ByteReader& reader = record->second;
-    metadata = {read_id(reader), read_id(reader), reader.read_varint()};
-  }
-  const std::size_t entry_count = count_entries();
-  metadata.added_count += entry_count;
-  if (entry_count > 0) {
-    const StreamEntry last = decode_entry(get_record(records_.get_at_rank(records_.size() - 1)));
-    metadata.last_id = std::max(metadata.last_id, last.id);
-  }
-  return metadata;
+  const StreamMetadata stored = get_stored_metadata();
+  return {get_last_id(), stored.max_deleted_id, stored.added_count + count_entries()};
 }
 
 std::size_t StreamReader::count_entries(StreamIdRange range) const {
@@ -292,7 +304,7 @@ void StreamWriter::append_entry(StreamId id, std::span<const std::string_view> s
   std::string record;
   record.reserve(max_bytes);
   ByteWriter writer(record);
-  writer.write_bytes(id.encode());
+  id.append_to(record);
   writer.write_varint(strings.size());
   for (const std::string_view string : strings) writer.write_string(string);
   add_record(Kind::kEntry, std::move(record));

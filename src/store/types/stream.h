@@ -29,6 +29,7 @@ struct StreamId {
 
   // 16 bytes, big-endian, so that the order of the bytes is the order of the IDs.
   std::string encode() const;
+  void append_to(std::string& output) const;
   static StreamId read(ByteReader& reader);
 };
 
@@ -95,6 +96,7 @@ class StreamReader {
 
   std::size_t get_memory_bytes() const { return records_.get_memory_bytes(); }
   StreamMetadata get_metadata() const;
+  StreamId get_last_id() const;
   std::size_t count_entries(StreamIdRange range = {}) const;
   // Returns the first entry in `range`, or the last one if `is_reversed`.
   std::optional<StreamEntry> find_entry(StreamIdRange range, bool is_reversed = false) const;
@@ -149,6 +151,8 @@ class StreamReader {
                      absl::FunctionRef<bool(std::string_view)> visit) const;
 
  private:
+  StreamMetadata get_stored_metadata() const;
+
   const SortedSet& records_;
 };
 
@@ -160,7 +164,7 @@ class StreamWriter : public StreamReader {
   StreamWriter& operator=(const StreamWriter&) = delete;
   virtual ~StreamWriter() = default;
 
-  // Precondition: `id` is above get_metadata().last_id.
+  // Precondition: `id` is above get_last_id().
   void append_entry(StreamId id, std::span<const std::string_view> strings);
   // Returns the number of distinct entries that existed.
   std::size_t delete_entries(std::span<const StreamId> ids);
