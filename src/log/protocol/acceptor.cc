@@ -148,6 +148,8 @@ bool Acceptor::append(const Append& request, std::string_view entries) {
     // An election must succeed on a full disk, or the shard could never snapshot and trim.
     const bool has_room =
         storage_.can_append(entries.size()) || log_->get_epoch_at(matched_lsn_) < request.epoch;
+    // A full disk can neither append up to a snapshot that is ahead, nor trim before it has.
+    if (!has_room) skip_to_snapshot();
     is_accepted = has_room && store_entries(entries, std::numeric_limits<Lsn>::max());
   }
   apply_match_progress();
@@ -162,7 +164,10 @@ bool Acceptor::append_from_peer(std::string_view entries) {
 }
 
 void Acceptor::install_snapshot() {
-  if (matched_lsn_ >= get_catch_up_lsn()) return;
+  if (matched_lsn_ < get_catch_up_lsn()) skip_to_snapshot();
+}
+
+void Acceptor::skip_to_snapshot() {
   // A snapshot beyond this leader's commit LSN may belong to a later leader's log.
   const Position snapshot = log_->get_snapshot_position();
   if (snapshot.lsn <= matched_lsn_ || snapshot.lsn > leader_commit_lsn_) return;

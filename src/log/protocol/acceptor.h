@@ -64,6 +64,7 @@ class Acceptor {
   void record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                       Epoch followed_epoch);
   void extend_lease(MonotonicTime now);
+  void skip_to_snapshot();
   void match_position(Position position);
   bool store_entries(std::string_view entries, Lsn max_lsn);
   void apply_match_progress();
