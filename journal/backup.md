@@ -1,0 +1,57 @@
+# Backup and point-in-time restore
+
+## Problem
+
+A restore to just before a `FLUSHALL` must have every write acknowledged by then and none sent
+after, and an unreachable archive must never block a write.
+
+## Where the archiver runs
+
+| Option | Why not, or why |
+|---|---|
+| In each log node | Three copies of everything, or an election among the members. S3 credentials and stalls would sit in the commit path's process. |
+| As a replica, through a log session | It would need a session per shard, and still a second path for snapshots. |
+| **A separate process on the log nodes' second port** | It shares no thread with appends, and uses the requests that repair already needed. |
+
+Polling makes the archive one to two intervals late. At the default of 5 s, 64 busy shards cost about
+1.1 M PUT requests a day; one object for all shards would cut that 64-fold, at the price of ranged
+reads in a restore. Not built.
+
+## When is the archive complete up to a time?
+
+An idle shard has no new entry to show that nothing is missing. A member's commit LSN does not show
+it either: it lags the acknowledgement, and an isolated member reports an old one for ever. But a
+write that was acknowledged before time t is in two sites. So the archiver notes t, asks for the log
+ends, and takes the greatest among at least two voting sites. The archive is complete until t once
+it has reached that LSN.
+
+## Trimming races the archiver
+
+A small shard is snapshotted and trimmed within milliseconds, well inside one interval, so most
+snapshots would leave a gap. The archiver therefore asks the log nodes to hold the trim. The hold is
+not stored, lasts 60 s, is renewed only after a round that reached the archive, and is ignored when
+the disk is short. An outage costs a gap in the archive, never a write.
+
+## Physical or logical restore
+
+A physical restore would write the log nodes' directories: disk speed, and tokens and users
+included. It needs the same shard layout, a rewritten cluster map, a step on every log machine, and
+invented acceptor state. A logical one rebuilds each shard in memory and sends its keys through the
+importer that `keelkv import` already has. I chose that: any shard count, no new way to start a
+cluster, and a dry run for free. It is slower, because every key passes through the new cluster's log.
+I did not build the physical one.
+
+A slot that is moving at the chosen time is frozen in the source and possibly owned by the target.
+Served slots are restored first, and a frozen one only if no shard served it. Every slot must be
+restored exactly once, so a cut that clock skew made inconsistent is refused instead of losing keys.
+
+## What went wrong
+
+- The first restore failed on every log: I had assumed that each record is a list of effects, but the
+  primary also logs its state digest. The restore now compares these digests too.
+- I read log objects one after the other. Against SeaweedFS over TLS, on a heavily loaded machine, a
+  replay of 1,714 small objects had not finished when the run was stopped. With 16 in flight, 1,164
+  objects took 4.8 s on the same machine.
+
+S3 requests are signed by about 50 lines of our own, over the existing TLS streams and Beast's parser,
+because the executable is linked statically and libcurl would bring its protocol libraries along.
