@@ -65,6 +65,14 @@ void trace_logs(Cluster& cluster) {
           node->get_service()->is_voting(shard_id), status.state.is_damaged, status.is_leased,
           members);
     }
+    for (const auto& node : cluster.get_data_nodes()) {
+      if (!node->is_running()) continue;
+      const log::LogSession& session = node->get_application().get_session(shard_id);
+      cluster.get_scheduler().trace("shard {} on {}: applied {}:{}, leader {}, caught up {}",
+                                    shard_id, node->get_name(), session.get_commit_position().epoch,
+                                    session.get_commit_lsn(), session.is_leader(),
+                                    session.get_status().is_caught_up);
+    }
   }
 }
 

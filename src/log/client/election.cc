@@ -34,8 +34,11 @@ std::optional<Membership> merge_reported_memberships(std::span<const NodeReport>
   };
   // A majority of the members knows of every later election. Another node may have promised to a
   // candidate that lost, and no leader will ever correct it.
+  const auto is_intact_member = [&is_member](const NodeReport& report) {
+    return is_member(report) && !report.status->state.is_damaged;
+  };
   const bool has_majority =
-      std::ranges::count_if(reports, is_member) >= std::ptrdiff_t{kQuorumSize};
+      std::ranges::count_if(reports, is_intact_member) >= std::ptrdiff_t{kQuorumSize};
   for (const NodeReport& report : reports) {
     const AcceptorState& state = report.status->state;
     if (is_member(report) || (!has_majority && state.promised_epoch > get_elected_epoch(newest))) {
@@ -108,7 +111,10 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       member.incarnation = incarnation;
       member.generation = epoch;
     }
-    if (member.node.name != input.membership[index].node.name) member.move_epoch = epoch;
+    // A forced recovery may not know of the last move, and has to outrank it.
+    if (election.is_forced_ || member.node.name != input.membership[index].node.name) {
+      member.move_epoch = epoch;
+    }
   }
   election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
   return election;

@@ -126,11 +126,11 @@ void MemberTracker::update_membership() {
 
 void MemberTracker::update_peers() {
   std::vector<NodeAddress> member_nodes;
-  std::size_t existing_count = 0;
+  std::size_t intact_count = 0;
   for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
     member_nodes.push_back((*membership_)[index].node);
     const LogStatus* status = find_status(member_nodes.back().name);
-    if (status != nullptr && status->exists) ++existing_count;
+    if (status != nullptr && status->exists && !status->state.is_damaged) ++intact_count;
   }
   std::map<std::string, NodeAddress> nodes;
   const auto add_nodes = [&nodes](const std::vector<NodeAddress>& added_nodes) {
@@ -138,7 +138,7 @@ void MemberTracker::update_peers() {
   };
   add_nodes(member_nodes);
   add_nodes(extra_nodes_);
-  if (existing_count >= kQuorumSize) {
+  if (intact_count >= kQuorumSize) {
     confirmed_nodes_ = std::move(member_nodes);
   } else {
     add_nodes(seeds_);

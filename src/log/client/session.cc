@@ -166,7 +166,7 @@ void Session::restart_from(Position position) {
   KEELKV_CHECK(!is_leader(), "restart_from on the leader of shard {}", shard_id_);
   applied_ = position;
   is_waiting_for_snapshot_ = false;
-  is_caught_up_ = false;
+  is_caught_up_ = has_reached_feed_end_ = false;
   is_status_stale_ = true;
   // Loading a snapshot does not use up the time that force_recover() granted.
   if (force_end_ == MonotonicTime::max()) force_recover();
@@ -205,6 +205,7 @@ void Session::update_status() {
     }
     if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
   }
+  is_caught_up_ |= has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn;
   status.is_caught_up = is_caught_up_;
   if (status == status_) return;
   status_ = std::move(status);

@@ -115,6 +115,7 @@ class Session final : public LogSession {
   std::uint32_t election_rank_;
   bool is_paused_ = false;
   bool is_waiting_for_snapshot_ = false;
+  bool has_reached_feed_end_ = false;  // Its source may lag behind the other members.
   bool is_caught_up_ = false;
   // The copy's state or eligibility has changed, which ends a batch of entries and a candidacy.
   bool is_interrupted_ = false;

@@ -62,9 +62,8 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
   }
   feed_.consume_data(data, payload_bytes, now);
   if (data.state != FeedState::kCurrent) return;
-  if (!is_caught_up_ && applied_.lsn >= status_.known_commit_lsn) {
-    is_caught_up_ = is_status_stale_ = true;
-  }
+  has_reached_feed_end_ = true;
+  is_status_stale_ |= !is_caught_up_;
   if (vacancy_time_ != MonotonicTime::max()) request_review();
 }
 
@@ -79,7 +78,7 @@ void Session::require_snapshot(bool has_diverged) {
   reach_injection_point(has_diverged ? "log_copy_diverged" : "log_snapshot_required");
   feed_.stop();
   is_waiting_for_snapshot_ = true;
-  is_caught_up_ = false;
+  is_caught_up_ = has_reached_feed_end_ = false;
   if (force_end_ > context_.get_environment().get_time()) force_end_ = MonotonicTime::max();
   members_.update();
   update_status();

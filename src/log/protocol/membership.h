@@ -35,7 +35,7 @@ struct Member {
   Incarnation incarnation = 0;
   // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
   Epoch generation = 0;
-  // Epoch of the election in which `node` took over from another node of its site.
+  // Epoch of the election in which `node` took over from another node of its site, or was forced.
   Epoch move_epoch = 0;
   // Epoch of the last forced recovery that the member missed. It discards all older data.
   Epoch discard_epoch = 0;
