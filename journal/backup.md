@@ -53,5 +53,12 @@ restored exactly once, so a cut that clock skew made inconsistent is refused ins
   replay of 1,714 small objects had not finished when the run was stopped. With 16 in flight, 1,164
   objects took 4.8 s on the same machine.
 
-S3 requests are signed by about 50 lines of our own, over the existing TLS streams and Beast's parser,
+S3 requests are signed by about 70 lines of our own, over the existing TLS streams and Beast's parser,
 because the executable is linked statically and libcurl would bring its protocol libraries along.
+
+## A full check
+
+The game workload with 200,000 players (429,512 keys in 4 shards, a 100 MB archive in a directory)
+was restored into a 3-shard cluster in 4.1 s with `--parallel 4`, in one run on a machine under other
+load. `keelkv bench` then audited 1,025,000 values there against the source's acknowledged writes,
+and found none lost or wrong. Nothing larger has been restored.
