@@ -94,8 +94,6 @@ struct SnapshotSettings {
   double log_ratio = 1;
   // Or once it has this many records, which bounds the replay time of a rebuild.
   std::uint64_t max_log_record_count = 100'000'000;
-  // Experimental: a replica stops applying the log while it scans. See journal/snapshots.md.
-  bool pause_replica = false;
   std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
   std::uint64_t max_rebuild_bytes_per_second = 2 * kGiB;  // Per log node.
 };

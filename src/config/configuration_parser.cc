@@ -59,7 +59,6 @@ void read_server(TableReader& reader, ServerSettings& settings) {
 
 void read_snapshots(TableReader& reader, SnapshotSettings& settings) {
   reader.read_byte_count("min_log_size", settings.min_log_bytes, kKiB);
-  reader.read_boolean("pause_replica", settings.pause_replica);
   reader.read_number("log_ratio", settings.log_ratio, 0, 1000);
   reader.read_integer("max_log_records", settings.max_log_record_count, 1000, INT64_MAX);
   reader.read_byte_count("max_write_size_per_second", settings.max_write_bytes_per_second, kMiB);

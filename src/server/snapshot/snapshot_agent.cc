@@ -128,13 +128,7 @@ void SnapshotAgent::consider_snapshot() {
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }
-  const bool must_pause = context_.settings.pause_replica && job_ != nullptr &&
-                          job_->is_scanning() && shard_.get_role() == shard::Role::kReplica;
-  if (must_pause != std::exchange(is_feed_paused_, must_pause)) {
-    must_pause ? shard_.get_log_session().pause_feed() : shard_.get_log_session().resume_feed();
-  }
-  schedule_timer_.start_after(is_requested_ || is_feed_paused_ ? kRequestRetryInterval
-                                                               : kScheduleInterval);
+  schedule_timer_.start_after(is_requested_ ? kRequestRetryInterval : kScheduleInterval);
 }
 
 void SnapshotAgent::handle_job_result(Result<std::uint64_t> size_bytes) {

@@ -62,7 +62,6 @@ class SnapshotAgent {
 
   bool is_taker_ = false;
   bool is_requested_ = false;
-  bool is_feed_paused_ = false;
   // Since when the log has needed a snapshot, and which snapshot it had then.
   std::optional<std::pair<MonotonicTime, Lsn>> due_since_;
   MonotonicTime next_scheduled_time_ = MonotonicTime::min();

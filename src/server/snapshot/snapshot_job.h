@@ -22,7 +22,6 @@ class SnapshotJob {
 
   log::Position get_position() const { return position_; }
   UnixMilliseconds get_timestamp() const { return timestamp_; }
-  bool is_scanning() const { return !writer_.is_complete(); }
   MonotonicTime get_start_time() const { return start_time_; }
 
  private:
