@@ -140,15 +140,23 @@ void take_and_load(benchmark::State& state, WriteItem write_item) {
     SnapshotRun run(state, write_item);
     run.take_snapshot();
     run.load_snapshot(1);
-    run.load_snapshot(8);
+    run.load_snapshot(16);
   }
+}
+
+// SESSION_THOUSANDS=222000 makes a shard of 31 GB, and needs 72 GB of memory.
+std::int64_t get_session_thousands() {
+  const char* text = std::getenv("SESSION_THOUSANDS");
+  return text == nullptr ? 5'000 : std::stoll(text);
 }
 
 void run_once(benchmark::internal::Benchmark* benchmark) {
   benchmark->Iterations(1)->Unit(benchmark::kSecond);
 }
 
-BENCHMARK_CAPTURE(take_and_load, sessions, write_session)->Args({5'000, 10})->Apply(run_once);
+BENCHMARK_CAPTURE(take_and_load, sessions, write_session)
+    ->Args({get_session_thousands(), 10})
+    ->Apply(run_once);
 BENCHMARK_CAPTURE(take_and_load, small_hashes, write_inventory_field<20>)
     ->Args({10'000, 10})
     ->Apply(run_once);
