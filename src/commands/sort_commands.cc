@@ -191,7 +191,14 @@ void execute_sort(CommandContext& context) {
     return;
   }
   store::List list;
-  visit_results([&](auto result) { list.push_back(result.value_or("")); });
+  const std::size_t max_bytes = context.environment.get_settings().max_effects_bytes;
+  std::size_t byte_count = 0;
+  visit_results([&](std::optional<std::string_view> result) {
+    byte_count += 1 + result.value_or("").size();
+    if (byte_count > max_bytes)
+      throw_error("ERR the result exceeds the limit of {} bytes", max_bytes);
+    list.push_back(result.value_or(""));
+  });
   Key destination = context.transaction.open(*options.destination);
   if (list.empty()) {
     delete_key_and_notify(context, destination);

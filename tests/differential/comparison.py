@@ -16,7 +16,7 @@ COMMANDS_PER_STATE_CHECK = 100
 # Relative deadlines differ by the time between the two executions. Distinct ones are further apart.
 DEADLINE_TOLERANCE_S = 3000
 
-LONG_NUMBER = re.compile(r"-?[0-9.]+e[+-][0-9]+|-?[0-9.]{16,}")
+AMBIGUOUS_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?e[+-][0-9]+|-?[0-9]+\.[0-9]+|-0")
 UNORDERED_COMMANDS = set("HKEYS HVALS KEYS SDIFF SINTER SMEMBERS SUNION".split())
 RANDOM_COMMANDS = set("HRANDFIELD RANDOMKEY SRANDMEMBER ZRANDMEMBER".split())
 SECONDS_COMMANDS = set("EXPIRETIME HEXPIRETIME HTTL TTL".split())
@@ -96,11 +96,11 @@ def get_shape(reply: Reply) -> object:
 
 
 def normalize_scores(reply: Reply) -> Reply:
-    """Valkey's digits identify the same double, but are not always the shortest that do."""
+    """Valkey's digits are not always the shortest, and only some of its encodings keep -0."""
     if isinstance(reply.value, list):
         return Reply(reply.marker, [normalize_scores(element) for element in reply.value])
-    if reply.marker in "$," and LONG_NUMBER.fullmatch(reply.value or ""):
-        return Reply(reply.marker, repr(float(reply.value)))
+    if reply.marker in "$," and AMBIGUOUS_NUMBER.fullmatch(reply.value or ""):
+        return Reply(reply.marker, f"{float(reply.value) + 0.0:.17g}")
     return reply
 
 

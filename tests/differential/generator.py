@@ -19,7 +19,7 @@ KEYS_PER_KIND = 3
 
 WRONG_TYPE_PROBABILITY = 0.04
 MUTATION_PROBABILITY = 0.06
-INVALID_WORDS = ["", "x", "-", "1.5.", "1 ", "nan", "99999999999999999999", "-9223372036854775807"]
+INVALID_WORDS = ["", "x", "-", "1.5.", "1 ", "nan", "99999999999999999999"]
 
 BOUNDARY_INTEGERS = [2**63 - 1, -(2**63), 2**62, 2**31, -(2**31), 255, -129]
 MEMBERS = ["a", "b", "c", "d", "ab", "1", "2", "10", "-3", "", "z\0\r\n\xff", "m" * 70]

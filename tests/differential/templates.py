@@ -18,6 +18,7 @@ GEO_OPTIONS = "[WITHCOORD] [WITHDIST] [WITHHASH] (ASC | DESC) [COUNT <small>]"
 GEO_SHAPE = "(BYRADIUS <distance> <unit> | BYBOX <distance> <distance> <unit>)"
 GEO_ORIGIN = "(FROMMEMBER <origin> | FROMLONLAT <longitude> <latitude>)"
 
+# MSETEX gets no deadline in the past: Valkey would store the keys and count them in DBSIZE.
 STRING_TEMPLATES = f"""
 APPEND <string> <value>
 DECR <string>
@@ -34,7 +35,7 @@ INCRBYFLOAT <string> <float>
 LCS <string> <string> [LEN] [IDX] [MINMATCHLEN <small>] [WITHMATCHLEN]
 MGET {{<key>}}
 MSET {{<string> <value>}}
-MSETEX <count> {{<string> <value>}} [NX | XX] [{EXPIRY} | KEEPTTL]
+MSETEX <count> {{<string> <value>}} [NX | XX] [EX 905000 | PX 905000000 | EX 0 | KEEPTTL]
 MSETNX {{<string> <value>}}
 PSETEX <string> <milliseconds> <value>
 SET <string> <value> [NX | XX | IFEQ <value>] [GET] [{EXPIRY} | KEEPTTL]

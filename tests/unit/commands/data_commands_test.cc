@@ -109,6 +109,9 @@ TEST_F(DataCommandsTest, SizeLimitsAreCheckedBeforeAllocating) {
   EXPECT_THAT(execute("SETRANGE k 9223372036854775807 x"), HasSubstr("maximum allowed size"));
   EXPECT_THAT(execute("SETBIT k 8000 1"), HasSubstr("bit offset"));
   EXPECT_THAT(execute("BITFIELD k SET i64 #144115188075855872 1"), HasSubstr("bit offset"));
+  environment_.settings.max_effects_bytes = 100;
+  execute_with_sequence({"RPUSH", "list"}, 30);
+  EXPECT_THAT(execute("SORT list GET # GET # STORE list"), HasSubstr("limit of 100 bytes"));
   EXPECT_THAT(execute("LCS k k"), HasSubstr("Insufficient memory"));
   EXPECT_THAT(execute("HRANDFIELD h -1000000000"), HasSubstr("at least -16777216"));
 }
