@@ -226,7 +226,7 @@ class Transaction {
 
   Status replay(std::string_view effects, bool is_snapshot);
   Status apply_effects(std::string_view effects, bool is_snapshot);
-  bool execute_effect(Key& key, const KeyedEffect& keyed);
+  bool execute_effect(Key& key, const KeyedEffect& keyed, std::uint64_t max_reserved_count);
 
   DatabaseState& state_;
   TransactionOptions options_;

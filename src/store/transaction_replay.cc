@@ -9,7 +9,10 @@ namespace {
 
 // Bounds on what one effect can make a database allocate.
 constexpr std::uint64_t kMaxStringBytes = 4 * kGiB;
-constexpr std::uint64_t kMaxReservedCount = 256 * kMiB;
+constexpr std::uint64_t kMaxSnapshotReservedCount = 256 * kMiB;
+// Reserving initializes the whole table at once, which on a worker must not take over a
+// millisecond.
+constexpr std::uint64_t kMaxReservedCount = 128 * kKiB;
 
 bool has_scores(const Key& key) {
   return key.get_type() == ValueType::kSortedSet || key.get_type() == ValueType::kStream;
@@ -99,7 +102,8 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
       has_key = true;
     }
     if (has_key != needs_key(next.effect) || !is_applicable(key, next.effect) ||
-        !execute_effect(key, next)) [[unlikely]] {
+        !execute_effect(key, next, is_snapshot ? kMaxSnapshotReservedCount : kMaxReservedCount))
+        [[unlikely]] {
       return make_mismatch_error(key, next.effect);
     }
     if (is_snapshot && key.exists() && !key.entry_->is_inline() &&
@@ -112,7 +116,8 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
 }
 
 // Returns false if the source of a rename or a copy is missing.
-bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed) {
+bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed,
+                                 std::uint64_t max_reserved_count) {
   using namespace effect;
   bool has_source = true;
   const auto find_source = [&](std::string_view name) {
@@ -132,13 +137,13 @@ bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed) {
             if (const Key source = find_source(copy.source); has_source) copy_key(source, key);
           },
           [&](const CreateValue& creation) {
-            create_value(key, creation.type, std::min(creation.expected_size, kMaxReservedCount));
+            create_value(key, creation.type, std::min(creation.expected_size, max_reserved_count));
           },
           [&](const ClearTables& cleared) { clear_tables(cleared.first, cleared.last); },
           [&](const ReserveTable& reservation) {
             if (!is_replaying_) state_.effects.write_without_key(reservation);
             state_.keyspace.reserve(reservation.table,
-                                    std::min(reservation.key_count, kMaxReservedCount));
+                                    std::min(reservation.key_count, max_reserved_count));
           },
           [&](const WriteRange& change) { write_string_range(key, change.offset, change.bytes); },
           [](const TruncateString&) {},
