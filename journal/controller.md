@@ -53,6 +53,11 @@ Each data node streams changes of its copies' status to every other one, so an i
 pings. `cluster status` first asks all nodes for fresh figures and waits up to 250 ms; without that,
 they could be half a second old, which would mislead any script that writes and then looks.
 
+That exchange is all to all. With 192 data nodes and 192 log nodes on virtual machines, it came to
+about 3,000 packets a second per machine, and overloaded their network. The intervals now stretch in
+proportion to the node count above 32. The number of connections is still quadratic, and the change
+was not measured at that size.
+
 With 512 idle shards, the controller's thread used 2.1% of a core against 0.7% on the other nodes
 (shared machine, 10 s). Computing per-node totals in every step was the suspect, and is now done only
 when something must move. On a dedicated machine the controller's whole process then used 0.3 to 0.8

@@ -239,7 +239,7 @@ void ControlNode::run_tick() {
   system_log_.tick(MonotonicClock::now());
   report_system_log();
   local_status_.mark_stalled_copies(MonotonicClock::now());
-  service_.publish_status();
+  if (++tick_count_ % peers_.get_interval_factor() == 0) service_.publish_status();
 }
 
 void ControlNode::handle_system_log_change() {

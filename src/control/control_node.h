@@ -70,6 +70,7 @@ class ControlNode {
   LocalStatus local_status_;
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
   Lsn published_lsn_ = 0;
+  std::uint64_t tick_count_ = 0;
   MonotonicTime last_update_time_;
   io::Timer update_timer_;
   io::Timer tick_timer_;

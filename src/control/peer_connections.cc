@@ -14,6 +14,7 @@ using config::NodeRole;
 // Failover does not depend on this timeout; it only drives routing, repair and status.
 constexpr Duration kPeerTimeout = 1200ms;
 constexpr Duration kLogNodePollInterval = 1s;
+constexpr std::size_t kNodesPerIntervalFactor = 32;
 constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
 
 std::string describe_log_node_problem(const log::LogNodeStatus& status) {
@@ -32,11 +33,13 @@ PeerConnections::PeerConnections(io::EventLoop& loop, io::PeerContext context, C
       handle_view_change_(std::move(handle_view_change)),
       log_node_timer_(loop, [this] {
         for (const auto& [name, peer] : peers_) poll_log_node(name);
+        log_node_timer_.start_after(interval_factor_ * kLogNodePollInterval);
       }) {
-  log_node_timer_.start_periodic(kLogNodePollInterval);
+  log_node_timer_.start_after(kLogNodePollInterval);
 }
 
 void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
+  interval_factor_ = 1 + static_cast<int>((nodes.size() - 1) / kNodesPerIntervalFactor);
   std::vector<std::string> obsolete_names;
   for (const auto& [name, peer] : peers_) {
     const auto node = std::ranges::find(nodes, name, &NodeRecord::name);
@@ -102,7 +105,7 @@ void PeerConnections::connect(const NodeRecord& node) {
   peers_[name] = {
       node, std::make_unique<io::PeerLink>(
                 loop_, context_, io::PeerAddress{name, node.site, {node.host, node.peer_port}},
-                std::string(service), std::move(callbacks), kPeerTimeout)};
+                std::string(service), std::move(callbacks), interval_factor_ * kPeerTimeout)};
   view_.nodes[name].change_time = MonotonicClock::now();
 }
 

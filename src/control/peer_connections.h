@@ -22,6 +22,10 @@ class PeerConnections {
   // Connects to each of `nodes` except this one, and forgets all others.
   void set_nodes(const std::vector<NodeRecord>& nodes);
 
+  // Periodic messages are this many times rarer, so that a node's traffic stops growing with the
+  // size of the cluster. It is 1 up to 32 nodes.
+  int get_interval_factor() const { return interval_factor_; }
+
   // Sends `map_request`, or without one asks any node for fresh status. Calls `callback` once. It
   // gets kCancelled if nothing was sent, and kTimeout if the outcome is unknown.
   void send_request(const std::string& node, std::optional<MapRequest> map_request,
@@ -60,6 +64,7 @@ class PeerConnections {
   std::map<std::string, Peer> peers_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t next_request_id_ = 0;
+  int interval_factor_ = 1;
   io::Timer log_node_timer_;
 };
 
