@@ -7,6 +7,7 @@ from comparison import game_cluster, recovery, single_shard, variations
 from comparison.experiment import Settings
 from comparison.plots import draw_plots
 from comparison.results import Results, format_table
+from comparison.servers import SERVER_CORES
 from harness import REPOSITORY_ROOT
 
 EXPERIMENTS = (
@@ -23,6 +24,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="repetitions; 0 only redraws")
     parser.add_argument("--seconds", type=int, default=5, help="length of each measurement")
     parser.add_argument("--scale", type=float, default=1, help="factor on data sizes and the peak")
+    # The log nodes and the relay need the other server cores.
+    worker_count = max(1, len(SERVER_CORES) // 4)
+    parser.add_argument("--workers", type=int, default=worker_count, help="per node, for T2 and T9")
+    parser.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="a KeelKV setting, for T2 and T9",
+    )
     parser.add_argument("--keelkv-only", action="store_true", help="skip the reference servers")
     parser.add_argument("--append", action="store_true", help="add to the existing results.json")
     parser.add_argument("--output", type=Path, default=REPOSITORY_ROOT / "build" / "comparison")
@@ -31,7 +42,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    settings = Settings(arguments.seconds, arguments.scale)
+    cluster_settings = dict(setting.partition("=")[::2] for setting in arguments.set)
+    settings = Settings(arguments.seconds, arguments.scale, arguments.workers, cluster_settings)
     arguments.output.mkdir(parents=True, exist_ok=True)
     results_path = arguments.output / "results.json"
     results = Results()

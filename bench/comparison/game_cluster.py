@@ -9,7 +9,7 @@ from typing import Any
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import measure_floor, measure_rates, start_bench
 from comparison.results import Results, Target
-from comparison.servers import SERVER_CORES, Server, start_keelkv, start_valkey
+from comparison.servers import Server, start_keelkv, start_valkey
 
 SHARD_COUNT = 64
 PLAYER_COUNT = 4_000_000
@@ -25,9 +25,8 @@ LOAD_CURVE = "Latency against load"
 FAILOVER_TIMELINE = "Writes/s around a failover"
 
 
-def start_game_keelkv() -> AbstractContextManager[Server]:
-    # The log nodes and the relay need the other server cores.
-    return start_keelkv(SHARD_COUNT, worker_count=max(1, len(SERVER_CORES) // 4))
+def start_game_keelkv(settings: Settings) -> AbstractContextManager[Server]:
+    return start_keelkv(SHARD_COUNT, settings.worker_count, settings=settings.cluster_settings)
 
 
 def summarize_step(run: Any) -> dict[str, float]:
@@ -78,7 +77,7 @@ def add_limit_results(results: Results, steps: list[dict[str, float]], floor_ms:
 
 def measure_load_curve(name: str, settings: Settings, results: Results) -> None:
     rates = [settings.scale_count(round(PEAK_RATE * fraction)) for fraction in LOAD_FRACTIONS]
-    with start_game_keelkv() if name == "KeelKV" else start_valkey(SHARD_COUNT) as server:
+    with start_game_keelkv(settings) if name == "KeelKV" else start_valkey(SHARD_COUNT) as server:
         floor = measure_floor(server, settings.seconds) if name == "KeelKV" else None
         runs = measure_rates(
             server,
@@ -122,7 +121,7 @@ def start_failover_load(server: Server, settings: Settings) -> Any:
 def measure_silent_site(name: str, settings: Settings, results: Results) -> None:
     valkey_arguments = ("--cluster-node-timeout", VALKEY_NODE_TIMEOUT_MS)
     is_keelkv = name == "KeelKV"
-    with start_game_keelkv() if is_keelkv else start_valkey(
+    with start_game_keelkv(settings) if is_keelkv else start_valkey(
         SHARD_COUNT, 1, valkey_arguments
     ) as server:
         with start_failover_load(server, settings) as bench:
@@ -141,7 +140,7 @@ def measure_silent_site(name: str, settings: Settings, results: Results) -> None
 
 
 def measure_handover(name: str, settings: Settings, results: Results) -> None:
-    with start_game_keelkv() as server, start_failover_load(server, settings) as bench:
+    with start_game_keelkv(settings) as server, start_failover_load(server, settings) as bench:
         server.cluster.terminate_node("data-a1")
         time.sleep(1)
         (run,) = bench.finish()["measurements"]
