@@ -1,0 +1,38 @@
+# Import and export
+
+## Problem
+
+Users arrive with RDB files, and must be able to leave with one. A file can hold a 40-million-member sorted set,
+while one command must fit in a 64 MiB log record and should not stall a worker.
+
+## Choices
+
+**Through the client protocol, not by writing snapshots.** Writing snapshots directly would be faster, but works
+only for a new cluster and is a second way for data to enter the log. As a client, the importer gets routing, ACLs,
+the memory limit and durability for free, and point-in-time restore reuses it.
+
+**Two passes.** An RDB checksum is at the end of the file. Decoding everything first doubles the decoding work,
+and guarantees that a damaged file or a module type changes nothing.
+
+**Large values.** `RESTORE ... REPLACE ABSTTL` is idempotent, so small keys are simply resent after a failover.
+`RPUSH`, `APPEND` and `XADD` are not. Deleting the key and starting again was rejected, because a command from the
+abandoned connection can still arrive after the deletion. Each attempt builds the value under a new temporary key
+and renames it. A large stream starts as a `RESTORE` of its groups alone: rebuilding them with `XCLAIM` would lose
+consumers' times and the pending entries whose stream entry was deleted.
+
+**Export scans the primaries.** It is not a point in time, and one `DUMP` of a huge key stalls its worker. Exporting
+from a snapshot would fix both, but needs access to the log nodes. It was not built.
+
+## Faults found
+
+- The file writer formatted its header from a member that was declared later, and so not yet initialized. The
+  header was sometimes too long. The round trip with Valkey passed, because the garbage happened to be a small
+  number; loading an export into Redis 8.8 failed. A unit test now covers the writer in both dialects.
+- A stream node shares field names between its entries, so a payload of n bytes can describe n^2 bytes. The decoder
+  charges what it expands against a limit, as it does for LZF.
+
+## Checks
+
+- Files of Redis 7.0 and Valkey 9.1 are imported and compared in `tests/integration/test_import_export.py`. The same
+  comparison was run once in both directions with Redis 8.8 (RDB 14).
+- The files of old encodings among Valkey's test assets (ziplist, zipmap, quicklist) decode.
