@@ -26,8 +26,8 @@ from a snapshot would fix both, but needs access to the log nodes. It was not bu
 ## Faults found
 
 - The file writer formatted its header from a member that was declared later, and so not yet initialized. The
-  header was sometimes too long. The round trip with Valkey passed, because the garbage happened to be a small
-  number; loading an export into Redis 8.8 failed. A unit test now covers the writer in both dialects.
+  header was sometimes too long. The round trip with Valkey passed, presumably because that memory was
+  zero; loading an export into Redis 8.8 failed. A unit test now covers the writer in both dialects.
 - A stream node shares field names between its entries, so a payload of n bytes can describe n^2 bytes. The decoder
   charges what it expands against a limit, as it does for LZF.
 
@@ -36,3 +36,6 @@ from a snapshot would fix both, but needs access to the log nodes. It was not bu
 - Files of Redis 7.0 and Valkey 9.1 are imported and compared in `tests/integration/test_import_export.py`. The same
   comparison was run once in both directions with Redis 8.8 (RDB 14).
 - The files of old encodings among Valkey's test assets (ziplist, zipmap, quicklist) decode.
+- `tests/fuzz/rdb_fuzzer.cc` ran 956,764 inputs in five minutes under ASan and UBSan, from real payloads, with no finding.
+- One run on a shared machine at load 50, three shards: 2 million strings of 100 bytes import in 10.2 s and export
+  in 7.6 s. A sorted set of 10 million members imports in 23.8 s.

@@ -8,6 +8,7 @@
 #include "base/glob.h"
 #include "base/slot.h"
 #include "commands/key_access.h"
+#include "store/types/slot_table.h"
 
 namespace keelkv::commands {
 
@@ -37,14 +38,15 @@ void insert_scan_header(resp::ReplyWriter& reply, std::size_t position, std::uin
 // of an existing key, adds their number to `element_count` and returns the next cursor.
 template <typename Scanner>
 void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
-  std::uint64_t cursor = parse_scan_cursor(context.arguments[2]);
+  // Clients get cursors below 2^53, because some parse them as signed or floating-point numbers.
+  std::uint64_t cursor = parse_scan_cursor(context.arguments[2]) << store::kCursorZeroBitCount;
   const Key key = open_first_key(context, type);
   const std::size_t position = context.reply.get_position();
   std::size_t element_count = 0;
   cursor = key.exists() ? scan(key, cursor, parse_scan_options(context.arguments.subspan(3), type),
                                element_count)
                         : 0;
-  insert_scan_header(context.reply, position, cursor, element_count);
+  insert_scan_header(context.reply, position, cursor >> store::kCursorZeroBitCount, element_count);
 }
 
 // Returns the slot of every key that matches the glob `pattern`, if a literal hash tag fixes it.

@@ -75,7 +75,7 @@ class IncrementalTable {
 
   // Visits about `entry_count` entries, exactly those whose hash is in [cursor, result). A result
   // of 0 means the end. So a scan from 0 visits each surviving entry once, whatever changes between
-  // calls, and `hash < cursor` tells whether it has passed a key. Results are multiples of 2^22.
+  // calls, and `hash < cursor` tells whether it has passed a key.
   template <std::invocable<Entry*> Visitor>
   std::uint64_t scan(std::uint64_t cursor, std::size_t entry_count, Visitor&& visit) const {
     std::size_t visited_count = 0;

@@ -12,7 +12,7 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63;
-constexpr int kMaxDepth = 26;
+constexpr int kMaxDepth = 64 - 16 - kCursorZeroBitCount;
 // A table that reserve() sized has segments of at most this many entries on average, so few split.
 constexpr std::size_t kReservedSegmentEntries = 900;
 

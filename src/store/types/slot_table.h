@@ -13,6 +13,9 @@
 
 namespace keelkv::store {
 
+// The number of low bits that are zero in every cursor of a scan that started at 0.
+inline constexpr int kCursorZeroBitCount = 22;
+
 // With 16 tag bits the payload holds a pointer, and a segment split asks the caller for hashes.
 // With 32 tag bits the low 32 bits of every hash must be zero, and the tags suffice.
 template <int kTagBits>

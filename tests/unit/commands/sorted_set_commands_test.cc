@@ -71,12 +71,29 @@ TEST_F(SortedSetCommandTest, StoreMayOverwriteItsSource) {
   EXPECT_EQ(execute("ZRANGE board 0 -1 WITHSCORES"), R"(["eve", "-100", "ann", "-90"])");
 }
 
-TEST_F(SortedSetCommandTest, LargeRangeRemovalLogsOnlyRanks) {
+std::vector<std::string> make_large_zadd() {
   std::vector<std::string> arguments{"ZADD", "large"};
   for (int number = 0; number < 5000; ++number) {
     arguments.insert(arguments.end(), {std::to_string(number / 7), std::to_string(number)});
   }
-  execute_arguments(arguments);
+  return arguments;
+}
+
+TEST_F(SortedSetCommandTest, ScanCursorsAreExactAsDoubles) {
+  execute_arguments(make_large_zadd());
+  std::size_t member_count = 0;
+  std::string cursor = "0";
+  do {
+    const resp::Reply page = *execute_for_reply({"ZSCAN", "large", cursor, "NOSCORES"});
+    cursor = page.elements[0].text;
+    member_count += page.elements[1].elements.size();
+    ASSERT_LT(std::stoull(cursor), std::uint64_t{1} << 53);
+  } while (cursor != "0");
+  EXPECT_EQ(member_count, 5000U);
+}
+
+TEST_F(SortedSetCommandTest, LargeRangeRemovalLogsOnlyRanks) {
+  execute_arguments(make_large_zadd());
   EXPECT_EQ(execute("ZREMRANGEBYRANK large 1 -2"), "4998");
   EXPECT_LT(effects_bytes_, 32U);
 }

@@ -148,6 +148,7 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SortedSetModelTest, kWorkloadShapes);
 TEST(SortedSetTest, BulkLoadKeepsOrderAndSkipsDuplicates) {
   constexpr std::size_t kCount = 300'000;  // Enough for members with equal 32-bit hashes.
   std::vector<std::string> members;
+  members.reserve(kCount);
   for (std::size_t number = 0; number < kCount; ++number) members.push_back(make_member(number));
   std::vector<ScoredMember> entries;
   for (std::size_t number = 0; number < kCount; ++number) {
