@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "config/quantity.h"
 #include "control/planning/resharding.h"
 
 namespace keelkv::control {
@@ -13,15 +14,16 @@ namespace {
 using config::NodeRole;
 using log::MemberHealth;
 
-constexpr std::size_t kMaxListedShards = 8;
+constexpr std::size_t kMaxListedNames = 8;
 
-std::string describe_shards(const std::vector<ShardId>& ids) {
-  std::vector<std::string> names;
-  for (const ShardId id : std::span(ids).first(std::min(ids.size(), kMaxListedShards))) {
-    names.push_back(id == kSystemShardId ? "system" : std::to_string(id));
-  }
-  const std::size_t omitted_count = ids.size() - names.size();
-  return fmt::format("shard{} {}{}", ids.size() > 1 ? "s" : "", fmt::join(names, ", "),
+// The nodes or shards that have one problem, by its message and advice.
+using ProblemGroups = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
+
+// Returns, for example, "shards 1, 2".
+std::string describe_group(std::string_view noun, std::span<const std::string> names) {
+  const std::span listed = names.first(std::min(names.size(), kMaxListedNames));
+  const std::size_t omitted_count = names.size() - listed.size();
+  return fmt::format("{}{} {}{}", noun, names.size() > 1 ? "s" : "", fmt::join(listed, ", "),
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
@@ -36,15 +38,14 @@ class Diagnosis {
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);
       for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
-        add_problem(fmt::format("resharding waits for memory on node {}", node),
-                    "add a data node to its site, or run `keelkv cluster rebalance`");
+        add_node_problem(node, "resharding waits for memory",
+                         "add a data node to its site, or run `keelkv cluster rebalance`");
       }
     } else {
       explain_missing_map();
     }
-    for (const auto& [problem, ids] : shard_problems_) {
-      add_problem(describe_shards(ids) + ": " + problem.first, problem.second);
-    }
+    add_groups("node", node_problems_);
+    add_groups("shard", shard_problems_);
     return std::move(problems_);
   }
 
@@ -53,8 +54,19 @@ class Diagnosis {
     problems_.push_back({std::move(message), std::move(advice)});
   }
 
+  void add_node_problem(const std::string& node, std::string message, std::string advice) {
+    node_problems_[{std::move(message), std::move(advice)}].push_back(node);
+  }
+
   void add_shard_problem(ShardId id, std::string message, std::string advice) {
-    shard_problems_[{std::move(message), std::move(advice)}].push_back(id);
+    shard_problems_[{std::move(message), std::move(advice)}].push_back(
+        id == kSystemShardId ? "system" : std::to_string(id));
+  }
+
+  void add_groups(std::string_view noun, const ProblemGroups& groups) {
+    for (const auto& [problem, names] : groups) {
+      add_problem(describe_group(noun, names) + ": " + problem.first, problem.second);
+    }
   }
 
   void check_reporting_node() {
@@ -92,11 +104,9 @@ class Diagnosis {
   }
 
   void report_unreachable_node(const NodeRecord& node) {
-    const Duration silence = state_.now - view_.get_node(node.name).change_time;
     const Duration replace_after = state_.configuration.controller.replace_node_after;
-    add_problem(
-        fmt::format("{} node {} in site {} has been unreachable for {:.0f} s",
-                    config::get_role_name(node.role), node.name, node.site, to_seconds(silence)),
+    add_node_problem(
+        node.name, fmt::format("unreachable in site {}", node.site),
         has_spare_node(node)
             ? fmt::format("start it, or run `keelkv cluster remove-node`; after {:.0f} s "
                           "its shards move to the site's other nodes, if they have room",
@@ -111,15 +121,16 @@ class Diagnosis {
         fmt::format("give it more {}, or add a node to site {}",
                     node.role == NodeRole::kLog ? "disk" : "memory", node.site);
     if (!view.problem.empty()) {
-      return add_problem(
-          fmt::format("node {}: {}", node.name, view.problem),
+      return add_node_problem(
+          node.name, view.problem,
           "see its log. If its disk is full, run `keelkv cluster snapshot`, " + advice);
     }
-    const std::uint64_t used_bytes = view.get_used_bytes();
-    if (used_bytes > kMaxFillRatio * view.capacity_bytes) {
-      add_problem(fmt::format("node {} uses {} of {} bytes; at the limit it refuses writes",
-                              node.name, used_bytes, view.capacity_bytes),
-                  advice);
+    if (view.get_used_bytes() > kMaxFillRatio * view.capacity_bytes) {
+      add_node_problem(
+          node.name,
+          fmt::format("more than {:.0f}% of {} is used; at the limit writes are refused",
+                      100 * kMaxFillRatio, config::format_byte_count(view.capacity_bytes)),
+          advice);
     }
   }
 
@@ -185,7 +196,8 @@ class Diagnosis {
   const ClusterState& state_;
   const ClusterView& view_;
   std::vector<Problem> problems_;
-  std::map<std::pair<std::string, std::string>, std::vector<ShardId>> shard_problems_;
+  ProblemGroups node_problems_;
+  ProblemGroups shard_problems_;
 };
 
 bool can_spare_log_node(const ClusterView& view, const LogRecord& log, const std::string& node) {

@@ -25,7 +25,7 @@ struct Problem {
   std::string advice;
 };
 
-// Shards with the same problem share one entry.
+// Nodes or shards with the same problem share one entry.
 std::vector<Problem> find_problems(const ClusterState& state);
 
 // Whether every shard would keep a serving copy and two voting log members without `node`.

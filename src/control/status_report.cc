@@ -18,6 +18,7 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
                {"site", node.site},
                {"peer_address", io::format_endpoint({node.host, node.peer_port})},
                {"is_reachable", view.is_reachable},
+               {"state_age_seconds", to_seconds(state.now - view.change_time)},
                {"is_leaving", node.is_leaving},
                {"is_safe_to_restart", is_safe_to_restart(state, node)},
                {"capacity_bytes", view.capacity_bytes}};

@@ -122,7 +122,9 @@ class PosixFileSystem final : public FileSystem {
   Result<DiskSpace> get_space() override {
     struct statvfs status{};
     KEELKV_RETURN_IF_ERROR(check_call(fstatvfs(descriptor_.get(), &status), "statvfs", directory_));
-    return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
+    // Reserved blocks count as neither used nor free, as in df.
+    const std::uint64_t block_count = status.f_blocks - status.f_bfree + status.f_bavail;
+    return DiskSpace{.total_bytes = block_count * status.f_frsize,
                      .free_bytes = status.f_bavail * status.f_frsize};
   }
 
