@@ -1,7 +1,9 @@
 """Seeded sequences of overlapping faults and maintenance under load."""
 
+import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -9,6 +11,7 @@ import pytest
 from harness import SITES
 
 NODES = [f"{role}-{site}1" for site in SITES for role in ("data", "log")]
+SHARD_COUNTS = (5, 2, 4, 1, 3)
 # Frequent snapshots make faults hit snapshots, trims and rebuilds too.
 SETTINGS = {
     "snapshots.min_log_size": "256KiB",
@@ -108,24 +111,51 @@ class FaultInjector:
             self._has_damaged_log_node = True
 
 
-def run_random_faults(start_cluster, start_load, seed, round_count):
-    read_mode = "quorum" if seed % 4 == 3 else "lease"
-    cluster = start_cluster(shard_count=3, settings={**SETTINGS, "log.read_mode": read_mode})
-    load = start_load(cluster)
+def run_random_faults(cluster, load, seed, round_count, is_resharding):
     injector = FaultInjector(cluster, seed)
-    for _ in range(round_count):
-        injector.inject_faults()
-        injector.repair_faults()
-        load.wait_for_progress()
+    addresses = ",".join(cluster.seed_addresses)
+    with ThreadPoolExecutor() as executor:
+        for round_index in range(round_count):
+            if is_resharding:
+                shard_count = SHARD_COUNTS[round_index % len(SHARD_COUNTS)]
+                arguments = ("reshard", "--shards", shard_count)
+                # It is refused if a fault takes a site's log node before it starts.
+                reshard = executor.submit(
+                    cluster.run_cluster, *arguments, address=addresses, check=False
+                )
+            injector.inject_faults()
+            injector.repair_faults()
+            if is_resharding:
+                reshard.result()
+                cluster.wait_until_healthy()
+                cluster.run_cluster(*arguments, address=addresses)
+            load.wait_for_progress()
     load.finish()
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_random_faults(start_cluster, start_load, seed):
-    run_random_faults(start_cluster, start_load, seed, round_count=8)
+def list_variants(first_seed, seed_count):
+    """Returns (seed, settings, whether each round reshards)."""
+    variants = [
+        ("lease", {}, False),
+        ("quorum", {"log.read_mode": "quorum"}, False),
+        ("resharding", {}, True),
+        ("concurrent_syncs", {"log.max_concurrent_syncs": 4, "log.journal_size": "4MiB"}, False),
+    ]
+    seeds = range(first_seed, first_seed + seed_count)
+    return [
+        pytest.param(seed, SETTINGS | settings, is_resharding, id=f"{seed}-{name}")
+        for seed, (name, settings, is_resharding) in zip(seeds, itertools.cycle(variants))
+    ]
+
+
+@pytest.mark.parametrize("seed, settings, is_resharding", list_variants(0, 4))
+def test_random_faults(start_cluster, start_load, seed, settings, is_resharding):
+    cluster = start_cluster(shard_count=3, settings=settings)
+    run_random_faults(cluster, start_load(cluster), seed, 8, is_resharding)
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("seed", range(100, 116))
-def test_many_random_faults(start_cluster, start_load, seed):
-    run_random_faults(start_cluster, start_load, seed, round_count=30)
+@pytest.mark.parametrize("seed, settings, is_resharding", list_variants(100, 16))
+def test_many_random_faults(start_cluster, start_load, seed, settings, is_resharding):
+    cluster = start_cluster(shard_count=3, settings=settings)
+    run_random_faults(cluster, start_load(cluster), seed, 30, is_resharding)
