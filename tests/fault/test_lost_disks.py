@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SITES, Connection, ReplyError, wait_until
+from harness import SITES, ReplyError
 
 DATA_NODES = [f"data-{site}1" for site in SITES]
 LOG_NODES = [f"log-{site}1" for site in SITES]

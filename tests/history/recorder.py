@@ -316,19 +316,20 @@ class Recorder:
                 primary = find_addresses(self._topology, resend.register.slot)[:1]
                 if connection := await pool.get_connection((primary or self._addresses)[0]):
                     connection.send_commands(
-                        resend.request.commands, partial(self._record_resend, resend)
+                        resend.request.commands,
+                        partial(self._record_resend, resend, connection.address),
                     )
                 else:
                     self._resends.append(resend)
 
-    def _record_resend(self, resend: Resend, replies: list[Any]) -> None:
+    def _record_resend(self, resend: Resend, address: str, replies: list[Any]) -> None:
         """All sends of a token are one operation, which ends with the first reply."""
         operation = resend.operation
         outcome, result = classify_replies(resend.request, replies)
         if outcome in (Outcome.REFUSED, Outcome.UNKNOWN):
             self._resends.append(resend)
         elif operation.outcome == Outcome.UNKNOWN:
-            operation.outcome, operation.result = outcome, result
+            operation.outcome, operation.result, operation.address = outcome, result, address
             operation.end_ns, operation.connection_id = time.monotonic_ns(), next(connection_ids)
         elif result != operation.result:
             operation.outcome = Outcome.INVALID
