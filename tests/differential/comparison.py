@@ -16,7 +16,7 @@ COMMANDS_PER_STATE_CHECK = 100
 # Relative deadlines differ by the time between the two executions. Distinct ones are further apart.
 DEADLINE_TOLERANCE_S = 3000
 
-AMBIGUOUS_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?e[+-][0-9]+|-?[0-9]+\.[0-9]+|-0")
+DECIMAL_NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-][0-9]+)?")
 UNORDERED_COMMANDS = set("HKEYS HVALS KEYS SDIFF SINTER SMEMBERS SUNION".split())
 RANDOM_COMMANDS = set("HRANDFIELD RANDOMKEY SRANDMEMBER ZRANDMEMBER".split())
 SECONDS_COMMANDS = set("EXPIRETIME HEXPIRETIME HTTL TTL".split())
@@ -99,7 +99,7 @@ def normalize_scores(reply: Reply) -> Reply:
     """Valkey's digits are not always the shortest, and only some of its encodings keep -0."""
     if isinstance(reply.value, list):
         return Reply(reply.marker, [normalize_scores(element) for element in reply.value])
-    if reply.marker in "$," and AMBIGUOUS_NUMBER.fullmatch(reply.value or ""):
+    if reply.marker in "$," and DECIMAL_NUMBER.fullmatch(reply.value or ""):
         return Reply(reply.marker, f"{float(reply.value) + 0.0:.17g}")
     return reply
 
@@ -112,6 +112,9 @@ def normalize_reply(command: Command, reply: Reply) -> object:
         return get_shape(reply)
     if name in UNORDERED_COMMANDS or name == "HGETALL":
         return sort_elements(reply, 2 if name == "HGETALL" else 1)
+    is_geo_search = name.startswith(("GEORADIUS", "GEOSEARCH")) and reply.marker == "*"
+    if is_geo_search and not {"ASC", "DESC"} & set(command):
+        return sort_elements(reply)
     if name.endswith("SCAN"):
         if "100000" not in command:
             return [element.marker for element in reply.value]

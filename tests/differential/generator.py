@@ -60,6 +60,14 @@ def list_keys() -> list[str]:
     return [f"{KEY_PREFIX}{kind}{index}" for kind in kinds for index in range(KEYS_PER_KIND)]
 
 
+def is_mutable(command: Command) -> bool:
+    # The scores of a lexical key must stay equal.
+    if command[0] == "ZADD":
+        return "lexical" not in command[1]
+    # Valkey does not validate the radius of these if the key is missing.
+    return not command[0].startswith("GEORADIUSBYMEMBER")
+
+
 class CommandGenerator:
     def __init__(self, seed: int, families: Iterable[str] = TEMPLATES_BY_FAMILY) -> None:
         self._random = random.Random(seed)
@@ -71,9 +79,7 @@ class CommandGenerator:
 
     def generate_command(self) -> Command:
         command = self._expand_group(self._random.choice(self._templates))
-        # Valkey does not validate the radius of these if the key is missing.
-        is_mutable = not command[0].startswith("GEORADIUSBYMEMBER")
-        if is_mutable and self._random.random() < MUTATION_PROBABILITY:
+        if is_mutable(command) and self._random.random() < MUTATION_PROBABILITY:
             self._mutate_command(command)
         if self._random.random() < 0.2:
             command[0] = command[0].lower()
