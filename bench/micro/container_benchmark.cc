@@ -4,11 +4,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <ctime>
 #include <map>
 #include <random>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/histogram.h"
 #include "store/types/hash.h"
 #include "store/types/sorted_set.h"
@@ -93,14 +93,21 @@ BENCHMARK(find_rank)->ArgsProduct({{100, 5'000'000, 40'000'000}, {0, 1}});
 BENCHMARK(update_score)->ArgsProduct({{100, 5'000'000, 40'000'000}, {0, 1}});
 BENCHMARK(read_page_of_100)->ArgsProduct({{100, 5'000'000, 40'000'000}, {0}});
 
-// Reports the slowest insertions while a set grows, and the slowest step of freeing it.
+std::int64_t get_thread_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// Reports the slowest insertions while a set grows, and the slowest step of freeing it. CPU time
+// includes page faults, but not the time in which another process runs.
 void grow_and_free(benchmark::State& state) {
   Histogram insertion_ns;
   Histogram release_ns;
   const auto measure = [](Histogram& histogram, auto operation) {
-    const MonotonicTime start = MonotonicClock::now();
+    const std::int64_t start_ns = get_thread_cpu_ns();
     const auto result = operation();
-    histogram.record((MonotonicClock::now() - start).count());
+    histogram.record(get_thread_cpu_ns() - start_ns);
     return result;
   };
   while (state.KeepRunningBatch(state.range(0))) {

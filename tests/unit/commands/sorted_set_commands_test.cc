@@ -71,9 +71,9 @@ TEST_F(SortedSetCommandTest, StoreMayOverwriteItsSource) {
   EXPECT_EQ(execute("ZRANGE board 0 -1 WITHSCORES"), R"(["eve", "-100", "ann", "-90"])");
 }
 
-std::vector<std::string> make_large_zadd() {
+std::vector<std::string> make_large_zadd(int member_count = 5000) {
   std::vector<std::string> arguments{"ZADD", "large"};
-  for (int number = 0; number < 5000; ++number) {
+  for (int number = 0; number < member_count; ++number) {
     arguments.insert(arguments.end(), {std::to_string(number / 7), std::to_string(number)});
   }
   return arguments;
@@ -96,6 +96,19 @@ TEST_F(SortedSetCommandTest, LargeRangeRemovalLogsOnlyRanks) {
   execute_arguments(make_large_zadd());
   EXPECT_EQ(execute("ZREMRANGEBYRANK large 1 -2"), "4998");
   EXPECT_LT(effects_bytes_, 32U);
+}
+
+TEST_F(SortedSetCommandTest, RemovingAlmostAllMembersKeepsTheRestAndTheDeadline) {
+  execute_arguments(make_large_zadd(12'000));
+  execute("PEXPIRE large 5000");
+  EXPECT_EQ(execute("ZREMRANGEBYRANK large 1 -3"), "11997");
+  EXPECT_EQ(execute("ZRANGE large 0 -1"), R"(["0", "11998", "11999"])");
+  EXPECT_EQ(execute("PTTL large"), "5000");
+
+  execute_arguments(make_large_zadd(12'000));
+  take_events();
+  EXPECT_EQ(execute("ZREMRANGEBYSCORE large -inf inf"), "12000");
+  EXPECT_THAT(take_events(), ElementsAre("zremrangebyscore large", "del large"));
 }
 
 }  // namespace
