@@ -38,12 +38,13 @@ class LocalCluster:
         environment: Mapping[str, str] | None = None,
         settings: Mapping[str, object] | None = None,
         up_arguments: Sequence[object] = (),
+        fixed_base_port: int | None = None,
     ) -> None:
         self.directory = directory
         self.executable = executable
         self._environment = dict(environment or {})
         self.fault_count = 0
-        self._ports = PortRange()
+        self._ports = PortRange(fixed_base_port)
         self.base_port = self._ports.base_port
         self.address = f"127.0.0.1:{self.base_port}"
         # The first client port of each data node; it listens whatever copies the node holds.

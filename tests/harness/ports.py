@@ -8,6 +8,7 @@ from harness.waiting import wait_until
 FIRST_PORT = 20000
 END_PORT = 32000
 PORTS_PER_RANGE = 1000
+BASE_PORTS = list(range(FIRST_PORT, END_PORT, PORTS_PER_RANGE))
 RESERVATION_TIMEOUT_S = 600
 
 
@@ -39,9 +40,13 @@ def try_reserve_range(base_port: int) -> socket.socket | None:
 
 
 class PortRange:
-    """Exclusive use of the ports `base_port` to `base_port + 999` until `release`."""
+    """Exclusive use of the ports `base_port` to `base_port + 999` until `release`.
 
-    def __init__(self) -> None:
+    `fixed_base_port` is for stored cluster state, which contains its addresses.
+    """
+
+    def __init__(self, fixed_base_port: int | None = None) -> None:
+        self._candidates = [fixed_base_port] if fixed_base_port else BASE_PORTS
         self.base_port, self._lock = wait_until(
             self._find_free_range,
             "a port range is free",
@@ -49,9 +54,8 @@ class PortRange:
             interval_s=0.2,
         )
 
-    @staticmethod
-    def _find_free_range() -> tuple[int, socket.socket] | None:
-        for base_port in range(FIRST_PORT, END_PORT, PORTS_PER_RANGE):
+    def _find_free_range(self) -> tuple[int, socket.socket] | None:
+        for base_port in self._candidates:
             if lock := try_reserve_range(base_port):
                 return base_port, lock
         return None

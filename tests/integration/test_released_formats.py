@@ -1,0 +1,36 @@
+"""This build reads the log node directories and the backup archive of every released version."""
+
+import tarfile
+import time
+
+import pytest
+
+from harness import REPOSITORY_ROOT, LocalCluster, run_keelkv
+from released_formats import dataset
+
+RELEASES = sorted((REPOSITORY_ROOT / "tests" / "released_formats").glob("*.tar.xz"))
+
+
+@pytest.fixture(params=RELEASES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def release_directory(request, tmp_path):
+    with tarfile.open(request.param) as files:
+        files.extractall(tmp_path / "release")
+    return tmp_path / "release"
+
+
+def test_cluster_starts_from_released_files(release_directory):
+    age_s = time.time() - (release_directory / "archive" / "catalog").stat().st_mtime
+    with LocalCluster(
+        release_directory / "cluster", dataset.SHARD_COUNT, fixed_base_port=dataset.BASE_PORT
+    ) as cluster:
+        dataset.check_keys_and_code(cluster)
+        dataset.check_user(cluster)
+        if age_s < dataset.TOKEN_LIFETIME_S - 3600:
+            dataset.check_tokens(cluster)
+        cluster.run_cluster("snapshot")
+        cluster.wait_until_healthy()
+
+
+def test_released_archive_is_restored(release_directory, cluster):
+    run_keelkv("restore", "--archive", release_directory / "archive", "--address", cluster.address)
+    dataset.check_keys_and_code(cluster)
