@@ -1,5 +1,6 @@
 """Log nodes crash at each step of their file handling, and repair damaged files from each other."""
 
+import random
 from pathlib import Path
 
 import pytest
@@ -127,13 +128,32 @@ def test_log_nodes_finish_the_trim_of_a_crashed_uploader(start_cluster):
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED,
         environment={"KEELKV_CRASH_AT": "snapshot_stored_before_trim"},
-        settings={"snapshots.min_log_size": "512KiB"},
+        settings={"snapshots.min_log_size": "512KiB", "snapshots.log_ratio": 0},
     )
     write_keys(cluster)
     for node in LOG_NODES:
         wait_until(lambda: read_metric(cluster, node, "trim_lsn"), f"{node} trims")
     assert any(node["pid"] is None for node in cluster.get_status()["nodes"])
     check_keys(cluster)
+
+
+def test_trim_waits_for_a_replica_that_loads_the_previous_snapshot(start_cluster):
+    cluster = start_cluster(settings={"snapshots.max_rebuild_size_per_second": "1MiB"})
+    with cluster.create_client() as client:
+        for index in range(40):
+            client.execute("SET", f"large:{index}", random.Random(index).randbytes(100_000))
+    cluster.run_cluster("snapshot")
+    wait_until_trimmed(cluster, "log-c1")
+    cluster.kill_nodes("data-c1")
+    cluster.start_nodes("data-c1")
+    wait_until(lambda: read_metric(cluster, "log-c1", "snapshot_read_bytes_total"), "it loads")
+
+    write_keys(cluster)
+    cluster.run_cluster("snapshot")
+    cluster.wait_until_replicated()
+    wait_until_trimmed(cluster, "log-c1")
+    output = (cluster.directory / "output" / "data-c1.log").read_text()
+    assert output.count("shard 0: loaded the snapshot") == 1
 
 
 def test_segment_that_is_damaged_on_every_node_is_rebuilt_from_its_intact_entries(cluster):

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kSyncTimeout = 10s;
 // Long enough to load the largest shard.
 constexpr Duration kMaxTrimDelay = 2min;
+// Covers the moment between a reader's download and the start of its feed.
+constexpr Duration kReaderGracePeriod = 1500ms;
 constexpr std::size_t kMaxReadBytes = 512 * kKiB;
 
 LogDescription describe(const DiskLog& log) {
@@ -78,11 +80,14 @@ bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
     return false;
   }
   if (is_held_by_backup(shard, lsn)) return true;
-  if (!service_.has_reader_before(shard, lsn) && storage_.list_open_snapshots(shard).empty()) {
-    return false;
-  }
   const MonotonicTime now = MonotonicClock::now();
-  return now < trim_deadlines_.try_emplace(shard, now + kMaxTrimDelay).first->second;
+  if (service_.has_reader_before(shard, lsn) || !storage_.list_open_snapshots(shard).empty()) {
+    trim_delays_.try_emplace(shard, TrimDelay{.start_time = now}).first->second.last_reader_time =
+        now;
+  }
+  const auto delay = trim_delays_.find(shard);
+  return delay != trim_delays_.end() && now < delay->second.start_time + kMaxTrimDelay &&
+         now < delay->second.last_reader_time + kReaderGracePeriod;
 }
 
 bool LogCatalog::is_held_by_backup(ShardId shard, Lsn lsn) const {
@@ -196,7 +201,7 @@ Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
   return run_on_log(shard, [&](DiskLog& log) -> Status {
     const Lsn lsn = log.get_snapshot_position().lsn;
     if (lsn <= attested_lsn && !should_delay_trim(shard, lsn) && log.trim_to_snapshot()) {
-      trim_deadlines_.erase(shard);
+      trim_delays_.erase(shard);
       service_.handle_snapshot_stored(shard);
     }
     return {};

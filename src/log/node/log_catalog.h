@@ -64,6 +64,11 @@ class LogCatalog {
   void discard_file(std::string name);
 
  private:
+  struct TrimDelay {
+    MonotonicTime start_time;
+    MonotonicTime last_reader_time;
+  };
+
   template <typename Function>
   std::invoke_result_t<Function> run_on_loop(Function function);
 
@@ -81,7 +86,7 @@ class LogCatalog {
   const std::string site_;
   const std::function<void()> request_poll_;
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
-  std::map<ShardId, MonotonicTime> trim_deadlines_;  // Of the trims that wait for a reader.
+  std::map<ShardId, TrimDelay> trim_delays_;  // Of the trims that wait for a reader.
   HoldTrimming trim_hold_;
   MonotonicTime trim_hold_deadline_;
 };
