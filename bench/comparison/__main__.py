@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         default=[],
         metavar="KEY=VALUE",
-        help="a KeelKV setting, for T2 and T9",
+        help="a KeelKV setting, for T2, T9 and T11",
     )
     parser.add_argument("--keelkv-only", action="store_true", help="skip the reference servers")
     parser.add_argument("--append", action="store_true", help="add to the existing results.json")

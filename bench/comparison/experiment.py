@@ -11,7 +11,6 @@ class Settings:
     seconds: int
     # Multiplies data sizes and offered rates.
     scale: float
-    # For the experiments with 64 shards: workers per data node, and configuration settings.
     worker_count: int
     cluster_settings: dict[str, str]
 

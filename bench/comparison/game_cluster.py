@@ -9,7 +9,7 @@ from typing import Any
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import measure_floor, measure_rates, start_bench
 from comparison.results import Results, Target
-from comparison.servers import Server, start_keelkv, start_valkey
+from comparison.servers import NO_AUTOMATIC_SNAPSHOTS, Server, start_keelkv, start_valkey
 
 SHARD_COUNT = 64
 PLAYER_COUNT = 4_000_000
@@ -26,7 +26,9 @@ FAILOVER_TIMELINE = "Writes/s around a failover"
 
 
 def start_game_keelkv(settings: Settings) -> AbstractContextManager[Server]:
-    return start_keelkv(SHARD_COUNT, settings.worker_count, settings=settings.cluster_settings)
+    # Loading would otherwise start a snapshot of every shard at once. T11 measures snapshots.
+    cluster_settings = NO_AUTOMATIC_SNAPSHOTS | settings.cluster_settings
+    return start_keelkv(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
 
 
 def summarize_step(run: Any) -> dict[str, float]:

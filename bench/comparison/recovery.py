@@ -6,14 +6,20 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import load_data, measure, start_bench
 from comparison.results import Results, Target
-from comparison.servers import Server, make_valkey_command, run_process, start_keelkv, start_valkey
+from comparison.servers import (
+    NO_AUTOMATIC_SNAPSHOTS,
+    Server,
+    make_valkey_command,
+    run_process,
+    start_keelkv,
+    start_valkey,
+)
 from harness import Connection, PortRange, ReplyError, wait_until
 from harness.processes import read_resident_bytes
 
 KEY_COUNT = 10_000_000
 # Key and value.
 PAYLOAD_BYTES = 116
-NO_AUTOMATIC_SNAPSHOTS = {"snapshots.min_log_size": "1024GiB"}
 REBUILD_TIMEOUT_S = 600
 REBUILD_METRIC = "Rebuild from a snapshot (MB of keys and values/s)"
 
@@ -68,7 +74,7 @@ def measure_rebuild(name: str, settings: Settings, results: Results) -> None:
 
 
 def measure_snapshot_under_load(name: str, settings: Settings, results: Results) -> None:
-    with start_keelkv(settings=NO_AUTOMATIC_SNAPSHOTS) as server:
+    with start_keelkv(settings=NO_AUTOMATIC_SNAPSHOTS | settings.cluster_settings) as server:
         options = load_data(server, players=settings.scale_count(1_000_000), leaderboards=1)
         options.update(rate=30_000, threads=2, no_audit=True)
         runs = {"no snapshot": measure(server, duration=settings.seconds, **options)}

@@ -19,6 +19,7 @@ GENERATOR_CORES = ALL_CORES[-max(1, len(ALL_CORES) // 4) :]
 SERVER_CORES = ALL_CORES[: -len(GENERATOR_CORES)] or ALL_CORES
 # KEELKV_BUILD_DIRECTORY may name an older build, which lacks the measuring tools.
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build"
+NO_AUTOMATIC_SNAPSHOTS = {"snapshots.min_log_size": "1024GiB"}
 
 
 def make_taskset_prefix(cores: Sequence[int]) -> list[str]:
