@@ -74,7 +74,7 @@ FAMILIES = {
     "key": Family(
         "HSET $k f$n $r",
         ["EXISTS $k", "TYPE $k", "EXPIRE $k 9000", "TTL $k", "SET $k:s 1; DEL $k:s", "RANDOMKEY"]
-        + ["SET $k:$r 1; RENAME $k:$r $k:r", "SCAN 0"],
+        + ["SET $k:s 1; RENAME $k:s $k:r", "SCAN 0"],
         ["COPY $k $k:c REPLACE", "DUMP $k", "KEYS *1"],
     ),
     "hash": Family(
