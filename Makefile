@@ -1,9 +1,10 @@
 JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 60
 PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run package build-tests test soak lint format sanitize clean
+.PHONY: all configure run package build-tests test soak lint format sanitize fuzz clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -36,9 +37,21 @@ format:
 	scripts/lint --fix-format
 
 sanitize: configure
+	scripts/install-test-packages
 	$(CMAKE_CONFIGURE) -B build/sanitize -DKEELKV_SANITIZERS=address,undefined
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
+	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(PYTEST) tests/integration/server
+
+FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*.cc)))
+
+fuzz: configure
+	scripts/apt-install clang-19 libclang-rt-19-dev
+	$(CMAKE_CONFIGURE) -B build/fuzz -DCMAKE_CXX_COMPILER=clang++-19 -DKEELKV_BUILD_FUZZERS=ON \
+	  -DKEELKV_SANITIZERS=address,undefined
+	cmake --build build/fuzz -j $(JOBS) --target $(FUZZERS)
+	cd build/fuzz && printf '%s\n' $(FUZZERS) | \
+	  xargs -P $(JOBS) -I NAME sh -c 'mkdir -p NAME.corpus && ./NAME -max_total_time=$(FUZZ_SECONDS) NAME.corpus'
 
 clean:
 	rm -rf build
