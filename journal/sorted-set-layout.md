@@ -69,8 +69,26 @@ against 1,827 (1,612-1,963). A busy worker always batches, so lookup first was k
 other order.
 
 With 40 million members, one run: rank 406 batched and 1,481 alone, update 2,374 and 3,698, page of 100 3,673,
-bulk load 304, 38.9 bytes per member. While growing to that size, the 99.99th percentile of an insertion was
-73 us. The maximum was 12 ms of wall time on the overloaded machine, which includes preemption.
+bulk load 304, 38.9 bytes per member.
+
+**Stalls during growth.** While growing to that size, the 99.99th percentile of an insertion was 73 us, but the maximum
+was 12 ms. I first blamed preemption; the thread's CPU time showed the same. Timing groups of 32 insertions, with
+their page faults, gave:
+
+| Pages | Groups over 3 ms | Worst |
+|---|---|---|
+| Huge, two runs | 296 and 42 | 16.7 and 12.8 ms |
+| 4 KiB, one run | 1 | 7.4 ms |
+
+The worst groups grew the set by at most 34 KiB and had a page fault, so no operation of the tree or the index is the
+cause. The kernel's `compact_stall` counter did not move in the second run, and touching 6 GiB of huge pages a few
+minutes earlier never took over 2 ms per fault. The likely cause is the hypervisor backing 2 MiB of guest memory for
+the first time; that is not confirmed. Faulting memory in ahead of the worker, on another thread, would hide it and is
+not built. `MALLOC_CONF=thp:default` avoids it at the price of slower lookups.
+
+**Range removals.** Removing 1 million of 5 million members took 158 ms at the client. Cutting the
+remaining 4 million down to the top 1,000 took 10 ms including the commit, because that case builds a new set from the
+members that stay and frees the old one in the background.
 
 End to end, `bench/compare --only T7 T8 --repeats 1` on the shared machine, before the prefetch fix: 257,000 ZADD/s
 against Valkey's 65,800; 656,000 ZREVRANK/s against 111,000; 40.8 resident bytes per member against 69.2.
