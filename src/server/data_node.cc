@@ -20,6 +20,7 @@
 #include "server/commands/session_commands.h"
 #include "server/monitoring.h"
 #include "server/port_placement.h"
+#include "store/heap.h"
 #include "store/types/key_hash.h"
 
 namespace keelkv::server {
@@ -230,6 +231,7 @@ Status run_data_node(const config::Configuration& configuration,
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
   reserve_descriptors(configuration.server.max_clients);
 
+  store::retain_free_pages();
   NodeContext node{.configuration = configuration,
                    .self = resolve_defaults(self),
                    .commands = commands::CommandTable(collect_session_commands())};
@@ -243,6 +245,8 @@ Status run_data_node(const config::Configuration& configuration,
   KEELKV_RETURN_IF_ERROR(data_node.start());
   io::EventLoop loop;
   KEELKV_ASSIGN_OR_RETURN(const auto monitoring_server, open_monitoring_server(loop, node));
+  io::Timer heap_timer(loop, [&node] { node.disposal_pool.submit(store::release_excess_pages); });
+  heap_timer.start_periodic(1s);
   const io::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&](int signal) {
     signal == SIGHUP ? reload_certificates(node) : loop.stop();
   });

@@ -158,7 +158,8 @@ bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
   request.may_read_committed =
       (spec.flags & (commands::kReadOnly | commands::kBlocking | kWriteFlags)) ==
           commands::kReadOnly &&
-      (spec.categories & commands::kScriptingCategory) == 0 && watched_keys_.empty() && port_.get_node().configuration.server.read_committed_version;
+      (spec.categories & commands::kScriptingCategory) == 0 && watched_keys_.empty() &&
+      port_.get_node().configuration.server.read_committed_version;
   execute_transaction(
       request, [&](store::Transaction& transaction) { run_handler(spec, arguments, transaction); });
   if (blocking_request_) [[unlikely]] {

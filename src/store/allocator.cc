@@ -1,16 +1,5 @@
 #include "store/allocator.h"
 
-// jemalloc's options for the whole process. The MALLOC_CONF environment variable overrides them.
-// journal/allocator.md has the measurements.
-extern "C" const char* malloc_conf;
-const char* malloc_conf =
-    // Lookups in a large keyspace are dominated by TLB misses.
-    "thp:always,metadata_thp:auto,"
-    // Returning memory to the kernel would otherwise stall a worker.
-    "background_thread:true,max_background_threads:1,"
-    // These size classes default to one-page slabs, whose metadata adds 3% to every allocation.
-    "slab_sizes:32-32:4|64-64:8|128-128:8|256-256:8|512-512:8|1024-1024:8|2048-2048:8|4096-4096:8";
-
 namespace keelkv::store {
 namespace {
 

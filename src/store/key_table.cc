@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "store/heap.h"
 #include "store/types/key_hash.h"
 
 namespace keelkv::store {
@@ -158,7 +159,7 @@ void KeyTable::allocate_cells(Segment& segment, const std::vector<Cell>& sorted_
   KEELKV_CHECK(cell_count <= UINT16_MAX, "{} keys share a hash prefix", sorted_cells.size());
   segment.cell_count = cell_count;
   segment.size = sorted_cells.size();
-  segment.cells = new Cell[segment.cell_count];
+  segment.cells = allocate_cell_array(segment.cell_count);
   memory_bytes_ += segment.cell_count * sizeof(Cell);
 
   std::fill_n(segment.cells, segment.cell_count, kEmptyCell);
@@ -173,7 +174,7 @@ void KeyTable::allocate_cells(Segment& segment, const std::vector<Cell>& sorted_
 void KeyTable::free_cells(Segment& segment) {
   if (segment.cell_count == 0) return;
   memory_bytes_ -= segment.cell_count * sizeof(Cell);
-  delete[] segment.cells;
+  free_cell_array(segment.cells);
   segment = Segment{.earliest_deadline = segment.earliest_deadline, .depth = segment.depth};
 }
 
