@@ -99,7 +99,7 @@ class Allocator {
   static constexpr std::size_t kFreeListStepBytes = 16;
   // Recycling would hide a use after free from the sanitizers, which replace jemalloc.
   static constexpr std::size_t kMaxFreeListBytes = KEELKV_USE_JEMALLOC ? 4 * kMiB : 0;
-  static constexpr std::size_t kPrefetchDistance = 4;
+  static constexpr std::size_t kPrefetchCount = 16;
 
   char* allocate(std::size_t size) {
     size = get_size_class(size);
@@ -108,9 +108,11 @@ class Allocator {
       return std::allocator<char>().allocate(size);
     }
     std::vector<char*>& free_list = free_lists_[size / kFreeListStepBytes];
-    if (free_list.size() > kPrefetchDistance) {
-      prefetch_bytes(free_list[free_list.size() - 1 - kPrefetchDistance],
-                     std::min(size, 2 * kCacheLineBytes));
+    // A prefetch that misses the TLB stalls, so only those issued together overlap.
+    if (free_list.size() % kPrefetchCount == 0) {
+      for (const char* next : std::span(free_list).last(kPrefetchCount)) {
+        prefetch_bytes(next, std::min(size, 2 * kCacheLineBytes));
+      }
     }
     char* memory = free_list.back();
     free_list.pop_back();

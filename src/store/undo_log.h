@@ -56,6 +56,9 @@ class UndoLog {
   const UndoRecord& get_oldest() const { return get(first_sequence_); }
   const UndoRecord& get_newest() const { return get(end_sequence_ - 1); }
 
+  // Precondition: !is_empty().
+  void prefetch_bucket(std::uint64_t hash) const { __builtin_prefetch(&buckets_[hash & bucket_mask_]); }
+
   // Returns the newest mutation of the key, or null if the key is clean.
   const UndoRecord* find_newest(const KeyLocation& location) const {
     if (is_empty()) return nullptr;
