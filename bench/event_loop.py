@@ -20,7 +20,7 @@ VARIANTS: dict[str, dict[str, object]] = {
     "poll50": {"server.busy_poll": "50us"},
     "poll3000": {"server.busy_poll": "3ms"},
     "poll500": {"server.busy_poll": "500us"},
-    "sleep150": {"server.min_iteration_interval": "150us"},
+    
     "pinned": {},
     "unspread": {"server.spread_connections": "false"},
 }
@@ -48,13 +48,13 @@ SCENARIOS = {
         worker_count=4,
     ),
     "game": Scenario(
-        ["epoll", "uring", "poll50", "sleep150", "pinned"],
+        ["epoll", "uring", "poll50", "pinned"],
         {"players": 200_000, "connections": 2048, "pipeline": 16, "rate": 300_000},
         shard_count=64,
         worker_count=4,
     ),
     "peak": Scenario(
-        ["epoll", "pinned", "poll50", "poll500", "sleep150", "unspread"],
+        ["epoll", "pinned", "poll50", "poll500", "unspread"],
         {
             **{"players": 500_000, "connections": 512, "pipeline": 256},
             **{"arrival_interval": 0.00025, "rate": 900_000},

@@ -30,8 +30,8 @@ The disturbing client paid for it with 256 KiB values: 1,000 replies took 0.13-0
 0.11-0.16 s, which is within the noise.
 
 **Large replies.** The first version let a session produce 16 MiB before it paused, and handed all
-of that to one `send`. I expected the 200 µs turn to be enough, but the time went into growing the
-buffer and into the kernel. Now a session pauses at 512 KiB of unread output, and one `send` moves
+of that to one `send`. I expected the 200 µs turn to be enough, but it bounds neither the growth of
+that buffer nor the time in the kernel. Now a session pauses at 512 KiB of unread output, and one `send` moves
 at most 256 KiB. The two changes were measured only together. A 16 MiB value still costs one copy
 of about 2 ms.
 

@@ -12,7 +12,7 @@ therefore stops near 90,000 requests/s, while one shard can take 5 to 10 times t
 | | Design | Verdict |
 |---|---|---|
 | 1 | Run to completion: the owner does all I/O | The fastest path for a request, and the default. Caps a hot shard. |
-| 2 | Dedicated I/O threads in front of every worker | Not built. Every request pays two thread hops, also in the usual case of evenly loaded workers. A wake-up from sleep costs about 35 µs here (event-loop.md). |
+| 2 | Dedicated I/O threads in front of every worker | Not built. Every request pays two thread hops, also in the usual case of evenly loaded workers. A wake-up from sleep costs about 70 µs here (event-loop.md). |
 | 3 | Choose the I/O worker when a connection is accepted | Not built. Connections are pooled and live for days, and nobody knows then which shard will be hot. |
 | 4 | Option 1, and a saturated worker lends live sockets to less busy workers | Chosen |
 
@@ -37,6 +37,10 @@ That is 3.6 times the rate for 3.6 times the CPU, so the hops cost no throughput
 batches amortize them. The measurement starts one second after the load, and a step moves at most an
 eighth of the connections every 50 ms.
 
+With evenly loaded workers the mechanism costs nothing measurable: at 900,000 game operations/s on
+64 shards, write p99 was 5.8-10.0 ms with it and 5.8-6.4 ms without, and the 10.0 ms run was the one
+in which the host withheld the most CPU time.
+
 Option 1 stays behind the switch for a node whose quiet shards must never share a core's time with a
 hot one.
 
@@ -44,7 +48,7 @@ hot one.
 
 - With io_uring nothing was ever lent (85,000-89,000 requests/s on 0.99 cores). The ring copies
   received bytes inside the call that waits, so the loop counted a saturated worker as partly idle.
-  The loop now polls first after a long iteration.
+  The loop now polls first after a long iteration, and io_uring spreads too (event-loop.md).
 - The first design let the borrower return a socket by itself, at end of input or for a slow
   reader. Output that was still in its mailbox would have been lost. It now only asks for a recall.
 - A test that moves a socket at random, with pauses, found a fault in the stream layer on its first

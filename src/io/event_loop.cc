@@ -3,7 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
-#include <thread>
+
 
 #include "base/check.h"
 #include "io/backend.h"
@@ -112,11 +112,7 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
   const bool was_long_iteration = now - kLongIterationDuration > get_busy_since();
   if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_ &&
       !was_long_iteration) {
-    if (now < coalescing_deadline_) {
-      std::this_thread::sleep_for(std::min(coalescing_deadline_, deadline) - now);
-      const MonotonicTime sleep_start = std::exchange(now, MonotonicClock::now());
-      idle_duration_ += now - sleep_start;
-    }
+    
     mailbox_->is_sleeping_ = true;
     if (!mailbox_->has_tasks_) timeout = std::clamp<Duration>(deadline - now, {}, 1h);
   }
@@ -128,10 +124,7 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
     idle_duration_ += now - wait_start;
   }
   busy_since_.store(now, std::memory_order_relaxed);
-  if (has_events) {
-    busy_poll_deadline_ = now + options_.busy_poll_duration;
-    coalescing_deadline_ = now + options_.min_iteration_interval;
-  }
+  if (has_events) busy_poll_deadline_ = now + options_.busy_poll_duration;
 }
 
 void EventLoop::run_posted_tasks() {

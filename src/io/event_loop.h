@@ -108,8 +108,7 @@ struct EventLoopOptions {
   BackendKind backend = BackendKind::kEpoll;
   // After an iteration that handled I/O, poll for this long before sleeping.
   Duration busy_poll_duration{};
-  // After an iteration that handled I/O, sleep until this long after its start, whatever arrives.
-  Duration min_iteration_interval{};
+  
 };
 
 class EventLoop {
@@ -164,7 +163,7 @@ class EventLoop {
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
   MonotonicTime busy_poll_deadline_;
-  MonotonicTime coalescing_deadline_;
+  
   Duration idle_duration_{};
   bool is_stopped_ = false;
 };
