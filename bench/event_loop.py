@@ -20,7 +20,6 @@ VARIANTS: dict[str, dict[str, object]] = {
     "poll50": {"server.busy_poll": "50us"},
     "poll3000": {"server.busy_poll": "3ms"},
     "poll500": {"server.busy_poll": "500us"},
-    
     "pinned": {},
     "unspread": {"server.spread_connections": "false"},
 }

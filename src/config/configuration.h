@@ -87,8 +87,8 @@ struct ServerSettings {
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
   // Polling for 3 ms saves about 0.1 ms per write and 0.07 ms per read on a lightly loaded node. It
-  // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it on
-  // for dedicated cores and few requests (journal/event-loop.md).
+  // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it
+  // on for dedicated cores and few requests (journal/event-loop.md).
   Duration busy_poll_duration{};
 };
 

@@ -55,7 +55,6 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_boolean("read_committed_version", settings.read_committed_version);
   reader.read_boolean("spread_connections", settings.spread_connections);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
-  
 }
 
 void read_snapshots(TableReader& reader, SnapshotSettings& settings) {

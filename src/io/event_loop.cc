@@ -3,8 +3,6 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
-
-
 #include "base/check.h"
 #include "io/backend.h"
 #include "io/watcher.h"
@@ -112,7 +110,6 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
   const bool was_long_iteration = now - kLongIterationDuration > get_busy_since();
   if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_ &&
       !was_long_iteration) {
-    
     mailbox_->is_sleeping_ = true;
     if (!mailbox_->has_tasks_) timeout = std::clamp<Duration>(deadline - now, {}, 1h);
   }

@@ -108,7 +108,6 @@ struct EventLoopOptions {
   BackendKind backend = BackendKind::kEpoll;
   // After an iteration that handled I/O, poll for this long before sleeping.
   Duration busy_poll_duration{};
-  
 };
 
 class EventLoop {
@@ -163,7 +162,7 @@ class EventLoop {
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
   MonotonicTime busy_poll_deadline_;
-  
+
   Duration idle_duration_{};
   bool is_stopped_ = false;
 };

@@ -83,7 +83,8 @@ Status Database::absorb(Database& other) {
 void Database::prefetch(std::span<const std::string_view> names,
                         std::span<const std::string_view> members) const {
   if (!state_->undo_log.is_empty()) {
-    for (const std::string_view name : names) state_->undo_log.prefetch_bucket(compute_key_hash(name));
+    for (const std::string_view name : names)
+      state_->undo_log.prefetch_bucket(compute_key_hash(name));
   }
   state_->keyspace.prefetch(names, members);
 }

@@ -57,7 +57,9 @@ class UndoLog {
   const UndoRecord& get_newest() const { return get(end_sequence_ - 1); }
 
   // Precondition: !is_empty().
-  void prefetch_bucket(std::uint64_t hash) const { __builtin_prefetch(&buckets_[hash & bucket_mask_]); }
+  void prefetch_bucket(std::uint64_t hash) const {
+    __builtin_prefetch(&buckets_[hash & bucket_mask_]);
+  }
 
   // Returns the newest mutation of the key, or null if the key is clean.
   const UndoRecord* find_newest(const KeyLocation& location) const {
