@@ -26,7 +26,7 @@ PACING_INTERVALS = (
     (100, 0, 2000),
     (250, 0, 2000),
     (500, 0, 2000),
-    (250, 1000, 2000),
+    (0, 1000, 2000),
 )
 WRITES = {"workload": "strings", "write_fraction": 1, "skew": 0, "no_audit": True}
 
@@ -66,15 +66,47 @@ def measure_single_write() -> None:
     print(f"single write {format_latency(run['write'])} floor {format_latency(floor)}", flush=True)
 
 
-def measure_pacing() -> None:
+def list_pacing_settings() -> list[tuple[str, dict[str, str]]]:
     names = ("log.min_append_interval", "log.min_local_append_interval", "log.feed_interval")
-    for intervals in PACING_INTERVALS:
-        settings = {name: f"{interval}us" for name, interval in zip(names, intervals)}
-        print_load_curve("/".join(map(str, intervals)), settings)
+    return [
+        ("/".join(map(str, values)), {name: f"{value}us" for name, value in zip(names, values)})
+        for values in PACING_INTERVALS
+    ]
 
 
-def measure_quorum_reads() -> None:
-    print_load_curve("quorum reads", {"log.read_mode": "quorum"})
+def measure_pacing() -> None:
+    for label, settings in list_pacing_settings():
+        print_load_curve(label, settings)
+
+
+def measure_one_shard_pacing() -> None:
+    """Unpipelined writes, at a fixed rate and then in a closed loop."""
+    for label, settings in list_pacing_settings():
+        with start_keelkv(settings=settings) as server:
+            options = {"keys": 10_000, "connections": 1000, "threads": 2, **WRITES}
+            runs = measure_rates(server, duration=SECONDS, rate="20000,0", **options)
+        for run in runs:
+            rate = run["operations_per_second"]
+            print(
+                f"{label} {rate / 1000:.0f}k/s: w {format_latency(run['write'])}"
+                f" CPU {1e6 * run['server_cores'] / rate:.1f} us/write",
+                flush=True,
+            )
+
+
+def measure_read_modes() -> None:
+    """GET on one shard: at a fixed rate, then in closed loops without and with pipelining."""
+    options = {"workload": "strings", "write_fraction": 0, "keys": 10_000, "duration": SECONDS}
+    for read_mode in ("lease", "quorum"):
+        with start_keelkv(settings={"log.read_mode": read_mode}) as server:
+            runs = measure_rates(server, rate="5000,0", threads=2, **options)
+            runs.append(measure(server, pipeline=64, threads=2, **options))
+        for run in runs:
+            print(
+                f"{read_mode} {run['operations_per_second'] / 1000:.0f}k/s:"
+                f" r {format_latency(run['read'])} cores {run['server_cores']:.2f}",
+                flush=True,
+            )
 
 
 def print_fault(label: str, server: Server, inject_fault: Callable[[], object]) -> None:
@@ -132,7 +164,8 @@ def measure_promotion() -> None:
 EXPERIMENTS = {
     "single-write": measure_single_write,
     "pacing": measure_pacing,
-    "quorum-reads": measure_quorum_reads,
+    "one-shard-pacing": measure_one_shard_pacing,
+    "read-modes": measure_read_modes,
     "faults": measure_faults,
     "promotion": measure_promotion,
 }

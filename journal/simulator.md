@@ -29,6 +29,7 @@ The first 100 seeds passed on the first run, which said little.
 | Forced recovery looped | Most of 40 in 2,000 seeds with two disks wiped | The survivor's snapshot was newer than its log, so the candidate loaded it, found itself ahead of the adopted log and started again | A forced election adopts the snapshot |
 | A member never recovered after two forced recoveries | The rest of those | The mark that tells a member to discard its log was lost in a merge, or applied to the member with the newer history | The mark is merged by maximum, and compared with the last leader that the member followed |
 | The winner of a forced election kept its lease but never committed | 5 in 2,000 | Its only source of data rebooted, and it stepped down only if a new election was possible | It steps down regardless |
+| A forced recovery left a member or a copy behind | 4 in 25,000 | The forced winner did not know of the last member move; a copy compared itself with a commit LSN of the discarded history; a lost message left a copy on a feed that had ended, serving discarded data | A forced membership outranks any move; the comparison is repeated; each repeated watch restarts an ended feed |
 
 Two more faults were found by reading the code, and then reproduced in scenario tests. Random disk
 stalls always end, so they showed neither.

@@ -22,11 +22,13 @@ struct LogClientOptions {
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
-  // The client sends appends at most this often, for all its sessions at once. After a longer pause
-  // it sends at once. See journal/append-pacing.md.
+  // The client sends appends at most this often, for all its sessions at once. 250 us saves about a
+  // tenth of the CPU time per write on a busy worker. Off because it adds up to as much latency;
+  // turn it on where CPU time matters more. See journal/append-pacing.md.
   Duration min_append_interval{};
   // The same for the member in the own site, whose acknowledgement is needed only once another
-  // site's has arrived. It adds no latency while it is below the round trip between sites.
+  // site's has arrived. 1 ms saves about as much. Off because it adds latency if it exceeds the
+  // round trip between sites; set it to half of that round trip.
   Duration min_local_append_interval{};
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.

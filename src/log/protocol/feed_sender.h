@@ -16,6 +16,7 @@ class FeedSender : public std::enable_shared_from_this<FeedSender> {
 
   std::uint64_t get_feed_id() const { return feed_id_; }
   bool is_before(Lsn lsn) const { return !has_ended_ && position_.lsn < lsn; }
+  bool has_ended() const { return has_ended_; }
   void raise_byte_limit(std::uint64_t byte_limit);
 
   // Sends what is committed and permitted. Returns false if the connection is congested, in which

@@ -167,9 +167,10 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   std::shared_ptr<FeedSender>& feed = watcher->feed;
   if (watch.feed_id == 0) {
     feed.reset();
-  } else if (feed && feed->get_feed_id() == watch.feed_id) {
+  } else if (feed && feed->get_feed_id() == watch.feed_id && !feed->has_ended()) {
     feed->raise_byte_limit(watch.byte_limit);
   } else {
+    // Restarting an ended feed repeats its last message, which the follower may have missed.
     feed = std::make_shared<FeedSender>(context_, acceptor_, shard_id_, connection, watch);
   }
   context_.sender.send(connection, shard_id_, make_status());
