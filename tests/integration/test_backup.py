@@ -1,5 +1,6 @@
 """`keelkv backup` and `keelkv restore` against running clusters."""
 
+import math
 import os
 import subprocess
 import time
@@ -10,7 +11,7 @@ from threading import Event
 
 import pytest
 
-from harness import KEELKV, PortRange, run_keelkv, wait_until
+from harness import KEELKV, PortRange, ReplyError, run_keelkv, wait_until
 from harness.metrics import read_metrics
 from harness.resp import is_listening
 from harness.s3_server import S3_CREDENTIALS, start_s3_server
@@ -82,7 +83,10 @@ def count_keys(cluster):
 
 @contextmanager
 def record_writes(cluster):
-    """Writes new keys continuously. Yields a list of (key, send time, acknowledgement time)."""
+    """Writes new keys continuously. Yields a list of (key, send time, acknowledgement time).
+
+    A write whose node was killed before it answered has an infinite acknowledgement time.
+    """
     writes = []
     stop = Event()
 
@@ -91,8 +95,13 @@ def record_writes(cluster):
             while not stop.is_set():
                 key = f"writer{writer}:{time.monotonic_ns()}"
                 send_time = time.time()
-                client.execute("SET", key, key)
-                writes.append((key, send_time, time.time()))
+                try:
+                    client.execute("SET", key, key)
+                    writes.append((key, send_time, time.time()))
+                except (ConnectionError, ReplyError) as error:
+                    if isinstance(error, ReplyError) and not str(error).startswith("UNCERTAIN"):
+                        raise
+                    writes.append((key, send_time, math.inf))
 
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         futures = [executor.submit(write_until_stopped, index) for index in range(WRITER_COUNT)]
@@ -181,6 +190,7 @@ def test_backup_follows_resharding_and_a_lost_site(start_cluster, directory_arch
         wait_for_writes(writes)
         end_time = time.time()
         wait_until_archived(directory_archive)
+    assert all(node["pid"] or node["site"] == "c" for node in source.get_status()["nodes"])
 
     target = start_cluster()
     for restore_time in (resharding_time, end_time):
