@@ -24,7 +24,7 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kMinExcessBytes = 8 * kMiB;
-constexpr std::size_t kUsedBytesPerExcessByte = 80;
+constexpr std::size_t kMinExcessPercent = 2;
 constexpr ssize_t kCellDecayMs = 1000;
 constexpr ssize_t kNoDecay = -1;
 
@@ -69,7 +69,7 @@ void release_excess_pages() {
   const std::size_t free_bytes =
       read_arena_bytes(MALLCTL_ARENAS_ALL, "pdirty") - read_arena_bytes(cell_arena, "pdirty");
   const std::size_t used_bytes = read_arena_bytes(MALLCTL_ARENAS_ALL, "pactive");
-  if (free_bytes <= std::max(kMinExcessBytes, used_bytes / kUsedBytesPerExcessByte)) return;
+  if (free_bytes <= std::max(kMinExcessBytes, used_bytes / 100 * kMinExcessPercent)) return;
   const std::string name = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
   KEELKV_CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0);
 }

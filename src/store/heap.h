@@ -12,7 +12,7 @@ namespace keelkv::store {
 // allocate data, and release_excess_pages() regularly afterwards.
 void retain_free_pages();
 
-// Returns all free pages to the kernel if they exceed both 8 MiB and 1.25% of the heap. May block.
+// Returns all free pages to the kernel if they exceed both 8 MiB and 2% of the heap. May block.
 void release_excess_pages();
 
 // The tables of all slots outgrow their cell arrays at the same time. These arrays therefore have
