@@ -82,7 +82,7 @@ struct ServerSettings {
   std::uint64_t max_request_bytes = 512 * kMiB;
   std::uint64_t max_output_bytes = 1 * kGiB;         // Unsent replies of one connection.
   std::uint64_t max_client_buffer_bytes = 2 * kGiB;  // Large buffers of all connections.
-  // Off, a read of a key that is being written waits for that commit, which saves up to 30 us of
+  // Off, a read of a key that is being written waits for that commit, which saves about 20 us of
   // CPU on a sorted set with a thousand writes in flight. See journal/committed-reads.md.
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
