@@ -16,6 +16,12 @@ that still follows a deposed leader: an entry that a later leader committed can 
 it is acknowledging. Catch-up therefore stops at the commit LSN that the member's own leader announced.
 That bound later caused a deadlock; see [simulator.md](simulator.md).
 
+The first version answered each request with one read of the storage. For recent entries that is one
+cache chunk of 128 KiB, not the 1 MiB that was asked for, and so 128 KiB per round trip. On separate
+machines, two shards whose member was far behind on an overloaded machine, with round trips of 20 to 100 ms,
+were unavailable for 22 s and 100 s after another site froze. A peer now answers with a stream of up to
+8 MiB. That run has not been repeated; `LogScenario.CatchUpReadsManyChunksPerRoundTrip` covers the change.
+
 ## How a replica learns of a vacancy
 
 The starting design had a candidate first ask the members for their epochs and leases. Here every copy

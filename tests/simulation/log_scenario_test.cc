@@ -137,6 +137,21 @@ TEST_F(LogScenario, LeaderStepsDownWhenOnlyOneDiskWorks) {
   EXPECT_EQ(get_leader_name(), "");
 }
 
+TEST_F(LogScenario, CatchUpReadsManyChunksPerRoundTrip) {
+  start();
+  get_log_node(kSiteC).kill();
+  run_for(10s);
+  application_->set_workload_running(false);
+  run_for(100ms);
+  const Lsn commit_lsn = get_history().get_commit_lsn();
+  ASSERT_GT(get_log_node(kSiteA).find_log(kShardId)->get_size_bytes(), 2 * kMiB);
+  cluster_->get_network().conditions.site_delay = 40ms;
+  get_log_node(kSiteC).start();
+  run_for(1s);
+  EXPECT_GE(get_log_node(kSiteC).find_log(kShardId)->get_end().lsn, commit_lsn);
+  application_->set_workload_running(true);
+}
+
 TEST_F(LogScenario, NothingCommitsWithoutMajority) {
   start();
   get_log_node(kSiteB).kill();

@@ -1,6 +1,7 @@
 #include "log/client/entry_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -54,9 +55,14 @@ void EntryBuffer::drop_entries(Lsn needed_lsn, Lsn max_lsn, std::uint64_t max_re
   // Moving the rest only when it is the smaller part copies each byte less than once on average.
   const std::size_t dropped_bytes = boundaries_.front().offset - start_offset_;
   if (dropped_bytes == 0 || dropped_bytes < bytes_.size() - dropped_bytes) return;
+  peak_bytes_ = std::max(peak_bytes_, bytes_.size());
   bytes_.erase(0, dropped_bytes);
   start_offset_ += dropped_bytes;
-  if (bytes_.empty() && bytes_.capacity() > kMaxIdleCapacityBytes) bytes_.shrink_to_fit();
+}
+
+void EntryBuffer::release_unused_capacity() {
+  const std::size_t used_bytes = std::max(std::exchange(peak_bytes_, 0), bytes_.size());
+  if (bytes_.capacity() > std::max(kMaxIdleCapacityBytes, 4 * used_bytes)) bytes_.shrink_to_fit();
 }
 
 std::deque<EntryBuffer::Boundary>::const_iterator EntryBuffer::find_boundary(Lsn lsn) const {

@@ -46,6 +46,9 @@ class EntryBuffer {
   // `max_lsn` take at most `max_retained_bytes`. `needed_lsn` may be any value.
   void drop_entries(Lsn needed_lsn, Lsn max_lsn, std::uint64_t max_retained_bytes);
 
+  // Frees the memory that the time since the previous call has not needed.
+  void release_unused_capacity();
+
  private:
   struct Boundary {
     Position position;
@@ -58,6 +61,7 @@ class EntryBuffer {
   std::deque<Boundary> boundaries_;
   std::string bytes_;
   std::uint64_t start_offset_ = 0;  // Of bytes_[0].
+  std::size_t peak_bytes_ = 0;
   std::uint32_t open_record_count_ = 0;
 };
 

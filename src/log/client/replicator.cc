@@ -125,7 +125,8 @@ void Replicator::announce_commit() {
   }
 }
 
-void Replicator::forget_announcements() {
+void Replicator::run_maintenance() {
+  buffer_.release_unused_capacity();
   for (Stream& stream : streams_) stream.announced_commit_lsn = 0;
 }
 

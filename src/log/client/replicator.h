@@ -61,7 +61,8 @@ class Replicator {
 
   // Sends the commit position to every member that is not known to have it.
   void announce_commit();
-  void forget_announcements();
+  // Call about once a second. Repeats announcements that may have been lost, and frees memory.
+  void run_maintenance();
 
   // Drops the entries that no member needs. Adopted entries must have been applied first.
   void release_entries();

@@ -69,7 +69,7 @@ MonotonicTime Session::poll(MonotonicTime now) {
   if (now >= next_watch_time_) [[unlikely]] {
     next_watch_time_ = get_next_tick(now, kWatchInterval);
     members_.schedule_watches();
-    if (replicator_ != nullptr) replicator_->forget_announcements();
+    if (replicator_ != nullptr) replicator_->run_maintenance();
   }
   if (members_.update()) [[unlikely]] {
     is_status_stale_ = true;

@@ -8,7 +8,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 8;
-constexpr Duration kReadTimeout = 1s;
+constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;  // By all concurrent reads together.
+constexpr Duration kReadTimeout = 1s;                   // For each result.
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr std::size_t kMaxRetryDelayDoublings = 7;
 
@@ -30,13 +31,21 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
   if (iterator == tasks_.end() || !iterator->second.is_reading) return;
   Task& task = iterator->second;
   Acceptor& acceptor = task.log->get_acceptor();
+  if (result.previous_lsn > acceptor.get_matched_lsn()) return;  // The rest of an abandoned read.
   const MonotonicTime now = context_.environment.get_time();
-  finish_read(task);
-  task.deadline = now;
-  next_poll_time_ = now;
-  if (result.epoch != acceptor.get_accepted_epoch() || !task.log->is_behind()) return;
+  const bool is_needed = result.epoch == acceptor.get_accepted_epoch() && task.log->is_behind();
+  const bool is_stored =
+      is_needed && result.outcome == ReadOutcome::kSucceeded && acceptor.append_from_peer(entries);
+  if (is_stored && !result.is_last) {
+    task.deadline = now + kReadTimeout;
+  } else {
+    finish_read(task);
+    task.deadline = now;
+    next_poll_time_ = now;
+  }
+  if (!is_needed) return;
 
-  if (result.outcome == ReadOutcome::kSucceeded && acceptor.append_from_peer(entries)) {
+  if (is_stored) {
     reach_injection_point("log_caught_up_from_peer");
     task.failure_count = 0;
     task.log->schedule_acknowledgement();
@@ -106,7 +115,8 @@ void CatchUp::start_read(Task& task, MonotonicTime now) {
       ReadRequest{.epoch = acceptor.get_accepted_epoch(),
                   .previous = {acceptor.get_log()->get_epoch_at(matched_lsn), matched_lsn},
                   .last_lsn = acceptor.get_catch_up_lsn(),
-                  .is_catch_up = true});
+                  .is_catch_up = true,
+                  .max_bytes = kMaxRequestedBytes / std::min(tasks_.size(), kMaxConcurrentReads)});
   task.is_reading = true;
   task.deadline = now + kReadTimeout;
   ++read_count_;

@@ -185,34 +185,70 @@ void HostedLog::handle_feed_credit(ConnectionId connection, const FeedCredit& cr
   send_feed(*watcher->feed);
 }
 
-void HostedLog::handle_read(ConnectionId connection, const ReadRequest& request) {
-  const auto send_result = [connection, request](HostedLog& log, ReadOutcome outcome,
-                                                 std::string_view entries) {
-    log.context_.sender.send(connection, log.shard_id_,
-                             ReadResult{request.epoch, request.previous.lsn, outcome}, entries);
-  };
-  if (const ReadOutcome outcome = check_read(request); outcome != ReadOutcome::kSucceeded) {
-    return send_result(*this, outcome, {});
+void HostedLog::handle_read(ConnectionId connection, ReadRequest request) {
+  while (verify_read(connection, request)) {
+    if (request.is_catch_up) {
+      last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
+    }
+    StoredLog& log = *acceptor_.get_log();
+    const Lsn first_lsn = request.previous.lsn + 1;
+    const Lsn last_lsn = get_last_readable_lsn(request);
+    if (const auto entries = log.read_cached(first_lsn, last_lsn, kMaxReadBytes);
+        !entries.empty()) {
+      if (send_read_entries(connection, request, entries)) continue;
+      return;
+    }
+    log.read(
+        first_lsn, last_lsn, kMaxReadBytes,
+        [weak_log = weak_from_this(), connection, request](const Result<std::string>& entries) {
+          if (const auto self = weak_log.lock())
+            self->finish_disk_read(connection, request, entries);
+        });
+    return;
   }
-  if (request.is_catch_up)
-    last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
-  StoredLog& log = *acceptor_.get_log();
-  const Lsn first_lsn = request.previous.lsn + 1;
-  const Lsn last_lsn = std::min(
-      request.last_lsn, request.is_catch_up ? acceptor_.get_matched_lsn() : log.get_end().lsn);
-  if (const auto entries = log.read_cached(first_lsn, last_lsn, kMaxReadBytes); !entries.empty()) {
-    return send_result(*this, ReadOutcome::kSucceeded, entries);
+}
+
+void HostedLog::finish_disk_read(ConnectionId connection, ReadRequest request,
+                                 const Result<std::string>& entries) {
+  // A later leader may have truncated the log during the read.
+  if (!verify_read(connection, request)) return;
+  if (!entries) {
+    context_.sender.send(connection, shard_id_, ReadResult{request.epoch, request.previous.lsn});
+  } else if (send_read_entries(connection, request, *entries)) {
+    handle_read(connection, request);
   }
-  log.read(first_lsn, last_lsn, kMaxReadBytes,
-           [weak_log = weak_from_this(), request, send_result](const Result<std::string>& entries) {
-             const std::shared_ptr<HostedLog> self = weak_log.lock();
-             if (!self) return;
-             // A later leader may have truncated the log during the read.
-             const ReadOutcome outcome = self->check_read(request);
-             if (outcome != ReadOutcome::kSucceeded) return send_result(*self, outcome, {});
-             if (!entries) return send_result(*self, ReadOutcome::kUnavailable, {});
-             send_result(*self, outcome, *entries);
-           });
+}
+
+// Advances `request` past `entries`, and returns whether it asks for more.
+bool HostedLog::send_read_entries(ConnectionId connection, ReadRequest& request,
+                                  std::string_view entries) {
+  const Lsn previous_lsn = request.previous.lsn;
+  std::string_view remaining = entries;
+  while (const std::optional<EntryView> entry = parse_entry(remaining)) {
+    request.previous = entry->get_end();
+    remaining.remove_prefix(entry->bytes.size());
+  }
+  request.max_bytes -= std::min<std::uint64_t>(request.max_bytes, entries.size());
+  const bool is_last =
+      request.max_bytes == 0 || request.previous.lsn >= get_last_readable_lsn(request);
+  context_.sender.send(connection, shard_id_,
+                       ReadResult{request.epoch, previous_lsn, ReadOutcome::kSucceeded, is_last},
+                       entries);
+  return !is_last;
+}
+
+// Answers a request that cannot be served, and returns false then.
+bool HostedLog::verify_read(ConnectionId connection, const ReadRequest& request) {
+  const ReadOutcome outcome = check_read(request);
+  if (outcome == ReadOutcome::kSucceeded) return true;
+  context_.sender.send(connection, shard_id_,
+                       ReadResult{request.epoch, request.previous.lsn, outcome});
+  return false;
+}
+
+Lsn HostedLog::get_last_readable_lsn(const ReadRequest& request) const {
+  return std::min(request.last_lsn, request.is_catch_up ? acceptor_.get_matched_lsn()
+                                                        : acceptor_.get_log()->get_end().lsn);
 }
 
 ReadOutcome HostedLog::check_read(const ReadRequest& request) const {
@@ -221,10 +257,7 @@ ReadOutcome HostedLog::check_read(const ReadRequest& request) const {
       request.is_catch_up ? acceptor_.get_accepted_epoch() : acceptor_.get_state().promised_epoch;
   if (log == nullptr || epoch == 0 || request.epoch != epoch) return ReadOutcome::kUnavailable;
   if (request.previous.lsn < log->get_start().lsn) return ReadOutcome::kTrimmed;
-  const Lsn readable_lsn = request.is_catch_up ? acceptor_.get_matched_lsn() : log->get_end().lsn;
-  if (request.previous.lsn >= std::min(readable_lsn, request.last_lsn)) {
-    return ReadOutcome::kUnavailable;
-  }
+  if (request.previous.lsn >= get_last_readable_lsn(request)) return ReadOutcome::kUnavailable;
   return acceptor_.contains(request.previous) ? ReadOutcome::kSucceeded : ReadOutcome::kDiverged;
 }
 

@@ -71,7 +71,12 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   void handle_prepare(ConnectionId connection, const Prepare& prepare);
   void handle_watch(ConnectionId connection, const Watch& watch);
   void handle_feed_credit(ConnectionId connection, const FeedCredit& credit);
-  void handle_read(ConnectionId connection, const ReadRequest& request);
+  void handle_read(ConnectionId connection, ReadRequest request);
+  void finish_disk_read(ConnectionId connection, ReadRequest request,
+                        const Result<std::string>& entries);
+  bool send_read_entries(ConnectionId connection, ReadRequest& request, std::string_view entries);
+  bool verify_read(ConnectionId connection, const ReadRequest& request);
+  Lsn get_last_readable_lsn(const ReadRequest& request) const;
   ReadOutcome check_read(const ReadRequest& request) const;
   void send_feed(FeedSender& feed);
   void send_append_result(AppendOutcome outcome);

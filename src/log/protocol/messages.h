@@ -150,6 +150,8 @@ struct ReadRequest {
   Position previous;
   Lsn last_lsn = 0;
   bool is_catch_up = false;
+  // Further results follow the first until their payloads add up to this.
+  std::uint64_t max_bytes = 0;
 };
 
 enum class ReadOutcome : std::uint8_t { kSucceeded, kTrimmed, kDiverged, kUnavailable };
@@ -158,6 +160,7 @@ struct ReadResult {
   Epoch epoch = 0;
   Lsn previous_lsn = 0;
   ReadOutcome outcome = ReadOutcome::kUnavailable;
+  bool is_last = true;  // Of the results for one request.
 };
 
 struct LeaseClaim {
