@@ -27,6 +27,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} stops if one more log node fails."
+      - alert: KeelKVLogMemberBehind
+        expr: max by (shard) (keelkv_shard_log_member_lag_records) > 1000000
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} pauses if one of its two current log members fails."
       - alert: KeelKVCopyProblem
         expr: keelkv_shard_problem == 1
         for: 1m

@@ -84,4 +84,22 @@ std::size_t count_voting_members(const CopyStatus& copy) {
                             &log::MemberStatus::health);
 }
 
+Lsn get_member_lag(const CopyStatus& copy, const log::MemberStatus& member) {
+  if (member.health != log::MemberHealth::kVoting) return 0;
+  Lsn newest_lsn = member.end.lsn;
+  for (const log::MemberStatus& other : copy.log_members) {
+    if (other.health == log::MemberHealth::kVoting)
+      newest_lsn = std::max(newest_lsn, other.end.lsn);
+  }
+  return newest_lsn - member.end.lsn;
+}
+
+Lsn get_max_member_lag(const CopyStatus& copy) {
+  Lsn lag = 0;
+  for (const log::MemberStatus& member : copy.log_members) {
+    lag = std::max(lag, get_member_lag(copy, member));
+  }
+  return lag;
+}
+
 }  // namespace keelkv::control

@@ -58,4 +58,9 @@ struct ClusterView {
 
 std::size_t count_voting_members(const CopyStatus& copy);
 
+// Returns how many records a voting `member` of `copy`'s log has fewer than the most recent one,
+// and 0 for any other member.
+Lsn get_member_lag(const CopyStatus& copy, const log::MemberStatus& member);
+Lsn get_max_member_lag(const CopyStatus& copy);
+
 }  // namespace keelkv::control

@@ -27,6 +27,16 @@ std::string describe_group(std::string_view noun, std::span<const std::string> n
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
+// A lagging member votes, but a commit that needs it waits until it has caught up.
+bool is_member_lagging(const ClusterView& view, ShardId shard_id, const log::MemberStatus& member) {
+  constexpr Lsn kMaxLagRecords = 200'000;
+  // The members' positions are sampled up to a second apart.
+  constexpr Lsn kToleratedSeconds = 2;
+  const std::optional<LocatedCopy> copy = view.find_newest_copy(shard_id);
+  return copy && get_member_lag(*copy->status, member) >
+                     kMaxLagRecords + kToleratedSeconds * copy->status->commands_per_second;
+}
+
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterState& state) : state_(state), view_(state.view) {}
@@ -157,6 +167,11 @@ class Diagnosis {
     const std::vector<log::MemberStatus> members = list_log_members(view_, id);
     if (!view_.find_primary(id)) return explain_missing_primary(id, members);
     for (const log::MemberStatus& member : members) {
+      if (is_member_lagging(view_, id, member)) {
+        add_shard_problem(id, fmt::format("the log member on {} is far behind", member.node.name),
+                          "check that node's disk and network; if another member fails now, "
+                          "writes wait until this one has caught up");
+      }
       // An unreachable node is reported once, as a node.
       if (member.health == MemberHealth::kVoting || !view_.is_available(member.node.name)) continue;
       add_shard_problem(id,
@@ -202,8 +217,9 @@ class Diagnosis {
 
 bool can_spare_log_node(const ClusterView& view, const LogRecord& log, const std::string& node) {
   if (std::ranges::count(log.nodes, node) == 0 && log.incoming_node != node) return true;
-  const auto is_other_voter = [&node](const log::MemberStatus& member) {
-    return member.node.name != node && member.health == MemberHealth::kVoting;
+  const auto is_other_voter = [&](const log::MemberStatus& member) {
+    return member.node.name != node && member.health == MemberHealth::kVoting &&
+           !is_member_lagging(view, log.id, member);
   };
   return std::cmp_greater_equal(
       std::ranges::count_if(list_log_members(view, log.id), is_other_voter), log::kQuorumSize);

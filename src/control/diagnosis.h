@@ -28,7 +28,7 @@ struct Problem {
 // Nodes or shards with the same problem share one entry.
 std::vector<Problem> find_problems(const ClusterState& state);
 
-// Whether every shard would keep a serving copy and two voting log members without `node`.
+// Whether every shard would keep a serving copy and two current, voting log members without `node`.
 bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
 
 // Whether the log's reachable members can elect no primary, however long they try.

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "control/cluster_view.h"
 #include "io/prometheus.h"
 #include "server/client_port.h"
 #include "server/commands/info_commands.h"
@@ -45,8 +46,9 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
             known_commit_lsn - std::min(known_commit_lsn, status.commit_lsn));
   add_gauge("keelkv_shard_backlog_bytes", "Uncommitted records.", log_session.get_backlog_bytes());
   add_gauge("keelkv_shard_voting_log_members", "Log members that count toward a quorum.",
-            std::ranges::count(status.log_members, log::MemberHealth::kVoting,
-                               &log::MemberStatus::health));
+            control::count_voting_members(status));
+  add_gauge("keelkv_shard_log_member_lag_records", "Records that the slowest voting member lacks.",
+            control::get_max_member_lag(status));
   add_gauge("keelkv_shard_log_bytes", "Size of the untrimmed log.", status.log_bytes);
   add_gauge("keelkv_shard_snapshot_timestamp_seconds", "Time of the newest snapshot, or 0.",
             status.snapshot_time / 1000.0);

@@ -118,6 +118,19 @@ TEST(Diagnosis, NodeIsUnsafeToRestartWhileItsShardsNeedIt) {
   EXPECT_THAT(list_unsafe_nodes(), testing::ElementsAre("data-c1", "log-b1", "log-c1"));
 }
 
+TEST(Diagnosis, LaggingMemberIsAProblemAndNoReserve) {
+  ModelCluster cluster(1, 1);
+  CopyStatus& primary = cluster.view.nodes["data-a1"].copies.at(0);
+  primary.log_members[0].end.lsn = primary.log_members[1].end.lsn = 1'000'000;
+  EXPECT_EQ(get_max_member_lag(primary), 1'000'000U);
+  EXPECT_THAT(describe_problems(cluster), testing::ElementsAre(HasSubstr("log-c1 is far behind")));
+  EXPECT_FALSE(is_safe_to_restart(make_state(cluster), cluster.map.nodes.at("log-a1")));
+  EXPECT_TRUE(is_safe_to_restart(make_state(cluster), cluster.map.nodes.at("log-c1")));
+
+  primary.commands_per_second = 500'000;
+  EXPECT_THAT(describe_problems(cluster), testing::IsEmpty());
+}
+
 TEST(LocalStatus, ChangesReproduceTheNodeOnAPeer) {
   NodeView node;
   NodeView peer_view;
