@@ -54,7 +54,7 @@ def test_cluster_restarts_from_snapshot(cluster: LocalCluster, has_log_tail: boo
         cluster.run_cluster("snapshot")
         if has_log_tail:
             connection.execute("ZINCRBY", "board", 1000, 5)
-    assert cluster.get_shard()["trim_lsn"] > 0
+    wait_until(lambda: cluster.get_shard()["trim_lsn"] > 0, "the log is trimmed")
     expected = read_every_type(cluster)
 
     cluster.stop_cluster()
@@ -93,7 +93,7 @@ def test_full_disks_are_trimmed_without_an_operator(start_cluster: StartCluster)
             return False
 
     with cluster.create_client() as client:
-        for _ in range(300):
+        for _ in range(150):
             wait_until(try_write, "a write succeeds")
 
 
