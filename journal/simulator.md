@@ -53,5 +53,10 @@ The first seed that exposed each deliberate bug, when this was first measured:
 | Acknowledging before the sync | 160 |
 | Letting a rebooted member vote | 201 |
 
+Judged only by clients' replies, serving before the epoch record commits was at first found by luck.
+After unrelated changes, none of 1,000 seeds exposed it: the adopted entries have to be on one member only,
+be read, and then be lost in a second failover. A compound fault, `interrupt_adoption`, now lines those steps
+up. In five disjoint seed ranges the bug then showed within the first 17 seeds.
+
 Random faults reach the refusal of a candidate that misses a newer member in only about 1 of 5,000 seeds.
 That rule rests on the model and on `AcceptorTest.RefusesProposerThatMissesNewerMember`.

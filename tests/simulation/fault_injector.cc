@@ -6,6 +6,7 @@ namespace keelkv::simulation {
 namespace {
 
 constexpr Duration kRedundancyCheckInterval = 20ms;
+constexpr Duration kAdoptionStallDuration = 150ms;
 constexpr std::array<std::string_view, 5> kTargetedPoints{
     "log_election_started", "log_election_won", "log_epoch_raised", "log_reset_to_snapshot",
     "log_truncated_at_epoch_mismatch"};
@@ -21,32 +22,23 @@ FaultInjector::FaultInjector(Cluster& cluster)
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
-  for (const Fault fault : {&Self::kill_log_node,
-                            &Self::kill_data_node,
-                            &Self::reboot_log_node,
-                            &Self::reboot_everything,
-                            &Self::tear_disk_write,
-                            &Self::pause_log_node,
-                            &Self::pause_data_node,
-                            &Self::stall_worker,
-                            &Self::stall_disk,
-                            &Self::fill_disk,
-                            &Self::isolate_site,
-                            &Self::isolate_data_node,
-                            &Self::cut_one_path,
-                            &Self::reset_connection,
-                            &Self::disturb_messages,
-                            &Self::shift_wall_clock,
-                            &Self::lose_disk,
-                            &Self::move_member,
-                            &Self::discard_former_member,
-                            &Self::hand_over}) {
+  for (const Fault fault :
+       {&Self::kill_log_node,     &Self::kill_data_node,        &Self::reboot_log_node,
+        &Self::reboot_everything, &Self::tear_disk_write,       &Self::pause_log_node,
+        &Self::pause_data_node,   &Self::stall_worker,          &Self::stall_disk,
+        &Self::fill_disk,         &Self::isolate_site,          &Self::isolate_data_node,
+        &Self::cut_one_path,      &Self::interrupt_adoption,    &Self::reset_connection,
+        &Self::disturb_messages,  &Self::shift_wall_clock,      &Self::lose_disk,
+        &Self::move_member,       &Self::discard_former_member, &Self::hand_over}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
 }
 
 void FaultInjector::handle_injection_point(std::string_view name) {
+  if (name == "log_uncommitted_entry_adopted" && adoption_observer_) {
+    std::exchange(adoption_observer_, nullptr)();
+  }
   if (std::ranges::count(kTargetedPoints, name) == 0) return;
   if (!scheduler_.draw_chance(targeting_probability_)) return;
   scheduler_.schedule(scheduler_.draw_log_uniform_duration(100us, 8ms), [this] { inject_fault(); });
@@ -289,6 +281,56 @@ void FaultInjector::cut_one_path() {
   cluster_.get_network().cut_path(source, destination);
   schedule_repair(
       [this, source, destination] { cluster_.get_network().restore_path(source, destination); });
+}
+
+// Leaves a leader's last entries on one member only, and has its successor adopt them. Independent
+// faults almost never line up like this.
+void FaultInjector::interrupt_adoption() {
+  const ShardId shard_id = draw_shard();
+  SimulatedDataNode* leader = cluster_.find_leader(shard_id);
+  const std::optional<log::Membership> membership = cluster_.find_membership(shard_id);
+  if (leader == nullptr || !membership) return;
+  const std::size_t donor_index = scheduler_.draw_index(log::kMemberCount);
+  const auto get_member = [&](std::size_t offset) {
+    return &cluster_.find_log_node(
+        (*membership)[(donor_index + offset) % log::kMemberCount].node.name);
+  };
+  SimulatedLogNode* donor = get_member(0);
+  SimulatedLogNode* promiser = get_member(1);
+  SimulatedLogNode* bystander = get_member(2);
+  scheduler_.trace("fault: only {} stores the entries of {}", donor->get_address().name,
+                   leader->get_name());
+  promiser->kill();
+  bystander->kill();
+  scheduler_.schedule(scheduler_.draw_duration(20ms, 90ms), [=, this] {
+    if (is_active_) {
+      leader->kill();
+      restart_later(*leader);
+      adoption_observer_ = [=, this] {
+        discard_adopted_entries(*donor, *promiser);
+        scheduler_.schedule(kAdoptionStallDuration, [bystander] { bystander->start(); });
+      };
+    }
+    promiser->start();
+    scheduler_.schedule(1s, [bystander] { bystander->start(); });
+  });
+}
+
+// The winner gets its lease but no second copy. Then the next election runs without the donor.
+void FaultInjector::discard_adopted_entries(SimulatedLogNode& donor, SimulatedLogNode& promiser) {
+  promiser.stall_disk_for(kAdoptionStallDuration + 1ms);
+  scheduler_.schedule(kAdoptionStallDuration, [this, &donor, &promiser] {
+    if (!is_active_) return;
+    scheduler_.trace("fault: {} loses the adopted entries", promiser.get_address().name);
+    donor.kill();
+    scheduler_.schedule(2s, [&donor] { donor.start(); });
+    promiser.kill();
+    promiser.start();
+    for (const auto& node : cluster_.get_data_nodes()) {
+      node->kill();
+      node->start(cluster_.get_application());
+    }
+  });
 }
 
 void FaultInjector::reset_connection() {

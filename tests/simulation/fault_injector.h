@@ -54,6 +54,8 @@ class FaultInjector {
   void isolate_site();
   void isolate_data_node();
   void cut_one_path();
+  void interrupt_adoption();
+  void discard_adopted_entries(SimulatedLogNode& donor, SimulatedLogNode& promiser);
   void reset_connection();
   void disturb_messages();
   void shift_wall_clock();
@@ -71,6 +73,7 @@ class FaultInjector {
   double targeting_probability_;
   bool is_active_ = false;
   std::vector<std::function<void()>> repairs_;
+  std::function<void()> adoption_observer_;  // Runs once, when a winner next adopts an entry.
   // Lost data, or a member move, has used up the redundancy until every member votes again.
   bool is_redundancy_spent_ = false;
   std::optional<std::pair<ShardId, log::NodeAddress>> move_;

@@ -168,13 +168,14 @@ void expect_seeds_pass(SeedRange default_range,
 void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
                          const std::function<RunResult(std::uint64_t seed)>& run) {
   const InjectionScope scope(bug);
-  for (std::uint64_t seed = 0; seed < max_seed_count; ++seed) {
+  const SeedRange range = get_seed_range({.first = 0, .count = max_seed_count});
+  for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
     const RunResult result = run_seed(seed, run);
     if (result.violation.empty()) continue;
     fmt::print("seed {} exposes {} {}\n", seed, bug, result.violation);
     return;
   }
-  ADD_FAILURE() << "no seed below " << max_seed_count << " exposes " << bug;
+  ADD_FAILURE() << "none of " << range.count << " seeds exposes " << bug;
 }
 
 }  // namespace keelkv::simulation

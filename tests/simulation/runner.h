@@ -56,6 +56,7 @@ void expect_seeds_pass(SeedRange default_range,
                        const std::function<RunResult(std::uint64_t seed)>& run);
 
 // Fails the current test unless one of the first `max_seed_count` seeds exposes `bug`.
+// KEELKV_SEEDS selects other seeds, to estimate how often the bug is found.
 void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
                          const std::function<RunResult(std::uint64_t seed)>& run);
 
