@@ -66,14 +66,14 @@ that were runnable without a core.
 - Pacing saved no CPU, against my expectation, and added 0.15 ms to a read. It is in commit d27493b
   and was removed.
 - Threads wait for a core although half the cores are idle, which suggests that the kernel places a
-  woken thread on its waker's core. Pinning halves that wait. It gave the lowest p99 in three of
+  woken thread on its waker's core. Pinning halves that wait. It gave the lowest p99 in four of
   the six runs, but the ranges overlap, and it needs every other process kept off those cores. It
   is not built in; `bench/event_loop.py` shows how to apply it from outside.
 
 ## Prefetching for pipelined writes
 
 In a profile of pipelined SET over 5 million keys, one prefetch instruction took 14% of the worker's
-time. It fetched a recycled entry four allocations ahead, and a prefetch that misses the TLB stalls
+time. It fetched a recycled entry four allocations ahead, and most likely a prefetch that misses the TLB stalls
 until its page walk ends. Issuing 16 together cut entry creation from 15.0% to 5.8%. Prefetching the
 undo index together with the keys cut the lookup from 10.1% to 3.7%. On a shared, loaded machine,
 three alternating runs gave 1.64, 1.88 and 1.64 µs of worker time per SET before, and 1.78, 1.53
