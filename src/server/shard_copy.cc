@@ -1,6 +1,6 @@
 #include "server/shard_copy.h"
 
-#include <absl/debugging/leak_check.h>
+#include <tuple>
 
 #include "base/logging.h"
 #include "control/control_plane.h"
@@ -134,8 +134,9 @@ void ShardCopy::send_to_shard(ShardId shard_id, std::string message) {
 }
 
 void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
-  if (port_.get_node().is_exiting) {
-    absl::IgnoreLeak(database.release());
+  // A sanitizer build, which has no jemalloc, frees it, so that real leaks stand out.
+  if (KEELKV_USE_JEMALLOC && port_.get_node().is_exiting) {
+    std::ignore = database.release();
     return;
   }
   port_.get_node().disposal_pool.submit([database = std::move(database)] {});

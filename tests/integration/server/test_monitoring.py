@@ -46,6 +46,9 @@ def test_http_endpoints_report_the_node(shared_cluster, client, tag):
     node_name = shared_cluster.wait_for_primary(0)["node"]
     assert fetch_page(shared_cluster, node_name, "/health") == "ok\n"
     assert fetch_page(shared_cluster, node_name, "/ready") == "ready\n"
-    lines = fetch_page(shared_cluster, node_name, "/metrics").splitlines()
-    assert 'keelkv_shard_primary{shard="0"} 1' in lines
-    assert 'keelkv_shard_keys{shard="0"} 1' in lines
+    expected_lines = {'keelkv_shard_primary{shard="0"} 1', 'keelkv_shard_keys{shard="0"} 1'}
+    wait_until(
+        lambda: expected_lines
+        <= set(fetch_page(shared_cluster, node_name, "/metrics").splitlines()),
+        "the metrics show the committed key",
+    )

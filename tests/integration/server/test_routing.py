@@ -63,13 +63,15 @@ def test_hello_and_info_report_role_and_site(client, tag):
     assert (hello["proto"], hello["mode"], hello["role"]) == (3, "cluster", "master")
     info = read_info(client, "everything")
     assert info["availability_zone"] == hello["availability_zone"]
-    assert info["db0"].startswith("keys=1,")
+    # INFO shows an earlier committed state while any record is in flight.
+    wait_until(lambda: read_info(client).get("db0", "").startswith("keys=1,"), "INFO has the key")
     assert "name=tester" in client.execute("CLIENT", "INFO")
     with pytest.raises(ReplyError, match="NOPROTO"):
         client.execute("HELLO", 4)
 
 
 def test_wait_reports_the_replicas_at_once(client, tag):
+    wait_until(lambda: read_info(client)["connected_slaves"] == "2", "both replicas are known")
     replies = client.execute_pipeline([("SET", tag, 1), ("WAIT", 2, 0), ("WAITAOF", 1, 1, 0)])
     assert replies == ["OK", 2, [1, 2]]
 
