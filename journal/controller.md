@@ -4,7 +4,7 @@
 
 Something must remember which nodes exist, where copies and log members are, and who owns each slot,
 and must repair that placement. It must survive a site's loss, and must not be on the path of reads,
-writes or failover. A second consensus implementation was ruled out by the design.
+writes or failover. A second consensus implementation was ruled out from the start.
 
 ## Where the map lives
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Hand-written expectations repeat the author's reading of the documentation. Valkey's suite is independent, but
+Expectations written into tests repeat the implementation's reading of the documentation. Valkey's suite is independent, but
 it cannot be part of this repository, and it knows nothing of undo, replay or snapshots.
 
 ## Design

@@ -16,8 +16,8 @@ The protocol sketch was not model-checked, and its part on members that come bac
 - **A log is one integer** (a base-4 digit per record), so prefix tests are masks.
 - **Leases without clocks.** The only thing that the clock bound provides is an order: the holder's
   grant ends first. The model has that order and no time.
-- The acceptor's rules were taken from `acceptor.cc`, by another author than that file's, so writing
-  the model was also a review. It found no violation in the rules.
+- The acceptor's rules were taken from `acceptor.cc`, so writing the model was also a review of that
+  file. It found no violation in the rules.
 
 | Configuration | States | Time on one core of a shared machine, with compilation |
 |---|---|---|

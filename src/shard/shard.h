@@ -252,7 +252,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   bool is_expiry_due_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
   Lsn applied_lsn_ = 0;      // Of the committed state.
-  Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt (I6).
+  Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt.
   Epoch announced_epoch_ = 0;
   std::string primary_node_;
   MonotonicTime now_;

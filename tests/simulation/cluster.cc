@@ -174,7 +174,7 @@ void Cluster::copy_snapshot(SimulatedLogNode& destination, ShardId shard_id,
                       });
 }
 
-// A member trims once a member in another site has synced that snapshot or a newer one (I9).
+// A member trims once a member in another site has synced that snapshot or a newer one.
 void Cluster::trim_logs() {
   for (ShardId shard_id = 0; shard_id < options_.shard_count; ++shard_id) {
     const std::vector<SimulatedLogNode*> members = list_current_members(shard_id);

@@ -26,10 +26,10 @@ class SessionListener {
   // `is_own` have committed, and at the first entry without it all remaining ones are lost.
   virtual void apply_entry(const EntryView& entry, bool is_own) = 0;
 
-  // This copy has applied the whole log and committed its epoch record (I5). It may now append.
+  // This copy has applied the whole log and committed its epoch record. It may now append.
   virtual void handle_leadership_started() = 0;
 
-  // The leader's records up to `commit_lsn` are durable in two sites (I1). Replicas learn that only
+  // The leader's records up to `commit_lsn` are durable in two sites. Replicas learn that only
   // after this call returns.
   virtual void handle_commit(Lsn commit_lsn) = 0;
 
@@ -128,7 +128,7 @@ class LogSession {
   virtual bool is_backlog_full() const = 0;
 
   // No other leader has served up to this time, so a command that finished executing by then may
-  // be answered (I3). In the future while a lease is held; MonotonicTime::min() on a follower.
+  // be answered. In the future while a lease is held; MonotonicTime::min() on a follower.
   virtual MonotonicTime get_confirmed_until() const = 0;
 
   // Starts a quorum round that covers every command executed so far, and repeats it until it
