@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "store/types/list.h"
+#include "store/types/shared_names.h"
 
 namespace keelkv::simulation {
 namespace {
@@ -18,7 +19,7 @@ TokenSequence read_tokens(store::Transaction& transaction, std::string_view name
     const store::HashView hash = transaction.open_hash(name);
     tokens.resize(hash.get_size());
     hash.visit_fields([&](std::string_view index, std::string_view token) {
-      tokens.at(decode_token(index)) = decode_token(token);
+      tokens.at(decode_token(index.substr(store::kMaxSharedNameBytes))) = decode_token(token);
     });
   } else if (kind == KeyKind::kSortedSet) {
     const store::SortedSetView set = transaction.open_sorted_set(name);
@@ -53,7 +54,10 @@ TokenSequence execute_operation(store::Transaction& transaction, const Operation
       transaction.write_string_range(key, key.get_string().size(), token);
       break;
     case KeyKind::kHash:
-      transaction.set_field(key, encode(tokens.size()), token);
+      // Shorter names enter a table of the whole process, which would make a run depend on earlier
+      // ones.
+      transaction.set_field(
+          key, std::string(store::kMaxSharedNameBytes, 'f') + encode(tokens.size()), token);
       break;
     case KeyKind::kSortedSet:
       transaction.set_score(key, token, static_cast<double>(tokens.size()));
