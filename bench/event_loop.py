@@ -107,7 +107,8 @@ def measure_variant(scenario: Scenario, variant: str, seconds: int) -> str:
     ]
     return (
         f"{run['operations_per_second']:.0f}/s, cores {primary_cores:.2f} of "
-        f"{run['server_cores']:.2f}, queued {queued_thread_count:.2f}, p50/p99 {', '.join(latencies)}"
+        f"{run['server_cores']:.2f}, queued {queued_thread_count:.2f}, "
+        f"p50/p99 {', '.join(latencies)}"
     )
 
 
