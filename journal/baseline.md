@@ -9,7 +9,7 @@ structures and the event loop were designed for speed from the start, so later g
     KEELKV_BUILD_DIRECTORY=$PWD/../baseline/build bench/compare --keelkv-only --seconds 3
 
 One run of 3 s per figure, on an otherwise idle 32-vCPU EPYC guest. The other column is commit
-`c160bd9`, measured in the same run.
+`c160bd9`, measured on the same machine.
 
 | Measure | `d197716` | `c160bd9` |
 |---|---|---|
