@@ -83,7 +83,12 @@ def measure_one_shard_pacing() -> None:
     """Unpipelined writes, at a fixed rate and then in a closed loop."""
     for label, settings in list_pacing_settings():
         with start_keelkv(settings=settings) as server:
-            options = {"keys": 10_000, "connections": 1000, "threads": 2, **WRITES}
+            options: dict[str, object] = {
+                "keys": 10_000,
+                "connections": 1000,
+                "threads": 2,
+                **WRITES,
+            }
             runs = measure_rates(server, duration=SECONDS, rate="20000,0", **options)
         for run in runs:
             rate = run["operations_per_second"]

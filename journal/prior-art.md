@@ -37,7 +37,7 @@ elect through the log. Its log's insides are not published.
 | Neon ranked members by promised term instead of last record's term | `ElectionTest.AdoptsLatestEpochRatherThanLongestLog` |
 | Neon flushed after voting, so the reported end moved | A promise is reported only after the sync that covers the whole log |
 | Neon read the uncommitted tail without naming the term | `ReadRequest` names the epoch, which is checked again after the disk read |
-| Neon's copy and exclude requests raced | `DeleteLog` names the leader's epoch: `AcceptorTest.IgnoresDeletionByEarlierLeader` |
+| Neon's copy and exclude requests raced | `DeleteLog` names the leader's epoch, and leaves a tombstone: `AcceptorTest.IgnoresDeletionByEarlierLeader` |
 | BookKeeper's recovery reads did not fence | The winner reads only from a member that has promised |
 | RedisRaft's new leader served before committing a no-op | The deliberate bug `bug_serve_before_epoch_commit` |
 | Diskless recovery can count a vote that its caster has forgotten (Michael et al., 2017) | Generations, and `BUG_COUNT_SUPERSEDED_INCARNATION` in the model |

@@ -11,8 +11,7 @@ member moves exist only in the code, and their faults need coincidences that rea
   after the sender has reconnected. Loss, duplication and reordering are a separate fault on top.
 - **Each run enables a random subset of the fault kinds**, so some runs concentrate on a few. In half of
   the runs, an election or a truncation triggers a further fault within 8 ms.
-- **Every run ends with a liveness check.** All faults below were found by it; no run has violated
-  safety without a deliberate bug.
+- **Every run ends with a liveness check.** It found all faults in the table below.
 - **Buffers are tiny** (a 256 KiB journal, a 16 KiB cache, in half of the runs 1 KiB of retained entries),
   so that a few hundred records reach the disk-read, catch-up and snapshot paths.
 
@@ -40,6 +39,24 @@ stalls always end, so they showed neither.
   step down.
 
 The scenario tests for forced recovery had passed: they inject no second fault during the recovery.
+
+## A violation of safety
+
+Two runs of 100,000 seeds had passed. Then a new fault kind changed what each seed draws, and two of the
+first 12,000 or so seeds reported a stale read. Both had moved two members in quick succession.
+
+A former member *deleted* its log, and with it the promise that it had given for the first move, while its
+node kept its incarnation. In seed 1695 a deposed leader's late `Lead` recreated the log there, and two former
+members granted it a lease; they would have committed its writes too. In seed 10440, after a power loss,
+a rolled-back member and two former ones won an election by all three in the old membership.
+
+The design had considered a late `Lead` after a deletion, and dismissed it because "the other two members
+know better". That holds for one move, not for two. The models have no moves. A former member now keeps a
+tombstone with the epoch and the members that replaced it.
+
+One case remains by reasoning, and no seed has shown it: a former member that was never told (it was down),
+a second former member whose disk was wiped, and an undetectably rolled-back current member form an old
+membership with two lost disks, which the fault model excludes for any membership.
 
 ## How sharp it is
 

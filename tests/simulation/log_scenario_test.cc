@@ -215,7 +215,7 @@ TEST_F(LogScenario, MemberMovesUnderLoadAndOldCopyIsDeleted) {
   get_session(kSiteA).replace_member(destination.get_address());
   run_for(3s);
   EXPECT_TRUE(destination.get_service()->is_voting(kShardId));
-  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId), nullptr);
+  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId)->get_size_bytes(), 0);
   EXPECT_EQ(get_session(kSiteC).get_status().members[kSiteB].node.name, "log-b2");
   EXPECT_LT(get_outage_milliseconds(), 10);
 }
@@ -228,13 +228,16 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
   restart_data_nodes();
   get_log_node(kSiteB).start();
   run_for(2s);
-  ASSERT_NE(get_log_node(kSiteB).find_log(kShardId), nullptr);
+  ASSERT_GT(get_log_node(kSiteB).find_log(kShardId)->get_size_bytes(), 0);
   for (const auto& node : cluster_->get_log_nodes()) {
     get_session(kSiteA).discard_former_member(node->get_address());
   }
   run_for(1s);
-  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId), nullptr);
-  EXPECT_TRUE(cluster_->are_all_members_voting());
+  EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId)->get_size_bytes(), 0);
+  for (const char* name : {"log-a1", "log-b2", "log-c1"}) {
+    EXPECT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId)) << name;
+  }
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 3);  // No member had to be installed again.
 }
 
 TEST_F(LogScenario, TwoEmptyDisksNeedForcedRecovery) {

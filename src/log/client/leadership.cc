@@ -225,11 +225,13 @@ bool Leadership::delete_former_copy(const NodeAddress& node) {
   }
   const MemberTracker::Peer* peer = members_.find_peer(node.name);
   if (peer == nullptr || !peer->status) return false;
-  if (peer->status->exists && get_member_health(*member, members_.find_status(member->node.name)) ==
-                                  MemberHealth::kVoting) {
-    context_.send(peer->connection.get_id(), shard_id_, DeleteLog{replicator_->get_epoch()});
+  if (!peer->status->exists || peer->status->state.is_tombstone()) return true;
+  if (get_member_health(*member, members_.find_status(member->node.name)) ==
+      MemberHealth::kVoting) {
+    context_.send(peer->connection.get_id(), shard_id_,
+                  DeleteLog{replicator_->get_epoch(), membership_});
   }
-  return !peer->status->exists;
+  return false;
 }
 
 void Leadership::finish_raise(MonotonicTime now) {

@@ -43,9 +43,10 @@ std::invoke_result_t<Function> LogCatalog::run_on_loop(Function function) {
 template <typename Function>
 std::invoke_result_t<Function, DiskLog&> LogCatalog::run_on_log(ShardId shard, Function function) {
   return run_on_loop([&]() -> std::invoke_result_t<Function, DiskLog&> {
-    DiskLog* log = storage_.find_log(shard);
-    if (log == nullptr) return make_error(ErrorCode::kNotFound, "shard {} has no log here", shard);
-    return function(*log);
+    if (!service_.has_log(shard)) {
+      return make_error(ErrorCode::kNotFound, "shard {} has no log here", shard);
+    }
+    return function(*storage_.find_log(shard));
   });
 }
 
@@ -116,7 +117,7 @@ Status LogCatalog::wait_until_synced() {
 Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
   std::vector<LogExtent> extents;
   run_on_loop([&] {
-    for (const ShardId shard : storage_.list_logs()) {
+    for (const ShardId shard : service_.list_logs()) {
       extents.push_back(get_extent(shard));
     }
   });
@@ -127,7 +128,7 @@ Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
 std::vector<LogOverview> LogCatalog::list_logs() {
   return run_on_loop([this] {
     std::vector<LogOverview> logs;
-    for (const ShardId shard : storage_.list_logs()) logs.push_back(make_overview(shard));
+    for (const ShardId shard : service_.list_logs()) logs.push_back(make_overview(shard));
     return logs;
   });
 }

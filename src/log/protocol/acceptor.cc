@@ -42,7 +42,7 @@ Status Acceptor::load(MonotonicTime now) {
   commit_lsn_ = std::clamp(log_->get_commit_hint(), log_->get_start().lsn, log_->get_end().lsn);
   tenure_start_epoch_ = state_.promised_epoch;
   // The previous process may have granted a lease just before it stopped.
-  if (state_.promised_epoch > 0) extend_lease(now);
+  if (state_.promised_proposer != 0) extend_lease(now);
   return {};
 }
 
@@ -83,9 +83,15 @@ void Acceptor::create_log(const Membership& membership) {
 }
 
 void Acceptor::delete_log(const DeleteLog& request) {
-  if (log_ == nullptr || (request.leader_epoch && *request.leader_epoch < state_.promised_epoch))
-    return;
+  const Epoch epoch = request.leader_epoch;
+  if (log_ == nullptr || (epoch != 0 && epoch < state_.promised_epoch)) return;
+  // Both mutations go into one journal frame, so a crash keeps both or neither.
   discard_log();
+  if (epoch == 0) return;
+  write_state({.promised_epoch = epoch,
+               .membership = request.membership,
+               .followed_epoch = epoch,
+               .is_damaged = true});
 }
 
 bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {

@@ -88,6 +88,19 @@ class LogServiceImplementation final : public LogService {
     context_.environment.request_poll();
   }
 
+  bool has_log(ShardId shard_id) const override {
+    const auto slot = slots_.find(shard_id);
+    if (slot == slots_.end()) return false;
+    const Acceptor& acceptor = slot->second.log->get_acceptor();
+    return acceptor.get_log() != nullptr && !acceptor.get_state().is_tombstone();
+  }
+
+  std::vector<ShardId> list_logs() const override {
+    std::vector<ShardId> shard_ids = context_.storage.list_logs();
+    std::erase_if(shard_ids, [this](ShardId shard_id) { return !has_log(shard_id); });
+    return shard_ids;
+  }
+
   std::optional<LogStatus> get_status(ShardId shard_id) const override {
     const auto slot = slots_.find(shard_id);
     if (slot == slots_.end() || slot->second.log->get_acceptor().get_log() == nullptr) return {};

@@ -46,6 +46,10 @@ class LogService : public Endpoint {
   // Call after a snapshot was stored or the log was trimmed.
   virtual void handle_snapshot_stored(ShardId shard_id) = 0;
 
+  // Unlike the storage, these two leave out the tombstones of former memberships.
+  virtual bool has_log(ShardId shard_id) const = 0;
+  virtual std::vector<ShardId> list_logs() const = 0;
+
   // Returns nothing if the log does not exist on this node.
   virtual std::optional<LogStatus> get_status(ShardId shard_id) const = 0;
   // False while this node's copy of the log is recovering or absent.

@@ -30,6 +30,10 @@ struct AcceptorState {
   Epoch followed_epoch = 0;  // Of the last leader that this node has accepted.
   bool is_damaged = false;   // It has lost data, or never had it, and has not caught up since.
 
+  // A former member keeps an empty log with the epoch and the members that replaced it. If it
+  // forgot them, it could form a quorum of an old membership with another former member.
+  bool is_tombstone() const { return promised_epoch > 0 && promised_proposer == 0; }
+
   bool operator==(const AcceptorState&) const = default;
 };
 
@@ -191,8 +195,10 @@ struct CreateLog {
 };
 
 struct DeleteLog {
-  // Set by a leader whose members do not include the node. It obeys unless it knows a later epoch.
-  std::optional<Epoch> leader_epoch;
+  // Not 0 if sent by a leader whose `membership` does not include the node. Unless the node knows a
+  // later epoch, it then replaces the log with a tombstone.
+  Epoch leader_epoch = 0;
+  Membership membership = Membership();
 };
 
 // New alternatives go at the end.

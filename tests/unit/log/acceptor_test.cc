@@ -199,9 +199,19 @@ TEST_F(AcceptorTest, InstallsOnlySnapshotThatLeaderKnowsAsCommitted) {
 TEST_F(AcceptorTest, IgnoresDeletionByEarlierLeader) {
   ASSERT_TRUE(accept_leader(4, kProposerX));
   acceptor_->delete_log({.leader_epoch = 3});
-  EXPECT_NE(acceptor_->get_log(), nullptr);
-  acceptor_->delete_log({.leader_epoch = 5});
-  EXPECT_EQ(acceptor_->get_log(), nullptr);
+  EXPECT_TRUE(acceptor_->is_voting());
+}
+
+TEST_F(AcceptorTest, FormerMemberStaysFencedAfterItsLogIsDeleted) {
+  write_three_records_in_first_epoch();
+  Membership new_membership = membership_;
+  new_membership[0] = {{"log-a2", "a"}, 400, 5, 5};
+  acceptor_->delete_log({5, new_membership});
+  restart(false);
+  EXPECT_EQ(get_end(), Position{});
+  EXPECT_EQ(acceptor_->get_state().membership, new_membership);
+  EXPECT_FALSE(accept_leader(1, kProposerX));
+  EXPECT_FALSE(promise(9, kProposerY));
 }
 
 }  // namespace
