@@ -98,6 +98,8 @@ TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
 Status TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
   BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
   std::array<char, kRecordBytes> record;
+  // SSL_get_error() requires an empty error queue before SSL_read(). The handshake clears its own.
+  ERR_clear_error();
   while (true) {
     const int result = SSL_read(ssl_.get(), record.data(), record.size());
     if (result <= 0) return check_result(result);
@@ -126,6 +128,10 @@ bool TlsSession::has_output() const { return BIO_ctrl_pending(SSL_get_wbio(ssl_.
 
 Status TlsSession::check_result(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);
+  // OpenSSL reads nothing after close_notify, so further input would accumulate without a limit.
+  if (error == SSL_ERROR_ZERO_RETURN && BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) > 0) {
+    return make_error(ErrorCode::kCorruption, "TLS: the peer sent data after close_notify");
+  }
   // After the peer's close_notify, the end of its TCP stream closes the connection.
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
     return {};

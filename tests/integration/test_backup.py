@@ -113,9 +113,19 @@ def record_writes(cluster):
         future.result()
 
 
+def count_acknowledged_writes(writes):
+    return sum(math.isfinite(acknowledgement_time) for _, _, acknowledgement_time in writes)
+
+
+def list_unanswered_keys(writes):
+    return [key for key, _, acknowledgement_time in writes if math.isinf(acknowledgement_time)]
+
+
 def wait_for_writes(writes):
-    count = len(writes)
-    wait_until(lambda: len(writes) > count + 100, "further writes are acknowledged")
+    count = count_acknowledged_writes(writes)
+    wait_until(
+        lambda: count_acknowledged_writes(writes) > count + 100, "further writes are acknowledged"
+    )
 
 
 def check_restored_writes(target, writes, unix_seconds):
@@ -162,6 +172,7 @@ def test_restore_to_just_before_flushall(start_cluster, request, archive_fixture
             with source.connect_to_primary(shard_id) as connection:
                 connection.execute("FLUSHALL")
         wait_until_archived(archive)
+    assert not list_unanswered_keys(writes)
 
     target = start_cluster(shard_count=3)
     restore(archive, target, restore_time, "--parallel", 2)
@@ -186,6 +197,7 @@ def test_backup_follows_resharding_and_a_lost_site(start_cluster, directory_arch
         start_time = time.time()
         source.run_cluster("reshard", "--shards", 2)
         resharding_time = (start_time + time.time()) / 2
+        assert not list_unanswered_keys(writes)
         source.kill_nodes("c")
         wait_for_writes(writes)
         end_time = time.time()

@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 
 #include <filesystem>
 #include <future>
@@ -15,6 +17,43 @@ namespace {
 
 using testing::HasSubstr;
 
+// An OpenSSL client that exchanges bytes with a TlsSession in memory.
+class MemoryTlsClient {
+ public:
+  explicit MemoryTlsClient(TlsSession& server) {
+    SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_connect(ssl_.get());
+    std::string plaintext;
+    std::string ciphertext;
+    EXPECT_TRUE(server.decrypt(take_ciphertext(), plaintext));
+    EXPECT_TRUE(server.encrypt(plaintext, ciphertext));
+    BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+    EXPECT_EQ(SSL_connect(ssl_.get()), 1);
+    EXPECT_TRUE(server.decrypt(take_ciphertext(), plaintext));
+  }
+
+  std::string encrypt(std::string_view plaintext) {
+    SSL_write(ssl_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
+    return take_ciphertext();
+  }
+
+  std::string make_close_notify() {
+    SSL_shutdown(ssl_.get());
+    return take_ciphertext();
+  }
+
+ private:
+  std::string take_ciphertext() {
+    BIO* output = SSL_get_wbio(ssl_.get());
+    std::string ciphertext(BIO_ctrl_pending(output), '\0');
+    BIO_read(output, ciphertext.data(), static_cast<int>(ciphertext.size()));
+    return ciphertext;
+  }
+
+  std::shared_ptr<SSL_CTX> context_{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
+  std::shared_ptr<SSL> ssl_{SSL_new(context_.get()), SSL_free};
+};
+
 class PeerChannelTest : public LoopTest {
  protected:
   PeerChannelTest() { std::filesystem::create_directory(directory_); }
@@ -29,6 +68,12 @@ class PeerChannelTest : public LoopTest {
         name, host, path);
     EXPECT_EQ(std::system(command.c_str()), 0);
     return {path + ".crt", path + ".key", path + ".crt", true};
+  }
+
+  TlsSession make_server_session() {
+    TlsOptions options = create_certificate("node");
+    options.require_client_certificate = false;
+    return {*TlsContext::load(options).value(), nullptr};
   }
 
   void start_echo_server() {
@@ -110,6 +155,26 @@ TEST_P(PeerChannelTest, TlsChecksTheHostAndReloadsCertificates) {
   std::filesystem::remove(options.key_file);
   EXPECT_FALSE(server_context_.tls->reload());
   EXPECT_EQ(request_echo("x").value(), "x");
+}
+
+TEST_P(PeerChannelTest, TlsRefusesInputAfterCloseNotify) {
+  TlsSession server = make_server_session();
+  MemoryTlsClient client(server);
+  const std::string last_record = client.encrypt("last");
+  std::string plaintext;
+  EXPECT_TRUE(server.decrypt(last_record + client.make_close_notify(), plaintext));
+  EXPECT_FALSE(server.decrypt("trailing bytes", plaintext));
+  EXPECT_EQ(plaintext, "last");
+}
+
+TEST_P(PeerChannelTest, TlsIgnoresAnUnrelatedErrorInTheThreadsQueue) {
+  TlsSession server = make_server_session();
+  MemoryTlsClient client(server);
+  const std::string record = client.encrypt("request");
+  ERR_raise(ERR_LIB_EVP, ERR_R_INTERNAL_ERROR);
+  std::string plaintext;
+  EXPECT_TRUE(server.decrypt(record, plaintext));
+  EXPECT_EQ(plaintext, "request");
 }
 
 TEST_P(PeerChannelTest, LinkReconnectsAfterItsPeerStopsResponding) {
