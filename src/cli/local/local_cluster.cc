@@ -133,7 +133,9 @@ Status LocalCluster::kill_nodes(const Nodes& nodes) const {
 Status LocalCluster::power_off_nodes(const Nodes& nodes) const {
   KEELKV_RETURN_IF_ERROR(kill_nodes(nodes));
   for (const NodeConfiguration& node : nodes) {
-    if (node.role == NodeRole::kLog) log::remove_restart_proof(node.directory);
+    if (node.role != NodeRole::kLog) continue;
+    log::remove_restart_proof(
+        {directory_.get_configuration().cluster.name, node.name, node.directory});
   }
   return {};
 }

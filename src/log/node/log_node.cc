@@ -102,7 +102,8 @@ class LogNode final : private Endpoint {
     const std::uint64_t max_bytes = node_.max_disk_bytes;
     KEELKV_ASSIGN_OR_RETURN(file_system_,
                             apply_quota(*directory_, max_bytes != 0 ? max_bytes : UINT64_MAX));
-    KEELKV_ASSIGN_OR_RETURN(proof_, map_restart_proof(node_.directory));
+    KEELKV_ASSIGN_OR_RETURN(
+        proof_, map_restart_proof({configuration_.cluster.name, node_.name, node_.directory}));
     auto storage = DiskStorage::open(*file_system_, executor_, *proof_, make_storage_options());
     if (!storage) {
       return make_error(storage.error().code, "cannot open {:?}: {}", node_.directory.native(),

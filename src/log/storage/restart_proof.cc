@@ -12,15 +12,17 @@
 namespace keelkv::log {
 namespace {
 
-std::string get_object_name(const std::filesystem::path& directory) {
-  const std::filesystem::path path = (std::filesystem::absolute(directory) / "").lexically_normal();
-  return fmt::format("/keelkv-restart-proof-v1-{:016x}", compute_checksum(path.native()));
+std::string get_object_name(const RestartProofKey& key) {
+  const std::filesystem::path path =
+      (std::filesystem::absolute(key.directory) / "").lexically_normal();
+  const std::string text = fmt::format("{}/{}:{}", key.cluster_name, key.node_name, path.native());
+  return fmt::format("/keelkv-restart-proof-v1-{:016x}", compute_checksum(text));
 }
 
 }  // namespace
 
-Result<std::shared_ptr<RestartProof>> map_restart_proof(const std::filesystem::path& directory) {
-  const std::string name = get_object_name(directory);
+Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key) {
+  const std::string name = get_object_name(key);
   const io::FileDescriptor object(shm_open(name.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR));
   if (!object.is_valid()) return make_system_error(errno, "shm_open " + name);
 
@@ -41,8 +43,6 @@ Result<std::shared_ptr<RestartProof>> map_restart_proof(const std::filesystem::p
                                        [](RestartProof* proof) { munmap(proof, sizeof(*proof)); });
 }
 
-void remove_restart_proof(const std::filesystem::path& directory) {
-  shm_unlink(get_object_name(directory).c_str());
-}
+void remove_restart_proof(const RestartProofKey& key) { shm_unlink(get_object_name(key).c_str()); }
 
 }  // namespace keelkv::log

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <string_view>
 
 #include "base/result.h"
 
@@ -18,11 +19,18 @@ struct RestartProof {
   std::atomic<std::uint64_t> synced_sequence = 0;  // Raised before each acknowledgement.
 };
 
-// Maps the POSIX shared memory object of the node that stores its data in `directory`, and creates
-// it if needed. The caller must hold the directory's lock.
-Result<std::shared_ptr<RestartProof>> map_restart_proof(const std::filesystem::path& directory);
+// Selects a shared memory object. Containers that mount one /dev/shm can have equal paths.
+struct RestartProofKey {
+  std::string_view cluster_name;
+  std::string_view node_name;
+  std::filesystem::path directory;
+};
+
+// Maps the POSIX shared memory object of `key`, and creates it if needed. The caller must hold the
+// lock of `key.directory`.
+Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key);
 
 // Has the effect of a reboot on a stopped node: its next start is unproven.
-void remove_restart_proof(const std::filesystem::path& directory);
+void remove_restart_proof(const RestartProofKey& key);
 
 }  // namespace keelkv::log

@@ -3,7 +3,9 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "base/random.h"
 #include "log/storage/quota_file_system.h"
+#include "log/storage/restart_proof.h"
 #include "log/storage/snapshot_file.h"
 #include "storage_fixture.h"
 
@@ -386,6 +388,21 @@ TEST(QuotaFileSystemTest, CountsExistingFilesAndFreedSpace) {
   EXPECT_EQ(file->write(30, std::string(11, 'x')).error().code, ErrorCode::kNoSpace);
   ASSERT_TRUE(limited->remove_file("old"));
   EXPECT_TRUE(file->write(30, std::string(11, 'x')));
+}
+
+TEST(RestartProofTest, NodesWithEqualDirectoryPathsHaveSeparateProofs) {
+  const std::filesystem::path directory = "/keelkv-" + generate_random_hex(8);
+  const std::array<RestartProofKey, 3> keys{{{"first", "log-a1", directory},
+                                             {"first", "log-b1", directory},
+                                             {"second", "log-a1", directory}}};
+  std::uint64_t incarnation = 0;
+  for (const RestartProofKey& key : keys)
+    map_restart_proof(key).value()->incarnation = ++incarnation;
+  std::uint64_t expected_incarnation = 0;
+  for (const RestartProofKey& key : keys) {
+    EXPECT_EQ(map_restart_proof(key).value()->incarnation, ++expected_incarnation);
+    remove_restart_proof(key);
+  }
 }
 
 }  // namespace
