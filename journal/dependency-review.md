@@ -1,0 +1,67 @@
+# Review of the code against its dependencies
+
+This is a model's review, by a model that wrote none of the reviewed code. It looked for faults that
+lose acknowledged data, give a wrong answer or bypass authentication. It was a short reading, not a
+proof. It found no fault of those kinds in a default deployment, and fixed three others.
+
+## What was read
+
+"From memory" means that no document was opened for that comparison.
+
+| Code | Compared with | Result |
+|---|---|---|
+| Journal, manifest, write-back, snapshot files, recovery; the backup's directory store | fsync(2), sync_file_range(2), open(2) | Direct writes are followed by `fdatasync`. New files get a directory sync before a manifest names them, and so does the backup's rename. An error of `sync_file_range` is fatal. Open point 1. |
+| Restart proof | The container instructions in `docs/operations.md` | Fault 2 |
+| Lease table, lease keeper, leadership, the acceptor's grants and release | The design's lease rules; `CLOCK_BOOTTIME` from memory | The holder counts 90% of the grantor's duration from the send time. A member that does not vote grants nothing binding. A release is final. |
+| io_uring and epoll backends, sockets | The errors in io_uring_enter(2); the rest from memory | Open point 2 |
+| TLS | SSL_get_error(3); tests against OpenSSL 3.0 | Faults 1 and 3 |
+| Log, bulk, control, metrics and relay listeners; the permission check in command dispatch | `docs/security.md` | All three peer ports use one context with mutual TLS, and no service sees a frame before the handshake. Open point 3. |
+| Lua sandbox, its standard libraries, `struct`, the `cjson` guards | Lua 5.1.5 from memory | No path to bytecode, files or the original globals was found. |
+| S3 signing and listing | Signature Version 4 from memory | The canonical request is right for the requests that are sent. Open point 4. |
+
+## Faults that were fixed
+
+1. **Unbounded memory before authentication.** After a `close_notify`, `SSL_read` consumes nothing,
+   but `TlsSession::decrypt` kept appending received bytes to the memory BIO. Any client that
+   completed a handshake could exhaust a node's memory. Such input now closes the connection.
+   `TlsRefusesInputAfterCloseNotify` failed before the fix.
+2. **Two log nodes could share one restart proof.** The object's name depended only on the
+   directory's path, and the documents tell containers to mount the host's `/dev/shm`. Two containers
+   with the same path would overwrite each other's proof: an intact disk would count as damaged, and
+   one node's sequence number could hide the other's rollback. The name now includes the cluster and
+   the node. This was found by reading, and not reproduced in containers.
+3. **OpenSSL's error queue was not cleared before `SSL_read`**, as `SSL_get_error` requires. A stale
+   error on the thread closed a healthy connection in the new test. No source of such an error in
+   the product is known.
+
+## Open points
+
+None was reproduced.
+
+1. An append to a segment rewrites its last, partly filled block, which can hold checkpointed
+   entries. `file_system.h` says that a torn write can damage a whole block. On a device that damages
+   unchanged bytes, those entries fail their checksum and need repair from a peer. The journal avoids
+   this by padding. Padding segments at each checkpoint would too, with a change of format.
+2. `IoUringBackend::submit` ignores its result. After `EAGAIN`, when the kernel is out of memory, a
+   queued send or receive can outlive its descriptor and reach the next socket with that number.
+   The epoll backend, which is the default, is not affected.
+3. `keelkv relay` forwards to any address, and neither of its ports has authentication. `local up`
+   binds it to loopback, but the command accepts any address.
+4. An S3 listing with `IsTruncated` and no continuation token ends without an error. A conforming
+   server does not send that.
+
+## Two tests that were changed after they failed
+
+- `test_log_nodes_finish_the_trim_of_a_crashed_uploader` sets `log_ratio` to 0, because the default
+  rose from 0.5 to 1 and its data no longer caused a snapshot. It is as strict: its assertions are
+  unchanged, and it still requires the crash and a trim on every log node.
+- `record_writes` in the backup tests began to record an unanswered write as of unknown outcome. That
+  is right while a site is being killed, but the change was less strict in two ways. It also accepted
+  such writes where no node is killed, and `wait_for_writes` counted them as acknowledged. Both checks
+  are restored.
+
+## Not covered
+
+The election and replication logic, the reply gate and the store, slot moves, ACL rule matching,
+`cmsgpack`, Lua's pattern matcher and reply conversion, the tail cache, segment repair, the HTTP
+client and RDB parsing. No real power loss, container or AWS endpoint was used.
