@@ -75,5 +75,18 @@ After unrelated changes, none of 1,000 seeds exposed it: the adopted entries hav
 be read, and then be lost in a second failover. A compound fault, `interrupt_adoption`, now lines those steps
 up. In five disjoint seed ranges the bug then showed within the first 17 seeds.
 
-Random faults reach the refusal of a candidate that misses a newer member in only about 1 of 5,000 seeds.
+Random faults reach the refusal of a candidate that misses a newer member only about once in 800 seeds.
 That rule rests on the model and on `AcceptorTest.RefusesProposerThatMissesNewerMember`.
+
+## Totals with the tombstone fix
+
+| Test | Seeds | Failures |
+|---|---|---|
+| The log alone | 100,000 | 0 |
+| Shards and clients | 10,000 | 0 |
+| Two disks lost, and forced recovery | 5,000 | 0 |
+| The log alone, with the injector changed to move members far more often (28,513 moves) | 12,000 | 0 |
+
+The 100,000 seeds won 717,478 elections, raised an epoch 116,877 times, moved 15,892 members, recovered
+483,313, truncated 42,974 logs and reset 123,774 to a snapshot. The rarest branches were a raise that found a
+later leader (54), a candidate refused for its membership (122) and a stream that left the buffer (419).
