@@ -134,6 +134,9 @@ def test_log_nodes_finish_the_trim_of_a_crashed_uploader(start_cluster):
     for node in LOG_NODES:
         wait_until(lambda: read_metric(cluster, node, "trim_lsn"), f"{node} trims")
     assert any(node["pid"] is None for node in cluster.get_status()["nodes"])
+    # The surviving data nodes would crash at their next snapshot, possibly while they are read.
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES, environment={"KEELKV_CRASH_AT": ""})
     check_keys(cluster)
 
 
