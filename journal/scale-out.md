@@ -61,3 +61,14 @@ saturated the tunnel. Replicas then lagged by a few seconds, a trim overtook the
 snapshots (137 times), and that took more of the network. Memory stayed flat and no answer was wrong, but
 requests timed out. Two changes followed: a trim waits for a reader that is making progress, and a
 snapshot is due when the log equals the data size.
+
+The second run, with both changes, two log nodes per site and 2 GB of data, had no reload and no error.
+It differs in three ways at once, so it does not say what each change gains alone. Memory was 2-5% higher
+in its second half than in its first; thirty minutes cannot tell a slow leak from an allocator settling.
+
+## Faults on real machines
+
+Three runs, none with a violation or a lost write: 10 scripted faults at commit 5324fba, 38 random
+ones with resharding at 4376328, and the one in docs/separate-machines.md. The first reported a write gap
+of 68 s that the progress lines contradicted. The generator had measured gaps per thread, for a shard that
+the thread rarely wrote to.
