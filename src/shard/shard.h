@@ -76,8 +76,9 @@ class ShardHost {
   // callback alone may call run_when_released().
   virtual void handle_expiry(const Dependency& dependency) = 0;
 
-  // Loads the newest snapshot at or above `min_lsn`, retrying until it succeeds, and then passes it
-  // to install_database(). The log's members are in the session's status.
+  // Loads the newest snapshot at or above `min_lsn`, and passes it to install_database(). The log's
+  // members are in the session's status. That snapshot can vanish with a former member, so each
+  // retry takes `min_lsn` from the status again, and 0 stands for an empty database.
   virtual void load_snapshot(Lsn min_lsn) = 0;
 
   // Sends `message` to handle_move_message() of the primary of `shard_id`. It may be lost.

@@ -205,8 +205,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
   void load_snapshot(Lsn min_lsn) override {
     node_.get_worker().schedule(scheduler_.draw_log_uniform_duration(1ms, 200ms), [this, min_lsn] {
       const auto snapshot = cluster_.download_snapshot(node_, shard_.get_id());
-      if (!application_.is_data_loss_allowed_ && (!snapshot || snapshot->position.lsn < min_lsn)) {
-        load_snapshot(min_lsn);
+      if ((snapshot ? snapshot->position.lsn : 0) < min_lsn) {
+        load_snapshot(shard_.get_log_session().get_status().snapshot.lsn);
         return;
       }
       auto database = std::make_unique<store::Database>();

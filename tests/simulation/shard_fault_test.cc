@@ -16,6 +16,11 @@ TEST(ShardFaults, RepliesAreLinearizableAndCopiesConverge) {
   expect_seeds_pass({.first = 0, .count = 100}, run_shard_application);
 }
 
+// The only snapshot is on a former member, which the restarted copies reach first.
+TEST(ShardFaults, CopyRecoversWhenItsSnapshotVanishes) {
+  expect_seeds_pass({.first = 46632, .count = 1}, run_shard_application);
+}
+
 TEST(ShardFaults, SameSeedGivesSameRun) {
   const InjectionScope scope;
   for (std::uint64_t seed = 0; seed < 5; ++seed) {
