@@ -107,6 +107,9 @@ struct SnapshotSettings {
 struct ControllerSettings {
   // The copies and log members of a node that is unreachable for this long move to other nodes.
   Duration replace_node_after = 60s;
+  // A log member that stays seconds behind for this long, without halving its lag, moves to another
+  // log node of its site.
+  Duration replace_lagging_member_after = 10s;
   // Asks for snapshots ahead of their schedule when a log node's disk has less space left than its
   // logs take.
   bool trim_when_disk_is_low = true;

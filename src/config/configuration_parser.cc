@@ -68,6 +68,7 @@ void read_snapshots(TableReader& reader, SnapshotSettings& settings) {
 
 void read_controller(TableReader& reader, ControllerSettings& settings) {
   reader.read_duration("replace_node_after", settings.replace_node_after, 1s);
+  reader.read_duration("replace_lagging_member_after", settings.replace_lagging_member_after, 1s);
   reader.read_boolean("trim_when_disk_is_low", settings.trim_when_disk_is_low);
   reader.read_boolean("spread_primaries", settings.spread_primaries);
   reader.read_duration("spread_primaries_after", settings.spread_primaries_after, 0s);

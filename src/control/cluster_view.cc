@@ -63,6 +63,19 @@ std::optional<LocatedCopy> ClusterView::find_primary(ShardId shard_id) const {
   return primary;
 }
 
+std::map<ShardId, const CopyStatus*> ClusterView::find_primaries() const {
+  std::map<ShardId, const CopyStatus*> primaries;
+  for (const auto& [name, node] : nodes) {
+    for (const auto& [id, copy] : node.copies) {
+      if (copy.role != CopyRole::kPrimary) continue;
+      if (const std::optional<LocatedCopy> primary = find_primary(id)) {
+        primaries[id] = primary->status;
+      }
+    }
+  }
+  return primaries;
+}
+
 std::optional<LocatedCopy> ClusterView::find_newest_copy(ShardId shard_id) const {
   if (auto primary = find_primary(shard_id)) return primary;
   const std::vector<LocatedCopy> copies = list_copies(shard_id);
@@ -84,14 +97,19 @@ std::size_t count_voting_members(const CopyStatus& copy) {
                             &log::MemberStatus::health);
 }
 
+Lsn get_newest_member_lsn(const CopyStatus& copy) {
+  Lsn newest_lsn = 0;
+  for (const log::MemberStatus& member : copy.log_members) {
+    if (member.health == log::MemberHealth::kVoting) {
+      newest_lsn = std::max(newest_lsn, member.end.lsn);
+    }
+  }
+  return newest_lsn;
+}
+
 Lsn get_member_lag(const CopyStatus& copy, const log::MemberStatus& member) {
   if (member.health != log::MemberHealth::kVoting) return 0;
-  Lsn newest_lsn = member.end.lsn;
-  for (const log::MemberStatus& other : copy.log_members) {
-    if (other.health == log::MemberHealth::kVoting)
-      newest_lsn = std::max(newest_lsn, other.end.lsn);
-  }
-  return newest_lsn - member.end.lsn;
+  return std::max(get_newest_member_lsn(copy), member.end.lsn) - member.end.lsn;
 }
 
 Lsn get_max_member_lag(const CopyStatus& copy) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -25,8 +26,14 @@ struct NodeView {
   std::vector<ShardId> stored_logs;      // Log nodes only.
   std::map<ShardId, CopyStatus> copies;  // Includes the system shard. Kept while unreachable.
 
+  // Log nodes only, from the MemberLagMonitor.
+  bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.
+  std::set<ShardId> lagging_logs;  // Its members that stay behind.
+  bool is_slow = false;            // It has or recently had such a member.
+
   // Memory of a data node, disk of a log node.
   std::uint64_t get_used_bytes() const;
+  bool keeps_up() const { return !is_behind && !is_slow; }
   void set_reachable(bool is_now_reachable, MonotonicTime now);
 };
 
@@ -49,6 +56,8 @@ struct ClusterView {
   std::vector<LocatedCopy> list_copies(ShardId shard_id) const;
   // Returns the primary, unless another copy knows of a higher epoch.
   std::optional<LocatedCopy> find_primary(ShardId shard_id) const;
+  // The same for every shard that has a primary.
+  std::map<ShardId, const CopyStatus*> find_primaries() const;
   // Returns the primary, or else the copy that has applied the most.
   std::optional<LocatedCopy> find_newest_copy(ShardId shard_id) const;
 
@@ -57,6 +66,9 @@ struct ClusterView {
 };
 
 std::size_t count_voting_members(const CopyStatus& copy);
+
+// Returns the highest LSN that a voting member of `copy`'s log has.
+Lsn get_newest_member_lsn(const CopyStatus& copy);
 
 // Returns how many records a voting `member` of `copy`'s log has fewer than the most recent one,
 // and 0 for any other member.

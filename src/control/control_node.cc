@@ -239,6 +239,7 @@ void ControlNode::run_tick() {
   system_log_.tick(MonotonicClock::now());
   report_system_log();
   local_status_.mark_stalled_copies(MonotonicClock::now());
+  lag_monitor_.update_view(view_, MonotonicClock::now());
   if (++tick_count_ % peers_.get_interval_factor() == 0) service_.publish_status();
 }
 

@@ -8,6 +8,7 @@
 #include "control/control_plane.h"
 #include "control/control_service.h"
 #include "control/controller.h"
+#include "control/member_lag_monitor.h"
 #include "control/peer_connections.h"
 #include "log/client/network_log_client.h"
 
@@ -68,6 +69,7 @@ class ControlNode {
   DataNodeHost& host_;
   ClusterView view_;
   LocalStatus local_status_;
+  MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
   Lsn published_lsn_ = 0;
   std::uint64_t tick_count_ = 0;

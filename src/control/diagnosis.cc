@@ -32,6 +32,7 @@ bool is_member_lagging(const ClusterView& view, ShardId shard_id, const log::Mem
   constexpr Lsn kMaxLagRecords = 200'000;
   // The members' positions are sampled up to a second apart.
   constexpr Lsn kToleratedSeconds = 2;
+  if (view.get_node(member.node.name).lagging_logs.contains(shard_id)) return true;
   const std::optional<LocatedCopy> copy = view.find_newest_copy(shard_id);
   return copy && get_member_lag(*copy->status, member) >
                      kMaxLagRecords + kToleratedSeconds * copy->status->commands_per_second;
@@ -169,8 +170,9 @@ class Diagnosis {
     for (const log::MemberStatus& member : members) {
       if (is_member_lagging(view_, id, member)) {
         add_shard_problem(id, fmt::format("the log member on {} is far behind", member.node.name),
-                          "check that node's disk and network; if another member fails now, "
-                          "writes wait until this one has caught up");
+                          "check that node's disk and network; the member moves if another log "
+                          "node of its site keeps up, and until then a failure of another "
+                          "member stops writes");
       }
       // An unreachable node is reported once, as a node.
       if (member.health == MemberHealth::kVoting || !view_.is_available(member.node.name)) continue;

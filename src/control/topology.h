@@ -52,7 +52,9 @@ struct ShardRoute {
 struct CopyAssignment {
   ShardId shard_id = 0;
   std::uint16_t port_index = 0;  // The copy listens on client_port + port_index.
-  // 0 for the preferred primary, which stands for election first. Spread those over the workers.
+  // 0 for the preferred primary, and 1 for its successor. Spread those over the workers.
+  std::uint32_t preference_rank = 0;
+  // 0 for the copy that stands first in the next election.
   std::uint32_t election_rank = 0;
   std::vector<log::NodeAddress> log_seeds;  // For SessionOptions::seeds and set_seeds().
   std::vector<SlotRange> initial_slots;     // Owned by the shard at LSN 0.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "control/election_order.h"
 
 namespace keelkv::control {
 namespace {
@@ -59,17 +60,18 @@ ShardRoute build_route(const std::string& cluster_name, const ClusterMap& map,
   return route;
 }
 
-// The order of the other copies alternates from shard to shard, so that the primaries of a failed
-// site are divided between the two others.
-std::uint32_t get_election_rank(const ShardRecord& shard, const std::string& node) {
-  std::vector<const CopyRecord*> order;
-  order.reserve(shard.copies.size());
-  for (const CopyRecord& copy : shard.copies) order.push_back(&copy);
-  if (shard.id % 2 == 1) std::ranges::reverse(order);
-  std::ranges::stable_sort(order, {}, [&shard](const CopyRecord* copy) {
-    return std::pair(copy->node != shard.preferred_node, copy->is_leaving);
-  });
-  return std::ranges::find(order, shard.find_copy(node)) - order.begin();
+std::uint32_t get_rank(const std::vector<std::string>& order, const std::string& node) {
+  return std::ranges::find(order, node) - order.begin();
+}
+
+// The next election replaces the current primary, so no copy waits for that one to stand.
+std::uint32_t get_election_rank(std::vector<std::string> order, const ShardRoute& route,
+                                const std::string& node) {
+  if (route.epoch > 0) {
+    const auto primary = std::ranges::find(order, route.get_primary().node_name);
+    std::rotate(primary, primary + 1, order.end());
+  }
+  return get_rank(order, node);
 }
 
 }  // namespace
@@ -84,6 +86,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.users = map.users;
   topology.settings = map.settings;
 
+  const auto election_orders = compute_election_orders(map);
   for (const auto& [id, shard] : map.shards) {
     for (const SlotRange& range : shard.slots) {
       std::fill_n(topology.shard_index_by_slot.begin() + range.first, range.last - range.first + 1,
@@ -95,7 +98,9 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
 
     const CopyRecord* copy = shard.find_copy(self.name);
     if (copy == nullptr || shard.state != ShardState::kActive) continue;
-    topology.local_copies.push_back({id, copy->port_index, get_election_rank(shard, self.name),
+    const std::vector<std::string>& order = election_orders.at(id);
+    topology.local_copies.push_back({id, copy->port_index, get_rank(order, self.name),
+                                     get_election_rank(order, route, self.name),
                                      list_log_addresses(map, map.logs.at(id)),
                                      shard.initial_slots});
   }

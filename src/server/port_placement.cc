@@ -7,15 +7,15 @@ namespace {
 
 // A primary serves the clients. The second choice becomes one when a site is lost.
 std::size_t get_expected_load(const control::CopyAssignment& copy) {
-  if (copy.election_rank == 0) return 16;
-  return copy.election_rank == 1 ? 4 : 1;
+  if (copy.preference_rank == 0) return 16;
+  return copy.preference_rank == 1 ? 4 : 1;
 }
 
 }  // namespace
 
 std::vector<PortPlacement::Copies> PortPlacement::assign_copies(Copies copies) {
   std::ranges::stable_sort(copies, {}, [this](const control::CopyAssignment& copy) {
-    return std::pair(!worker_index_by_port_.contains(copy.port_index), copy.election_rank);
+    return std::pair(!worker_index_by_port_.contains(copy.port_index), copy.preference_rank);
   });
   std::vector<Copies> copies_by_worker(worker_count_);
   std::vector<std::size_t> loads(worker_count_);

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import SITES, wait_until
+from harness import KEELKV_INSTRUMENTED, SITES, wait_until
 
 TWO_NODES_PER_SITE = ("--data-nodes", 2, "--log-nodes", 2)
 FAST_REPAIR = {"controller.replace_node_after": "1s", "controller.spread_primaries_after": "0s"}
@@ -54,6 +54,31 @@ def test_dead_nodes_are_replaced_and_refilled_when_they_return(start_cluster, st
 
     # Three members for each of four shards and the system shard.
     wait_until(lambda: count_stored_logs() == 15, "log-b1 deletes the logs that moved away")
+    load.finish()
+
+
+def test_members_leave_a_slow_disk_before_a_majority_needs_them(start_cluster, start_load):
+    cluster = start_cluster(
+        shard_count=2,
+        executable=KEELKV_INSTRUMENTED,
+        up_arguments=("--log-nodes", 2),
+        settings={"controller.replace_lagging_member_after": "2s"},
+    )
+    cluster.kill_nodes("log-b1")
+    cluster.start_nodes("log-b1", environment={"KEELKV_ENABLE": "log_slow_disk"})
+    cluster.wait_until_healthy()
+    assert count_shards_by_node(cluster)["log-b1"] == 1
+    # Each shard logs several times what the slow disk takes.
+    load = start_load(cluster, rate=12_000, write_fraction=0.8)
+
+    def is_replaced():
+        return count_shards_by_node(cluster)["log-b1"] == 0 and is_fully_replicated(cluster)
+
+    wait_until(is_replaced, "the lagging member has left log-b1")
+    # Without site c, every commit needs the new member.
+    cluster.isolate_site("c")
+    load.wait_for_progress()
+    cluster.heal_network()
     load.finish()
 
 

@@ -54,7 +54,7 @@ Status Placement::add_shard(const std::vector<SlotRange>& initial_slots) {
   LogRecord log{.id = shard.id};
   const std::string primary_site = choose_primary_site();
   for (const std::string& site : list_sites(map_, NodeRole::kData)) {
-    KEELKV_RETURN_IF_ERROR(place_copy(shard, site, site == primary_site));
+    KEELKV_RETURN_IF_ERROR(place_copy(shard, site, primary_site));
   }
   for (const std::string& site : list_sites(map_, NodeRole::kLog)) {
     KEELKV_RETURN_IF_ERROR(place_log_member(log, site));
@@ -87,7 +87,7 @@ const NodeRecord* Placement::find_copy_destination(const std::string& site,
 const NodeRecord* Placement::find_log_destination(const std::string& site, ShardId shard_id) const {
   return find_cheapest_node(
       map_, site, [&](const NodeRecord& node) { return can_receive_log(node, shard_id); },
-      [this](const NodeRecord& node) { return totals_.at(node.name).item_count; });
+      [this](const NodeRecord& node) { return get_log_node_cost(node); });
 }
 
 void Placement::move_copy(ShardId shard_id, const std::string& source_node,
@@ -125,6 +125,7 @@ void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
   if (copy.is_leaving) return;
   ++totals.item_count;
   if (copy.node == shard.preferred_node) ++totals.preferred_count;
+  ++totals.copy_counts_by_primary_site[map_.nodes.at(shard.preferred_node).site];
   const CopyStatus* status = view_.find_copy(copy.node, shard.id);
   if (status == nullptr || status->role == CopyRole::kLoading) ++totals.incoming_count;
 }
@@ -135,6 +136,10 @@ bool Placement::can_receive(const NodeRecord& node, NodeRole role, std::uint64_t
   return node.role == role && !node.is_leaving && view_.is_available(node.name) &&
          totals.incoming_count < kMaxIncomingTransfersPerNode &&
          totals.size_bytes + size_bytes <= limit_bytes;
+}
+
+std::pair<bool, std::size_t> Placement::get_log_node_cost(const NodeRecord& node) const {
+  return {!view_.get_node(node.name).keeps_up(), totals_.at(node.name).item_count};
 }
 
 bool Placement::has_free_port(const NodeRecord& node) const {
@@ -160,14 +165,19 @@ std::string Placement::choose_primary_site() const {
       ->first;
 }
 
-Status Placement::place_copy(ShardRecord& shard, const std::string& site, bool is_preferred) const {
-  // Among nodes with equally many copies, a primary goes to the one with the fewest primaries, and
-  // a replica to the one with the most.
+Status Placement::place_copy(ShardRecord& shard, const std::string& site,
+                             const std::string& primary_site) const {
+  const bool is_preferred = site == primary_site;
+  // Among nodes with equally many copies, a primary goes to the one with the fewest primaries. A
+  // replica goes to one with many primaries, and with few shards to take over from `primary_site`.
   const auto get_cost = [&](const NodeRecord& node) {
     const NodeTotals& totals = totals_.at(node.name);
     const auto preferred_count = static_cast<std::int64_t>(totals.preferred_count);
+    const auto entry = totals.copy_counts_by_primary_site.find(primary_site);
+    const auto takeover_count = static_cast<std::int64_t>(
+        entry == totals.copy_counts_by_primary_site.end() ? 0 : entry->second);
     return std::tuple(!view_.is_available(node.name), totals.item_count,
-                      is_preferred ? preferred_count : -preferred_count);
+                      is_preferred ? preferred_count : takeover_count - preferred_count);
   };
   const NodeRecord* node = find_cheapest_node(
       map_, site, [this](const NodeRecord& candidate) { return has_free_port(candidate); },
@@ -189,7 +199,7 @@ Status Placement::place_log_member(LogRecord& log, const std::string& site) cons
       [this](const NodeRecord& candidate) {
         return candidate.role == NodeRole::kLog && view_.is_available(candidate.name);
       },
-      [this](const NodeRecord& candidate) { return totals_.at(candidate.name).item_count; });
+      [this](const NodeRecord& candidate) { return get_log_node_cost(candidate); });
   if (node == nullptr) {
     return make_error(ErrorCode::kUnavailable,
                       "a new shard needs a reachable log node in every site, and site {} has none",

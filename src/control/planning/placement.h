@@ -25,7 +25,8 @@ class Placement {
   bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
   bool can_receive_log(const NodeRecord& node, ShardId shard_id) const;
 
-  // Each returns the least loaded such node of `site`, or nullptr.
+  // Each returns the least loaded such node of `site`, or nullptr. A log node that does not keep up
+  // with its members comes last.
   const NodeRecord* find_copy_destination(const std::string& site, const ShardRecord& shard) const;
   const NodeRecord* find_log_destination(const std::string& site, ShardId shard_id) const;
 
@@ -42,16 +43,19 @@ class Placement {
     std::set<std::uint16_t> port_indexes;
     std::size_t item_count = 0;  // Copies or log members.
     std::size_t preferred_count = 0;
+    std::map<std::string, std::size_t> copy_counts_by_primary_site;
     std::size_t incoming_count = 0;
     std::uint64_t size_bytes = 0;
   };
 
   void count_copy(const ShardRecord& shard, const CopyRecord& copy);
   bool can_receive(const NodeRecord& node, config::NodeRole role, std::uint64_t size_bytes) const;
+  std::pair<bool, std::size_t> get_log_node_cost(const NodeRecord& node) const;
   bool has_free_port(const NodeRecord& node) const;
   CopyRecord make_copy(const NodeRecord& node) const;
   std::string choose_primary_site() const;
-  Status place_copy(ShardRecord& shard, const std::string& site, bool is_preferred) const;
+  Status place_copy(ShardRecord& shard, const std::string& site,
+                    const std::string& primary_site) const;
   Status place_log_member(LogRecord& log, const std::string& site) const;
 
   MapEditor& editor_;

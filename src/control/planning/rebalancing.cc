@@ -136,6 +136,7 @@ class RebalancingPlanner {
           const std::optional<LocatedCopy> primary = view_.find_primary(item.shard_id);
           return map_.logs.at(item.shard_id).incoming_node.empty() && primary &&
                  count_voting_members(*primary->status) == log::kMemberCount &&
+                 !view_.get_node(node.name).is_slow &&
                  placement_.can_receive_log(node, item.shard_id);
         });
     if (!transfer) return false;

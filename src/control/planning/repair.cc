@@ -131,6 +131,18 @@ class RepairPlanner {
         return editor_.set_rebalancing(true);
       }
     }
+    replace_lagging_member(log);
+  }
+
+  // Starts no rebalancing: the uneven distribution is intended until the slow node is repaired.
+  void replace_lagging_member(const LogRecord& log) {
+    for (const std::string& member : log.nodes) {
+      if (!input_.view.get_node(member).lagging_logs.contains(log.id)) continue;
+      const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id);
+      if (node != nullptr && input_.view.get_node(node->name).keeps_up()) {
+        return get_placement().move_log_member(log.id, *node);
+      }
+    }
   }
 
   bool is_empty(const std::string& node) const {

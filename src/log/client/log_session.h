@@ -59,7 +59,7 @@ enum class MemberHealth : std::uint8_t {
 struct MemberStatus {
   NodeAddress node;
   MemberHealth health = MemberHealth::kUnreachable;
-  Position end;  // As last reported, up to a second ago.
+  Position end;  // As last reported, up to a second ago. On the leader, only the synced part.
   Lsn snapshot_lsn = 0;
 
   bool operator==(const MemberStatus&) const = default;

@@ -28,6 +28,9 @@ class Replicator {
     return streams_[index].connection.get_id();
   }
 
+  // What the member at `index` has acknowledged in this epoch; 0 if nothing.
+  Lsn get_durable_lsn(std::size_t index) const { return streams_[index].durable_lsn; }
+
   // Adds an uncommitted entry of an earlier leader. Precondition: no epoch has started.
   void adopt_entry(const EntryView& entry) { buffer_.append_entry(entry); }
 

@@ -197,6 +197,12 @@ void Session::update_status() {
     status.leader_epoch = replicator_->get_epoch();
     status.leader_name = context_.get_options().node_name;
     status.has_live_leader = true;
+    // A member's own report includes what still waits for its disk, up to a whole journal.
+    for (std::size_t index = 0; index < status.members.size(); ++index) {
+      Lsn& lsn = status.members[index].end.lsn;
+      const Lsn durable_lsn = replicator_->get_durable_lsn(index);
+      if (durable_lsn != 0) lsn = std::min(lsn, durable_lsn);
+    }
   } else {
     if (status.leader_epoch < status_.leader_epoch) {
       status.leader_epoch = status_.leader_epoch;

@@ -7,13 +7,19 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <thread>
 
+#include "base/clock.h"
+#include "base/injection.h"
+#include "base/types.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::log {
 namespace {
 
 using io::FileDescriptor;
+
+constexpr std::uint64_t kSlowDiskBytesPerSecond = 256 * kKiB;  // In tests.
 
 std::unexpected<Error> make_path_error(std::string_view operation,
                                        const std::filesystem::path& path) {
@@ -46,6 +52,9 @@ class PosixFile final : public File {
   }
 
   Status write(std::uint64_t offset, std::string_view bytes) override {
+    if (reach_injection_point("log_slow_disk")) {
+      std::this_thread::sleep_for(Duration(1s) * bytes.size() / kSlowDiskBytesPerSecond);
+    }
     while (!bytes.empty()) {
       const ssize_t count = pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset);
       if (count < 0 && errno == EINTR) continue;

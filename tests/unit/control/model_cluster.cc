@@ -70,6 +70,7 @@ void ModelCluster::run_step() {
     if (node.role == config::NodeRole::kData) data_nodes.push_back(name);
   }
   run_shard(kSystemShardId, data_nodes);
+  lag_monitor_.update_view(view, now);
 
   const PlanningInput input{view, settings, now, MonotonicTime{}, last_change_time_};
   for (const CopyCommand& command : plan_copy_commands(map, input)) execute_command(command);
@@ -125,7 +126,18 @@ void ModelCluster::run_shard(ShardId id, const std::vector<std::string>& nodes) 
     shard.primary = *candidate;
     ++shard.epoch;
   }
+  if (!shard.primary.empty()) append_records(shard);
   for (const auto& [node, age] : shard.copy_ages) report_copy(id, node);
+}
+
+void ModelCluster::append_records(Shard& shard) const {
+  shard.last_lsn += kRecordsPerStep;
+  for (std::size_t index = 0; index < log::kMemberCount; ++index) {
+    const auto speed = log_node_speeds.find(shard.members[index]);
+    if (speed == log_node_speeds.end()) continue;
+    Lsn& lag = shard.member_lags.at(index);
+    lag = std::max(lag + kRecordsPerStep, speed->second) - speed->second;
+  }
 }
 
 void ModelCluster::report_copy(ShardId id, const std::string& node) {
@@ -139,9 +151,11 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
   if (!map.slot_moves.empty()) status.owned_slots = make_slot_ranges(shard.owned_slots);
   if (shard.copy_ages.at(node) < kLoadStepCount) status.role = CopyRole::kLoading;
   for (const std::string& member : shard.members) {
+    const Lsn lag = shard.member_lags.at(status.log_members.size());
     status.log_members.push_back(
         {make_node_address(make_node(member)),
-         view.is_available(member) ? log::MemberHealth::kVoting : log::MemberHealth::kUnreachable});
+         view.is_available(member) ? log::MemberHealth::kVoting : log::MemberHealth::kUnreachable,
+         {shard.epoch, shard.last_lsn - lag}});
   }
   view.nodes[node].copies[id] = status;
 }
@@ -156,7 +170,9 @@ void ModelCluster::execute_command(const CopyCommand& command) {
   };
   const auto replace_member = [&](const ReplaceLogMember& replace) {
     if (!view.is_available(replace.node.name)) return;
-    shard.members.at(replace.node.site[0] - 'a') = replace.node.name;
+    const std::size_t index = replace.node.site[0] - 'a';
+    shard.members.at(index) = replace.node.name;
+    shard.member_lags.at(index) = 0;
   };
   const auto move_slots = [&](const StartSlotMove& start) {
     Shard& target = shards_.at(start.move.target);

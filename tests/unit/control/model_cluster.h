@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "control/member_lag_monitor.h"
 #include "control/planning/planner.h"
 
 namespace keelkv::control {
@@ -12,6 +13,7 @@ namespace keelkv::control {
 class ModelCluster {
  public:
   static constexpr std::uint64_t kCapacityBytes = 100 * kGiB;
+  static constexpr Lsn kRecordsPerStep = 1000;
 
   // Initializes a cluster with that many data nodes and log nodes in each of sites a, b and c.
   ModelCluster(std::uint32_t shard_count, int nodes_per_site);
@@ -40,6 +42,8 @@ class ModelCluster {
   config::ControllerSettings settings{.replace_node_after = 5s, .spread_primaries_after = 2s};
   std::map<ShardId, std::uint64_t> memory_bytes;
   std::map<ShardId, std::uint64_t> commands_per_second;
+  // By log node: the records that each of its members stores per step, if not kRecordsPerStep.
+  std::map<std::string, Lsn> log_node_speeds;
   MonotonicTime now{1h};
 
  private:
@@ -47,15 +51,19 @@ class ModelCluster {
     Epoch epoch = 0;
     std::string primary;
     std::vector<std::string> members;
+    std::array<Lsn, log::kMemberCount> member_lags{};
+    Lsn last_lsn = 0;
     SlotSet owned_slots;
     std::uint64_t finished_move_id = 0;
     std::map<std::string, int> copy_ages;  // In steps. A young copy is loading.
   };
 
   void run_shard(ShardId id, const std::vector<std::string>& nodes);
+  void append_records(Shard& shard) const;
   void report_copy(ShardId id, const std::string& node);
 
   std::map<ShardId, Shard> shards_;
+  MemberLagMonitor lag_monitor_{settings.replace_lagging_member_after};
   MonotonicTime last_change_time_;
   MonotonicTime last_activity_time_;
 };

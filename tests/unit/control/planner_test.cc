@@ -145,6 +145,47 @@ TEST(Planner, MemberOnARemovedNodeMovesBack) {
   EXPECT_EQ(cluster.map.logs.at(0).incoming_node, "");
 }
 
+TEST(Planner, LaggingMembersLeaveASlowNodeUntilItRestarts) {
+  ModelCluster cluster(12, 2);
+  cluster.log_node_speeds["log-b1"] = ModelCluster::kRecordsPerStep / 2;
+  cluster.run_for(cluster.settings.replace_lagging_member_after);
+  EXPECT_EQ(cluster.count_log_members("log-b1"), 6U);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.count_log_members("log-b1"), 0U);
+
+  ASSERT_TRUE(cluster.submit_request(StartRebalancing{}));
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_log_members("log-b1"), 0U);
+
+  cluster.log_node_speeds.clear();
+  for (const bool is_reachable : {false, true}) {
+    cluster.set_reachable("log-b1", is_reachable);
+    cluster.run_for(MemberLagMonitor::kSampleInterval);
+  }
+  ASSERT_TRUE(cluster.submit_request(StartRebalancing{}));
+  expect_converged(cluster);
+  EXPECT_EQ(cluster.count_log_members("log-b1"), 6U);
+}
+
+TEST(Planner, MemberThatCatchesUpStays) {
+  ModelCluster cluster(12, 2);
+  const ClusterMap before = cluster.map;
+  cluster.log_node_speeds["log-b1"] = 0;
+  cluster.run_for(6s);
+  cluster.log_node_speeds["log-b1"] = ModelCluster::kRecordsPerStep * 3;
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.map, before);
+}
+
+TEST(Planner, NoMemberMovesWithinASlowSite) {
+  ModelCluster cluster(12, 2);
+  const ClusterMap before = cluster.map;
+  cluster.log_node_speeds = {{"log-b1", 0}, {"log-b2", ModelCluster::kRecordsPerStep / 2}};
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.map, before);
+  EXPECT_EQ(cluster.view.get_node("log-b2").lagging_logs.size(), 6U);
+}
+
 TEST(Planner, RebalancesCopiesByMemory) {
   ModelCluster cluster(6, 1);
   cluster.memory_bytes = {{0, 50 * kGiB}, {1, kGiB}, {2, kGiB}, {3, kGiB}, {4, kGiB}, {5, kGiB}};

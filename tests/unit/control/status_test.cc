@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/diagnosis.h"
+#include "control/election_order.h"
 #include "control/local_status.h"
 #include "control/topology_builder.h"
 #include "unit/control/model_cluster.h"
@@ -46,7 +47,7 @@ TEST(Topology, RoutesEverySlotAndGivesEachCopyItsOwnId) {
   }
   EXPECT_EQ(ids.size(), 15U);
   EXPECT_THAT(ids, testing::Each(testing::MatchesRegex("[0-9a-f]{40}")));
-  EXPECT_EQ(topology.local_copies.at(1).election_rank, 0U);
+  EXPECT_EQ(topology.local_copies.at(1).preference_rank, 0U);
 }
 
 TEST(Topology, KeepsTheLastPrimaryAndIgnoresOlderEpochs) {
@@ -63,15 +64,30 @@ TEST(Topology, KeepsTheLastPrimaryAndIgnoresOlderEpochs) {
   EXPECT_FALSE(route.has_live_primary);
 }
 
-TEST(Topology, DividesAFailedSitesPrimariesBetweenTheOthers) {
-  const ModelCluster cluster(12, 1);
-  int first_successor_count = 0;
-  const Topology topology = build_for_node(cluster, "data-b1");
-  for (const CopyAssignment& copy : topology.local_copies) {
-    first_successor_count +=
-        cluster.get_primary(copy.shard_id) == "data-a1" && copy.election_rank == 1;
+TEST(Topology, NoCopyWaitsForTheCurrentPrimaryToStand) {
+  const ModelCluster cluster(1, 1);
+  std::vector<std::uint32_t> ranks;
+  for (const char* node : {"data-a1", "data-b1", "data-c1"}) {
+    ranks.push_back(build_for_node(cluster, node).local_copies.at(0).election_rank);
   }
-  EXPECT_EQ(first_successor_count, 2);
+  EXPECT_THAT(ranks, testing::ElementsAre(2, 0, 1));
+}
+
+TEST(ElectionOrder, SpreadsAFailedSitesPrimariesOverTheOtherNodes) {
+  for (const auto [shard_count, nodes_per_site] :
+       {std::pair{12U, 1}, {64U, 2}, {64U, 4}, {64U, 8}, {64U, 16}, {64U, 32}, {512U, 8}}) {
+    const ModelCluster cluster(shard_count, nodes_per_site);
+    for (const char* failed_site : {"a", "b", "c"}) {
+      std::map<std::string, std::size_t> primary_counts;
+      std::size_t max_count = 0;
+      for (const auto& [id, order] : compute_election_orders(cluster.map)) {
+        const bool has_failed = cluster.map.nodes.at(order[0]).site == failed_site;
+        max_count = std::max(max_count, ++primary_counts[order[has_failed ? 1 : 0]]);
+      }
+      EXPECT_LE(max_count, shard_count / (2 * nodes_per_site) + 1)
+          << shard_count << " shards, " << nodes_per_site << " nodes, site " << failed_site;
+    }
+  }
 }
 
 TEST(Diagnosis, NamesTheMissingLogNodes) {
@@ -122,6 +138,7 @@ TEST(Diagnosis, LaggingMemberIsAProblemAndNoReserve) {
   ModelCluster cluster(1, 1);
   CopyStatus& primary = cluster.view.nodes["data-a1"].copies.at(0);
   primary.log_members[0].end.lsn = primary.log_members[1].end.lsn = 1'000'000;
+  primary.log_members[2].end.lsn = 0;
   EXPECT_EQ(get_max_member_lag(primary), 1'000'000U);
   EXPECT_THAT(describe_problems(cluster), testing::ElementsAre(HasSubstr("log-c1 is far behind")));
   EXPECT_FALSE(is_safe_to_restart(make_state(cluster), cluster.map.nodes.at("log-a1")));

@@ -31,7 +31,7 @@ TEST(PortPlacementTest, SpreadsPrimariesAndNeverMovesPort) {
   PortPlacement placement(2);
   PortPlacement::Copies copies;
   for (std::uint16_t index = 0; index < 6; ++index) {
-    copies.push_back({.shard_id = index, .port_index = index, .election_rank = index % 3U});
+    copies.push_back({.shard_id = index, .port_index = index, .preference_rank = index % 3U});
   }
   placement.assign_copies(copies);
   EXPECT_EQ(placement.find_worker_index(0), 0);

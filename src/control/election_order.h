@@ -1,0 +1,18 @@
+// The order in which the copies of a shard stand for election. It affects only which copy wins and
+// how soon: any order is safe, also one on which the nodes disagree.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/cluster_map.h"
+
+namespace keelkv::control {
+
+// Returns the nodes of each shard's copies. The preferred node is first. The second is chosen so
+// that the loss of any one site leaves the other sites' nodes with equally many primaries, as far
+// as the placement of the copies allows.
+std::map<ShardId, std::vector<std::string>> compute_election_orders(const ClusterMap& map);
+
+}  // namespace keelkv::control
