@@ -36,12 +36,10 @@ proof. It found no fault of those kinds in a default deployment, and fixed three
 
 ## Open points
 
-None was reproduced.
+The review reproduced none of them.
 
-1. An append to a segment rewrites its last, partly filled block, which can hold checkpointed
-   entries. `file_system.h` says that a torn write can damage a whole block. On a device that damages
-   unchanged bytes, those entries fail their checksum and need repair from a peer. The journal avoids
-   this by padding. Padding segments at each checkpoint would too, with a change of format.
+1. An append to a segment rewrote its last, partly filled block, which could hold checkpointed
+   entries. This was later reproduced and fixed: [log-storage.md](log-storage.md).
 2. `IoUringBackend::submit` ignores its result. After `EAGAIN`, when the kernel is out of memory, a
    queued send or receive can outlive its descriptor and reach the next socket with that number.
    The epoll backend, which is the default, is not affected.

@@ -93,6 +93,25 @@ two manifests are rewritten, the sync of a manifest that a killed process left i
 and the rule that the ring must not overtake a stalled write. Each needs two faults in a few
 operations. They have directed tests now.
 
+## A torn block in a segment
+
+A [review](dependency-review.md) noticed that the rule for the journal did not hold for segments: the
+first append after a checkpoint rewrote a block with entries that the journal no longer had. The crash
+test had missed it, because the simulated disk garbled only the bytes that a write changed. Once it
+garbled whole blocks, as the kernel writes them, seed 1 lost a synced entry.
+
+It needs a device that damages unchanged sectors, and one node would repair itself from a peer. But all
+members append the same entries at the same time, so a power loss in every site, or in one of the two
+that are running, could have lost an acknowledged write.
+
+| Fix | Cost |
+|---|---|
+| Seal every segment at each checkpoint | A quiet log would add a file every 30 s, without bound |
+| Copy each log's last block into the manifest | No new format, but up to 2 MiB more per manifest at 512 logs |
+| Pad to the block at each checkpoint (chosen) | 2 KiB per active log and checkpoint, and format version 2 |
+
+The zeros are written, not left as a hole, since a file system may zero the old last block when a file grows.
+
 ## A full disk
 
 Two deadlocks appeared only with whole clusters, in `test_disks_fill_and_a_snapshot_frees_them`:

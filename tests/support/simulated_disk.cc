@@ -176,12 +176,18 @@ void SimulatedFileSystem::apply_change_partially(const Change& change, std::stri
   const std::uint64_t outcome = random_() % 3;
   if (outcome == 0) return;
   if (outcome == 1 || change.is_truncation) return apply_change(change, contents);
-  for (std::uint64_t start = 0; start < change.bytes.size(); start += kSectorBytes) {
-    std::string sector = change.bytes.substr(start, kSectorBytes);
+  // The kernel writes whole blocks, including the bytes around the change.
+  const std::uint64_t first_offset = change.offset / kBlockBytes * kBlockBytes;
+  std::string blocks =
+      contents.substr(std::min(first_offset, contents.size()),
+                      round_up_to_block(change.offset + change.bytes.size()) - first_offset);
+  overwrite_range(blocks, change.offset - first_offset, change.bytes);
+  for (std::uint64_t start = 0; start < blocks.size(); start += kSectorBytes) {
+    std::string sector = blocks.substr(start, kSectorBytes);
     const std::uint64_t sector_outcome = random_() % 4;
     if (sector_outcome == 0) continue;
     if (sector_outcome == 1) std::ranges::generate(sector, [this] { return random_(); });
-    overwrite_range(contents, change.offset + start, sector);
+    overwrite_range(contents, first_offset + start, sector);
   }
 }
 

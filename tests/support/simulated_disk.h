@@ -25,8 +25,8 @@ class SimulatedFileSystem final : public FileSystem {
   Status sync_directory() override;
   Result<DiskSpace> get_space() override;
 
-  // Keeps, drops or garbles each sector of each unsynced write, and keeps or drops each unsynced
-  // truncation, file creation and removal.
+  // Keeps, drops or garbles each sector of the blocks that an unsynced write touches, and keeps or
+  // drops each unsynced truncation, file creation and removal.
   void lose_power();
 
   // After `count` more modifying operations, every operation fails with kIo until

@@ -73,6 +73,13 @@ void LogContents::append(const EntryView& entry) {
   is_last_segment_sealed_ = segment.size_bytes >= context_.options.segment_bytes;
 }
 
+void LogContents::pad_last_segment() {
+  if (is_last_segment_sealed_) return;
+  std::uint64_t& segment_bytes = manifest_.segments.back().size_bytes;
+  size_bytes_ += round_up_to_block(segment_bytes) - segment_bytes;
+  segment_bytes = round_up_to_block(segment_bytes);
+}
+
 void LogContents::truncate_after(Lsn lsn) {
   manifest_.end = {get_epoch_at(lsn), lsn};
   std::erase_if(manifest_.epoch_starts,

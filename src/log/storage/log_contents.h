@@ -38,8 +38,8 @@ struct SegmentLocation {
 // The in-memory state of one log. Live mutations and journal replay both go through it. Performs
 // no I/O.
 //
-// Bytes that a checkpoint refers to are never overwritten: after a truncation, appends go to a new
-// segment.
+// A block that a checkpoint refers to is never written again, because a power loss could tear it:
+// after a checkpoint, appends go to a new block, and after a truncation, to a new segment.
 class LogContents {
  public:
   LogContents(LogContext& context, LogManifest manifest);
@@ -64,6 +64,9 @@ class LogContents {
   void trim(Position start);
   void reset(Position start);
   void replace_snapshot(const std::optional<SnapshotDescriptor>& snapshot);
+
+  // Makes later appends go to a new block.
+  void pad_last_segment();
 
   // Makes later appends go to a new segment.
   void seal_last_segment() { is_last_segment_sealed_ = true; }

@@ -38,10 +38,10 @@ Result<Manifest> decode_copy(std::string_view name, std::string_view bytes) {
   if (magic != kMagic || checksum != compute_checksum(payload, version)) {
     return make_error(ErrorCode::kCorruption, "checksum mismatch in {}", name);
   }
-  if (version != kStorageFormatVersion) {
+  if (version < kOldestStorageFormatVersion || version > kStorageFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "{} has format version {}, and this build reads version {}", name, version,
-                      kStorageFormatVersion);
+                      "{} has format version {}, and this build reads versions {} to {}", name,
+                      version, kOldestStorageFormatVersion, kStorageFormatVersion);
   }
   return decode<Manifest>(payload);
 }

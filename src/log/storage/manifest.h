@@ -14,9 +14,11 @@
 namespace keelkv::log {
 
 // Covers the manifest, the journal, segments and snapshot files.
-inline constexpr std::uint32_t kStorageFormatVersion = 1;
+inline constexpr std::uint32_t kStorageFormatVersion = 2;
+inline constexpr std::uint32_t kOldestStorageFormatVersion = 1;
 
-// A file of consecutive entries. After a truncation, it also has entries above `last_lsn`.
+// A file of consecutive entries, between which zeros may pad to the end of a block. After a
+// truncation, it also has entries above `last_lsn`.
 struct SegmentDescriptor {
   std::uint64_t file_id = 0;
   Lsn first_lsn = 0;
@@ -78,7 +80,7 @@ class ManifestFiles {
   explicit ManifestFiles(FileSystem& file_system) : file_system_(file_system) {}
 
   // Returns the newest valid copy. Fails with kNotFound if both are empty, kCorruption if neither
-  // is valid, and kUnsupportedVersion if one has another format version.
+  // is valid, and kUnsupportedVersion if one has an unknown format version.
   Result<Manifest> load();
 
   // Precondition: load() was called.

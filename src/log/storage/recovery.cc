@@ -157,7 +157,7 @@ class Recovery {
                      .manifest = Manifest{.identity = get_identity(),
                                           .sequence = result_.sequence,
                                           .journal_layout = result_.journal_layout,
-                                          .logs = state.copy_log_manifests()}};
+                                          .logs = state.begin_checkpoint()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
                                                        options_.journal_bytes);
     KEELKV_RETURN_IF_ERROR(result_.journal_file->extend(options_.journal_bytes));

@@ -15,6 +15,7 @@ Result<SegmentReader> SegmentReader::open(FileSystem& file_system, const std::st
 }
 
 Result<EntryView> SegmentReader::read_entry() {
+  KEELKV_RETURN_IF_ERROR(skip_padding());
   KEELKV_ASSIGN_OR_RETURN(std::string_view bytes, peek_bytes(kEntryHeaderBytes));
   if (bytes.size() == kEntryHeaderBytes) {
     const auto header = load_unaligned<EntryHeader>(bytes.data());
@@ -42,6 +43,19 @@ Result<EntryView> SegmentReader::seek_entry(Lsn lsn) {
     cursor_ = {next_lsn, cursor_.offset + header.size};
     if (entry = read_entry(); !entry || entry->get_last_lsn() >= lsn) return entry;
   }
+}
+
+Status SegmentReader::skip_padding() {
+  const std::uint64_t padding_bytes = round_up_to_block(cursor_.offset) - cursor_.offset;
+  KEELKV_ASSIGN_OR_RETURN(const std::string_view bytes,
+                          peek_bytes(padding_bytes + kEntryHeaderBytes));
+  // An entry can begin with zeros too, so the header after them decides.
+  if (bytes.size() == padding_bytes + kEntryHeaderBytes &&
+      bytes.find_first_not_of('\0') >= padding_bytes &&
+      load_unaligned<EntryHeader>(bytes.data() + padding_bytes).first_lsn == cursor_.lsn) {
+    cursor_.offset += padding_bytes;
+  }
+  return {};
 }
 
 Result<std::string_view> SegmentReader::peek_bytes(std::uint64_t size) {

@@ -7,7 +7,7 @@
 
 namespace keelkv::log {
 
-// Where an entry starts in a segment file.
+// Where an entry, or the padding before it, starts in a segment file.
 struct SegmentCursor {
   Lsn lsn = 0;
   std::uint64_t offset = 0;
@@ -32,6 +32,8 @@ class SegmentReader {
  private:
   SegmentReader(std::unique_ptr<File> file, std::string name, SegmentCursor cursor)
       : file_(std::move(file)), name_(std::move(name)), cursor_(cursor) {}
+
+  Status skip_padding();
 
   // Returns the next `size` bytes, or fewer at the end of the file.
   Result<std::string_view> peek_bytes(std::uint64_t size);

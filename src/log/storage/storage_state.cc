@@ -65,10 +65,13 @@ std::vector<SegmentWrite> StorageState::list_segment_writes(bool is_checkpoint) 
   return writes;
 }
 
-std::vector<LogManifest> StorageState::copy_log_manifests() const {
+std::vector<LogManifest> StorageState::begin_checkpoint() {
   std::vector<LogManifest> manifests;
   manifests.reserve(logs_.size());
-  for (const auto& [shard, log] : logs_) manifests.push_back(log->get_manifest());
+  for (const auto& [shard, log] : logs_) {
+    log->pad_last_segment();
+    manifests.push_back(log->get_manifest());
+  }
   return manifests;
 }
 

@@ -32,7 +32,8 @@ class StorageState {
   // Returns the writes of the unwritten chunks. A chunk that still grows is included only for a
   // checkpoint, so that most writes are large.
   std::vector<SegmentWrite> list_segment_writes(bool is_checkpoint) const;
-  std::vector<LogManifest> copy_log_manifests() const;
+  // Returns the manifests of all logs, and makes their later entries start in new blocks.
+  std::vector<LogManifest> begin_checkpoint();
 
   // Marks `writes` as done, and evicts written chunks until the tail cache is within its limit.
   void complete_segment_writes(const std::vector<SegmentWrite>& writes);

@@ -1,6 +1,7 @@
 #include "log/storage/tail_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace keelkv::log {
 namespace {
@@ -18,6 +19,7 @@ std::size_t Chunk::find_entry(Lsn lsn) const {
 void TailCache::append(const EntryView& entry, std::uint64_t file_id, std::uint64_t file_offset) {
   const Chunk* last = chunks_.empty() ? nullptr : chunks_.back().get();
   if (last == nullptr || last->is_sealed || last->file_id != file_id ||
+      last->file_offset + last->size != file_offset ||
       last->size + entry.bytes.size() > last->capacity) {
     add_chunk(entry.bytes.size(), file_id, file_offset);
   }
@@ -36,14 +38,19 @@ void TailCache::append(const EntryView& entry, std::uint64_t file_id, std::uint6
 }
 
 void TailCache::add_chunk(std::size_t min_bytes, std::uint64_t file_id, std::uint64_t file_offset) {
-  if (!chunks_.empty()) chunks_.back()->is_sealed = true;
-  const std::size_t capacity = std::max(min_bytes, chunk_bytes_);
-  chunks_.push_back(
-      std::make_shared<Chunk>(Chunk{.file_id = file_id,
-                                    .file_offset = file_offset,
-                                    .data = std::make_unique_for_overwrite<char[]>(capacity),
-                                    .capacity = capacity}));
-  memory_bytes_ += capacity;
+  Chunk chunk{.file_id = file_id, .file_offset = file_offset};
+  Chunk* last = chunks_.empty() ? nullptr : chunks_.back().get();
+  if (last != nullptr && !last->is_sealed && last->size + min_bytes <= last->capacity) {
+    // A quiet log must not take a new allocation for the padding of each checkpoint.
+    chunk.data = {last->data, last->data.get() + last->size};
+    chunk.capacity = std::exchange(last->capacity, last->size) - last->size;
+  } else {
+    chunk.capacity = std::max(min_bytes, chunk_bytes_);
+    chunk.data = std::make_unique_for_overwrite<char[]>(chunk.capacity);
+    memory_bytes_ += chunk.capacity;
+  }
+  if (last != nullptr) last->is_sealed = true;
+  chunks_.push_back(std::make_shared<Chunk>(std::move(chunk)));
 }
 
 void TailCache::truncate_after(Lsn lsn) {

@@ -19,7 +19,7 @@ struct Chunk {
 
   std::uint64_t file_id = 0;
   std::uint64_t file_offset = 0;
-  std::unique_ptr<char[]> data;
+  std::shared_ptr<char[]> data;  // Consecutive chunks can share one allocation.
   std::size_t capacity = 0;
   std::size_t size = 0;
   std::vector<EntryStart> entry_starts;

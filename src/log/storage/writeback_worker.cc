@@ -18,6 +18,13 @@ bool is_disk_full(const Status& status) {
   return !status && status.error().code == ErrorCode::kNoSpace;
 }
 
+// Extending the file later from an unaligned size could rewrite its last block.
+Status pad_to_block(File& file) {
+  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
+  if (size % kBlockBytes == 0) return {};
+  return file.write(size, std::string(round_up_to_block(size) - size, '\0'));
+}
+
 }  // namespace
 
 Result<WritebackOutcome> WritebackWorker::run_job(WritebackJob& job) {
@@ -61,6 +68,7 @@ Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) 
 }
 
 Status WritebackWorker::write_checkpoint(const Manifest& manifest) {
+  for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(pad_to_block(*file));
   for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(make_fatal(file->sync()));
   unsynced_files_.clear();
   KEELKV_RETURN_IF_ERROR(make_fatal(file_system_.sync_directory()));

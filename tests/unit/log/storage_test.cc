@@ -207,6 +207,31 @@ TEST_F(StorageTest, DamagedSegmentEntryIsReportedAndItsNeighborsStayReadable) {
   EXPECT_EQ(reported_file_id, segment.file_id);
 }
 
+TEST_F(StorageTest, EntriesAreReadAcrossCheckpointPaddingOfEverySize) {
+  options.tail_cache_bytes = 0;
+  kill_process();
+  start();
+  std::string entries;
+  for (std::size_t padding_bytes = 0; padding_bytes < 2 * kEntryHeaderBytes; ++padding_bytes) {
+    const std::size_t overhead_bytes = make_entry(1, 1, 1000).size() - 1000;
+    entries += append_entries(kShard, 1, 1, kBlockBytes - padding_bytes - overhead_bytes);
+    storage->request_checkpoint();
+    sync();
+  }
+  lose_power();
+  start();
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(StorageTest, CheckpointsOfAQuietLogDoNotGrowTheTailCache) {
+  for (int round = 0; round < 10; ++round) {
+    append_entries(kShard, 1, 1, 10);
+    storage->request_checkpoint();
+    sync();
+  }
+  EXPECT_EQ(storage->get_statistics().cached_bytes, options.chunk_bytes);
+}
+
 TEST_F(StorageTest, ReplacedSegmentSurvivesAPowerLoss) {
   const std::string entries = append_entries(kShard, 1, 100);
   SegmentDescriptor segment = get_first_segment();
