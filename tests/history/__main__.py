@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history.linearizability import check_history
 from history.operations import Operation, load_history, save_history
-from history.recorder import Recorder, summarize_history
+from history.recorder import DEFAULT_CLOCK_ERROR_MS, Recorder, summarize_history
 from history.registers import REGISTER_TYPES
 
 MAX_PRINTED_VIOLATIONS = 10
@@ -24,6 +24,12 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--keys", type=int, default=27, help="keys in use at one time")
     record.add_argument("--types", nargs="+", choices=REGISTER_TYPES, default=list(REGISTER_TYPES))
     record.add_argument("--password", help="password of the default user")
+    record.add_argument(
+        "--clock-error-ms",
+        type=int,
+        default=DEFAULT_CLOCK_ERROR_MS,
+        help="how early or late a key may expire, because the data nodes' clocks differ",
+    )
     record.add_argument("--output", type=Path, help="file for the history, as JSON lines")
     check = subcommands.add_parser("check", help="check a saved history")
     check.add_argument("file", type=Path)
@@ -33,7 +39,12 @@ def parse_arguments() -> argparse.Namespace:
 def record_history(arguments: argparse.Namespace) -> list[Operation]:
     setup_commands = [("AUTH", arguments.password)] if arguments.password else []
     recorder = Recorder(
-        arguments.address, arguments.clients, arguments.keys, arguments.types, setup_commands
+        arguments.address,
+        arguments.clients,
+        arguments.keys,
+        arguments.types,
+        setup_commands,
+        arguments.clock_error_ms,
     )
     recorder.start()
     try:

@@ -183,6 +183,18 @@ class RegisterSearch:
         )
 
 
+def find_reads_after_expiry(operations: list[Operation]) -> list[Operation]:
+    """Returns the operations in which a primary showed a value that had passed its deadline."""
+    deadlines_ns = {item.argument: item.deadline_ns for item in operations if item.deadline_ns}
+    return [
+        operation
+        for operation in operations
+        if operation.has_observed_state()
+        and operation.action != Action.REPLICA_READ
+        and operation.start_ns > deadlines_ns.get(operation.result, operation.start_ns)
+    ]
+
+
 def check_history(operations: Iterable[Operation]) -> list[Violation]:
     """Returns at most one violation per key; an empty list means that the history is valid."""
     operations_by_key: dict[str, list[Operation]] = defaultdict(list)
@@ -193,6 +205,8 @@ def check_history(operations: Iterable[Operation]) -> list[Violation]:
         invalid = [item for item in key_operations if item.outcome == Outcome.INVALID]
         if invalid:
             violations.append(Violation(key, "invalid reply", invalid[:MAX_REPORTED_OPERATIONS]))
+        elif late := find_reads_after_expiry(key_operations):
+            violations.append(Violation(key, "expired value", late[:MAX_REPORTED_OPERATIONS]))
         elif violation := RegisterSearch(key_operations).find_violation():
             violations.append(violation)
     return violations

@@ -23,6 +23,7 @@ class Action(StrEnum):
     TAKE = "take"
     INCREMENT = "increment"
     # Removes the value `argument`. The server does this by itself, so its outcome is unknown.
+    # `start_ns` is the earliest time at which the value may expire, and `deadline_ns` the latest.
     EXPIRE = "expire"
 
 
@@ -53,6 +54,7 @@ class Operation:
     outcome: Outcome = Outcome.UNKNOWN
     result: Any = None
     address: str = ""
+    deadline_ns: int | None = None
 
     def is_acknowledged_write(self) -> bool:
         return self.outcome == Outcome.OK and self.action not in READ_ACTIONS

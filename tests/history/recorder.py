@@ -6,7 +6,8 @@ Four kinds of client share a few contended keys:
 - One probe per shard copy sends requests to it at a fixed rate, whatever its role and whether or
   not it answers. A paused or isolated primary therefore has requests in its sockets that were sent
   after its successor's writes.
-- One reader per shard copy keeps a READONLY connection through every change of role.
+- One reader per shard copy keeps a READONLY connection through every change of role. It also
+  writes, so it has seen the newest state when its copy is demoted.
 - A resender repeats requests with idempotency tokens: all of unknown outcome, and some answered.
 """
 
@@ -22,13 +23,14 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
-from harness.cluster_client import NOT_EXECUTED_CODES, compute_slot
+from harness.cluster_client import compute_slot
 from harness.resp import ReplyError
 from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection, connection_ids
 from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
-from history.registers import REGISTER_TYPES, Command, Request
+from history.registers import EXPIRY_MS, REGISTER_TYPES, Command, Request
 
-REFUSAL_CODES = NOT_EXECUTED_CODES | {"EXECABORT", "OOM"}
+# The errors that docs/clients.md allows. Any other, ASK and TRYAGAIN included, is a violation.
+REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT"}
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
 OPERATIONS_PER_KEY = 300
@@ -40,6 +42,8 @@ RESEND_INTERVAL_S = 0.2
 REPLICA_READ_INTERVAL_S = 0.002
 MAX_PENDING_COMMANDS = 4000
 FINAL_READ_TIMEOUT_S = 120
+# On one machine, the error comes only from the rounding of deadlines to milliseconds.
+DEFAULT_CLOCK_ERROR_MS = 2
 
 
 @dataclass
@@ -87,7 +91,10 @@ def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any
 
 
 class Recorder:
-    """Records on a background thread, from `start` until `finish` or `abort`."""
+    """Records on a background thread, from `start` until `finish` or `abort`.
+
+    `clock_error_ms` bounds the difference between the data nodes' wall clocks, and their steps.
+    """
 
     def __init__(
         self,
@@ -96,6 +103,7 @@ class Recorder:
         active_key_count: int = 27,
         type_names: Sequence[str] = tuple(REGISTER_TYPES),
         setup_commands: Sequence[Command] = (),
+        clock_error_ms: int = DEFAULT_CLOCK_ERROR_MS,
     ) -> None:
         self.operations: list[Operation] = []
         # By server address. Other threads may read it to wait for progress.
@@ -103,6 +111,8 @@ class Recorder:
         self._addresses = list(seed_addresses)
         self._client_count = client_count
         self._setup_commands = list(setup_commands)
+        self._min_lifetime_ns = max(0, EXPIRY_MS - clock_error_ms) * 1_000_000
+        self._max_lifetime_ns = (EXPIRY_MS + clock_error_ms) * 1_000_000
         self._key_prefix = f"history:{secrets.token_hex(4)}"
         self._values = itertools.count(1)
         self._all_registers: list[Register] = []
@@ -122,10 +132,13 @@ class Recorder:
         self._thread.start()
         self._run_on_loop(self._start_clients())
 
-    def finish(self) -> list[Operation]:
-        """Stops the load, reads every key that was ever used, and returns the history."""
+    def finish(self, timeout_s: float = FINAL_READ_TIMEOUT_S) -> list[Operation]:
+        """Stops the load, reads every key that was ever used, and returns the history.
+
+        Raises TimeoutError if the copies of a key do not agree on its value within `timeout_s`.
+        """
         try:
-            self._run_on_loop(self._read_all_registers())
+            self._run_on_loop(self._read_all_registers(timeout_s))
         finally:
             self.abort()
         return self.operations
@@ -213,13 +226,18 @@ class Recorder:
             address=connection.address,
         )
         self.operations.append(operation)
+        expiry = None
         if request.expires:
-            self.operations.append(replace(operation, action=Action.EXPIRE))
+            earliest_ns = operation.start_ns + self._min_lifetime_ns
+            expiry = replace(operation, action=Action.EXPIRE, start_ns=earliest_ns)
+            self.operations.append(expiry)
         answered = self._loop.create_future()
 
         def record_reply(replies: list[Any]) -> None:
             operation.end_ns = time.monotonic_ns()
             operation.outcome, operation.result = classify_replies(request, replies)
+            if expiry and operation.outcome == Outcome.OK:
+                expiry.deadline_ns = operation.end_ns + self._max_lifetime_ns
             register.answered_count += operation.outcome == Outcome.OK
             self.acknowledged_write_counts[operation.address] += operation.is_acknowledged_write()
             if request.has_token:
@@ -257,8 +275,8 @@ class Recorder:
         primaries: dict[int, str],
         register: Register,
         actions: list[Action | None],
-    ) -> bool:
-        """Sends one pipeline, and returns whether its last operation succeeded in time.
+    ) -> Operation | None:
+        """Sends one pipeline, and returns its last operation if that was answered in time.
 
         `primaries` holds the address that last served each slot, so a client stays with a deposed
         primary for as long as that primary answers.
@@ -272,11 +290,11 @@ class Recorder:
             operation = answered.result() if answered.done() else None
             if operation and operation.outcome in (Outcome.OK, Outcome.INVALID):
                 primaries[register.slot] = address
-                return True
+                return operation
             if operation and operation.result.startswith("MOVED "):
                 primaries[register.slot] = operation.result.split()[2]
         await asyncio.sleep(RETRY_INTERVAL_S)
-        return False
+        return None
 
     async def _run_routed_client(self) -> None:
         pool = self._create_pool()
@@ -300,6 +318,8 @@ class Recorder:
         while self._is_generating_load:
             if connection := await pool.get_connection(address):
                 register = self._choose_register_of_copy(address)
+                if random.random() < 0.1:
+                    self._send_request(connection, register, None)
                 await asyncio.wait([self._send_request(connection, register, Action.REPLICA_READ)])
             await asyncio.sleep(REPLICA_READ_INTERVAL_S if connection else RETRY_INTERVAL_S)
 
@@ -335,18 +355,35 @@ class Recorder:
             operation.outcome = Outcome.INVALID
             operation.result = f"{operation.result}, but {result} when resent"
 
-    async def _read_all_registers(self) -> None:
+    async def _read_all_registers(self, timeout_s: float) -> None:
         self._is_generating_load = False
-        pool = self._create_pool()
+        pool, replica_pool = self._create_pool(), self._create_pool(("READONLY",))
         primaries: dict[int, str] = {}
         for register in list(self._all_registers):
-            deadline = time.monotonic() + FINAL_READ_TIMEOUT_S
-            while not await self._send_to_primary(pool, primaries, register, [Action.READ]):
+            deadline = time.monotonic() + timeout_s
+            while True:
+                read = await self._send_to_primary(pool, primaries, register, [Action.READ])
+                if read and await self._do_replicas_agree(replica_pool, register, read):
+                    break
                 if time.monotonic() > deadline:
                     raise TimeoutError(
-                        f"no primary answered a read of {register.key} (slot {register.slot}) "
-                        f"within {FINAL_READ_TIMEOUT_S} s"
+                        f"the copies of {register.key} (slot {register.slot}) did not agree "
+                        f"within {timeout_s} s; the primary's last answer was {read}"
                     )
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _do_replicas_agree(
+        self, pool: ConnectionPool, register: Register, primary_read: Operation
+    ) -> bool:
+        for address in find_addresses(self._topology, register.slot)[1:]:
+            connection = await pool.get_connection(address)
+            if not connection:
+                return False
+            answered = self._send_request(connection, register, Action.REPLICA_READ)
+            await asyncio.wait([answered], timeout=REQUEST_TIMEOUT_S)
+            if not answered.done() or answered.result().result != primary_read.result:
+                return False
+        return True
 
 
 def summarize_history(operations: list[Operation]) -> dict[str, int]:

@@ -35,6 +35,10 @@ def decode_incremented(reply: int) -> int | None:
     return reply - 1 or None
 
 
+def decode_last_incremented(replies: list[Any]) -> int | None:
+    return decode_incremented(replies[-1])
+
+
 def decode_nothing(_reply: Any) -> None:
     return None
 
@@ -87,11 +91,18 @@ def make_counter_requests(key: str, _value: int) -> list[Request]:
     ]
 
 
+INCREMENT_SCRIPT = "return redis.call('INCR', KEYS[1])"
+
+
 def make_token_counter_requests(key: str, value: int) -> list[Request]:
-    increment = ("IDEMPOTENT", f"{{{key}}}:{value}", "INCR", key)
+    token = ("IDEMPOTENT", f"{{{key}}}:{value}")
+    script = (*token, "EVAL", INCREMENT_SCRIPT, 1, key)
+    transaction = make_transaction(token, ("INCR", key))
     return [
         Request(Action.READ, [("GET", key)]),
-        Request(Action.INCREMENT, [increment], decode_incremented, has_token=True),
+        Request(Action.INCREMENT, [(*token, "INCR", key)], decode_incremented, has_token=True),
+        Request(Action.INCREMENT, [script], decode_incremented, has_token=True),
+        Request(Action.INCREMENT, transaction, decode_last_incremented, has_token=True),
     ]
 
 
@@ -121,6 +132,7 @@ def make_sorted_set_requests(key: str, value: int) -> list[Request]:
         Request(Action.WRITE, [write], decode_nothing),
         Request(Action.SWAP, make_transaction(read, write), decode_first),
         Request(Action.TAKE, [("ZPOPMAX", key)], decode_last),
+        Request(Action.TAKE, [("BZPOPMAX", key, BLOCKING_TIMEOUT_S)], decode_last),
         make_watched_swap(key, read, write),
     ]
 
@@ -167,6 +179,7 @@ redis.call('SET', KEYS[1], ARGV[1])
 redis.call('SET', KEYS[2], ARGV[1])
 return previous
 """
+READ_PAIR_SCRIPT = "return {redis.call('GET', KEYS[1]), redis.call('GET', KEYS[2])}"
 
 
 def make_pair_requests(key: str, value: int) -> list[Request]:
@@ -174,7 +187,10 @@ def make_pair_requests(key: str, value: int) -> list[Request]:
     swaps = make_transaction(*(("SET", name, value, "GET") for name in keys))
     takes = make_transaction(*(("GETDEL", name) for name in keys))
     return [
+        # Reads of either key alone check that one connection's view is monotonic across keys.
+        *(Request(Action.READ, [("GET", name)]) for name in keys),
         Request(Action.READ, [("MGET", *keys)], decode_equal_pair),
+        Request(Action.READ, [("EVAL_RO", READ_PAIR_SCRIPT, 2, *keys)], decode_equal_pair),
         Request(
             Action.READ, make_transaction(*(("GET", name) for name in keys)), decode_equal_pair
         ),

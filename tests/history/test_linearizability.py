@@ -64,8 +64,10 @@ INVALID_HISTORIES = {
     ),
     "two_primaries_accept_writes": "1 0 5 put_if_absent 1 -; 2 0 5 put_if_absent 2 -",
     "expired_key_returns": "1 0 1 swap 1 -; 1 0 1 expire 1 unknown; 2 2 3 read - -; 2 4 5 read - 1",
+    "key_expires_early": "1 0 1 swap 1 -; 1 5 6 expire 1 unknown; 2 2 3 read - -",
     "pipelined_read_misses_own_write": "1 0 5 write 1 -; 1 1 6 read - -",
     "replica_goes_backwards": "1 0 1 write 1 -; 2 2 3 replica_read - 1; 2 4 5 replica_read - -",
+    "replica_is_older_than_own_write": "1 0 1 write 1 -; 1 2 3 replica_read - -",
     "replica_shows_uncommitted_value": (
         "1 0 1 write 1 unknown; 2 2 3 replica_read - 1; 3 4 5 read - -"
     ),
@@ -81,6 +83,13 @@ def test_accepts_valid_history(name):
 @pytest.mark.parametrize("name", INVALID_HISTORIES)
 def test_rejects_invalid_history(name):
     assert len(check_history(parse_history(INVALID_HISTORIES[name]))) == 1
+
+
+@pytest.mark.parametrize("action, violation_count", [("read", 1), ("replica_read", 0)])
+def test_only_a_replica_may_show_a_value_after_its_deadline(action, violation_count):
+    operations = parse_history(f"1 0 1 swap 1 -; 1 2 2 expire 1 unknown; 2 4 5 {action} - 1")
+    operations[1].deadline_ns = 3
+    assert len(check_history(operations)) == violation_count
 
 
 def must_precede(first, second):
