@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <span>
+#include <thread>
 
 #include "base/check.h"
 #include "base/types.h"
@@ -20,10 +21,18 @@ constexpr unsigned kCompletionEntries = 8192;
 constexpr unsigned kBufferCount = 256;
 constexpr std::size_t kBufferBytes = 16 * kKiB;
 constexpr int kBufferGroup = 0;
+constexpr Duration kAllocationRetryDelay = 1ms;
 
 // Stored in the low bits of a request's user data, beside the address of its socket.
 enum Operation : std::uint64_t { kIgnore, kReceive, kSend, kPollWatchers };
 constexpr std::uint64_t kOperationMask = 3;
+
+// After EAGAIN the kernel could not allocate a request, which stays queued. Any other error of
+// io_uring_enter(2) means that the ring is misused or has dropped a completion.
+void check_enter_result(int result) {
+  KEELKV_CHECK(result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN,
+               "io_uring_enter failed with errno {}", -result);
+}
 
 class IoUringBackend final : public Backend {
  public:
@@ -37,7 +46,8 @@ class IoUringBackend final : public Backend {
   void flush_sockets() override;
 
   io_uring_sqe& get_submission_entry();
-  void submit() { io_uring_submit(&ring_); }
+  // Returns once the kernel has consumed every queued request.
+  void submit();
 
  private:
   struct Completion {
@@ -188,6 +198,14 @@ io_uring_sqe& IoUringBackend::get_submission_entry() {
   return *entry;
 }
 
+void IoUringBackend::submit() {
+  while (io_uring_sq_ready(&ring_) > 0) {
+    const int result = io_uring_submit(&ring_);
+    check_enter_result(result);
+    if (result == -EAGAIN) std::this_thread::sleep_for(kAllocationRetryDelay);
+  }
+}
+
 bool IoUringBackend::wait_for_events(Duration timeout) {
   // A single-shot poll, submitted again after each dispatch, keeps epoll's level triggering.
   if (!std::exchange(is_polling_watchers_, true)) {
@@ -201,7 +219,8 @@ bool IoUringBackend::wait_for_events(Duration timeout) {
     io_uring_cqe* first = nullptr;
     result = io_uring_submit_and_wait_timeout(&ring_, &first, 1, &limit, nullptr);
   }
-  if (result == -EINTR) io_uring_submit_and_get_events(&ring_);
+  if (result == -EINTR) result = io_uring_submit_and_get_events(&ring_);
+  check_enter_result(result);
   collect_completions();
   return !completions_.empty();
 }
