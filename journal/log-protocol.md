@@ -63,6 +63,48 @@ Repeating a half-finished creation with fresh incarnations can give two membersh
 with them two winners of epoch 1. The creator therefore reuses the membership of any node that has the
 log, and otherwise needs two equal rounds of answers.
 
+## Former members that form a quorum
+
+The last known way to lose data was found by reasoning. Member `b1` is down while the log moves to `b2`,
+and then `c1` moves to `c2`. Later `c1` is wiped, and with it its tombstone; `a1` is rolled back and
+rebooted; `b1` returns. The three look like the first membership with one damaged member, and elect.
+Only one *current* member has lost data, so the brief covers this case. The simulator reproduced it at
+the first attempt (`FormerMembersElectNobodyWhileCurrentOnesAreUnreachable`: "lsn 5967 of epoch 2 differs
+from the committed one of epoch 1"). Random seeds had missed it because every former member returns, and
+gets its tombstone, within seconds. The Spin model has no moves.
+
+No rule among those three can help: they are in exactly the state of a log that never moved.
+
+| Option | Verdict |
+|---|---|
+| Document it as an assumption | What 0.1.0 did. Wiping a retired node is routine, so it is a poor one. |
+| Never count a damaged member | A power loss everywhere plus one dead disk would need `force-recover`, in every cluster |
+| Refuse a move until the last former member has its tombstone | A dead node would block all repairs of its logs |
+| Keep the membership in the cluster map | The map is a log with the same problem, and failover must not wait for it |
+| Ask the other log nodes, only when the quorum depends on a damaged member | Chosen |
+
+Every superseded membership has two nodes that promised for the move. Both must forget it: two wiped
+disks give no quorum, two invisible rollbacks are outside the fault model, so one is visibly damaged. Once
+all log nodes of two sites have answered, two members of any later membership have, and one of them is
+intact. The question is the `Prepare` itself, which a witness refuses with its status. That needs no new
+message, and the answer is newer than the incarnations that the `Prepare` names.
+
+The cost: a log with one damaged and one rebooted member waits if two sites each have another dead log
+node. With one log node per site nothing changes. A data node knows the log nodes of its configuration
+file and of its cluster map; a move to nodes that neither lists remains an assumption.
+
+## A leader that did not step down
+
+One run with full disks seemed to show a leader that missed `kCommitStallTimeout`. Its logs were not kept.
+On a real cluster with three full disks the timeout fired five times out of five, 5.1 s after the election.
+Each time the controller handed the shard back to the same node within 0.1 to 0.4 s, so a look at
+`cluster status` shows the same primary. That is the likely explanation. Reading the timer found two real
+ways to miss it, both reproduced in scenario tests:
+
+- A learner's acknowledgements counted as progress, and so did a member's that was behind the learner.
+- During a raise, new records stay in the open entry, and only sealed entries counted as waiting. Raises
+  that timed out followed each other without a gap.
+
 ## What remains
 
 A member move uses up the shard's redundancy for a few milliseconds, between the promises and the new

@@ -54,9 +54,8 @@ The design had considered a late `Lead` after a deletion, and dismissed it becau
 know better". That holds for one move, not for two. The models have no moves. A former member now keeps a
 tombstone with the epoch and the members that replaced it.
 
-One case remains by reasoning, and no seed has shown it: a former member that was never told (it was down),
-a second former member whose disk was wiped, and an undetectably rolled-back current member form an old
-membership with two lost disks, which the fault model excludes for any membership.
+A former member can still lose its tombstone with its disk. [log-protocol.md](log-protocol.md#former-members-that-form-a-quorum)
+has that case, which no seed has shown.
 
 ## How sharp it is
 

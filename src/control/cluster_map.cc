@@ -98,6 +98,19 @@ std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const Lo
   return addresses;
 }
 
+std::vector<log::NodeAddress> list_known_log_nodes(const ClusterMap& map,
+                                                   const config::Configuration& configuration) {
+  std::vector<log::NodeAddress> addresses;
+  const auto add_address = [&addresses](const NodeRecord& node) {
+    if (node.role == config::NodeRole::kLog) addresses.push_back(make_node_address(node));
+  };
+  for (const auto& [name, node] : map.nodes) add_address(node);
+  for (const config::NodeConfiguration& node : configuration.nodes) {
+    if (!map.nodes.contains(node.name)) add_address(make_node_record(node));
+  }
+  return addresses;
+}
+
 Status check_shard_count(std::uint32_t shard_count) {
   if (shard_count == 0 || shard_count > kMaxShardCount) {
     return make_error(ErrorCode::kInvalidArgument, "the shard count {} is not from 1 to {}",

@@ -149,6 +149,9 @@ log::NodeAddress make_node_address(const NodeRecord& node);
 
 // Returns the addresses of `log.nodes`, followed by that of `log.incoming_node` if it is set.
 std::vector<log::NodeAddress> list_log_addresses(const ClusterMap& map, const LogRecord& log);
+// The log nodes of both `map` and `configuration`, each of which can be the outdated one.
+std::vector<log::NodeAddress> list_known_log_nodes(const ClusterMap& map,
+                                                   const config::Configuration& configuration);
 
 Status check_shard_count(std::uint32_t shard_count);
 std::size_t count_slots(const std::vector<SlotRange>& ranges);

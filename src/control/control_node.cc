@@ -136,6 +136,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
   self.set_reachable(true, MonotonicClock::now());
   self.version = KEELKV_VERSION;
   self.capacity_bytes = config::resolve_max_memory_bytes(node);
+  log_client_.get_client().set_log_nodes(list_known_log_nodes(get_map(), configuration_));
   tick_timer_.start_periodic(kTickInterval);
   schedule_update();
 }
@@ -266,7 +267,9 @@ void ControlNode::publish_topology() {
   if (system_log_.is_loaded()) published_lsn_ = system_log_.get_map_lsn();
   Topology topology =
       build_topology(configuration_.cluster.name, get_map(), view_, self_, *topology_);
+  topology.log_nodes = list_known_log_nodes(get_map(), configuration_);
   if (topology == *topology_) return;
+  log_client_.get_client().set_log_nodes(topology.log_nodes);
   local_status_.set_assignments(topology.local_copies);
   topology_ = std::make_shared<Topology>(std::move(topology));
   host_.apply_topology(topology_);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "config/quantity.h"
@@ -36,6 +37,15 @@ bool is_member_lagging(const ClusterView& view, ShardId shard_id, const log::Mem
   const std::optional<LocatedCopy> copy = view.find_newest_copy(shard_id);
   return copy && get_member_lag(*copy->status, member) >
                      kMaxLagRecords + kToleratedSeconds * copy->status->commands_per_second;
+}
+
+// An election that depends on a damaged member needs answers from every log node of two sites.
+bool lacks_witnesses(const ClusterState& state) {
+  std::set<std::string> incomplete_sites;
+  for (const log::NodeAddress& node : list_known_log_nodes(state.map, state.configuration)) {
+    if (!state.view.is_available(node.name)) incomplete_sites.insert(node.site);
+  }
+  return incomplete_sites.size() > log::kMemberCount - log::kQuorumSize;
 }
 
 class Diagnosis {
@@ -205,6 +215,11 @@ class Diagnosis {
           fmt::join(missing_nodes, " and "));
     } else if (nodes[MemberHealth::kDamaged].size() > 1) {
       advice = "more than one member has lost data; see `keelkv cluster force-recover`";
+    } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize &&
+               !nodes[MemberHealth::kDamaged].empty() && lacks_witnesses(state_)) {
+      advice =
+          "start every log node of two sites; only if that is impossible, see `keelkv cluster "
+          "force-recover`";
     }
     add_shard_problem(id, fmt::format("no primary; log members: {}", fmt::join(descriptions, ", ")),
                       advice);
@@ -252,7 +267,8 @@ bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node) {
   });
 }
 
-bool needs_forced_recovery(const ClusterView& view, ShardId shard_id) {
+bool needs_forced_recovery(const ClusterState& state, ShardId shard_id) {
+  const ClusterView& view = state.view;
   const std::vector<log::MemberStatus> members = list_log_members(view, shard_id);
   if (members.empty() || view.find_primary(shard_id)) return false;
   std::map<MemberHealth, std::size_t> counts;
@@ -263,8 +279,10 @@ bool needs_forced_recovery(const ClusterView& view, ShardId shard_id) {
     }
     ++counts[member.health];
   }
+  const std::size_t max_damaged_count = lacks_witnesses(state) ? 0 : 1;
   return counts[MemberHealth::kVoting] < log::kQuorumSize &&
-         (counts[MemberHealth::kUnreachable] > 0 || counts[MemberHealth::kDamaged] > 1);
+         (counts[MemberHealth::kUnreachable] > 0 ||
+          counts[MemberHealth::kDamaged] > max_damaged_count);
 }
 
 std::vector<log::MemberStatus> list_log_members(const ClusterView& view, ShardId shard_id) {

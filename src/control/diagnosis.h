@@ -32,7 +32,7 @@ std::vector<Problem> find_problems(const ClusterState& state);
 bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
 
 // Whether the log's reachable members can elect no primary, however long they try.
-bool needs_forced_recovery(const ClusterView& view, ShardId shard_id);
+bool needs_forced_recovery(const ClusterState& state, ShardId shard_id);
 
 // Returns the members of a log as its newest copy sees them. One on an unreachable node does not
 // count as voting.

@@ -105,7 +105,7 @@ Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
   describe_copies(state, shard, json);
   json["preferred_node"] = shard.preferred_node;
   json["log_members"] = describe_log_members(state.view, shard.id);
-  json["needs_forced_recovery"] = needs_forced_recovery(state.view, shard.id);
+  json["needs_forced_recovery"] = needs_forced_recovery(state, shard.id);
   json["slot_count"] = count_slots(shard.slots);
   json["slots"] = Json::array();
   for (const SlotRange& range : shard.slots) json["slots"].push_back({range.first, range.last});
@@ -131,7 +131,7 @@ Json describe_cluster(const ClusterState& state) {
           {"is_initialized", map.is_initialized()},
           {"controller", controller ? Json(controller->node) : Json()},
           {"log_members", describe_log_members(state.view, kSystemShardId)},
-          {"needs_forced_recovery", needs_forced_recovery(state.view, kSystemShardId)},
+          {"needs_forced_recovery", needs_forced_recovery(state, kSystemShardId)},
           {"target_shard_count", map.cluster.target_shard_count},
           {"is_resharding", is_resharding(map)},
           {"slots_to_move", count_misplaced_slots(map)},

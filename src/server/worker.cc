@@ -118,6 +118,7 @@ void Worker::apply_state(SharedState state,
                          const std::vector<control::CopyAssignment>& assignments) {
   const SharedState previous = std::exchange(state_, std::move(state));
   if (state_.settings != previous.settings) settings_ = *state_.settings;
+  get_log_client().set_log_nodes(state_.topology->log_nodes);
   // Until the map was read, clients authenticated with the password of the configuration file.
   const bool must_authenticate_again =
       !previous.topology->is_initialized && state_.topology->users.contains(kDefaultUserName);

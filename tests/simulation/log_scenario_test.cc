@@ -60,6 +60,29 @@ class LogScenario : public testing::Test {
     }
   }
 
+  void set_paths_cut(std::string_view log_node_name, bool is_cut) {
+    const auto change_path = is_cut ? &Network::cut_path : &Network::restore_path;
+    for (const auto& node : cluster_->get_data_nodes()) {
+      (cluster_->get_network().*change_path)(std::string(log_node_name), node->get_name());
+    }
+  }
+
+  // Leaves the log on log-a1, log-b2 and log-c2, while log-a1, log-b1 and log-c1 look like its
+  // members with one damaged: they are rolled back, unaware of the moves, and empty.
+  void revive_first_membership() {
+    const log::SimulatedFileSystem old_disk = get_log_node(kSiteA).copy_disk();
+    get_log_node(kSiteB).kill();
+    for (const char* name : {"log-b2", "log-c2"}) {
+      get_session(kSiteA).replace_member(cluster_->find_log_node(name).get_address());
+      run_for(2s);
+      ASSERT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId));
+    }
+    get_log_node(kSiteC).wipe_disk();
+    get_log_node(kSiteA).restore_disk(old_disk);
+    get_log_node(kSiteA).lose_power();
+    for (const auto& node : cluster_->get_log_nodes()) node->start();
+  }
+
   InjectionScope scope_;
   std::optional<Cluster> cluster_;
   std::optional<RecordApplication> application_;
@@ -135,6 +158,40 @@ TEST_F(LogScenario, LeaderStepsDownWhenOnlyOneDiskWorks) {
   get_log_node(kSiteC).stall_disk_for(8s);
   run_for(6s);
   EXPECT_EQ(get_leader_name(), "");
+}
+
+TEST_F(LogScenario, LeaderStepsDownWhenItsRaisesTimeOut) {
+  start({}, {.mean_write_interval = 200ms});
+  application_->set_workload_running(false);
+  get_log_node(kSiteC).lose_power();
+  run_for(1s);
+  for (const std::size_t index : {kSiteA, kSiteB}) get_log_node(index).stall_disk_for(20s);
+  get_log_node(kSiteC).start();
+  run_for(2s);
+  application_->set_workload_running(true);
+  run_for(5s);
+  EXPECT_EQ(get_leader_name(), "");
+  run_for(15s);
+}
+
+TEST_F(LogScenario, LeaderStepsDownWhenOnlyOneMemberAndLearnerStoreEntries) {
+  start({.log_nodes_per_site = 2}, {.mean_write_interval = 5ms});
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteC).stall_disk_for(10s);
+  get_log_node(kSiteA).min_sync_duration = get_log_node(kSiteA).max_sync_duration = 5ms;
+  get_session(kSiteA).replace_member(cluster_->find_log_node("log-c2").get_address());
+  run_for(7s);
+  EXPECT_EQ(get_leader_name(), "");
+  get_log_node(kSiteB).start();
+}
+
+TEST_F(LogScenario, LeaderStepsDownWhenDisksAreFull) {
+  start();
+  for (const auto& node : cluster_->get_log_nodes()) node->limit_disk(0);
+  while (commits_within(200ms)) continue;
+  EXPECT_TRUE(cluster_->get_scheduler().run_until(
+      6s, [this] { return !get_session(kSiteA).is_leader(); }, 1ms));
+  for (const auto& node : cluster_->get_log_nodes()) node->limit_disk(std::nullopt);
 }
 
 TEST_F(LogScenario, CatchUpReadsManyChunksPerRoundTrip) {
@@ -238,6 +295,38 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
     EXPECT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId)) << name;
   }
   EXPECT_EQ(get_session(kSiteA).get_epoch(), 3);  // No member had to be installed again.
+}
+
+TEST_F(LogScenario, FormerMembersElectNobodyWhileCurrentOnesAreUnreachable) {
+  start({.log_nodes_per_site = 2});
+  revive_first_membership();
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);
+  restart_data_nodes();
+  EXPECT_FALSE(commits_within(10s));
+  EXPECT_EQ(get_leader_name(), "");
+  for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, false);
+  EXPECT_TRUE(commits_within(30s));
+  EXPECT_GT(scope_.get_counts().at("log_witness_objected"), 0);
+}
+
+TEST_F(LogScenario, ElectionWithDamagedMemberNeedsOtherLogNodesOfTwoSitesOrForce) {
+  start({.log_nodes_per_site = 2});
+  for (const auto& node : cluster_->get_log_nodes()) node->lose_power();
+  get_log_node(kSiteA).wipe_disk();
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_log_node(index).start();
+  cluster_->find_log_node("log-a2").start();
+  restart_data_nodes();
+  EXPECT_FALSE(commits_within(10s));
+  cluster_->find_log_node("log-b2").start();
+  EXPECT_TRUE(commits_within(10s));
+
+  for (const auto& node : cluster_->get_log_nodes()) node->lose_power();
+  get_log_node(kSiteB).wipe_disk();
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_log_node(index).start();
+  EXPECT_FALSE(commits_within(30s));
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_session(index).force_recover();
+  EXPECT_TRUE(commits_within(2s));
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
 }
 
 TEST_F(LogScenario, TwoEmptyDisksNeedForcedRecovery) {

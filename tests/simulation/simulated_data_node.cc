@@ -46,6 +46,7 @@ void SimulatedDataNode::start(Application& application) {
   if (is_running()) return;
   scheduler_.trace("{} starts", get_name());
   process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_);
+  process_->client->set_log_nodes(log_nodes);
   process_->application = application.start_node(*this);
 }
 

@@ -36,6 +36,8 @@ class SimulatedDataNode {
   void stall_worker_for(Duration duration);
   void reset_random_connection();
 
+  std::vector<log::NodeAddress> log_nodes;  // Of the cluster. start() reads it.
+
  private:
   struct Process;
 

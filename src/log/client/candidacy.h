@@ -19,6 +19,10 @@ class Candidacy {
       connections_.emplace_back(context, member.node);
       context.send(connections_.back().get_id(), shard_id, prepare);
     }
+    for (const Election::Witness& witness : election_.get_witnesses()) {
+      witness_connections_.emplace_back(context, witness.node);
+    }
+    query_witnesses();
   }
 
   const Election& get_election() const { return election_; }
@@ -29,6 +33,19 @@ class Candidacy {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
       if (get_connection(index) == connection) election_.record_result(index, result);
     }
+    for (std::size_t index = 0; index < witness_connections_.size(); ++index) {
+      if (witness_connections_[index].get_id() != connection) continue;
+      election_.record_witness_result(index, result);
+    }
+  }
+
+  // A witness refuses the Prepare, and the refusal carries its status. Call this periodically,
+  // because the connections to the witnesses are opened only for this election.
+  void query_witnesses() {
+    for (std::size_t index = 0; index < witness_connections_.size(); ++index) {
+      if (election_.get_witnesses()[index].has_answered) continue;
+      context_.send(witness_connections_[index].get_id(), shard_id_, election_.get_prepare());
+    }
   }
 
   // Keeps other candidates off while a slow disk syncs the promise. Returns when to call it again.
@@ -36,6 +53,7 @@ class Candidacy {
     const Duration interval = context_.get_options().lease_duration / kRenewalsPerLease;
     if (now >= renewal_time_ + interval) {
       renewal_time_ = now;
+      query_witnesses();
       const LeaseClaim claim{shard_id_, election_.get_epoch(), election_.get_prepare().proposer,
                              true};
       for (const ConnectionHandle& connection : connections_) {
@@ -60,6 +78,7 @@ class Candidacy {
   const MonotonicTime start_time_;
   MonotonicTime renewal_time_ = start_time_;
   std::vector<ConnectionHandle> connections_;
+  std::vector<ConnectionHandle> witness_connections_;
 };
 
 }  // namespace keelkv::log

@@ -35,6 +35,8 @@ class ClientContext {
   const LogClientOptions& get_options() const { return options_; }
   Environment& get_environment() const { return environment_; }
   LeaseTable& get_lease_table() const { return lease_table_; }
+  const std::vector<NodeAddress>& get_log_nodes() const { return log_nodes_; }
+  void set_log_nodes(const std::vector<NodeAddress>& nodes) { log_nodes_ = nodes; }
 
   void send(ConnectionId connection, ShardId shard_id, const MessageBody& body,
             std::string_view payload = {}) {
@@ -74,6 +76,7 @@ class ClientContext {
   const LogClientOptions options_;
   Environment& environment_;
   LeaseTable& lease_table_;
+  std::vector<NodeAddress> log_nodes_;
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;

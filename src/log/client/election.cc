@@ -1,6 +1,7 @@
 #include "log/client/election.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/injection.h"
 
@@ -17,6 +18,18 @@ bool is_leased_to_other(const LogStatus& status, ProposerId proposer) {
 bool can_force(const MemberReports& reports) {
   const auto has_answered = [](const LogStatus* status) { return status != nullptr; };
   return std::ranges::count_if(reports, has_answered) >= std::ptrdiff_t{kQuorumSize};
+}
+
+std::size_t count_members(const Membership& membership, const MemberReports& reports,
+                          MemberHealth health) {
+  std::array<MemberHealth, kMemberCount> healths{};
+  std::ranges::transform(membership, reports, healths.begin(), get_member_health);
+  return std::ranges::count(healths, health);
+}
+
+bool depends_on_damaged_member(const Membership& membership, const MemberReports& reports) {
+  return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize &&
+         count_members(membership, reports, MemberHealth::kDamaged) > 0;
 }
 
 }  // namespace
@@ -64,10 +77,8 @@ MemberHealth get_member_health(const Member& member, const LogStatus* status) {
 }
 
 bool has_election_quorum(const Membership& membership, const MemberReports& reports) {
-  std::array<MemberHealth, kMemberCount> healths{};
-  std::ranges::transform(membership, reports, healths.begin(), get_member_health);
-  const auto count = [&healths](MemberHealth health) {
-    return static_cast<std::size_t>(std::ranges::count(healths, health));
+  const auto count = [&](MemberHealth health) {
+    return count_members(membership, reports, health);
   };
   const std::size_t voting_count = count(MemberHealth::kVoting);
   if (voting_count >= kQuorumSize) return true;
@@ -117,6 +128,11 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     }
   }
   election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
+  election.may_count_damaged_member_ =
+      depends_on_damaged_member(election.prepare_.proposed_membership, reports);
+  if (election.may_count_damaged_member_ && !input.may_force) {
+    election.select_witnesses(input.log_nodes, reports);
+  }
   return election;
 }
 
@@ -130,9 +146,25 @@ void Election::record_result(std::size_t index, const PrepareResult& result) {
   }
 }
 
+void Election::record_witness_result(std::size_t witness_index, const PrepareResult& result) {
+  if (result.epoch != prepare_.epoch) return;
+  Witness& witness = witnesses_[witness_index];
+  witness.has_answered = true;
+  const AcceptorState& state = result.status.state;
+  if (state.followed_epoch > followed_epoch_ &&
+      has_newer_member(state.membership, prepare_.known_membership)) {
+    reach_injection_point("log_witness_objected");
+    objecting_witness_ = witness.node;
+  }
+}
+
 Election::Outcome Election::get_outcome() const {
-  if (!is_forced_ && has_election_quorum(prepare_.proposed_membership, get_promises())) {
-    return Outcome::kWon;
+  if (objecting_witness_) return Outcome::kLost;
+  const Membership& membership = prepare_.proposed_membership;
+  if (!is_forced_ && has_election_quorum(membership, get_promises())) {
+    if (!depends_on_damaged_member(membership, get_promises())) return Outcome::kWon;
+    if (!may_count_damaged_member_) return Outcome::kLost;
+    return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
   }
   bool has_all_promises = true;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -167,6 +199,25 @@ Position Election::get_adopted_end() const {
 bool Election::adopts_snapshot() const {
   const LogStatus* donor = get_usable_logs()[get_donor_index()];
   return donor != nullptr && get_usable_end(*donor) != donor->end;
+}
+
+void Election::select_witnesses(std::span<const NodeAddress> log_nodes,
+                                const MemberReports& reports) {
+  for (const LogStatus* status : reports) {
+    followed_epoch_ = std::max(followed_epoch_, status->state.followed_epoch);
+  }
+  for (const NodeAddress& node : log_nodes) {
+    if (!find_member_index(prepare_.proposed_membership, node.name)) witnesses_.push_back({node});
+  }
+}
+
+// Two members of any later membership have then answered, and at most one of them has lost data.
+bool Election::has_witness_quorum() const {
+  std::set<std::string_view> silent_sites;
+  for (const Witness& witness : witnesses_) {
+    if (!witness.has_answered) silent_sites.insert(witness.node.site);
+  }
+  return silent_sites.size() <= kMemberCount - kQuorumSize;
 }
 
 // After a loss of two members, the survivor's snapshot can be newer than any log.

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "log/client/log_session.h"
 #include "log/protocol/messages.h"
@@ -39,6 +40,7 @@ struct ElectionInput {
   const NodeAddress* replacement_node = nullptr;
   const LogStatus* replacement_status = nullptr;
   bool may_force = false;
+  std::span<const NodeAddress> log_nodes;  // Of the whole cluster.
 };
 
 class Election {
@@ -55,6 +57,17 @@ class Election {
   void record_result(std::size_t index, const PrepareResult& result);
   Outcome get_outcome() const;
 
+  // A damaged member may be a former one that has lost its tombstone. If the quorum depends on it,
+  // the other log nodes are witnesses: those of two sites have to deny that the log has moved.
+  struct Witness {
+    NodeAddress node;
+    bool has_answered = false;
+  };
+  const std::vector<Witness>& get_witnesses() const { return witnesses_; }
+  void record_witness_result(std::size_t witness_index, const PrepareResult& result);
+  // The witness that knows later members, if the election was lost to one.
+  const std::optional<NodeAddress>& get_objecting_witness() const { return objecting_witness_; }
+
   // The following require the outcome kWon.
   Membership get_elected_membership() const;
   // The promiser with the most recent log, which the winner adopts, and that log's end.
@@ -65,6 +78,8 @@ class Election {
   Lsn get_known_commit_lsn() const;
 
  private:
+  void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
+  bool has_witness_quorum() const;
   Position get_usable_end(const LogStatus& status) const;
   MemberReports get_promises() const;
   // Like get_promises(), without the members whose data is obsolete.
@@ -75,6 +90,10 @@ class Election {
   std::array<bool, kMemberCount> is_expected_{};  // It was reachable when the election was planned.
   std::array<bool, kMemberCount> has_refused_{};
   std::array<std::optional<LogStatus>, kMemberCount> promises_;
+  bool may_count_damaged_member_ = false;
+  std::vector<Witness> witnesses_;
+  Epoch followed_epoch_ = 0;  // The highest among the members.
+  std::optional<NodeAddress> objecting_witness_;
 };
 
 }  // namespace keelkv::log

@@ -76,6 +76,7 @@ void Leadership::handle_prepare_result(ConnectionId connection, const PrepareRes
   const Election::Outcome outcome = raise_->get_election().get_outcome();
   if (outcome == Election::Outcome::kPending) return;
   if (outcome == Election::Outcome::kWon) finish_raise(now);
+  if (raise_->get_election().get_objecting_witness()) failure_ = "its log has moved";
   raise_.reset();
   next_raise_time_ = now + kMinRaiseInterval;
   next_check_time_ = next_raise_time_;
@@ -122,6 +123,13 @@ void Leadership::start_confirmation_round(MonotonicTime now) {
   }
 }
 
+// A raise keeps new records in the open entry, and one raise can follow another.
+bool Leadership::is_waiting_for_commit() const {
+  const EntryBuffer& buffer = replicator_->get_buffer();
+  const Lsn end_lsn = raise_ ? buffer.get_last_lsn() : buffer.get_sealed_end().lsn;
+  return replicator_->get_commit_position().lsn < end_lsn;
+}
+
 void Leadership::check_health(MonotonicTime now, bool is_serving) {
   const auto connected_count = std::ranges::count_if(
       connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
@@ -131,8 +139,7 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
     failure_ = "no majority of the log nodes has renewed its lease";
   } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
     failure_ = "it is not connected to a majority of the log nodes";
-  } else if (is_serving &&
-             replicator_->get_commit_position() < replicator_->get_buffer().get_sealed_end() &&
+  } else if (is_serving && is_waiting_for_commit() &&
              now - replicator_->get_progress_time() > kCommitStallTimeout) {
     failure_ = "its records do not commit";
   }
@@ -145,7 +152,8 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
 }
 
 void Leadership::check_members(MonotonicTime now, bool is_serving) {
-  if (raise_ || !members_.get_membership()) return;
+  if (raise_) return raise_->query_witnesses();
+  if (!members_.get_membership()) return;
   const Epoch epoch = replicator_->get_epoch();
   bool needs_raise = false;
   for (const Member& member : membership_) {
@@ -176,7 +184,8 @@ void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime
   }
   ElectionInput input{.proposer = proposer_,
                       .last_used_epoch = last_used_epoch_,
-                      .membership = *members_.get_membership()};
+                      .membership = *members_.get_membership(),
+                      .log_nodes = context_.get_log_nodes()};
   merge_membership(input.membership, membership_);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     input.reports[index] = members_.find_status(input.membership[index].node.name);

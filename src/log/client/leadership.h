@@ -53,6 +53,7 @@ class Leadership {
 
  private:
   void start_confirmation_round(MonotonicTime now);
+  bool is_waiting_for_commit() const;
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
   void start_raise(bool needs_raise, bool is_move_ready, MonotonicTime now);

@@ -28,6 +28,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     return session;
   }
 
+  void set_log_nodes(const std::vector<NodeAddress>& nodes) override {
+    context_.set_log_nodes(nodes);
+  }
+
   void create_log(ShardId shard_id, std::array<NodeAddress, kMemberCount> nodes,
                   StatusCallback callback) override {
     tasks_.emplace_back(context_, AdministrationTask::Kind::kCreate, shard_id, nodes,

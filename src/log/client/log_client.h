@@ -48,6 +48,10 @@ class LogClient : public Endpoint {
   virtual std::unique_ptr<LogSession> open_session(SessionOptions options,
                                                    SessionListener& listener) = 0;
 
+  // Names every log node of the cluster. An election that depends on a damaged member asks them
+  // whether the log has moved.
+  virtual void set_log_nodes(const std::vector<NodeAddress>& nodes) = 0;
+
   // Creates an empty log on `nodes`, one per site, which must all be reachable. Succeeds also if
   // the log exists already, so it can be repeated after kTimeout. Must not be called again once the
   // log is in use: it would recreate a log that all three nodes have lost.

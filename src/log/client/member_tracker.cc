@@ -23,6 +23,11 @@ void MemberTracker::set_extra_nodes(std::vector<NodeAddress> nodes) {
   extra_nodes_ = std::move(nodes);
 }
 
+void MemberTracker::consult_node(const NodeAddress& node) {
+  consulted_nodes_ = {node};
+  has_changed_ = true;
+}
+
 void MemberTracker::record_status(ConnectionId connection, const LogStatus& status) {
   Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
@@ -127,17 +132,21 @@ void MemberTracker::update_membership() {
 void MemberTracker::update_peers() {
   std::vector<NodeAddress> member_nodes;
   std::size_t intact_count = 0;
+  std::size_t voting_count = 0;
   for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
     member_nodes.push_back((*membership_)[index].node);
     const LogStatus* status = find_status(member_nodes.back().name);
     if (status != nullptr && status->exists && !status->state.is_damaged) ++intact_count;
+    if (get_member_health((*membership_)[index], status) == MemberHealth::kVoting) ++voting_count;
   }
+  if (voting_count >= kQuorumSize) consulted_nodes_.clear();
   std::map<std::string, NodeAddress> nodes;
   const auto add_nodes = [&nodes](const std::vector<NodeAddress>& added_nodes) {
     for (const NodeAddress& node : added_nodes) nodes.try_emplace(node.name, node);
   };
   add_nodes(member_nodes);
   add_nodes(extra_nodes_);
+  add_nodes(consulted_nodes_);
   if (intact_count >= kQuorumSize) {
     confirmed_nodes_ = std::move(member_nodes);
   } else {

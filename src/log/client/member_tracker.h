@@ -24,6 +24,8 @@ class MemberTracker {
   void set_seeds(std::vector<NodeAddress> seeds);
   // Nodes to watch although they are not members, during a member move.
   void set_extra_nodes(std::vector<NodeAddress> nodes);
+  // Watches `node`, which knows later members, until two members vote.
+  void consult_node(const NodeAddress& node);
 
   void record_status(ConnectionId connection, const LogStatus& status);
   // Forgets the status of one node, or of all, and asks for it again.
@@ -65,6 +67,7 @@ class MemberTracker {
   const ShardId shard_id_;
   std::vector<NodeAddress> seeds_;
   std::vector<NodeAddress> extra_nodes_;
+  std::vector<NodeAddress> consulted_nodes_;
   // The members when a majority last had the log. They serve as further seeds.
   std::vector<NodeAddress> confirmed_nodes_;
   std::vector<Peer> peers_;

@@ -1,6 +1,7 @@
 #include "log/client/replicator.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/injection.h"
 
@@ -181,13 +182,12 @@ bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
 }
 
 void Replicator::send_lead(Stream& stream, MonotonicTime now) {
-  const bool is_learner = streams_.size() > kMemberCount && &stream == &streams_.back();
   context_.send(stream.connection.get_id(), shard_id_,
                 Lead{.epoch = epoch_,
                      .proposer = proposer_,
                      .leader_name = context_.get_options().node_name,
                      .membership = membership_,
-                     .learner = is_learner ? stream.incarnation : 0,
+                     .learner = is_learner(stream) ? stream.incarnation : 0,
                      .base = buffer_.get_base(),
                      .commit = std::max(commit_, snapshot_)});
   stream.catch_up_lsn = buffer_.get_base().lsn;
@@ -215,7 +215,8 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     const auto is_ahead = [&stream](const Stream& other) {
       return other.durable_lsn > stream.durable_lsn;
     };
-    if (std::ranges::any_of(streams_, is_ahead)) progress_time_ = now;
+    const std::span members = std::span(streams_).first(kMemberCount);
+    if (!is_learner(stream) && std::ranges::any_of(members, is_ahead)) progress_time_ = now;
     stream.durable_lsn = result.durable_lsn;
     stream.restart_count = 0;
     if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;

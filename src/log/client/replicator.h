@@ -93,6 +93,7 @@ class Replicator {
     int restart_count = 0;  // Since the last progress.
   };
 
+  bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
   Stream make_stream(const NodeAddress& node, Incarnation incarnation);
   MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
   bool send_entries(Stream& stream, MonotonicTime now);

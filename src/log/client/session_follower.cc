@@ -94,7 +94,8 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
                                .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
                                .membership = *members_.get_membership(),
                                .reports = members_.get_reports(),
-                               .may_force = now < force_end_});
+                               .may_force = now < force_end_,
+                               .log_nodes = context_.get_log_nodes()});
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;

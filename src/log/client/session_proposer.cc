@@ -55,6 +55,7 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
   if (role_ != Role::kCandidate) return;
   candidacy_->handle_prepare_result(connection, result);
   const Election& election = candidacy_->get_election();
+  if (const auto& witness = election.get_objecting_witness()) members_.consult_node(*witness);
   if (election.get_outcome() == Election::Outcome::kLost) return become_follower("it was refused");
   if (election.get_outcome() == Election::Outcome::kPending) return;
 

@@ -110,13 +110,30 @@ TEST(Diagnosis, ForcedRecoveryIsNeededOnlyIfNoElectionCanSucceed) {
     auto& members = cluster.view.nodes["data-c1"].copies.at(0).log_members;
     for (std::size_t index = 0; index < healths.size(); ++index)
       members[index].health = healths[index];
-    return needs_forced_recovery(cluster.view, 0);
+    return needs_forced_recovery(make_state(cluster), 0);
   };
   EXPECT_FALSE(is_needed({kVoting, kVoting, kUnreachable}));
   EXPECT_FALSE(is_needed({kRecovering, kRecovering, kDamaged}));
   EXPECT_FALSE(is_needed({kUnreachable, kVoting, kDamaged})) << "log-a1 runs, and will answer";
   EXPECT_TRUE(is_needed({kVoting, kRecovering, kUnreachable}));
   EXPECT_TRUE(is_needed({kVoting, kDamaged, kDamaged}));
+}
+
+TEST(Diagnosis, DamagedMemberNeedsEveryLogNodeOfTwoSites) {
+  using enum log::MemberHealth;
+  ModelCluster cluster(1, 1);
+  for (const char* node : {"data-a1", "data-b1"}) cluster.set_reachable(node, false);
+  auto& members = cluster.view.nodes["data-c1"].copies.at(0).log_members;
+  members[0].health = kDamaged;
+  members[1].health = kRecovering;
+  const auto add_unreachable_log_node = [&cluster](const std::string& name, const char* site) {
+    cluster.map.nodes[name] = {.name = name, .role = config::NodeRole::kLog, .site = site};
+  };
+  add_unreachable_log_node("log-a9", "a");
+  EXPECT_FALSE(needs_forced_recovery(make_state(cluster), 0));
+  add_unreachable_log_node("log-b9", "b");
+  EXPECT_TRUE(needs_forced_recovery(make_state(cluster), 0));
+  EXPECT_THAT(describe_problems(cluster), Contains(HasSubstr("start every log node of two sites")));
 }
 
 TEST(Diagnosis, NodeIsUnsafeToRestartWhileItsShardsNeedIt) {

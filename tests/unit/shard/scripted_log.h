@@ -150,6 +150,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
     session = opened.get();
     return opened;
   }
+  void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
   void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
