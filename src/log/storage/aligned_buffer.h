@@ -40,7 +40,8 @@ class AlignedBuffer {
   void append(std::string_view bytes) {
     const std::size_t offset = size_;
     resize(offset + bytes.size());
-    std::ranges::copy(bytes, data_.get() + offset);
+    // std::ranges::copy of libstdc++ 12 would copy from a const range byte by byte.
+    bytes.copy(data_.get() + offset, bytes.size());
   }
 
   void append_zeros(std::size_t count) {

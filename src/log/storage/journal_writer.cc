@@ -28,7 +28,8 @@ void JournalWriter::append_record(std::string_view prefix, std::string_view body
   const std::size_t offset = pending_.get_size();
   pending_.resize(offset + get_varint_size(record_bytes) + record_bytes);
   char* output = store_varint(pending_.get_span().data() + offset, record_bytes);
-  std::ranges::copy(body, std::ranges::copy(prefix, output).out);
+  output += prefix.copy(output, prefix.size());
+  body.copy(output, body.size());
   ++last_sequence_;
 }
 

@@ -25,7 +25,7 @@ void TailCache::append(const EntryView& entry, std::uint64_t file_id, std::uint6
   }
   Chunk& chunk = *chunks_.back();
   chunk.entry_starts.push_back({entry.header.first_lsn, chunk.size});
-  std::ranges::copy(entry.bytes, chunk.data.get() + chunk.size);
+  entry.bytes.copy(chunk.data.get() + chunk.size, entry.bytes.size());
   chunk.size += entry.bytes.size();
   chunk.last_lsn = entry.get_last_lsn();
   chunk.is_sealed = chunk.size == chunk.capacity;
