@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run package build-tests test soak lint format sanitize fuzz clean
+.PHONY: all configure run package build-tests test soak verify lint format sanitize fuzz clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -29,6 +29,11 @@ test: build-tests
 
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
+
+verify: build-tests
+	$(PYTEST) -m "not soak" tests/history tests/fault tests/clients/test_stock_clients.py \
+	  tests/integration/test_bench_checks.py tests/integration/test_backup.py tests/integration/server
+	$(PYTEST) -m soak -k catches tests/fault
 
 lint: configure
 	scripts/lint

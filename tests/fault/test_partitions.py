@@ -12,6 +12,12 @@ from history.recorder import Recorder
 PRIMARY_PAUSE_S = 10
 # Longer than the lease and the write timeout.
 NO_MAJORITY_S = 3
+DELIBERATE_BUGS = [
+    "bug_commit_on_one_site",
+    "bug_skip_dirty_check",
+    "bug_skip_lease_check",
+    "bug_skip_record_on_replica",
+]
 
 
 @pytest.mark.parametrize("read_mode", ["lease", "quorum"])
@@ -94,7 +100,7 @@ def test_nothing_is_acknowledged_without_log_majority(
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("bug", ["bug_skip_lease_check", "bug_commit_on_one_site", ""])
+@pytest.mark.parametrize("bug", [*DELIBERATE_BUGS, ""])
 def test_checker_catches_deliberate_bug(start_cluster, bug):
     """Whether a bug shows depends on timing, so this is not part of `make test`."""
     cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug})
@@ -121,3 +127,14 @@ def test_checker_catches_deliberate_bug(start_cluster, bug):
     finally:
         recorder.abort()
     assert bool(check_history(recorder.operations)) == bool(bug)
+
+
+@pytest.mark.soak
+def test_checker_catches_replica_that_stays_stale(cluster):
+    """The replica must stay in CLUSTER SLOTS for the recorder's timeout, so this needs timing."""
+    recorder = Recorder(cluster.seed_addresses)
+    recorder.start()
+    cluster.isolate_site(cluster.get_site(cluster.get_shard()["replicas"][0]["node"]))
+    time.sleep(0.2)
+    with pytest.raises(TimeoutError, match="did not agree"):
+        recorder.finish(timeout_s=0.3)

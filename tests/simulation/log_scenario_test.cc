@@ -291,6 +291,9 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
   }
   run_for(1s);
   EXPECT_EQ(get_log_node(kSiteB).find_log(kShardId)->get_size_bytes(), 0);
+  const log::LogStatus tombstone = *get_log_node(kSiteB).get_service()->get_status(kShardId);
+  EXPECT_EQ(tombstone.state.membership[kSiteB].node.name, "log-b2");
+  EXPECT_FALSE(get_log_node(kSiteB).get_service()->is_voting(kShardId));
   for (const char* name : {"log-a1", "log-b2", "log-c1"}) {
     EXPECT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId)) << name;
   }
