@@ -293,7 +293,7 @@ std::optional<std::string> Session::check_script_command(const CommandSpec& spec
   }
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
   for (const std::uint32_t index : commands::get_key_indexes(spec, arguments)) {
-    if (!get_shard().get_slot_ownership().is_served(get_key_slot(arguments[index]))) {
+    if (!get_shard().may_access_slot(get_key_slot(arguments[index]))) {
       return "ERR Script attempted to access a non local key in a cluster node";
     }
   }

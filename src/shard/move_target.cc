@@ -70,7 +70,10 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
 
 void MoveTarget::handle_finish(const ImportFinish& finish) {
   const SlotOwnership& ownership = context_.get_slot_ownership();
-  if (!context_.is_accepting_commands() || ownership.has_uncommitted_state()) return;
+  if (!context_.is_accepting_commands() || ownership.has_uncommitted_state() ||
+      reach_injection_point("move_target_ignores_finish")) {
+    return;
+  }
   const SlotState& state = ownership.get_state();
   const SlotTransfer& transfer = finish.transfer;
   const bool is_importing = state.importing && state.importing->attempt == transfer.attempt;

@@ -179,6 +179,10 @@ class Shard final : private log::SessionListener, private MoveContext {
   // The data node of the primary, or an empty string while none is known.
   const std::string& get_primary_node() const { return primary_node_; }
   const SlotOwnership& get_slot_ownership() const override { return slots_; }
+  // A replica still answers for a frozen slot, because its reads may be stale anyway.
+  bool may_access_slot(Slot slot) const {
+    return role_ == Role::kPrimary ? slots_.is_served(slot) : slots_.is_owned(slot);
+  }
   const DivergenceMonitor& get_divergence_monitor() const { return divergence_; }
   // Nanoseconds from a sampled record's execution to its commit. The caller may reset it.
   Histogram& get_commit_latency() { return commit_latency_; }

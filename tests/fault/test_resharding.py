@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, wait_until
+from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slots, wait_until
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 SOURCE_STEPS = ("started", "streaming", "freezing", "frozen", "finishing")
@@ -47,6 +47,47 @@ def test_moved_data_survives_the_loss_of_every_data_node(start_cluster):
         cluster.kill_nodes(*DATA_NODES)
         cluster.start_nodes(*DATA_NODES)
         assert [client.execute("GET", key) for key in keys] == keys
+
+
+def test_frozen_slot_stops_keyless_transactions_but_not_replica_reads(start_cluster):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES, environment={"KEELKV_ENABLE": "move_target_ignores_finish"})
+    cluster.wait_until_replicated()
+    served_key = find_key_in_slots(range(0, 512))
+    frozen_key = find_key_in_slots(range(16384 - 512, 16384))
+    with cluster.connect_to_primary() as primary, cluster.connect_to_replica() as replica:
+        primary.execute_pipeline([("SET", key, "old") for key in (served_key, frozen_key)])
+        cluster.run_cluster("reshard", "--shards", 2, "--timeout", 0, check=False)
+
+        def is_frozen():
+            return isinstance(primary.execute_pipeline([("GET", frozen_key)])[0], ReplyError)
+
+        wait_until(is_frozen, f"the slot of {frozen_key} is frozen")
+        transaction = [("MULTI",), ("SET", served_key, "new"), ("FLUSHALL",), ("EXEC",)]
+        assert primary.execute_pipeline(transaction)[-1].code == "CLUSTERDOWN"
+        assert primary.execute("GET", served_key) == "old"
+        cluster.wait_until_replicated()
+        script = "return redis.call('GET', KEYS[1])"
+        assert replica.execute("EVAL_RO", script, 1, frozen_key) == "old"
+
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    reshard(cluster, 2)
+    with cluster.create_client() as client:
+        assert [client.execute("GET", key) for key in (served_key, frozen_key)] == ["old"] * 2
+
+
+def test_readonly_clients_are_closed_when_their_port_gets_another_copy(start_cluster):
+    cluster = start_cluster(shard_count=2)
+    with cluster.connect_to_replica(1) as reader, Connection(reader.address) as other_client:
+        reshard(cluster, 1)
+        assert reader.execute("PING") == "PONG"
+        reshard(cluster, 2)
+        cluster.wait_until_replicated()
+        assert other_client.execute("PING") == "PONG"
+        with pytest.raises(ConnectionError):
+            reader.execute("PING")
 
 
 @pytest.mark.parametrize("crash_point", CRASH_POINTS)
