@@ -36,8 +36,29 @@ operations against Valkey took 0.43 s):
 | Search over every order, with no pruning | 3,000 random, 9 operations each | Same verdict on all (`test_linearizability.py`) |
 | Porcupine (commit 97cd067), generated histories | 20,000 of 10-60 operations: 13,453 right, 6,547 wrong | Same verdict on all |
 
-Porcupine ran outside the repository with an independently written model. It cannot express replica
-reads or connection order, so those histories had neither.
+Porcupine ran outside the repository with an independently written model. Those histories had no
+replica reads and no connection order, because we believed that it cannot express them.
+
+### Recorded histories
+
+It can. The second model keeps each connection's position in its state, calls a replica read at time 0,
+and has a final marker after which operations of unknown outcome are free. It shares no pruning rule with
+our search. Both checkers read the same files, and each key is one history of about 300 answered operations.
+
+| Source | Both accept | Both reject | Porcupine undecided after 3 s | Disagree |
+|---|---|---|---|---|
+| One machine, three failovers, correct build | 190 | 0 | 0 | 0 |
+| The same with `bug_commit_on_one_site` | 263 | 62 | 0 | 0 |
+| `bug_skip_dirty_check` | 171 | 34 | 0 | 0 |
+| `bug_skip_lease_check` | 200 | 15 | 0 | 0 |
+| `bug_skip_record_on_replica` | 116 | 74 | 0 | 0 |
+| `bug_serve_before_epoch_commit`, which that schedule does not expose | 213 | 0 | 0 | 0 |
+| Separate machines with faults and resharding, the first 700,000 operations | 1,318 | 2 | 2 | 0 |
+| Mutations of keys from all of these | 1,194 | 690 | 6 | 0 |
+
+The seven mutations give a read a neighbor's result, give a replica read an older one, turn an acknowledged
+write into a refused or an unknown one, turn a replica read into a primary read, duplicate a write, or
+shorten ten intervals. Many leave a history valid, which tests acceptance near the boundary.
 
 ## What the clients must do
 

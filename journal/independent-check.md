@@ -1,0 +1,39 @@
+# Checking the promises independently
+
+**Problem.** The fault tests had passed tens of millions of operations. That says little about a promise
+that no checker looks at. This check was made from the brief, the README and docs/ alone, without reading
+the implementation. docs/guarantees.md has the resulting map and the totals.
+
+## Promises that nothing checked
+
+| Promise | Why a violation would have passed | Now |
+|---|---|---|
+| A key expires at its deadline | Expiry could happen at any time after the write was sent, or never | It may not precede the send time plus the TTL, and no primary may show the value after the reply time plus the TTL |
+| A replica connection never sees older state than it has seen | Each key was checked alone, and every read of a pair read both keys. The reader never wrote. | Reads of either key of a pair alone; the reader also writes |
+| Replicas apply the whole log | A replica that stays stale for good is a valid stale replica | At the end every replica must return the primary's value of every key |
+| Clients never get `ASK` or `TRYAGAIN` | The recorder took every Redis refusal for valid | Only the errors in docs/clients.md are |
+| Tokens cover transactions and scripts | Under faults, a token wrapped only `INCR` | It also wraps `MULTI` and `EVAL` |
+| Replicas run read-only scripts | No history had one | `EVAL_RO` |
+| Messages arrive in order, at most once, and never for a lost write | Tested only without failovers | `tests/fault/test_pubsub.py` |
+| Deadlines, tokens, code and users survive everything that values survive | Each was tested against one event | `tests/fault/test_durable_metadata.py` |
+
+Each new check has a test in which it must fail: a constructed history, an isolated replica, or a build
+with a deliberate bug.
+
+## Bugs found
+
+**A read-only script on a replica failed during a slot move.** `EVAL_RO` with declared keys got
+`ERR Script attempted to access a non local key` instead of a value or `MOVED`, on both replicas, for a few
+milliseconds around the change of ownership. The first run on separate machines with the new requests
+showed it 13 times in 34 reshardings. Earlier histories sent scripts only to primaries, and the resharding
+tests of stock clients do not read from replicas.
+
+## Review of test edits
+
+A fault test that fails is not to be loosened, so someone who did not write an edit checks it.
+
+| Edit | Check | Verdict |
+|---|---|---|
+| 35a38d4 adds the fault `interrupt_adoption`, because `ShardBugs` no longer found one deliberate bug | The bug list, the limit of 1,000 seeds and the oracle are unchanged, and no fault was removed. `ShardBugs` accepts any violation, so a fault that broke the cluster by itself would satisfy it. But the exposing seeds (0 to 6) pass without a bug, and each report is the expected kind: a stale read, a lost write or a diverged copy. | As strict. It also adds a fault to the tests that must pass. |
+| 7980bed changes `LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove` from "the log is absent" to "its size is 0" | That follows the tombstone design. The precondition and the voters are checked more exactly, and the epoch is new. But an empty log that still voted in the old membership would also have size 0, and that was the very bug. | Stricter in three ways, weaker in one. The test now also checks that the tombstone names the new member and does not vote. |
+| d2d4c03 makes the simulated host reread the snapshot LSN on each retry | It changes the host, not the oracle, the faults or the timeouts, and removes an exemption for forced recovery. With the change reverted, seed 46632 still fails at 4db8223. | As strict. The simulator now assumes that the data node retries like this, and does not run that code. The regression test is one seed, so it stops reaching the case when the draws change. |
