@@ -229,7 +229,7 @@ Status run_data_node(const config::Configuration& configuration,
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
   reserve_descriptors(configuration.server.max_clients);
 
-  store::retain_free_pages();
+  const std::jthread heap_thread = store::start_heap_maintenance();
   NodeContext node{.configuration = configuration,
                    .self = resolve_defaults(self),
                    .commands = commands::CommandTable(collect_session_commands())};

@@ -17,7 +17,7 @@ Allocator::~Allocator() {
 void Allocator::empty_free_lists() {
   for (std::size_t index = 0; index < free_lists_.size(); ++index) {
     for (char* memory : std::exchange(free_lists_[index], {})) {
-      std::allocator<char>().deallocate(memory, get_size_class(index * kFreeListStepBytes));
+      free_bytes(memory, get_size_class(index * kFreeListStepBytes));
     }
   }
   free_list_bytes_ = 0;

@@ -55,8 +55,7 @@ class Allocator {
     const std::size_t size = get_size_class(entry->get_size_bytes());
     memory_bytes_ -= size;
     if (!entry->is_inline()) release(*entry->get_value());
-    // Passing the size spares the allocator a lookup that usually misses the cache.
-    std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), size);
+    free_bytes(entry, size);
   }
 
   // Returns the argument for recycle(), or 0 if `entry` can only be released.
@@ -105,7 +104,7 @@ class Allocator {
     size = get_size_class(size);
     memory_bytes_ += size;
     if (size > kMaxRecycledEntryBytes || free_lists_[size / kFreeListStepBytes].empty()) {
-      return std::allocator<char>().allocate(size);
+      return allocate_bytes(size);
     }
     std::vector<char*>& free_list = free_lists_[size / kFreeListStepBytes];
     // A prefetch that misses the TLB stalls, so only those issued together overlap.

@@ -22,7 +22,7 @@ struct SnapshotRun {
 
 // A container or a long string, with its digest. Reference-counted, because after a rename, a
 // deletion or a new deadline, the undo log and snapshots may still hold it.
-class Value {
+class Value : public DataAllocated {
  public:
   struct Outcome {
     bool is_changed = true;

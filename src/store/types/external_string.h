@@ -20,7 +20,7 @@ struct ExternalString {
 
   void release(std::size_t& memory_bytes) const {
     memory_bytes -= get_size_class(size);
-    std::free(bytes);
+    free_bytes(bytes);
   }
 
   std::string_view get_view() const { return {bytes, size}; }

@@ -75,7 +75,7 @@ void Hash::Table::destroy_entry(Entry* entry) {
   const HashField field = entry->get_field();
   if (field.deadline_ms != 0) deadlines_.erase({field.deadline_ms, entry});
   entry_bytes_ -= Entry::get_allocation_bytes(field);
-  std::free(entry);
+  free_bytes(entry);
 }
 
 std::optional<HashField> Hash::Table::find(std::string_view name) const {

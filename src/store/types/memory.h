@@ -4,9 +4,9 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <cstdlib>
 
 #include "base/check.h"
+#include "store/heap.h"
 
 namespace keelkv::store {
 
@@ -17,13 +17,6 @@ constexpr std::size_t get_size_class(std::size_t size) {
   if (size <= 8) return 8;
   const std::size_t step = size <= 128 ? 16 : std::bit_floor(size - 1) / 4;
   return (size + step - 1) & ~(step - 1);
-}
-
-// Aborts if the allocation fails. Release the result with std::free.
-inline char* allocate_bytes(std::size_t size) {
-  void* bytes = std::malloc(size);
-  KEELKV_CHECK(bytes != nullptr, "allocation of {} bytes failed", size);
-  return static_cast<char*>(bytes);
 }
 
 // Use this instead of the builtin. GCC considers a function that only prefetches to be free of side

@@ -60,7 +60,7 @@ void PackedArray::reallocate(std::size_t used_bytes) {
   auto* header = reinterpret_cast<Header*>(allocate_bytes(capacity_bytes));
   if (header_ != nullptr) {
     std::memcpy(header, header_, header_->used_bytes);
-    std::free(header_);
+    free_bytes(header_);
   } else {
     *header = {.count = 0, .used_bytes = sizeof(Header)};
   }

@@ -26,7 +26,7 @@ class PackedArray {
     std::swap(header_, other.header_);
     return *this;
   }
-  ~PackedArray() { std::free(header_); }
+  ~PackedArray() { free_bytes(header_); }
 
   std::size_t size() const { return header_ != nullptr ? header_->count : 0; }
   bool empty() const { return header_ == nullptr; }

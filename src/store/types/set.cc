@@ -81,7 +81,7 @@ class Set::Table {
  private:
   void destroy_entry(MemberEntry* entry) {
     entry_bytes_ -= get_size_class(sizeof(MemberEntry) + entry->size);
-    std::free(entry);
+    free_bytes(entry);
   }
 
   IncrementalTable<MemberEntry> entries_;

@@ -96,7 +96,7 @@ std::size_t SlotTable<kTagBits>::drain_segment(std::size_t first_index, Slot* ou
     count += segment.slots[index] != kEmptySlot;
   }
   memory_bytes_ -= segment.slot_count * sizeof(Slot);
-  std::free(segment.slots);
+  free_bytes(segment.slots);
   return count;
 }
 
@@ -118,7 +118,7 @@ void SlotTable<kTagBits>::resize_directory(int depth) {
     std::fill_n(directory + index * repeat_count, repeat_count, directory_[index]);
   }
   if (depth_ > 0) {
-    std::free(directory_);
+    free_bytes(directory_);
     memory_bytes_ -= old_count * sizeof(Segment);
   }
   memory_bytes_ += bytes;
@@ -240,9 +240,9 @@ template <int kTagBits>
 void SlotTable<kTagBits>::clear() {
   const std::size_t end_index = get_span(0) - released_index_count_;
   for (std::size_t index = 0; index < end_index; index += get_span(directory_[index].depth)) {
-    if (directory_[index].slot_count > 0) std::free(directory_[index].slots);
+    if (directory_[index].slot_count > 0) free_bytes(directory_[index].slots);
   }
-  if (depth_ > 0) std::free(directory_);
+  if (depth_ > 0) free_bytes(directory_);
   directory_ = &root_;
   root_ = Segment();
   depth_ = 0;
@@ -303,7 +303,7 @@ auto SlotTable<kTagBits>::get_last_unreleased_segment() const -> const Segment& 
 template <int kTagBits>
 void SlotTable<kTagBits>::release_last_segment() {
   const Segment& segment = get_last_unreleased_segment();
-  if (segment.slot_count > 0) std::free(segment.slots);
+  if (segment.slot_count > 0) free_bytes(segment.slots);
   memory_bytes_ -= segment.slot_count * sizeof(Slot);
   size_ -= segment.entry_count;
   released_index_count_ += get_span(segment.depth);
