@@ -112,9 +112,14 @@ void run_batches(benchmark::State& state, Operation operation) {
   Primary& primary = get_filled_primary();
   static NameStream names;
   const std::size_t batch_size = state.range(0);
+  std::vector<KeyLookup> lookups;
   while (state.KeepRunningBatch(batch_size)) {
     const auto batch = names.take_batch(batch_size);
-    if (batch_size > 1) primary.database.prefetch(batch);
+    if (batch_size > 1) {
+      lookups.clear();
+      for (const std::string_view name : batch) lookups.push_back({locate_key(name)});
+      primary.database.prefetch(lookups);
+    }
     for (const std::string_view name : batch) operation(primary, name);
     primary.commit_full_groups();
   }

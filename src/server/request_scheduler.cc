@@ -1,5 +1,6 @@
 #include "server/request_scheduler.h"
 
+#include "resp/numbers.h"
 #include "server/client_port.h"
 
 namespace keelkv::server {
@@ -7,11 +8,15 @@ namespace {
 
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 
-// Returns the argument that a sorted-set command most likely looks up, or an empty string.
-std::string_view guess_member(const commands::CommandSpec& spec, commands::Arguments arguments) {
+// Sets the member that a sorted-set command most likely looks up, and the score that ZADD gives it.
+void guess_member(const commands::CommandSpec& spec, commands::Arguments arguments,
+                  store::KeyLookup& lookup) {
   constexpr std::uint32_t kCategories = commands::kSortedSetCategory | commands::kFastCategory;
-  if ((spec.categories & kCategories) != kCategories || arguments.size() < 3) return {};
-  return spec.has_flag(commands::kWrite) ? arguments.back() : arguments[2];
+  lookup.member = {};
+  if ((spec.categories & kCategories) != kCategories || arguments.size() < 3) return;
+  lookup.member = spec.has_flag(commands::kWrite) ? arguments.back() : arguments[2];
+  lookup.new_score =
+      spec.name == "zadd" ? resp::parse_double(arguments[arguments.size() - 2]) : std::nullopt;
 }
 
 }  // namespace
@@ -77,9 +82,15 @@ void RequestScheduler::parse_turn(Session& session) {
     const commands::Arguments arguments = std::span(arguments_).subspan(first_index);
     const commands::CommandSpec* spec =
         arguments.empty() ? nullptr : table_.resolve_command(arguments);
-    const bool has_key = spec != nullptr && spec->keys.first == 1 && spec->handler != nullptr;
-    requests_.push_back(
-        {spec, has_key ? database : nullptr, first_index, arguments.size(), result.byte_count});
+    Request& request = requests_.emplace_back();
+    request.spec = spec;
+    request.first_argument_index = first_index;
+    request.argument_count = arguments.size();
+    request.byte_count = result.byte_count;
+    if (spec != nullptr && spec->keys.first == 1 && spec->handler != nullptr) {
+      request.database = database;
+      request.location = store::locate_key(arguments[1]);
+    }
   }
   if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
   turn.end_request_index = requests_.size();
@@ -98,7 +109,10 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     const Request& request = requests_[index];
     const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                         request.argument_count);
-    if (!arguments.empty() && !session.execute_request(request.spec, arguments, now)) break;
+    const store::KeyLocation* location = request.location ? &*request.location : nullptr;
+    if (!arguments.empty() && !session.execute_request(request.spec, arguments, location, now)) {
+      break;
+    }
     session.get_input().consume(request.byte_count);
   }
   if (now >= deadline) refreshed_port_ = nullptr;
@@ -117,17 +131,17 @@ void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
   for (const Request& first_request : window) {
     store::Database* const database = first_request.database;
     if (database == nullptr) continue;
-    prefetched_keys_.clear();
-    prefetched_members_.clear();
+    std::size_t lookup_count = 0;
     for (Request& request : window) {
       if (request.database != database) continue;
       request.database = nullptr;
       const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                           request.argument_count);
-      prefetched_keys_.push_back(arguments[1]);
-      prefetched_members_.push_back(guess_member(*request.spec, arguments));
+      store::KeyLookup& lookup = lookups_[lookup_count++];
+      lookup.location = *request.location;
+      guess_member(*request.spec, arguments, lookup);
     }
-    if (prefetched_keys_.size() > 1) database->prefetch(prefetched_keys_, prefetched_members_);
+    if (lookup_count > 1) database->prefetch({lookups_.data(), lookup_count});
   }
 }
 

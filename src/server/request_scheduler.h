@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -53,6 +55,7 @@ class RequestScheduler {
     std::size_t first_argument_index = 0;
     std::size_t argument_count = 0;
     std::size_t byte_count = 0;
+    std::optional<store::KeyLocation> location;  // Of argument 1, if that is a key.
   };
 
   struct Turn {
@@ -81,8 +84,7 @@ class RequestScheduler {
   std::vector<Turn> turns_;
   std::vector<Request> requests_;
   std::vector<std::string_view> arguments_;
-  std::vector<std::string_view> prefetched_keys_;
-  std::vector<std::string_view> prefetched_members_;
+  std::array<store::KeyLookup, kPrefetchRequestCount> lookups_;
   std::size_t prefetched_request_count_ = 0;
   const ClientPort* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
 };

@@ -105,10 +105,10 @@ class Session final : public commands::Environment,
   }
 
   // Returns false if the request must stay in the input until the session is scheduled again.
-  // `spec` is null for a request that the command table rejects. Advances `now` to the end of the
-  // execution.
+  // `spec` is null for a request that the command table rejects. `first_key` is null or locates
+  // argument 1. Advances `now` to the end of the execution.
   bool execute_request(const commands::CommandSpec* spec, commands::Arguments arguments,
-                       MonotonicTime& now);
+                       const store::KeyLocation* first_key, MonotonicTime& now);
 
   // Reports the input's parse error and closes the connection.
   void reject_input();
@@ -261,14 +261,14 @@ class Session final : public commands::Environment,
   // session_dispatch.cc
   shard::Shard& get_shard() const;
   // Returns false if the request was refused without being executed.
-  bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments);
+  bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments, const store::KeyLocation* first_key);
   bool reject_request(const commands::CommandSpec* spec, std::string_view error);
   std::optional<std::string> check_session_state(const commands::CommandSpec& spec,
                                                  commands::Arguments arguments);
   bool queue_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                      std::optional<Slot> slot);
   bool execute_data_command(const commands::CommandSpec& spec, commands::Arguments arguments,
-                            std::optional<Slot> slot);
+                            std::optional<Slot> slot, const store::KeyLocation* first_key);
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
                    store::Transaction& transaction);
   void finish_transaction(const shard::Dependency& dependency);

@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::uint32_t kWriteFlags = commands::kWrite | commands::kMayWrite;
 
+bool has_single_key(const CommandSpec& spec) {
+  return spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys();
+}
+
 }  // namespace
 
 bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional<Slot>& slot) {
@@ -17,21 +21,19 @@ bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional
     const Slot key_slot = get_key_slot(arguments[index]);
     return std::exchange(slot, key_slot).value_or(key_slot) == key_slot;
   };
-  if (spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys()) [[likely]] {
-    return merge_slot(1);
-  }
+  if (has_single_key(spec)) return merge_slot(1);
   return !spec.has_keys() ||
          std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_slot);
 }
 
-bool Session::execute_request(const CommandSpec* spec, Arguments arguments, MonotonicTime& now) {
+bool Session::execute_request(const CommandSpec* spec, Arguments arguments, const store::KeyLocation* first_key, MonotonicTime& now) {
   is_request_deferred_ = false;
   const std::size_t reply_begin = reply_.get_position();
   last_request_time_ = now;
   last_command_ = spec;
   const bool was_executed =
       spec == nullptr ? reject_request(nullptr, get_command_table().describe_rejection(arguments))
-                      : dispatch_request(*spec, arguments);
+                      : dispatch_request(*spec, arguments, first_key);
   if (is_request_deferred_) [[unlikely]] {
     return false;
   }
@@ -47,7 +49,7 @@ bool Session::execute_request(const CommandSpec* spec, Arguments arguments, Mono
   return true;
 }
 
-bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
+bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments, const store::KeyLocation* first_key) {
   if (user_ == nullptr || !user_->is_unrestricted() || has_subscriptions()) [[unlikely]] {
     if (const auto error = check_session_state(spec, arguments)) {
       return reject_request(&spec, *error);
@@ -60,7 +62,9 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
     if (is_request_deferred_) return false;
   }
   std::optional<Slot> slot;
-  if (!merge_key_slots(spec, arguments, slot)) [[unlikely]] {
+  if (first_key != nullptr && has_single_key(spec)) [[likely]] {
+    slot = first_key->table;
+  } else if (!merge_key_slots(spec, arguments, slot)) {
     return reject_request(&spec, kCrossSlotError);
   }
   has_used_key_ |= slot.has_value();
@@ -69,7 +73,7 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments) {
   }
   if (command_queue_ && !spec.has_flag(kNotQueued)) return queue_command(spec, arguments, slot);
   if (spec.handler != nullptr) [[likely]] {
-    return execute_data_command(spec, arguments, slot);
+    return execute_data_command(spec, arguments, slot, first_key);
   }
   commands::execute_session_command(spec, *this, arguments, reply_);
   // A message must not overtake the writes that this client sent before it.
@@ -142,8 +146,9 @@ bool Session::queue_command(const CommandSpec& spec, Arguments arguments,
 }
 
 bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
-                                   std::optional<Slot> slot) {
+                                   std::optional<Slot> slot, const store::KeyLocation* first_key) {
   shard::Request request = make_shard_request(spec.flags, slot);
+  request.located_key = first_key;
   // Clients send these to every node, whatever its role.
   if (!slot && spec.name.starts_with("script|") && port_.get_role() == shard::Role::kReplica) {
     request.access = shard::Access::kReplicaRead;

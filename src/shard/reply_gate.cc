@@ -17,15 +17,6 @@ constexpr std::size_t kMaxRetainedMarks = 512;
 
 }  // namespace
 
-void ReplyGate::hold_reply(const std::shared_ptr<CommitTracker>& tracker, std::size_t begin,
-                           const Dependency& dependency, std::optional<Slot> slot, bool is_write) {
-  if (tracker_ != tracker) [[unlikely]] {
-    tracker_ = tracker;
-  }
-  marks_.push_back({begin, buffer_.size(), dependency, {}, slot, is_write});
-  max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);
-}
-
 bool ReplyGate::holds_uncommitted_reply() const {
   return get_held_reply_count() > 0 &&
          !tracker_->is_committed({max_dependency_lsn_, marks_.back().dependency.term_id});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -63,7 +64,19 @@ class ReplyGate {
 
   // Gates the bytes from `begin` to the end of the buffer.
   void hold_reply(const std::shared_ptr<CommitTracker>& tracker, std::size_t begin,
-                  const Dependency& dependency, std::optional<Slot> slot, bool is_write);
+                  const Dependency& dependency, const std::optional<Slot>& slot, bool is_write) {
+    if (tracker_ != tracker) [[unlikely]] {
+      tracker_ = tracker;
+    }
+    // By field, because copying a temporary would stall on its narrower stores.
+    Mark& mark = marks_.emplace_back();
+    mark.begin = begin;
+    mark.end = buffer_.size();
+    mark.dependency = dependency;
+    mark.slot = slot;
+    mark.is_write = is_write;
+    max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);
+  }
 
   // Whether a held reply comes from before `tracker`'s active term. Such a reply can still be
   // released, and a command executed now might see an older state than it shows.

@@ -43,6 +43,7 @@ struct Request {
   // Whether a read may answer from the last committed version of its keys instead of waiting. It
   // may then be executed twice. False for anything that keeps state: WATCH, EXEC, blocking.
   bool may_read_committed = false;
+  const store::KeyLocation* located_key = nullptr;  // See store::TransactionOptions.
 };
 
 // Only kExecute lets the command run. After the others it is not and never will be in the log.
@@ -123,7 +124,7 @@ class Shard final : private log::SessionListener, private MoveContext {
     const std::size_t reply_begin = gate.get_buffer().size();
     store::TransactionMode mode = select_mode(gate, request);
     while (true) {
-      store::Transaction& transaction = begin_transaction(mode);
+      store::Transaction& transaction = begin_transaction(mode, request.located_key);
       command(transaction);
       if (const auto dependency = finish_command(gate, request, reply_begin, transaction)) {
         return *dependency;
@@ -221,7 +222,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   Admission admit_otherwise(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
   store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
-  store::Transaction& begin_transaction(store::TransactionMode mode);
+  store::Transaction& begin_transaction(store::TransactionMode mode,
+                                        const store::KeyLocation* located_key = nullptr);
   // Returns nothing if the command must be executed again.
   std::optional<Dependency> finish_command(ReplyGate& gate, const Request& request,
                                            std::size_t reply_begin,

@@ -20,11 +20,6 @@ void Database::set_observer(KeyObserver* observer) { state_->observer = observer
 
 void Database::detach_listeners() { state_->detach_listeners(); }
 
-Transaction& Database::begin(const TransactionOptions& options) {
-  transaction_.reset(options);
-  return transaction_;
-}
-
 void Database::mark_committed(Lsn lsn) {
   UndoLog& undo_log = state_->undo_log;
   while (!undo_log.is_empty() && undo_log.get_oldest().lsn <= lsn) state_->commit_oldest();
@@ -42,19 +37,15 @@ Status Database::apply_record(std::string_view effects) {
 }
 
 Status Database::apply_records(std::span<const std::string_view> records) {
+  std::array<KeyLookup, kReplayBatchSize> lookups;
   while (!records.empty()) {
     const auto batch = records.first(std::min(records.size(), kReplayBatchSize));
     records = records.subspan(batch.size());
-    std::array<std::string_view, kReplayBatchSize> names;
-    std::array<std::string_view, kReplayBatchSize> members;
-    std::size_t name_count = 0;
+    std::size_t lookup_count = 0;
     for (const std::string_view effects : batch) {
-      const std::optional<EffectTarget> target = peek_first_target(effects);
-      if (!target) continue;
-      names[name_count] = target->name;
-      members[name_count++] = target->member;
+      if (const auto lookup = peek_first_lookup(effects)) lookups[lookup_count++] = *lookup;
     }
-    if (name_count > 1) prefetch({names.data(), name_count}, {members.data(), name_count});
+    if (lookup_count > 1) prefetch({lookups.data(), lookup_count});
     for (const std::string_view effects : batch) KEELKV_RETURN_IF_ERROR(apply_record(effects));
   }
   return {};
@@ -80,13 +71,11 @@ Status Database::absorb(Database& other) {
   return {};
 }
 
-void Database::prefetch(std::span<const std::string_view> names,
-                        std::span<const std::string_view> members) const {
+void Database::prefetch(std::span<const KeyLookup> lookups) const {
   if (!state_->undo_log.is_empty()) {
-    for (const std::string_view name : names)
-      state_->undo_log.prefetch_bucket(compute_key_hash(name));
+    for (const KeyLookup& lookup : lookups) state_->undo_log.prefetch_bucket(lookup.location.hash);
   }
-  state_->keyspace.prefetch(names, members);
+  state_->keyspace.prefetch(lookups);
 }
 
 bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {

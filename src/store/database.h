@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/slot.h"
 #include "base/types.h"
+#include "store/key_lookup.h"
 #include "store/transaction.h"
 
 namespace keelkv::store {
@@ -58,7 +59,10 @@ class Database {
   void detach_listeners();
 
   // The reference is the same for every transaction. End it with Transaction::finish().
-  Transaction& begin(const TransactionOptions& options);
+  Transaction& begin(const TransactionOptions& options) {
+    transaction_.reset(options);
+    return transaction_;
+  }
 
   // Drops the undo records of the transactions up to `lsn`.
   void mark_committed(Lsn lsn);
@@ -77,11 +81,9 @@ class Database {
   // snapshot never have.
   Status absorb(Database& other);
 
-  // Starts loading the table slots and entries of keys that are about to be opened. Best with 8 to
-  // 32 names. `members` is empty, or has for each name the sorted-set member that will be looked up
-  // in it, or an empty string.
-  void prefetch(std::span<const std::string_view> names,
-                std::span<const std::string_view> members = {}) const;
+  // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed.
+  // Best with 8 to 32 lookups.
+  void prefetch(std::span<const KeyLookup> lookups) const;
 
   // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;

@@ -59,15 +59,16 @@ Status EffectReader::get_status() const {
   return make_error(ErrorCode::kCorruption, "malformed effect, or an opcode of a newer version");
 }
 
-std::optional<EffectTarget> peek_first_target(std::string_view effects) {
+std::optional<KeyLookup> peek_first_lookup(std::string_view effects) {
   ByteReader reader(effects);
   if (get_key_form(reader.read_byte()) != KeyForm::kClient) return std::nullopt;
-  const std::string_view name = reader.read_string();
-  effect::SetScore change;
-  if (effects.starts_with(make_effect_head<effect::SetScore>(KeyForm::kClient))) {
-    effect_detail::read_fields(reader, change);
+  const KeyLocation location = locate_key(reader.read_string());
+  if (!effects.starts_with(make_effect_head<effect::SetScore>(KeyForm::kClient))) {
+    return KeyLookup{location};
   }
-  return EffectTarget{name, change.member};
+  effect::SetScore change;
+  effect_detail::read_fields(reader, change);
+  return KeyLookup{location, change.member, change.score};
 }
 
 Result<std::string> filter_effects(std::string_view effects, const SlotSet& slots) {

@@ -15,7 +15,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/types.h"
-#include "store/key.h"
+#include "store/key_lookup.h"
 
 namespace keelkv::store {
 namespace effect {
@@ -295,14 +295,8 @@ class EffectReader {
   ByteReader reader_;
 };
 
-struct EffectTarget {
-  std::string_view name;
-  // Empty unless the effect sets a score.
-  std::string_view member;
-};
-
-// Returns the target of the first effect of `effects`, if that is a client's key.
-std::optional<EffectTarget> peek_first_target(std::string_view effects);
+// Returns what the first effect of `effects` accesses, if that is a client's key.
+std::optional<KeyLookup> peek_first_lookup(std::string_view effects);
 
 // Returns the effects that concern the keys and tokens of `slots`.
 Result<std::string> filter_effects(std::string_view effects, const SlotSet& slots);

@@ -56,52 +56,46 @@ std::size_t Keyspace::find_nonempty_table(std::size_t first, std::size_t end) co
   return end;
 }
 
-void Keyspace::prefetch(std::span<const std::string_view> names,
-                        std::span<const std::string_view> members) const {
-  for (std::size_t first = 0; first < names.size(); first += kPrefetchBatchSize) {
-    const std::size_t count = std::min(kPrefetchBatchSize, names.size() - first);
-    prefetch_batch(names.subspan(first, count),
-                   members.empty() ? members : members.subspan(first, count));
+void Keyspace::prefetch(std::span<const KeyLookup> lookups) const {
+  for (std::size_t first = 0; first < lookups.size(); first += kPrefetchBatchSize) {
+    prefetch_batch(lookups.subspan(first, std::min(kPrefetchBatchSize, lookups.size() - first)));
   }
 }
 
 // Each loop issues one level of the lookups, so that the cache misses of a level overlap.
-void Keyspace::prefetch_batch(std::span<const std::string_view> names,
-                              std::span<const std::string_view> members) const {
-  struct Lookup {
+void Keyspace::prefetch_batch(std::span<const KeyLookup> lookups) const {
+  struct Probe {
+    const KeyLookup* lookup;
     const KeyTable* keys;
-    std::uint64_t hash;
     const Entry* entry;
     const Value* value;
-    std::size_t index;
   };
-  std::array<Lookup, kPrefetchBatchSize> storage;
+  std::array<Probe, kPrefetchBatchSize> storage;
   std::size_t count = 0;
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    const std::string_view name = names[index];
-    const Table* table = find_table(get_key_slot(name));
+  for (const KeyLookup& lookup : lookups) {
+    const Table* table = find_table(lookup.location.table);
     if (table == nullptr) continue;
     prefetch_line(table);
-    storage[count++] = {.keys = &table->keys, .hash = compute_key_hash(name), .index = index};
+    storage[count++] = {.lookup = &lookup, .keys = &table->keys};
   }
-  const std::span lookups(storage.data(), count);
-  for (const Lookup& lookup : lookups) lookup.keys->prefetch_segment(lookup.hash);
-  for (const Lookup& lookup : lookups) lookup.keys->prefetch_cell(lookup.hash);
-  for (Lookup& lookup : lookups) {
-    lookup.entry = lookup.keys->find_candidate(lookup.hash);
-    if (lookup.entry != nullptr) prefetch_bytes(lookup.entry, 2 * kCacheLineBytes);
+  const std::span probes(storage.data(), count);
+  for (const Probe& probe : probes) probe.keys->prefetch_segment(probe.lookup->location.hash);
+  for (const Probe& probe : probes) probe.keys->prefetch_cell(probe.lookup->location.hash);
+  for (Probe& probe : probes) {
+    probe.entry = probe.keys->find_candidate(probe.lookup->location.hash);
+    if (probe.entry != nullptr) prefetch_bytes(probe.entry, 2 * kCacheLineBytes);
   }
-  for (Lookup& lookup : lookups) {
-    if (lookup.entry != nullptr) lookup.value = lookup.entry->get_value();
-    if (lookup.value != nullptr) prefetch_line(lookup.value);
+  for (Probe& probe : probes) {
+    if (probe.entry != nullptr) probe.value = probe.entry->get_value();
+    if (probe.value != nullptr) prefetch_line(probe.value);
   }
   MemberPrefetcher member_prefetcher;
-  for (const Lookup& lookup : lookups) {
-    if (lookup.value == nullptr) continue;
-    lookup.value->prefetch_container();
-    const auto* sorted_set = lookup.value->get_if<SortedSet>();
-    if (sorted_set != nullptr && !members.empty() && !members[lookup.index].empty()) {
-      member_prefetcher.add_lookup(*sorted_set, members[lookup.index]);
+  for (const Probe& probe : probes) {
+    if (probe.value == nullptr) continue;
+    probe.value->prefetch_container();
+    const auto* sorted_set = probe.value->get_if<SortedSet>();
+    if (sorted_set != nullptr && !probe.lookup->member.empty()) {
+      member_prefetcher.add_lookup(*sorted_set, probe.lookup->member, probe.lookup->new_score);
     }
   }
   member_prefetcher.prefetch_all();

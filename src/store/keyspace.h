@@ -6,19 +6,10 @@
 #include <utility>
 #include <vector>
 
-#include "store/key.h"
+#include "store/key_lookup.h"
 #include "store/key_table.h"
-#include "store/types/key_hash.h"
 
 namespace keelkv::store {
-
-inline KeyLocation locate_key(TableId table, std::string_view name) {
-  return {.name = name, .hash = compute_key_hash(name), .table = table};
-}
-
-inline KeyLocation locate_key(std::string_view name) {
-  return locate_key(get_key_slot(name), name);
-}
 
 // One cache line.
 struct alignas(64) Table {
@@ -59,8 +50,7 @@ class Keyspace {
     return table == nullptr ? nullptr : table->keys.find(location.hash, location.name);
   }
 
-  void prefetch(std::span<const std::string_view> names,
-                std::span<const std::string_view> members) const;
+  void prefetch(std::span<const KeyLookup> lookups) const;
 
   // Inserts, replaces or erases: either entry may be null.
   void exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry);
@@ -110,8 +100,7 @@ class Keyspace {
   void add_counts(const Table& table, std::int64_t sign);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
-  void prefetch_batch(std::span<const std::string_view> names,
-                      std::span<const std::string_view> members) const;
+  void prefetch_batch(std::span<const KeyLookup> lookups) const;
 
   std::uint64_t version_ = 0;
   std::uint64_t digest_ = 0;

@@ -21,9 +21,8 @@ std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
 
 }  // namespace
 
-void Transaction::reset(const TransactionOptions& options) {
+void Transaction::reset_progress() {
   const UndoLog& undo_log = state_.undo_log;
-  options_ = options;
   dependency_lsn_ = 0;
   previous_lsn_ = undo_log.is_empty() ? 0 : undo_log.get_newest().lsn;
   first_undo_sequence_ = undo_log.get_end_sequence();
@@ -93,7 +92,9 @@ Key Transaction::open(const KeyLocation& location) {
   return key;
 }
 
-Key Transaction::open(std::string_view name) { return open(locate_key(name)); }
+Key Transaction::open(std::string_view name) {
+  return is_located(name) ? open(*options_.located_key) : open(locate_key(name));
+}
 
 Key Transaction::open_token(Slot slot, std::string_view name) {
   return open(locate_key(kFirstTokenTable + slot, name));

@@ -40,6 +40,9 @@ struct TransactionOptions {
   UnixMilliseconds now_ms = 0;
   // The LSN that the record will have if the transaction writes. Above all earlier ones.
   Lsn lsn = 0;
+  // Null, or locate_key() of a name that will probably be opened, which is then not hashed again.
+  // It and the bytes of the name must stay unchanged until the transaction finishes.
+  const KeyLocation* located_key = nullptr;
 };
 
 struct TransactionResult {
@@ -200,7 +203,21 @@ class Transaction {
  private:
   friend class Database;
 
-  void reset(const TransactionOptions& options);
+  // Inline and by field, because a copy of the whole would stall on the caller's narrower stores.
+  void reset(const TransactionOptions& options) {
+    options_.mode = options.mode;
+    options_.now_ms = options.now_ms;
+    options_.lsn = options.lsn;
+    options_.located_key = options.located_key;
+    reset_progress();
+  }
+  void reset_progress();
+
+  bool is_located(std::string_view name) const {
+    const KeyLocation* location = options_.located_key;
+    return location != nullptr && location->name.data() == name.data() &&
+           location->name.size() == name.size();
+  }
 
   Key find(const KeyLocation& location) const;
   Key open(const KeyLocation& location);
@@ -210,6 +227,7 @@ class Transaction {
   void delete_expired_fields(Key& key, std::size_t max_field_count);
 
   const Entry* open_view(std::string_view name, ValueType type, ViewBase& view);
+  const Entry* open_view(const KeyLocation& location, ValueType type, ViewBase& view);
   std::optional<const Entry*> find_committed(const UndoRecord& newest, std::string_view name);
   bool collect_field_changes(const Entry& entry);
 

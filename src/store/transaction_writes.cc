@@ -11,11 +11,6 @@ namespace {
 // write_string_range() copies a string up to this size, and changes a longer one in place.
 constexpr std::size_t kMaxCopiedStringBytes = 256;
 
-UndoRecord make_undo_record(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& location,
-                            Entry* entry) {
-  return {.lsn = lsn, .hash = location.hash, .entry = entry, .table = location.table, .kind = kind};
-}
-
 template <typename AnyChange>
 constexpr bool kIsRemoval = std::is_same_v<AnyChange, effect::DeleteField> ||
                             std::is_same_v<AnyChange, effect::RemoveMember> ||
@@ -67,12 +62,11 @@ void Transaction::replace_entry(Key& key, Entry* new_entry) {
     if (state_.observer != nullptr && old_entry == nullptr && key.location_.table < kSlotCount) {
       state_.observer->on_key_created(key.get_name());
     }
-    UndoRecord record =
-        make_undo_record(UndoRecord::Kind::kReplaceEntry, options_.lsn, key.location_, new_entry);
+    UndoRecord& record =
+        state_.undo_log.push(UndoRecord::Kind::kReplaceEntry, options_.lsn, key.location_, new_entry);
     record.old_entry = old_entry;
     if (old_entry != nullptr && new_entry != nullptr)
       record.recycled_size = Allocator::get_recycled_size(*old_entry);
-    state_.undo_log.push(record);
   } else if (old_entry != nullptr) {
     state_.allocator.release(old_entry);
   }
@@ -98,11 +92,10 @@ auto Transaction::change_value(Key& key, ValueType type, AnyChange change) {
     return outcome;
   }
   if (!is_replaying_) {
-    UndoRecord record =
-        make_undo_record(UndoRecord::Kind::kChangeValue, options_.lsn, key.location_, key.entry_);
+    UndoRecord& record =
+        state_.undo_log.push(UndoRecord::Kind::kChangeValue, options_.lsn, key.location_, key.entry_);
     record.new_score = std::numeric_limits<double>::quiet_NaN();
     if constexpr (std::is_same_v<AnyChange, effect::SetScore>) record.new_score = change.score;
-    state_.undo_log.push(record);
   }
   if (kIsRemoval<AnyChange> && key.get_type() != ValueType::kStream &&
       key.entry_->get_value()->get_size() == 0) {
@@ -133,10 +126,9 @@ void Transaction::set_deadline(Key& key, UnixMilliseconds deadline) {
     return;
   }
   if (!is_replaying_) {
-    UndoRecord record =
-        make_undo_record(UndoRecord::Kind::kSetDeadline, options_.lsn, key.location_, key.entry_);
+    UndoRecord& record =
+        state_.undo_log.push(UndoRecord::Kind::kSetDeadline, options_.lsn, key.location_, key.entry_);
     record.old_deadline = key.get_deadline();
-    state_.undo_log.push(record);
   }
   state_.set_deadline(key.location_, *key.entry_, deadline);
   notify_change(key);
@@ -179,9 +171,8 @@ void Transaction::clear_tables(TableId first, TableId last) {
     state_.allocator.release(std::move(tables));
   } else {
     state_.effects.write_without_key(effect::ClearTables{first, last});
-    UndoRecord record{.lsn = options_.lsn, .kind = UndoRecord::Kind::kClearTables};
+    UndoRecord& record = state_.undo_log.push(UndoRecord::Kind::kClearTables, options_.lsn, {}, nullptr);
     record.tables = new DetachedTables(std::move(tables));
-    state_.undo_log.push(record);
   }
   if (state_.observer != nullptr && first < kSlotCount) state_.observer->on_all_keys_changed();
 }

@@ -8,6 +8,7 @@ constexpr std::size_t kInitialCapacity = 64;
 constexpr std::size_t kMaxRetainedCapacity = 32 * 1024;
 constexpr std::size_t kMaxRetainedInverseBytes = 1 * kMiB;
 constexpr std::size_t kBucketsPerRecord = 2;
+constexpr std::size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -28,18 +29,26 @@ void UndoLog::link(std::uint64_t sequence) {
   record.next_in_bucket = std::exchange(head, sequence);
 }
 
-void UndoLog::push(const UndoRecord& record) {
+UndoRecord& UndoLog::push(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& location,
+                          Entry* entry) {
   if (end_sequence_ - first_sequence_ > ring_mask_) [[unlikely]] {
     resize(2 * ring_.size());
   }
-  UndoRecord& stored = get(end_sequence_) = record;
-  stored.inverse_end = buffer_offset_ + inverses_.get_size();
-  if (record.kind == UndoRecord::Kind::kClearTables) [[unlikely]] {
-    clear_lsns_.push_back(record.lsn);
+  prefetch_line(&get(end_sequence_ + kPrefetchDistance));
+  UndoRecord& record = get(end_sequence_);
+  record = {.lsn = lsn,
+            .hash = location.hash,
+            .entry = entry,
+            .inverse_end = buffer_offset_ + inverses_.get_size(),
+            .table = location.table,
+            .kind = kind};
+  if (kind == UndoRecord::Kind::kClearTables) [[unlikely]] {
+    clear_lsns_.push_back(lsn);
   } else {
     link(end_sequence_);
   }
   ++end_sequence_;
+  return record;
 }
 
 void UndoLog::pop_oldest() {

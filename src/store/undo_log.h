@@ -88,7 +88,8 @@ class UndoLog {
     return {inverses_.get_bytes().data() + (begin - buffer_offset_), record.inverse_end - begin};
   }
 
-  void push(const UndoRecord& record);
+  // Returns the new record, for the caller to set the fields that depend on `kind`.
+  UndoRecord& push(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& location, Entry* entry);
   void pop_oldest();
   void pop_newest();
   // Frees the space of popped records once it dominates.

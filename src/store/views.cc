@@ -186,7 +186,11 @@ bool Transaction::collect_field_changes(const Entry& entry) {
 
 // Returns the entry that `view` shows, or null unless it has type `type`.
 const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewBase& view) {
-  const KeyLocation location = locate_key(name);
+  return is_located(name) ? open_view(*options_.located_key, type, view)
+                          : open_view(locate_key(name), type, view);
+}
+
+const Entry* Transaction::open_view(const KeyLocation& location, ValueType type, ViewBase& view) {
   const UndoRecord* newest = options_.mode == TransactionMode::kCommitted
                                  ? state_.undo_log.find_newest(location)
                                  : nullptr;
@@ -194,7 +198,7 @@ const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewB
   // A second container would overwrite the change lists of the first one's view.
   if (newest != nullptr && (type == ValueType::kString || !has_read_old_version_)) {
     state_.value_changes.clear();
-    entry = find_committed(*newest, name);
+    entry = find_committed(*newest, location.name);
     const bool is_hash = entry && *entry != nullptr && (*entry)->get_type() == ValueType::kHash;
     if (is_hash && (type != ValueType::kHash || !collect_field_changes(**entry))) entry.reset();
   }

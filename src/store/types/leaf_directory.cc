@@ -33,20 +33,28 @@ std::uint32_t LeafDirectory::sum_sizes(const Node& node, std::size_t child_count
   return sum;
 }
 
-LeafId LeafDirectory::find_leaf(const leaf::Bound& bound) const {
+LeafDirectory::Child LeafDirectory::find_child(const Node& node, const leaf::Bound& bound) {
   // A member that equals a separator is in the later child.
   leaf::Bound inclusive = bound;
   if (bound.kind == leaf::Bound::Kind::kBeforeKey) inclusive.kind = leaf::Bound::Kind::kAfterKey;
-  for (const Node* node = root_;;) {
+  return node.children[leaf::count_leading(node.child_count - 1, [&](std::size_t before) {
+    return inclusive.is_after(node.separator_scores[before + 1],
+                              [&] { return std::string_view(node.separator_members[before + 1]); });
+  })];
+}
+
+const LeafDirectory::Node* LeafDirectory::find_leaf_parent(const leaf::Bound& bound) const {
+  const Node* node = root_;
+  // Counting the levels leaves the last node unread, so that its cache misses can overlap others.
+  for (std::size_t level = 1; level < height_; ++level) {
+    node = to_node(find_child(*node, bound));
     prefetch_bytes(node, offsetof(Node, separator_members));
-    const std::size_t index = leaf::count_leading(node->child_count - 1, [&](std::size_t before) {
-      return inclusive.is_after(node->separator_scores[before + 1], [&] {
-        return std::string_view(node->separator_members[before + 1]);
-      });
-    });
-    if (node->has_leaf_children) return node->children[index];
-    node = to_node(node->children[index]);
   }
+  return node;
+}
+
+LeafId LeafDirectory::find_child_leaf(const Node& parent, const leaf::Bound& bound) {
+  return find_child(parent, bound);
 }
 
 LeafDirectory::Location LeafDirectory::find_rank(std::size_t rank) const {
@@ -150,6 +158,7 @@ void LeafDirectory::put_branch(Node& node, std::size_t index, Branch branch) {
 LeafDirectory::Node* LeafDirectory::split_node(Node* node, std::size_t kept_count) {
   if (node == root_) {
     root_ = create_node(false);
+    ++height_;
     insert_branch(root_, 0, {reinterpret_cast<Child>(node), sum_sizes(*node, node->child_count)});
   }
   Node* const sibling = create_node(node->has_leaf_children);
@@ -224,6 +233,7 @@ void LeafDirectory::remove_branch(Node* node, std::size_t index) {
       Node* const child = to_node(take_branch(*root_, 0).child);
       destroy_node(std::exchange(root_, child));
       root_->link = Link();
+      --height_;
     }
     return;
   }

@@ -23,6 +23,8 @@ class LeafDirectory {
     std::size_t index;
   };
 
+  struct Node;
+
   LeafDirectory();
   LeafDirectory(const LeafDirectory&) = delete;
   LeafDirectory& operator=(const LeafDirectory&) = delete;
@@ -36,7 +38,12 @@ class LeafDirectory {
   const PackedArray& get_records(LeafId id) const { return get_leaf(id).records; }
 
   // Returns the leaf that contains `bound`. A new member with the bound's key belongs there.
-  LeafId find_leaf(const leaf::Bound& bound) const;
+  LeafId find_leaf(const leaf::Bound& bound) const {
+    return find_child_leaf(*find_leaf_parent(bound), bound);
+  }
+  // The two steps of find_leaf(). The first prefetches its result.
+  const Node* find_leaf_parent(const leaf::Bound& bound) const;
+  static LeafId find_child_leaf(const Node& parent, const leaf::Bound& bound);
   // Precondition: `rank` is below the sum of all sizes.
   Location find_rank(std::size_t rank) const;
   // Returns the sum of the sizes of all earlier leaves.
@@ -67,8 +74,6 @@ class LeafDirectory {
   static constexpr std::size_t kMaxChildCount = 32;
   static constexpr std::size_t kLeavesPerPage = 4096;
 
-  struct Node;
-
   // Where a leaf or a node is in its parent. The root has a null parent.
   class Link {
    public:
@@ -90,9 +95,10 @@ class LeafDirectory {
   // A LeafId or a Node pointer.
   using Child = std::uintptr_t;
 
+ public:
   // The keys of child i are at or after separator i, and before separator i + 1. Separator 0 is
   // unused. The arrays are in the order of how often they are read.
-  struct alignas(kCacheLineBytes) Node {
+  struct alignas(kCacheLineBytes) Node : DataAllocated {
     Link link;
     std::uint32_t child_count = 0;
     bool has_leaf_children = true;
@@ -102,6 +108,7 @@ class LeafDirectory {
     std::array<std::string, kMaxChildCount> separator_members;
   };
 
+ private:
   // One child with its size and separator, outside a node.
   struct Branch {
     Child child = 0;
@@ -110,6 +117,7 @@ class LeafDirectory {
     std::string separator_member;
   };
 
+  static Child find_child(const Node& node, const leaf::Bound& bound);
   static Node* to_node(Child child) { return reinterpret_cast<Node*>(child); }
   static std::uint32_t sum_sizes(const Node& node, std::size_t child_count);
 
@@ -127,6 +135,7 @@ class LeafDirectory {
   void merge_with_next(Node* parent, std::size_t index);
 
   Node* root_ = nullptr;
+  std::size_t height_ = 1;  // In nodes.
   // Pages, so that growth never copies more than one of them.
   std::vector<std::vector<Leaf>> pages_;
   // Unused identifiers form a list: each one's link holds the next, in the position of the parent.

@@ -186,22 +186,47 @@ bool SortedSet::release_memory(std::size_t& budget) {
   return true;
 }
 
-void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member) {
+void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member,
+                                  std::optional<double> new_score) {
   if (set.is_packed() || count_ == kMaxLookupCount) return;
-  lookups_[count_++] = {&set.storage_.get_large(), leaf::compute_member_hash(member)};
+  const SortedSetTree& tree = set.storage_.get_large();
+  lookups_[count_++] = {&tree, leaf::compute_member_hash(member), 0, new_score.has_value()};
+  if (new_score) insertions_.push_back({&tree, {*new_score, member}});
 }
 
 void MemberPrefetcher::prefetch_all() {
   const std::span lookups(lookups_.data(), std::exchange(count_, 0));
   for (const Lookup& lookup : lookups) lookup.tree->prefetch_slot(lookup.hash);
+  prefetch_insertions();
   std::size_t found_count = 0;
   for (const Lookup& lookup : lookups) {
     const std::optional<LeafId> id = lookup.tree->prefetch_leaf_identifier(lookup.hash);
-    if (id) lookups[found_count++] = {lookup.tree, lookup.hash, *id};
+    if (id) lookups[found_count++] = {lookup.tree, lookup.hash, *id, lookup.is_update};
   }
   const std::span found = lookups.first(found_count);
-  for (const Lookup& lookup : found) lookup.tree->prefetch_leaf_table(lookup.leaf);
-  for (const Lookup& lookup : found) lookup.tree->prefetch_record(lookup.leaf, lookup.hash);
+  for (const Lookup& lookup : found) {
+    lookup.tree->prefetch_leaf_table(lookup.leaf);
+    if (lookup.is_update) lookup.tree->prefetch_leaf(lookup.leaf);
+  }
+  for (const Lookup& lookup : found) {
+    if (!lookup.is_update) lookup.tree->prefetch_record(lookup.leaf, lookup.hash);
+  }
+}
+
+void MemberPrefetcher::prefetch_insertions() {
+  std::array<const LeafDirectory::Node*, kMaxLookupCount> parents;
+  std::array<LeafId, kMaxLookupCount> leaves;
+  for (std::size_t index = 0; const auto& [tree, entry] : insertions_) {
+    parents[index++] = tree->get_directory().find_leaf_parent({entry});
+  }
+  for (std::size_t index = 0; const auto& [tree, entry] : insertions_) {
+    leaves[index] = LeafDirectory::find_child_leaf(*parents[index], {entry});
+    tree->get_directory().prefetch_identifier(leaves[index++]);
+  }
+  for (std::size_t index = 0; const auto& [tree, entry] : insertions_) {
+    tree->prefetch_leaf(leaves[index++]);
+  }
+  insertions_.clear();
 }
 
 }  // namespace keelkv::store

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -92,7 +93,8 @@ class MemberPrefetcher {
   static constexpr std::size_t kMaxLookupCount = 32;
 
   // Ignores lookups beyond kMaxLookupCount. `set` must not change before prefetch_all().
-  void add_lookup(const SortedSet& set, std::string_view member);
+  // With `new_score`, prepares for set() instead of a read.
+  void add_lookup(const SortedSet& set, std::string_view member, std::optional<double> new_score = std::nullopt);
   void prefetch_all();
 
  private:
@@ -100,10 +102,18 @@ class MemberPrefetcher {
     const SortedSetTree* tree;
     std::uint64_t hash;
     std::uint32_t leaf;
+    bool is_update;
   };
+  struct Insertion {
+    const SortedSetTree* tree;
+    ScoredMember entry;
+  };
+
+  void prefetch_insertions();
 
   std::array<Lookup, kMaxLookupCount> lookups_;
   std::size_t count_ = 0;
+  boost::container::static_vector<Insertion, kMaxLookupCount> insertions_;
 };
 
 }  // namespace keelkv::store

@@ -95,7 +95,7 @@ ScoredMember SortedSetTree::get_at_rank(std::size_t rank) const {
 
 std::size_t SortedSetTree::count_before(const leaf::Bound& bound) const {
   const LeafId id = leaves_.find_leaf(bound);
-  leaves_.get_records(id).prefetch(kTypicalLeafBytes);
+  prefetch_leaf(id);
   return leaves_.get_first_rank(id) + leaf::count_before(leaves_.get_records(id), bound);
 }
 
@@ -185,7 +185,7 @@ void SortedSetTree::merge_if_sparse(LeafId id) {
 // Returns the leaf for a new record, which starts loading.
 LeafId SortedSetTree::find_target_leaf(const ScoredMember& entry) const {
   const LeafId id = leaves_.find_leaf({entry});
-  leaves_.get_records(id).prefetch(kTypicalLeafBytes);
+  prefetch_leaf(id);
   return id;
 }
 
@@ -371,6 +371,10 @@ void SortedSetTree::prefetch_record(LeafId id, std::uint64_t hash) const {
   const std::string_view record = records.get_record(index);
   prefetch_line(&record.front());
   prefetch_line(&record.back());
+}
+
+void SortedSetTree::prefetch_leaf(LeafId id) const {
+  leaves_.get_records(id).prefetch(kTypicalLeafBytes);
 }
 
 bool SortedSetTree::release_memory(std::size_t& budget) {

@@ -47,6 +47,8 @@ class SortedSetTree {
   std::optional<LeafId> prefetch_leaf_identifier(std::uint64_t hash) const;
   void prefetch_leaf_table(LeafId id) const;
   void prefetch_record(LeafId id, std::uint64_t hash) const;
+  void prefetch_leaf(LeafId id) const;
+  const LeafDirectory& get_directory() const { return leaves_; }
 
  private:
   using MemberIndex = SlotTable<32>;

@@ -118,6 +118,7 @@ TEST_P(SortedSetModelTest, MatchesModel) {
       const std::string member = draw_string();
       MemberPrefetcher prefetcher;
       prefetcher.add_lookup(set_, member);
+      prefetcher.add_lookup(set_, member, 1.0);
       prefetcher.prefetch_all();
       ASSERT_EQ(set_.erase(member), erase_from_model(member));
       ASSERT_FALSE(set_.find_rank(member));
