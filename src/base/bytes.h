@@ -2,6 +2,7 @@
 // and std::string_view throughout.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -27,6 +28,11 @@ template <typename T>
   requires std::is_trivially_copyable_v<T>
 void store_unaligned(void* destination, const T& value) {
   std::memcpy(destination, &value, sizeof(T));
+}
+
+// Returns the address after the copy. With g++ 12, std::ranges::copy from a view is a byte loop.
+inline char* store_bytes(char* destination, std::string_view bytes) {
+  return std::copy(bytes.begin(), bytes.end(), destination);
 }
 
 constexpr std::size_t get_varint_size(std::uint64_t value) {

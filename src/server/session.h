@@ -261,7 +261,8 @@ class Session final : public commands::Environment,
   // session_dispatch.cc
   shard::Shard& get_shard() const;
   // Returns false if the request was refused without being executed.
-  bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments, const store::KeyLocation* first_key);
+  bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
+                        const store::KeyLocation* first_key);
   bool reject_request(const commands::CommandSpec* spec, std::string_view error);
   std::optional<std::string> check_session_state(const commands::CommandSpec& spec,
                                                  commands::Arguments arguments);

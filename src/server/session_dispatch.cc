@@ -26,7 +26,8 @@ bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional
          std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_slot);
 }
 
-bool Session::execute_request(const CommandSpec* spec, Arguments arguments, const store::KeyLocation* first_key, MonotonicTime& now) {
+bool Session::execute_request(const CommandSpec* spec, Arguments arguments,
+                              const store::KeyLocation* first_key, MonotonicTime& now) {
   is_request_deferred_ = false;
   const std::size_t reply_begin = reply_.get_position();
   last_request_time_ = now;
@@ -49,7 +50,8 @@ bool Session::execute_request(const CommandSpec* spec, Arguments arguments, cons
   return true;
 }
 
-bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments, const store::KeyLocation* first_key) {
+bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments,
+                               const store::KeyLocation* first_key) {
   if (user_ == nullptr || !user_->is_unrestricted() || has_subscriptions()) [[unlikely]] {
     if (const auto error = check_session_state(spec, arguments)) {
       return reject_request(&spec, *error);

@@ -77,8 +77,12 @@ store::TransactionMode Shard::select_mode(const ReplyGate& gate, const Request& 
              : store::TransactionMode::kLatest;
 }
 
-store::Transaction& Shard::begin_transaction(store::TransactionMode mode, const store::KeyLocation* located_key) {
-  return database_->begin({.mode = mode, .now_ms = now_ms_, .lsn = session_->get_last_lsn() + 1, .located_key = located_key});
+store::Transaction& Shard::begin_transaction(store::TransactionMode mode,
+                                             const store::KeyLocation* located_key) {
+  return database_->begin({.mode = mode,
+                           .now_ms = now_ms_,
+                           .lsn = session_->get_last_lsn() + 1,
+                           .located_key = located_key});
 }
 
 std::optional<Dependency> Shard::finish_command(ReplyGate& gate, const Request& request,

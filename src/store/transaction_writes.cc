@@ -62,8 +62,8 @@ void Transaction::replace_entry(Key& key, Entry* new_entry) {
     if (state_.observer != nullptr && old_entry == nullptr && key.location_.table < kSlotCount) {
       state_.observer->on_key_created(key.get_name());
     }
-    UndoRecord& record =
-        state_.undo_log.push(UndoRecord::Kind::kReplaceEntry, options_.lsn, key.location_, new_entry);
+    UndoRecord& record = state_.undo_log.push(UndoRecord::Kind::kReplaceEntry, options_.lsn,
+                                              key.location_, new_entry);
     record.old_entry = old_entry;
     if (old_entry != nullptr && new_entry != nullptr)
       record.recycled_size = Allocator::get_recycled_size(*old_entry);
@@ -92,8 +92,8 @@ auto Transaction::change_value(Key& key, ValueType type, AnyChange change) {
     return outcome;
   }
   if (!is_replaying_) {
-    UndoRecord& record =
-        state_.undo_log.push(UndoRecord::Kind::kChangeValue, options_.lsn, key.location_, key.entry_);
+    UndoRecord& record = state_.undo_log.push(UndoRecord::Kind::kChangeValue, options_.lsn,
+                                              key.location_, key.entry_);
     record.new_score = std::numeric_limits<double>::quiet_NaN();
     if constexpr (std::is_same_v<AnyChange, effect::SetScore>) record.new_score = change.score;
   }
@@ -126,8 +126,8 @@ void Transaction::set_deadline(Key& key, UnixMilliseconds deadline) {
     return;
   }
   if (!is_replaying_) {
-    UndoRecord& record =
-        state_.undo_log.push(UndoRecord::Kind::kSetDeadline, options_.lsn, key.location_, key.entry_);
+    UndoRecord& record = state_.undo_log.push(UndoRecord::Kind::kSetDeadline, options_.lsn,
+                                              key.location_, key.entry_);
     record.old_deadline = key.get_deadline();
   }
   state_.set_deadline(key.location_, *key.entry_, deadline);
@@ -171,7 +171,8 @@ void Transaction::clear_tables(TableId first, TableId last) {
     state_.allocator.release(std::move(tables));
   } else {
     state_.effects.write_without_key(effect::ClearTables{first, last});
-    UndoRecord& record = state_.undo_log.push(UndoRecord::Kind::kClearTables, options_.lsn, {}, nullptr);
+    UndoRecord& record =
+        state_.undo_log.push(UndoRecord::Kind::kClearTables, options_.lsn, {}, nullptr);
     record.tables = new DetachedTables(std::move(tables));
   }
   if (state_.observer != nullptr && first < kSlotCount) state_.observer->on_all_keys_changed();

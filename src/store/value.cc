@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "store/digest.h"
@@ -125,7 +126,7 @@ Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inve
   digest_ -= compute_range_digest(get_string(), first, end);
   if (end > buffer.capacity()) buffer.reserve(get_size_class(std::max(end, old_size * 3 / 2)));
   if (end > old_size) buffer.resize(end);
-  std::ranges::copy(change.bytes, buffer.data() + change.offset);
+  store_bytes(buffer.data() + change.offset, change.bytes);
   digest_ += compute_range_digest(get_string(), first, end);
   return {};
 }

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "store/types/memory.h"
 
 namespace keelkv::store {
@@ -13,7 +14,7 @@ namespace keelkv::store {
 struct ExternalString {
   static ExternalString create(std::string_view text, std::size_t& memory_bytes) {
     const ExternalString string{allocate_bytes(text.size()), text.size()};
-    std::ranges::copy(text, string.bytes);
+    store_bytes(string.bytes, text);
     memory_bytes += get_size_class(text.size());
     return string;
   }

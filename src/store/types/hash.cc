@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/bytes.h"
 #include "store/types/hash_table.h"
 #include "store/types/key_hash.h"
 #include "store/types/shared_names.h"
@@ -58,9 +59,9 @@ class PackedName {
     char* const record = fields.insert_record(fields.size(), tag_, prefix_bytes + value.size());
     if (prefix_bytes > 0) {
       record[0] = static_cast<char>(name_.size());
-      std::ranges::copy(name_, record + 1);
+      store_bytes(record + 1, name_);
     }
-    std::ranges::copy(value, record + prefix_bytes);
+    store_bytes(record + prefix_bytes, value);
   }
 
  private:
@@ -87,7 +88,7 @@ bool set_packed_field(PackedArray& fields, const HashField& field, Hash::Visitor
   visit_previous(previous);
   const std::size_t prefix_bytes = fields.get_record(index).size() - previous.value.size();
   char* const record = fields.resize_record(index, prefix_bytes + field.value.size());
-  std::ranges::copy(field.value, record + prefix_bytes);
+  store_bytes(record + prefix_bytes, field.value);
   return false;
 }
 

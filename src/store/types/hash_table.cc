@@ -26,8 +26,8 @@ class Hash::Table::Entry {
       : name_bytes_(field.name.size()),
         has_deadline_(field.deadline_ms != 0),
         value_bytes_(field.value.size()) {
-    char* output = std::ranges::copy(field.name, reinterpret_cast<char*>(this + 1)).out;
-    output = std::ranges::copy(field.value, output).out;
+    char* output = store_bytes(reinterpret_cast<char*>(this + 1), field.name);
+    output = store_bytes(output, field.value);
     if (has_deadline_) store_unaligned(output, field.deadline_ms);
   }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/bytes.h"
 #include "store/types/external_string.h"
 
 namespace keelkv::store {
@@ -25,7 +26,7 @@ std::string_view get_chunk_element(const PackedArray& elements, std::size_t inde
 }
 
 void insert_inline(PackedArray& elements, std::size_t index, std::string_view element) {
-  std::ranges::copy(element, elements.insert_record(index, kInlineTag, element.size()));
+  store_bytes(elements.insert_record(index, kInlineTag, element.size()), element);
 }
 
 bool is_full(const PackedArray& elements) {

@@ -111,7 +111,7 @@ char* PackedArray::insert_records(std::size_t index, std::span<const std::uint16
   std::size_t record_bytes = 0;
   for (const std::uint16_t size : record_sizes) record_bytes += size;
   char* const records = open_gap(index, tags.size(), record_bytes);
-  std::ranges::copy(tags, get_tags() + index);
+  std::copy(tags.begin(), tags.end(), get_tags() + index);
   std::size_t offset = get_offset(index);
   for (const std::uint16_t size : record_sizes) get_ends()[index++] = offset += size;
   return records;

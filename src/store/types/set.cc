@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/bytes.h"
 #include "store/types/incremental_table.h"
 #include "store/types/key_hash.h"
 
@@ -57,7 +58,7 @@ class Set::Table {
     const std::size_t bytes = sizeof(MemberEntry) + member.size();
     auto* entry =
         new (allocate_bytes(bytes)) MemberEntry{static_cast<std::uint32_t>(member.size())};
-    std::ranges::copy(member, reinterpret_cast<char*>(entry + 1));
+    store_bytes(reinterpret_cast<char*>(entry + 1), member);
     entry_bytes_ += get_size_class(bytes);
     entries_.insert(entry, hash);
     return true;
@@ -116,7 +117,7 @@ bool Set::insert(std::string_view member) {
     if (find_packed_member(members, member, fingerprint) < members.size()) return false;
     if (members.size() < kMaxPackedMemberCount && member.size() <= kMaxPackedMemberBytes &&
         members.get_used_bytes() < kMaxPackedBytes) {
-      std::ranges::copy(member, members.insert_record(members.size(), fingerprint, member.size()));
+      store_bytes(members.insert_record(members.size(), fingerprint, member.size()), member);
       return true;
     }
     convert_to_table();

@@ -94,7 +94,8 @@ class MemberPrefetcher {
 
   // Ignores lookups beyond kMaxLookupCount. `set` must not change before prefetch_all().
   // With `new_score`, prepares for set() instead of a read.
-  void add_lookup(const SortedSet& set, std::string_view member, std::optional<double> new_score = std::nullopt);
+  void add_lookup(const SortedSet& set, std::string_view member,
+                  std::optional<double> new_score = std::nullopt);
   void prefetch_all();
 
  private:

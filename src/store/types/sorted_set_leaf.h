@@ -40,7 +40,7 @@ inline std::size_t get_record_bytes(std::string_view member) {
 inline char* write_record(char* record, const ScoredMember& entry, std::size_t& memory_bytes) {
   store_unaligned(record, entry.score);
   record += sizeof(double);
-  if (!is_external(entry.member)) return std::ranges::copy(entry.member, record).out;
+  if (!is_external(entry.member)) return store_bytes(record, entry.member);
   store_unaligned(record, ExternalString::create(entry.member, memory_bytes));
   return record + sizeof(ExternalString);
 }
