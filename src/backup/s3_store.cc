@@ -105,7 +105,13 @@ class S3Store final : public ObjectStore {
       }
     }
     if (!page->get("IsTruncated", false)) return std::string();
-    return page->get<std::string>("NextContinuationToken", "");
+    auto next_token = page->get<std::string>("NextContinuationToken", "");
+    if (next_token.empty() || next_token == token) {
+      return make_error(ErrorCode::kIo,
+                        "the listing of {:?} is truncated, and has no new NextContinuationToken",
+                        directory);
+    }
+    return next_token;
   }
 
   Result<std::string> send_once(HttpRequest request) {

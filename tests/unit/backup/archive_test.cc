@@ -1,10 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <map>
+#include <thread>
 
 #include "backup/replay_plan.h"
 #include "backup/timestamps.h"
+#include "io/http_server.h"
 
 namespace keelkv::backup {
 namespace {
@@ -145,6 +148,26 @@ TEST(ObjectStoreTest, MalformedLocationsAreRefused) {
   EXPECT_THAT(get_message({.url = "s3://bucket"}), HasSubstr("needs --s3-endpoint"));
   EXPECT_THAT(get_message({.url = "s3://bucket", .s3_endpoint = "127.0.0.1:9000"}),
               HasSubstr("needs --s3-endpoint"));
+}
+
+TEST(ObjectStoreTest, TruncatedListingWithoutATokenIsAnError) {
+  const auto list_objects = [](const io::HttpServer::Responder& respond) {
+    respond({.body = "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                     "<Contents><Key>log/1</Key></Contents></ListBucketResult>"});
+  };
+  io::EventLoop loop;
+  const auto server =
+      io::HttpServer::open(loop, {"127.0.0.1", 0}, {{"/bucket", list_objects}}).value();
+  setenv("AWS_ACCESS_KEY_ID", "id", 1);
+  setenv("AWS_SECRET_ACCESS_KEY", "secret", 1);
+  const std::string endpoint = "http://" + io::format_endpoint(server->get_endpoint());
+  const auto store = open_object_store({.url = "s3://bucket", .s3_endpoint = endpoint}).value();
+
+  const std::jthread server_thread([&loop] { loop.run(); });
+  const Result<std::vector<std::string>> names = store->list_objects("log/");
+  loop.stop();
+  ASSERT_FALSE(names);
+  EXPECT_THAT(names.error().message, HasSubstr("no new NextContinuationToken"));
 }
 
 }  // namespace
