@@ -156,7 +156,8 @@ def test_only_force_recover_restarts_a_log_that_lost_two_members(start_cluster):
         assert refusal.returncode == 1 and "would be lost" in refusal.stdout
         assert all(shard["primary"] is None for shard in cluster.get_status()["shards"])
 
-        cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+        result = cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+        assert result.stdout.splitlines()[-1].startswith("Recovered shards: ")
         assert client.execute("GET", "key") == "value"
     wait_until(lambda: is_fully_replicated(cluster), "every member votes again")
 

@@ -181,6 +181,12 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 }
 
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
+  KEELKV_ASSIGN_OR_RETURN(const bool has_recovered, recover_selection(shard_id, accepts_data_loss));
+  if (!has_recovered) print_text("No selected shard needs a forced recovery.\n");
+  return {};
+}
+
+Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss) {
   KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
   const Json& cluster = status.at("cluster");
@@ -196,10 +202,7 @@ Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool ac
       add_shard(shard.at("id").dump(), shard.at("log_members"));
     }
   }
-  if (shard_names.empty()) {
-    print_text("No selected shard needs a forced recovery.\n");
-    return {};
-  }
+  if (shard_names.empty()) return false;
   print_text(kDataLossWarning);
   if (!accepts_data_loss) {
     if (shards.empty())
@@ -208,10 +211,11 @@ Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool ac
                       "nothing was changed; repeat with --accept-data-loss to proceed");
   }
   KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
-  if (!recovers_system) return {};
+  if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.
   KEELKV_RETURN_IF_ERROR(wait_until_done(describe_undiagnosed_shards, kElectionTimeout));
-  return force_recover(std::nullopt, accepts_data_loss);
+  KEELKV_RETURN_IF_ERROR(recover_selection(std::nullopt, accepts_data_loss));
+  return true;
 }
 
 Status ClusterOperations::fail_over_shard(ShardId shard_id, const std::string& successor) {

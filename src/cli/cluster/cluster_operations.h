@@ -38,6 +38,8 @@ class ClusterOperations {
   Status wait_until_done(const ProgressCheck& check,
                          std::optional<Duration> default_timeout = std::nullopt);
   Status wait_for_handovers(const Json& reply);
+  // Returns whether any selected shard needed it.
+  Result<bool> recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss);
   Status recover_shards(const std::vector<std::string>& shard_names);
 
   AdminClient client_;
