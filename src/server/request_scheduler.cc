@@ -22,13 +22,17 @@ void guess_member(const commands::CommandSpec& spec, commands::Arguments argumen
 }  // namespace
 
 RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
-    : table_(table), hook_(loop, [this] { run_slice(); }) {}
+    : loop_(loop), table_(table), hook_(loop, [this] { run_slice(); }) {}
 
 void RequestScheduler::run_slice() {
+  const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
+  const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
-  run_queue(ready_sessions_, kMaxSliceDuration, kPrefetchRequestCount);
+  run_queue(ready_sessions_, std::clamp(fair_share, kMaxSliceDuration, kMaxExtendedSliceDuration),
+            kPrefetchRequestCount);
   run_queue(keyless_sessions_, kMaxKeylessSliceDuration, 1);
   run_wakeups();
+  backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
   hook_.cancel();
   if (!ready_sessions_.empty() || !keyless_sessions_.empty()) hook_.schedule_next_iteration();
 }

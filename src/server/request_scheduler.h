@@ -24,6 +24,8 @@ class RequestScheduler {
   static constexpr Duration kMaxTurnDuration = 200us;
   // After this long the loop sends its output and polls, even if sessions are still waiting.
   static constexpr Duration kMaxSliceDuration = 400us;
+  // After long other work, such as a replica's replay, a slice may last half as long as that work.
+  static constexpr Duration kMaxExtendedSliceDuration = 10ms;
   static constexpr Duration kMaxKeylessSliceDuration = 200us;
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
@@ -74,11 +76,13 @@ class RequestScheduler {
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
+  io::EventLoop& loop_;
   const commands::CommandTable& table_;
   io::IterationHook hook_;
   ReadyList ready_sessions_;
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
+  MonotonicTime backlog_time_ = MonotonicTime::max();  // When a slice ended with sessions waiting.
 
   // The batch.
   std::vector<Turn> turns_;

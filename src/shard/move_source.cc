@@ -7,10 +7,13 @@
 namespace keelkv::shard {
 namespace {
 
-// Client requests queue behind this much on the target (journal/resharding.md).
+// Covers the round trip to the target and its commit (journal/resharding.md).
 constexpr std::size_t kMaxInFlightBytes = 256 * kKiB;
-// The slots stay frozen while the target commits this much.
+// The slots stay frozen while the target commits what is left. If concurrent writes keep that above
+// the preferred size for kMaxFreezeDelay, the maximum applies.
+constexpr std::size_t kPreferredBytesAtFreeze = 32 * kKiB;
 constexpr std::size_t kMaxBytesAtFreeze = 256 * kKiB;
+constexpr Duration kMaxFreezeDelay = 100ms;
 // Concurrent writes that the target has not taken. Above this it cannot keep up.
 constexpr std::size_t kMaxPendingBytes = 256 * kMiB;
 
@@ -37,6 +40,7 @@ void MoveSource::start_move(SlotMove move) {
 void MoveSource::end_term() {
   move_.reset();
   attempt_.reset();
+  freeze_time_.reset();
 }
 
 bool MoveSource::run_step(MonotonicTime now) {
@@ -46,6 +50,10 @@ bool MoveSource::run_step(MonotonicTime now) {
   if (state.frozen) {
     request_outcome(*state.frozen, now);
     return false;
+  }
+  if (const std::optional<MonotonicTime> freeze_time = std::exchange(freeze_time_, std::nullopt)) {
+    log_info("shard {}: the slots of move {} were frozen for {:.1f} ms", context_.get_id(),
+             move_->move_id, 1000 * to_seconds(now - *freeze_time));
   }
   if (move_ && move_->move_id <= state.finished.attempt.move_id) move_.reset();
   if (move_ && !attempt_ && now >= next_attempt_time_) start_attempt(now);
@@ -83,7 +91,7 @@ void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
 bool MoveSource::stream_chunks() {
   store::SlotExporter& exporter = *attempt_->exporter;
   if (attempt_->in_flight_bytes >= kMaxInFlightBytes) return false;
-  if (!exporter.is_scan_complete()) exporter.run_step();
+  if (!exporter.is_scan_complete() && exporter.get_pending_bytes() == 0) exporter.run_step();
   const std::string chunk = exporter.take_chunk();
   // An empty chunk draws the reply on which the slots are frozen.
   if (!chunk.empty() || (exporter.is_scan_complete() && attempt_->in_flight_sizes.empty())) {
@@ -142,13 +150,19 @@ void MoveSource::handle_chunks_received(std::uint64_t chunk_count, MonotonicTime
   }
   reach_injection_point("move_source_streaming");
   const store::SlotExporter& exporter = *attempt.exporter;
-  if (!exporter.is_invalid() && exporter.is_scan_complete() &&
-      attempt.in_flight_bytes + exporter.get_pending_bytes() <= kMaxBytesAtFreeze) {
-    freeze_slots();
+  const std::size_t remaining_bytes = attempt.in_flight_bytes + exporter.get_pending_bytes();
+  if (exporter.is_invalid() || !exporter.is_scan_complete() ||
+      remaining_bytes > kMaxBytesAtFreeze) {
+    return;
+  }
+  attempt.freeze_deadline = std::min(attempt.freeze_deadline, now + kMaxFreezeDelay);
+  if (remaining_bytes <= kPreferredBytesAtFreeze || now >= attempt.freeze_deadline) {
+    freeze_slots(now);
   }
 }
 
-void MoveSource::freeze_slots() {
+void MoveSource::freeze_slots(MonotonicTime now) {
+  freeze_time_ = now;
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
   attempt_->digest = context_.get_database().get_digest(make_slot_set(move_->slots));

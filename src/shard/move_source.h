@@ -52,6 +52,7 @@ class MoveSource {
     std::uint64_t transferred_bytes = 0;
     std::uint64_t digest = 0;
     MonotonicTime last_progress_time;
+    MonotonicTime freeze_deadline = MonotonicTime::max();
   };
 
   void start_attempt(MonotonicTime now);
@@ -60,13 +61,14 @@ class MoveSource {
   void send_chunk(std::string_view effects);
   MetadataEntries read_metadata();
   void handle_chunks_received(std::uint64_t chunk_count, MonotonicTime now);
-  void freeze_slots();
+  void freeze_slots(MonotonicTime now);
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
   void record_outcome(bool is_owned_by_target, MonotonicTime now);
 
   MoveContext& context_;
   std::optional<SlotMove> move_;
   std::optional<Attempt> attempt_;
+  std::optional<MonotonicTime> freeze_time_;  // Until the outcome of that freeze has committed.
   std::uint64_t attempt_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   MonotonicTime next_outcome_request_time_ = MonotonicTime::min();

@@ -11,6 +11,7 @@
 //   gate.release_replies(output);
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -230,6 +231,7 @@ class Shard final : private log::SessionListener, private MoveContext {
                                            store::Transaction& transaction);
   Dependency log_transaction(const store::TransactionResult& result);
   bool expire_keys();
+  void process_move_message();
 
   Status apply_records(const log::EntryView& entry);
   void schedule_rebuild();
@@ -250,6 +252,9 @@ class Shard final : private log::SessionListener, private MoveContext {
   DivergenceMonitor divergence_;
   MoveSource move_source_{*this};
   MoveTarget move_target_{*this};
+  // One is processed per background step, so that clients do not wait for a whole window of chunks.
+  // The source's window bounds their size.
+  std::deque<std::string> move_messages_;
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.

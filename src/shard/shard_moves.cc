@@ -12,6 +12,13 @@ void Shard::start_slot_move(SlotMove move) {
 }
 
 void Shard::handle_move_message(std::string_view bytes) {
+  move_messages_.emplace_back(bytes);
+  host_.schedule_background_work();
+}
+
+void Shard::process_move_message() {
+  const std::string bytes = std::move(move_messages_.front());
+  move_messages_.pop_front();
   const Result<SlotMoveMessage> message = decode<SlotMoveMessage>(bytes);
   if (!message) {
     log_warning("shard {}: slot move message: {}", get_id(), message.error().message);
@@ -23,7 +30,6 @@ void Shard::handle_move_message(std::string_view bytes) {
                  [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },
                  [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
       *message);
-  host_.schedule_background_work();
 }
 
 Dependency Shard::execute_internal(absl::FunctionRef<void(store::Transaction&)> write,

@@ -186,7 +186,8 @@ Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool ac
   return {};
 }
 
-Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss) {
+Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_id,
+                                                  bool accepts_data_loss) {
   KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
   const Json& cluster = status.at("cluster");

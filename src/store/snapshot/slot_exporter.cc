@@ -6,7 +6,8 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kChunkBytes = 64 * kKiB;
+// The target applies a chunk without interruption, in about half a millisecond.
+constexpr std::size_t kChunkBytes = 16 * kKiB;
 constexpr std::size_t kMaxTailBytes = 1 * kGiB;
 
 }  // namespace
