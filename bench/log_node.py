@@ -6,6 +6,8 @@ Unknown options are passed to log_load.
 
 import argparse
 import json
+import mmap
+import os
 import shutil
 import subprocess
 import tempfile
@@ -19,8 +21,12 @@ PORTS_PER_NODE = 4
 
 
 class LogNodes:
-    def __init__(self, directory: Path, options: argparse.Namespace) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, peer_directory: Path, options: argparse.Namespace) -> None:
+        self.directories = {
+            "a": peer_directory / "a",
+            "b": peer_directory / "b",
+            "c": directory / "c",
+        }
         self.configuration_path = directory / "keelkv.toml"
         self.executable = options.executable
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -28,7 +34,8 @@ class LogNodes:
         lines = ['cluster.log_level = "warning"', *options.set]
         for site, port in self.ports.items():
             common = ["[[nodes]]", f'site = "{site}"', 'host = "127.0.0.1"']
-            lines += [*common, f'name = "log-{site}"', 'role = "log"', f'directory = "{site}"']
+            lines += [*common, f'name = "log-{site}"', 'role = "log"']
+            lines += [f"directory = {json.dumps(str(self.directories[site]))}"]
             lines += [f"peer_port = {port}", f"metrics_port = {port + 2}"]
             lines += [*common, f'name = "data-{site}"', 'role = "data"', f"peer_port = {port + 3}"]
             lines += [f"client_port = {port + 100}", "client_port_count = 1"]
@@ -85,6 +92,18 @@ def measure_load(nodes: LogNodes, load_arguments: list[str]) -> dict[str, object
     }
 
 
+def measure_disk_mib_per_s(path: Path, size_mib: int) -> float:
+    """Writes and syncs a new file like `dd bs=1M oflag=direct conv=fdatasync`."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    with open(descriptor, "wb", buffering=0) as file, mmap.mmap(-1, 2**20) as aligned_buffer:
+        aligned_buffer.write(os.urandom(2**20))
+        start_time = time.monotonic()
+        for _ in range(size_mib):
+            file.write(aligned_buffer)
+        os.fdatasync(descriptor)
+        return size_mib / (time.monotonic() - start_time)
+
+
 def measure_refill(nodes: LogNodes, shard_arguments: list[str]) -> dict[str, object]:
     """Wipes one node, and times its recovery under a light load."""
     load_arguments = [*shard_arguments, "--rate", "100", "--snapshot-mib", "0", "--duration", "600"]
@@ -94,7 +113,8 @@ def measure_refill(nodes: LogNodes, shard_arguments: list[str]) -> dict[str, obj
             while nodes.read_metrics("a")["appended_entries_total"] < entry_count + 300:
                 time.sleep(0.1)
             nodes.kill_node("c")
-            shutil.rmtree(nodes.directory / "c")
+            shutil.rmtree(nodes.directories["c"])
+            os.sync()
             nodes.start_node("c")
             start_time = time.monotonic()
             while nodes.read_metrics("c").get("voting") != nodes.read_metrics("a")["voting"]:
@@ -104,7 +124,13 @@ def measure_refill(nodes: LogNodes, shard_arguments: list[str]) -> dict[str, obj
             load.kill()
     metrics = nodes.read_metrics("c")
     mib = (metrics["catch_up_bytes_total"] + metrics["snapshot_written_bytes_total"]) / 2**20
-    return {"refill_mib": round(mib), "refill_mib_per_s": round(mib / seconds)}
+    disk_mib_per_s = measure_disk_mib_per_s(nodes.directories["c"].with_name("disk"), round(mib))
+    return {
+        "refill_mib": round(mib),
+        "refill_mib_per_s": round(mib / seconds),
+        "disk_mib_per_s": round(disk_mib_per_s),
+        "refill_percent_of_disk": round(100 * mib / seconds / disk_mib_per_s),
+    }
 
 
 def main() -> None:
@@ -113,9 +139,15 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=11000)
     parser.add_argument("--set", action="append", default=[], help="a line of TOML")
     parser.add_argument("--refill", action="store_true", help="then wipe a node and time it")
+    parser.add_argument(
+        "--peer-directory", help="another file system for the two nodes that --refill does not wipe"
+    )
     options, load_arguments = parser.parse_known_args()
-    with tempfile.TemporaryDirectory(prefix="keelkv-log-bench-") as directory:
-        nodes = LogNodes(Path(directory), options)
+    with (
+        tempfile.TemporaryDirectory(prefix="keelkv-log-bench-") as directory,
+        tempfile.TemporaryDirectory(dir=options.peer_directory or directory) as peer_directory,
+    ):
+        nodes = LogNodes(Path(directory), Path(peer_directory), options)
         try:
             for site in SITES:
                 nodes.start_node(site)

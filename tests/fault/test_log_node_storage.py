@@ -124,6 +124,34 @@ def test_log_node_crashes_at_each_step_of_a_refill(start_cluster, start_load):
     load.finish()
 
 
+@pytest.mark.parametrize("crash_point", ["copied_segment_synced", "copied_segment_adopted"])
+def test_log_node_that_is_far_behind_copies_segments(start_cluster, start_load, crash_point):
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED, settings={"snapshots.min_log_size": "100GiB"}
+    )
+    load = start_load(cluster)
+    cluster.kill_nodes("log-b1")
+    values = {f"large:{index}": str(index).ljust(1 << 20, ".") for index in range(120)}
+    with cluster.create_client() as client:
+        for key, value in values.items():
+            client.execute("SET", key, value)
+    start_until_crash(cluster, "log-b1", crash_point)
+    wait_for_crash(cluster, "log-b1")
+    cluster.start_nodes("log-b1")
+    wait_until(lambda: read_metric(cluster, "log-b1", "copied_segments_total"), "it copies")
+    # No write commits until log-b1 has the rest, from whichever peer it was copying.
+    cluster.kill_nodes("log-a1")
+    load.wait_for_progress()
+    cluster.kill_nodes("log-b1")
+    cluster.start_nodes("log-b1")
+    rebuild_from(cluster, "log-b1")
+    with cluster.create_client(timeout_s=60) as client:
+        assert all(client.execute("GET", key) == value for key, value in values.items())
+    assert read_metric(cluster, "log-b1", "repaired_segments_total") == 0
+    cluster.start_nodes("log-a1", "data-a1", "data-c1")
+    load.finish()
+
+
 def test_log_nodes_finish_the_trim_of_a_crashed_uploader(start_cluster):
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED,

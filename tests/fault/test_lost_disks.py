@@ -186,10 +186,16 @@ def test_disks_fill_and_a_snapshot_frees_them(start_cluster, start_load):
     cluster = start_cluster(settings=settings)
     load = start_load(cluster)
     value = random.Random(0).randbytes(1 << 20)
+    refused_write_count = 0
     with cluster.create_client(timeout_s=120) as client:
         for _ in range(400):
             try:
                 client.execute("SET", "filler", value)
             except ReplyError:
+                messages = [problem["message"] for problem in cluster.get_status()["problems"]]
+                # Two full disks leave no quorum.
+                refused_write_count += sum("disk is full" in message for message in messages) >= 2
                 cluster.run_cluster("snapshot")
+    # The values are twice the size of a disk, so writes must also have resumed after a refusal.
+    assert refused_write_count >= 2
     load.finish()

@@ -27,9 +27,15 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     log::LogServiceOptions service_options{
         .node_name = address.name,
         .lease_duration = options_.client.lease_duration,
-        .request_snapshot = [this, index](ShardId shard_id, const log::NodeAddress& peer) {
-          copy_snapshot(get_log_node(index), shard_id, peer);
-        }};
+        .request_snapshot =
+            [this, index](ShardId shard_id, const log::NodeAddress& peer) {
+              copy_snapshot(get_log_node(index), shard_id, peer);
+            },
+        .start_segment_copy =
+            [this, index](ShardId shard_id, const log::NodeAddress& peer) {
+              get_log_node(index).copy_segments(shard_id, find_log_node(peer.name));
+            },
+        .min_segment_copy_bytes = 1};
     log_nodes_.push_back(std::make_unique<SimulatedLogNode>(
         scheduler_, network_, address, std::move(service_options), options_.max_clock_rate_error));
   }

@@ -11,7 +11,7 @@ log::StorageOptions make_storage_options(const std::string& owner, std::uint64_t
           .seed = seed,
           .journal_bytes = 256 * kKiB,
           .tail_cache_bytes = 16 * kKiB,
-          .segment_bytes = 16 * kKiB,
+          .segment_bytes = seed % 2 == 0 ? 16 * kKiB : 512,
           .chunk_bytes = 4 * kKiB};
 }
 
@@ -166,6 +166,76 @@ bool SimulatedLogNode::trim_to_snapshot(ShardId shard_id) {
   scheduler_.trace("{} trims shard {} to lsn {}", address_.name, shard_id, log->get_start().lsn);
   process_->service->handle_snapshot_stored(shard_id);
   return true;
+}
+
+void SimulatedLogNode::copy_segments(ShardId shard_id, SimulatedLogNode& source) {
+  const std::optional<log::ReadRequest> request = get_service()->make_catch_up_request(shard_id);
+  schedule_copy_step(shard_id, [this, shard_id, &source, request]() -> Status {
+    if (!request || !source.is_running()) return make_error(ErrorCode::kUnavailable, "no source");
+    KEELKV_ASSIGN_OR_RETURN(
+        const std::vector<log::SegmentRange> ranges,
+        log::list_segment_ranges(*source.get_service(), *source.process_->storage, shard_id,
+                                 *request, /*max_count=*/1));
+    if (ranges.empty()) {
+      get_service()->finish_segment_copy(shard_id, /*has_failed=*/false);
+    } else {
+      schedule_copy_step(shard_id, [this, shard_id, &source, range = ranges.front()] {
+        return download_segment(shard_id, source, range);
+      });
+    }
+    return {};
+  });
+}
+
+void SimulatedLogNode::schedule_copy_step(ShardId shard_id, std::function<Status()> step) {
+  process_->thread.schedule(scheduler_.draw_log_uniform_duration(100us, 20ms),
+                            [this, shard_id, step = std::move(step)] {
+                              if (!step())
+                                get_service()->finish_segment_copy(shard_id, /*has_failed=*/true);
+                            });
+}
+
+Status SimulatedLogNode::download_segment(ShardId shard_id, SimulatedLogNode& source,
+                                          const log::SegmentRange& range) {
+  const std::uint64_t file_id = scheduler_.draw_integer();
+  const auto discard_on_failure = [this, shard_id, file_id](Status status) {
+    if (!status) process_->storage->discard_file(log::get_segment_file_name(shard_id, file_id));
+    return status;
+  };
+  return discard_on_failure([&]() -> Status {
+    KEELKV_ASSIGN_OR_RETURN(auto writer,
+                            log::SegmentFileWriter::create(disk_, shard_id, file_id, range));
+    while (!writer.is_complete()) {
+      KEELKV_ASSIGN_OR_RETURN(const std::string entry,
+                              source.read_entry(shard_id, writer.get_end()));
+      KEELKV_RETURN_IF_ERROR(writer.add_entries(entry));
+    }
+    KEELKV_ASSIGN_OR_RETURN(const log::CopiedSegment segment, writer.finish());
+    schedule_copy_step(shard_id, [=, this, &source]() -> Status {
+      KEELKV_RETURN_IF_ERROR(discard_on_failure(
+          log::adopt_segment(*get_service(), *process_->storage, shard_id, segment)));
+      copy_segments(shard_id, source);
+      return {};
+    });
+    return {};
+  }());
+}
+
+Result<std::string> SimulatedLogNode::read_entry(ShardId shard_id, log::Position previous) {
+  log::DiskLog* log = find_log(shard_id);
+  const Lsn lsn = previous.lsn + 1;
+  if (log == nullptr || !log->get_contents().contains(previous) || lsn > log->get_end().lsn) {
+    return make_error(ErrorCode::kNotFound, "{} has no lsn {}", address_.name, lsn);
+  }
+  const std::string_view cached = log->read_cached(lsn, log->get_end().lsn, /*max_bytes=*/1);
+  if (!cached.empty()) return std::string(cached);
+  const log::SegmentLocation location = log->get_contents().locate_entry(lsn);
+  KEELKV_ASSIGN_OR_RETURN(
+      auto reader,
+      log::SegmentReader::open(disk_, log::get_segment_file_name(shard_id, location.file_id),
+                               location.cursor));
+  KEELKV_ASSIGN_OR_RETURN(const log::EntryView entry, reader.seek_entry(lsn));
+  return std::string(entry.bytes);
 }
 
 // A job takes effect at the end of its duration, so a crash before that loses it.

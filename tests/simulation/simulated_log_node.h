@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "log/protocol/log_service.h"
-#include "log/storage/disk_storage.h"
+#include "log/storage/segment_copy.h"
 #include "simulation/network.h"
 #include "support/simulated_disk.h"
 
@@ -55,9 +55,16 @@ class SimulatedLogNode {
   bool store_snapshot(ShardId shard_id, log::Position position);
   bool trim_to_snapshot(ShardId shard_id);
 
+  // Stands in for the SegmentCopier: lists, downloads and adopts segments after random delays.
+  void copy_segments(ShardId shard_id, SimulatedLogNode& source);
+
  private:
   struct Process;
 
+  void schedule_copy_step(ShardId shard_id, std::function<Status()> step);
+  Status download_segment(ShardId shard_id, SimulatedLogNode& source,
+                          const log::SegmentRange& range);
+  Result<std::string> read_entry(ShardId shard_id, log::Position previous);
   void schedule_disk_job(log::DiskQueue queue);
 
   Scheduler& scheduler_;

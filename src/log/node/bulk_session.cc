@@ -62,8 +62,12 @@ Result<SnapshotIndex> BulkSession::handle_request(const OpenSnapshot& request) {
 }
 
 Result<std::string_view> BulkSession::handle_request(const ReadSection& request) {
+  return handle_request(ReadSections{request.section_index, /*count=*/1});
+}
+
+Result<std::string_view> BulkSession::handle_request(const ReadSections& request) {
   if (!reader_) return make_sequence_error("ReadSection", "OpenSnapshot");
-  const Result<std::string_view> bytes = reader_->read_section(request.section_index);
+  const Result<std::string_view> bytes = reader_->read_sections(request.first_index, request.count);
   if (!bytes) return report_read_error(bytes.error());
   resources_.counters.snapshot_read_bytes += bytes->size();
   return *bytes;
@@ -80,6 +84,10 @@ Result<std::string> BulkSession::handle_request(const ReadEntries& request) {
 Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) {
   resources_.catalog.hold_trimming(request);
   return std::monostate();
+}
+
+Result<std::vector<SegmentRange>> BulkSession::handle_request(const ListSegments& request) {
+  return resources_.catalog.list_segments(request);
 }
 
 std::unexpected<Error> BulkSession::report_read_error(const Error& error) {

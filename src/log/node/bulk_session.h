@@ -22,9 +22,11 @@ class BulkSession {
   Result<std::monostate> handle_request(const TrimLog& request);
   Result<SnapshotIndex> handle_request(const OpenSnapshot& request);
   Result<std::string_view> handle_request(const ReadSection& request);
+  Result<std::string_view> handle_request(const ReadSections& request);
   Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
   Result<std::string> handle_request(const ReadEntries& request);
   Result<std::monostate> handle_request(const HoldTrimming& request);
+  Result<std::vector<SegmentRange>> handle_request(const ListSegments& request);
 
   std::unexpected<Error> report_read_error(const Error& error);
 

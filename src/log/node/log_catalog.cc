@@ -10,7 +10,7 @@ constexpr Duration kSyncTimeout = 10s;
 constexpr Duration kMaxTrimDelay = 2min;
 // Covers the moment between a reader's download and the start of its feed.
 constexpr Duration kReaderGracePeriod = 1500ms;
-constexpr std::size_t kMaxReadBytes = 512 * kKiB;
+constexpr std::size_t kMaxReadBytes = kMiB;
 
 LogDescription describe(const DiskLog& log) {
   const LogContents& contents = log.get_contents();
@@ -168,6 +168,24 @@ Result<std::string> LogCatalog::read_entries(const ReadEntries& request) {
     return {};
   }));
   return result.get();
+}
+
+std::optional<ReadRequest> LogCatalog::make_catch_up_request(ShardId shard) {
+  return run_on_loop([&] { return service_.make_catch_up_request(shard); });
+}
+
+Result<std::vector<SegmentRange>> LogCatalog::list_segments(const ListSegments& request) {
+  return run_on_loop([&] {
+    return list_segment_ranges(service_, storage_, request.shard, request.read, request.max_count);
+  });
+}
+
+Status LogCatalog::adopt_segment(ShardId shard, const CopiedSegment& segment) {
+  return run_on_loop([&] { return log::adopt_segment(service_, storage_, shard, segment); });
+}
+
+void LogCatalog::finish_segment_copy(ShardId shard, bool has_failed) {
+  run_on_loop([&] { service_.finish_segment_copy(shard, has_failed); });
 }
 
 Result<SnapshotHandle> LogCatalog::open_snapshot(ShardId shard,

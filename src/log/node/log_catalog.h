@@ -7,7 +7,7 @@
 #include "io/event_loop.h"
 #include "log/protocol/log_service.h"
 #include "log/snapshot/bulk_messages.h"
-#include "log/storage/disk_storage.h"
+#include "log/storage/segment_copy.h"
 
 namespace keelkv::log {
 
@@ -41,6 +41,12 @@ class LogCatalog {
   Result<LogDescription> describe_log(ShardId shard);
   bool contains(ShardId shard, Position position);
   Result<std::string> read_entries(const ReadEntries& request);
+
+  // See segment_copy.h and LogService.
+  std::optional<ReadRequest> make_catch_up_request(ShardId shard);
+  Result<std::vector<SegmentRange>> list_segments(const ListSegments& request);
+  Status adopt_segment(ShardId shard, const CopiedSegment& segment);
+  void finish_segment_copy(ShardId shard, bool has_failed);
 
   // See OpenSnapshot.
   Result<SnapshotHandle> open_snapshot(ShardId shard, std::optional<std::uint64_t> index_checksum);

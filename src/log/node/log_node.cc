@@ -16,6 +16,7 @@
 #include "log/node/node_metrics.h"
 #include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
+#include "log/node/segment_copier.h"
 #include "log/node/snapshot_synchronizer.h"
 #include "log/node/thread_disk_executor.h"
 #include "log/storage/posix_file_system.h"
@@ -139,9 +140,14 @@ class LogNode final : private Endpoint {
     LogServiceOptions options{.node_name = node_.name,
                               .lease_duration = configuration_.log.lease_duration,
                               .feed_interval = configuration_.log.feed_interval,
-                              .request_snapshot = [this](ShardId shard, const NodeAddress& peer) {
-                                synchronizer_->request_install(shard, get_peer_address(peer));
-                              }};
+                              .request_snapshot =
+                                  [this](ShardId shard, const NodeAddress& peer) {
+                                    synchronizer_->request_install(shard, get_peer_address(peer));
+                                  },
+                              .start_segment_copy =
+                                  [this](ShardId shard, const NodeAddress& peer) {
+                                    segment_copier_->start_copy(shard, get_peer_address(peer));
+                                  }};
     KEELKV_ASSIGN_OR_RETURN(service_,
                             LogService::create(std::move(options), *storage_, environment_));
     return {};
@@ -163,6 +169,7 @@ class LogNode final : private Endpoint {
                                          kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
     bulk_server_.emplace(*resources_);
     synchronizer_.emplace(*resources_);
+    segment_copier_.emplace(*resources_);
     repairer_.emplace(*resources_);
     scrubber_.emplace(*resources_, *repairer_);
   }
@@ -261,6 +268,7 @@ class LogNode final : private Endpoint {
   std::unique_ptr<NodeResources> resources_;
   std::optional<BulkServer> bulk_server_;
   std::optional<SnapshotSynchronizer> synchronizer_;
+  std::optional<SegmentCopier> segment_copier_;
   std::optional<SegmentRepairer> repairer_;
   std::optional<Scrubber> scrubber_;
 

@@ -55,6 +55,8 @@ void add_background_metrics(io::MetricSet& metrics, const BackgroundCounters& co
                       counters.stored_snapshot_count);
   metrics.add_counter("keelkv_log_copied_snapshots_total", "Snapshots copied from other members.",
                       counters.copied_snapshot_count);
+  metrics.add_counter("keelkv_log_copied_segments_total", "Segments copied from other members.",
+                      counters.copied_segment_count);
   metrics.add_counter("keelkv_log_repaired_segments_total", "Damaged segments rebuilt.",
                       counters.repaired_segment_count);
   metrics.add_counter("keelkv_log_scrubbed_bytes_total", "Bytes verified in the background.",

@@ -14,6 +14,7 @@ struct BackgroundCounters {
   std::atomic<std::uint64_t> snapshot_read_bytes = 0;
   std::atomic<std::uint64_t> stored_snapshot_count = 0;
   std::atomic<std::uint64_t> copied_snapshot_count = 0;
+  std::atomic<std::uint64_t> copied_segment_count = 0;
   std::atomic<std::uint64_t> repaired_segment_count = 0;
   std::atomic<std::uint64_t> scrubbed_bytes = 0;
 };

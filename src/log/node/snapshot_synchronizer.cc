@@ -14,16 +14,39 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kMinRetryDelay = 1s;
 constexpr std::size_t kCopyThreadCount = 4;
 
-// Hides the round trip between the sites.
-constexpr std::size_t kSectionsInFlight = 8;
+// Hide the round trip between the sites.
+constexpr std::size_t kBatchesInFlight = 8;
+constexpr std::uint64_t kBatchBytes = 2 * kMiB;
+
+// Divides `sections` into batches that are read with one round trip.
+std::vector<std::span<const SnapshotSection>> make_batches(
+    std::span<const SnapshotSection> sections) {
+  std::vector<std::span<const SnapshotSection>> batches;
+  while (!sections.empty()) {
+    std::size_t count = 0;
+    for (std::uint64_t size_bytes = 0; count < sections.size() && size_bytes < kBatchBytes;
+         ++count) {
+      size_bytes += sections[count].size_bytes;
+    }
+    batches.push_back(sections.first(count));
+    sections = sections.subspan(count);
+  }
+  return batches;
+}
 
 Status transfer_sections(SnapshotDownload& download, SnapshotReceiver& receiver) {
   const std::vector<SnapshotSection>& sections = download.get_index().sections;
-  ReadAhead reads(sections.size(), kSectionsInFlight,
-                  [&](std::size_t index) { return download.read_section(index); });
-  for (const SnapshotSection& section : sections) {
+  const std::vector<std::span<const SnapshotSection>> batches = make_batches(sections);
+  ReadAhead reads(batches.size(), kBatchesInFlight, [&](std::size_t index) {
+    return download.read_sections(batches[index].data() - sections.data(), batches[index].size());
+  });
+  for (const std::span<const SnapshotSection> batch : batches) {
     KEELKV_ASSIGN_OR_RETURN(const std::string bytes, reads.take_next());
-    KEELKV_RETURN_IF_ERROR(receiver.add_section(section.tag, section.checksum, bytes));
+    ByteReader reader(bytes);
+    for (const SnapshotSection& section : batch) {
+      KEELKV_RETURN_IF_ERROR(receiver.add_section(section.tag, section.checksum,
+                                                  reader.read_bytes(section.size_bytes)));
+    }
   }
   return {};
 }

@@ -169,6 +169,11 @@ bool Acceptor::append_from_peer(std::string_view entries) {
   return is_accepted;
 }
 
+void Acceptor::match_appended_segment() {
+  matched_lsn_ = log_->get_end().lsn;
+  apply_match_progress();
+}
+
 void Acceptor::install_snapshot() {
   if (matched_lsn_ < get_catch_up_lsn()) skip_to_snapshot();
 }

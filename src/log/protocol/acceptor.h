@@ -50,6 +50,10 @@ class Acceptor {
   bool append(const Append& request, std::string_view entries);
   bool append_from_peer(std::string_view entries);
 
+  // Call after entries of the leader's log were appended to the storage, right after the matched
+  // LSN.
+  void match_appended_segment();
+
   // Skips to the stored snapshot if that helps the catch-up.
   void install_snapshot();
 

@@ -12,6 +12,17 @@ constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;  // By all concurrent rea
 constexpr Duration kReadTimeout = 1s;                   // For each result.
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr std::size_t kMaxRetryDelayDoublings = 7;
+constexpr Duration kCopyPollInterval = 10ms;
+// After a failed segment copy, as from a dark or older peer, all logs read entries for this long.
+constexpr Duration kCopyRetryDelay = 1s;
+
+// Extrapolates from the `read_bytes` that were just stored after `previous_lsn`.
+double estimate_missing_bytes(const Acceptor& acceptor, Lsn previous_lsn, std::size_t read_bytes) {
+  const Lsn matched_lsn = acceptor.get_matched_lsn();
+  if (matched_lsn <= previous_lsn || matched_lsn >= acceptor.get_catch_up_lsn()) return 0;
+  return static_cast<double>(read_bytes) / (matched_lsn - previous_lsn) *
+         (acceptor.get_catch_up_lsn() - matched_lsn);
+}
 
 }  // namespace
 
@@ -48,6 +59,8 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
   if (is_stored) {
     reach_injection_point("log_caught_up_from_peer");
     task.failure_count = 0;
+    task.is_far_behind = estimate_missing_bytes(acceptor, result.previous_lsn, entries.size()) >=
+                         static_cast<double>(context_.options.min_segment_copy_bytes);
     task.log->schedule_acknowledgement();
     context_.counters.catch_up_bytes += entries.size();
     rate_limit_time_ =
@@ -57,8 +70,7 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
   }
   if (result.outcome == ReadOutcome::kTrimmed && context_.options.request_snapshot) {
     reach_injection_point("log_peer_has_trimmed");
-    context_.options.request_snapshot(shard_id,
-                                      acceptor.get_state().membership[task.peer_index].node);
+    context_.options.request_snapshot(shard_id, get_peer(task));
   }
   retry_with_next_peer(task, now);
 }
@@ -88,6 +100,7 @@ MonotonicTime CatchUp::poll(MonotonicTime now,
 
   std::ranges::stable_sort(due_tasks, {}, &Task::deadline);
   for (Task* task : due_tasks) {
+    if (defer_to_segment_copy(*task, now)) continue;
     if (read_count_ < kMaxConcurrentReads && now >= rate_limit_time_) start_read(*task, now);
   }
 
@@ -102,21 +115,41 @@ MonotonicTime CatchUp::poll(MonotonicTime now,
   return next_poll_time_;
 }
 
+void CatchUp::finish_segment_copy(ShardId shard_id, bool has_failed) {
+  copying_shards_.erase(shard_id);
+  if (has_failed) next_copy_time_ = context_.environment.get_time() + kCopyRetryDelay;
+}
+
+// Returns true if the log must not read, because it is copying segments or waits for its turn to.
+bool CatchUp::defer_to_segment_copy(Task& task, MonotonicTime now) {
+  const ShardId shard_id = task.log->get_shard_id();
+  if (!copying_shards_.contains(shard_id)) {
+    if (!task.is_far_behind || now < next_copy_time_ || !context_.options.start_segment_copy) {
+      return false;
+    }
+    if (copying_shards_.size() < kMaxConcurrentSegmentCopies) {
+      task.is_far_behind = false;
+      copying_shards_.insert(shard_id);
+      context_.options.start_segment_copy(shard_id, get_peer(task));
+    }
+  }
+  task.deadline = now + kCopyPollInterval;
+  return true;
+}
+
+const NodeAddress& CatchUp::get_peer(const Task& task) {
+  return task.log->get_acceptor().get_state().membership[task.peer_index].node;
+}
+
 void CatchUp::start_read(Task& task, MonotonicTime now) {
-  const Acceptor& acceptor = task.log->get_acceptor();
-  const NodeAddress& peer = acceptor.get_state().membership[task.peer_index].node;
+  const NodeAddress& peer = get_peer(task);
   if (peer.name == context_.options.node_name) return retry_with_next_peer(task, now);
   const ConnectionId connection = context_.environment.connect(peer);
   if (!open_connections_.contains(connection)) return retry_with_next_peer(task, now);
 
-  const Lsn matched_lsn = acceptor.get_matched_lsn();
-  context_.sender.send(
-      connection, task.log->get_shard_id(),
-      ReadRequest{.epoch = acceptor.get_accepted_epoch(),
-                  .previous = {acceptor.get_log()->get_epoch_at(matched_lsn), matched_lsn},
-                  .last_lsn = acceptor.get_catch_up_lsn(),
-                  .is_catch_up = true,
-                  .max_bytes = kMaxRequestedBytes / std::min(tasks_.size(), kMaxConcurrentReads)});
+  ReadRequest request = task.log->make_catch_up_request();
+  request.max_bytes = kMaxRequestedBytes / std::min(tasks_.size(), kMaxConcurrentReads);
+  context_.sender.send(connection, task.log->get_shard_id(), request);
   task.is_reading = true;
   task.deadline = now + kReadTimeout;
   ++read_count_;
@@ -127,6 +160,7 @@ void CatchUp::finish_read(Task& task) {
 }
 
 void CatchUp::retry_with_next_peer(Task& task, MonotonicTime now) {
+  task.is_far_behind = false;
   task.peer_index = (task.peer_index + 1) % kMemberCount;
   const std::size_t round = task.failure_count++ / kMemberCount;
   task.deadline = now + kMinRetryDelay * (1 << std::min(round, kMaxRetryDelayDoublings));

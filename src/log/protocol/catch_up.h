@@ -1,5 +1,6 @@
 // Copies committed entries from peers into the logs that lag behind what their leader can send.
-// The logs take turns, within one limit on concurrent reads and one on bytes per second.
+// The logs take turns, within one limit on concurrent reads and one on bytes per second. A log
+// that is far behind has whole segments copied instead.
 #pragma once
 
 #include <map>
@@ -20,6 +21,7 @@ class CatchUp {
   void handle_connected(ConnectionId connection) { open_connections_.insert(connection); }
   void handle_disconnected(ConnectionId connection) { open_connections_.erase(connection); }
   void handle_read_result(ShardId shard_id, const ReadResult& result, std::string_view entries);
+  void finish_segment_copy(ShardId shard_id, bool has_failed);
 
   // Starts reads, and returns when to call it again. Appends to `changed_logs` each log that it
   // advanced by installing a snapshot.
@@ -30,10 +32,13 @@ class CatchUp {
     std::shared_ptr<HostedLog> log;
     std::size_t peer_index = 0;
     bool is_reading = false;
-    MonotonicTime deadline;  // Of the read, or of the delay before the next one.
+    bool is_far_behind = false;  // As of the last read, which the current peer has served.
+    MonotonicTime deadline;      // Of the read, or of the delay before the next one.
     std::size_t failure_count = 0;
   };
 
+  static const NodeAddress& get_peer(const Task& task);
+  bool defer_to_segment_copy(Task& task, MonotonicTime now);
   void start_read(Task& task, MonotonicTime now);
   void finish_read(Task& task);
   void retry_with_next_peer(Task& task, MonotonicTime now);
@@ -41,6 +46,8 @@ class CatchUp {
   ServiceContext& context_;
   std::map<ShardId, Task> tasks_;
   std::set<ConnectionId> open_connections_;
+  std::set<ShardId> copying_shards_;
+  MonotonicTime next_copy_time_ = MonotonicTime::min();
   std::size_t read_count_ = 0;
   MonotonicTime rate_limit_time_;  // The bytes received so far are paid for at this time.
   MonotonicTime next_poll_time_ = MonotonicTime::max();

@@ -22,6 +22,20 @@ HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
       acceptor_(shard_id, context.options.node_name, context.options.lease_duration,
                 context.storage) {}
 
+ReadRequest HostedLog::make_catch_up_request() const {
+  const Lsn matched_lsn = acceptor_.get_matched_lsn();
+  return {.epoch = acceptor_.get_accepted_epoch(),
+          .previous = {acceptor_.get_log()->get_epoch_at(matched_lsn), matched_lsn},
+          .last_lsn = acceptor_.get_catch_up_lsn(),
+          .is_catch_up = true};
+}
+
+std::optional<Lsn> HostedLog::admit_read(const ReadRequest& request) {
+  if (check_read(request) != ReadOutcome::kSucceeded) return std::nullopt;
+  record_reader(request);
+  return get_last_readable_lsn(request);
+}
+
 void HostedLog::handle_message(ConnectionId connection, const Message& message) {
   std::visit(Overloaded{
                  [&](const Append& body) { handle_append(connection, body, message.payload); },
@@ -187,9 +201,7 @@ void HostedLog::handle_feed_credit(ConnectionId connection, const FeedCredit& cr
 
 void HostedLog::handle_read(ConnectionId connection, ReadRequest request) {
   while (verify_read(connection, request)) {
-    if (request.is_catch_up) {
-      last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
-    }
+    record_reader(request);
     StoredLog& log = *acceptor_.get_log();
     const Lsn first_lsn = request.previous.lsn + 1;
     const Lsn last_lsn = get_last_readable_lsn(request);
@@ -235,6 +247,11 @@ bool HostedLog::send_read_entries(ConnectionId connection, ReadRequest& request,
                        ReadResult{request.epoch, previous_lsn, ReadOutcome::kSucceeded, is_last},
                        entries);
   return !is_last;
+}
+
+void HostedLog::record_reader(const ReadRequest& request) {
+  if (!request.is_catch_up) return;
+  last_catch_up_read_ = {request.previous.lsn, context_.environment.get_time()};
 }
 
 // Answers a request that cannot be served, and returns false then.

@@ -23,6 +23,11 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   bool is_unused() const { return acceptor_.get_log() == nullptr && watchers_.empty(); }
   bool is_behind() const { return acceptor_.get_matched_lsn() < acceptor_.get_catch_up_lsn(); }
 
+  // Precondition: the log exists.
+  ReadRequest make_catch_up_request() const;
+  // Returns the last LSN that `request` may read, if it can be served.
+  std::optional<Lsn> admit_read(const ReadRequest& request);
+
   // Handles any message that a proposer, a follower or a lagging peer sends about one log.
   void handle_message(ConnectionId connection, const Message& message);
   void remove_watcher(ConnectionId connection);
@@ -75,6 +80,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   void finish_disk_read(ConnectionId connection, ReadRequest request,
                         const Result<std::string>& entries);
   bool send_read_entries(ConnectionId connection, ReadRequest& request, std::string_view entries);
+  void record_reader(const ReadRequest& request);
   bool verify_read(ConnectionId connection, const ReadRequest& request);
   Lsn get_last_readable_lsn(const ReadRequest& request) const;
   ReadOutcome check_read(const ReadRequest& request) const;

@@ -88,6 +88,32 @@ class LogServiceImplementation final : public LogService {
     context_.environment.request_poll();
   }
 
+  std::optional<ReadRequest> make_catch_up_request(ShardId shard_id) const override {
+    if (!has_log(shard_id)) return std::nullopt;
+    const HostedLog& log = *slots_.at(shard_id).log;
+    const ReadRequest request = log.make_catch_up_request();
+    if (!log.is_behind() || request.previous != log.get_acceptor().get_log()->get_end()) return {};
+    return request;
+  }
+
+  std::optional<Lsn> admit_catch_up_read(ShardId shard_id, const ReadRequest& request) override {
+    if (!has_log(shard_id) || !request.is_catch_up) return std::nullopt;
+    return slots_.at(shard_id).log->admit_read(request);
+  }
+
+  void handle_segment_appended(ShardId shard_id, std::uint64_t size_bytes) override {
+    HostedLog& log = *activate_log(shard_id).log;
+    log.get_acceptor().match_appended_segment();
+    log.schedule_acknowledgement();
+    context_.counters.catch_up_bytes += size_bytes;
+    context_.environment.request_poll();
+  }
+
+  void finish_segment_copy(ShardId shard_id, bool has_failed) override {
+    catch_up_.finish_segment_copy(shard_id, has_failed);
+    context_.environment.request_poll();
+  }
+
   bool has_log(ShardId shard_id) const override {
     const auto slot = slots_.find(shard_id);
     if (slot == slots_.end()) return false;

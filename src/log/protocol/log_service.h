@@ -13,6 +13,8 @@
 
 namespace keelkv::log {
 
+inline constexpr std::size_t kMaxConcurrentSegmentCopies = 2;
+
 struct LogServiceOptions {
   std::string node_name;
   Duration lease_duration = 300ms;
@@ -23,6 +25,11 @@ struct LogServiceOptions {
   // Called repeatedly while a log cannot catch up because `peer` has trimmed the entries. The log
   // resumes by itself once StoredLog::get_snapshot_position() is ahead of it.
   std::function<void(ShardId shard_id, const NodeAddress& peer)> request_snapshot;
+  // Called for a log that is about min_segment_copy_bytes or more behind. The log then reads
+  // nothing itself until LogService::finish_segment_copy(), which must not be called from inside
+  // this.
+  std::function<void(ShardId shard_id, const NodeAddress& peer)> start_segment_copy;
+  std::uint64_t min_segment_copy_bytes = 32 * kMiB;
 };
 
 struct LogServiceCounters {
@@ -45,6 +52,16 @@ class LogService : public Endpoint {
 
   // Call after a snapshot was stored or the log was trimmed.
   virtual void handle_snapshot_stored(ShardId shard_id) = 0;
+
+  // Returns what the log has to read from a peer. Returns nothing if it is not behind, or if it
+  // ends with entries that the leader may not have.
+  virtual std::optional<ReadRequest> make_catch_up_request(ShardId shard_id) const = 0;
+  // Returns the last LSN that this node can serve for a peer's `request`, or nothing if there is
+  // none. The peer then counts for has_reader_before().
+  virtual std::optional<Lsn> admit_catch_up_read(ShardId shard_id, const ReadRequest& request) = 0;
+  // Call after appending a segment that answers make_catch_up_request().
+  virtual void handle_segment_appended(ShardId shard_id, std::uint64_t size_bytes) = 0;
+  virtual void finish_segment_copy(ShardId shard_id, bool has_failed) = 0;
 
   // Unlike the storage, these two leave out the tombstones of former memberships.
   virtual bool has_log(ShardId shard_id) const = 0;

@@ -13,6 +13,7 @@
 #include "io/peer_channel.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/membership.h"
+#include "log/protocol/messages.h"
 #include "log/snapshot/snapshot_index.h"
 
 namespace keelkv::log {
@@ -70,6 +71,13 @@ struct ReadSection {
   std::uint64_t section_index = 0;
 };
 
+// Returns the sections' concatenation. A node of protocol version 1 answers with an error.
+struct ReadSections {
+  using Response = std::string;
+  std::uint64_t first_index = 0;
+  std::uint64_t count = 0;
+};
+
 struct LogExtent {
   ShardId shard = 0;
   Lsn trim_lsn = 0;
@@ -103,8 +111,24 @@ struct HoldTrimming {
 
 inline constexpr Duration kTrimHoldDuration = 60s;
 
-using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
-                                 ReadSection, ListLogs, ReadEntries, HoldTrimming>;
+// The entries in (previous.lsn, end.lsn] of the log of the leader of `leader_epoch`.
+struct SegmentRange {
+  Epoch leader_epoch = 0;
+  Position previous;
+  Position end;
+};
+
+// See list_segment_ranges(). A node of protocol version 1 answers with an error.
+struct ListSegments {
+  using Response = std::vector<SegmentRange>;
+  ShardId shard = 0;
+  ReadRequest read;
+  std::uint64_t max_count = 0;
+};
+
+using BulkRequest =
+    std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot, ReadSection,
+                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {

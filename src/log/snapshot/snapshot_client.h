@@ -51,6 +51,9 @@ class SnapshotDownload {
   // Returns a section whose checksum was verified, from another member if one fails. Thread-safe:
   // concurrent calls use separate connections.
   virtual Result<std::string> read_section(std::size_t section_index) = 0;
+
+  // Like read_section(), for the concatenation of `count` sections, with fewer round trips.
+  virtual Result<std::string> read_sections(std::size_t first_index, std::size_t count);
 };
 
 }  // namespace keelkv::log

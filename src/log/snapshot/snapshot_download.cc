@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "base/checksum.h"
@@ -28,7 +29,8 @@ class MemberDownload final : public SnapshotDownload {
     Connection connection = take_connection();
     std::string failures;
     for (std::size_t attempt = 0; attempt < members_.size(); ++attempt) {
-      Result<std::string> bytes = read_from_member(connection, section_index);
+      Result<std::string> bytes =
+          read_from_member(connection, ReadSection{section_index}, section_index, /*count=*/1);
       if (bytes) {
         return_connection(std::move(connection));
         return bytes;
@@ -39,6 +41,20 @@ class MemberDownload final : public SnapshotDownload {
     return make_error(ErrorCode::kUnavailable,
                       "no member serves section {} of the snapshot at lsn {}{}", section_index,
                       index_.description.lsn, failures);
+  }
+
+  Result<std::string> read_sections(std::size_t first_index, std::size_t count) override {
+    if (!has_batch_failed_) {
+      Connection connection = take_connection();
+      if (auto bytes =
+              read_from_member(connection, ReadSections{first_index, count}, first_index, count)) {
+        return_connection(std::move(connection));
+        return bytes;
+      }
+      // The member may be down, of an older version, or have a damaged section.
+      has_batch_failed_ = true;
+    }
+    return SnapshotDownload::read_sections(first_index, count);
   }
 
  private:
@@ -61,15 +77,18 @@ class MemberDownload final : public SnapshotDownload {
     idle_connections_.push_back(std::move(connection));
   }
 
-  Result<std::string> read_from_member(Connection& connection, std::size_t section_index) {
+  // `request` asks for `count` sections from `first_index`.
+  template <typename Request>
+  Result<std::string> read_from_member(Connection& connection, const Request& request,
+                                       std::size_t first_index, std::size_t count) {
     const io::PeerAddress& member = members_[connection.member_index];
     if (!connection.client) {
       connection.client = std::make_unique<BulkClient>(context_, member);
       KEELKV_RETURN_IF_ERROR(connection.client->call(OpenSnapshot{shard_, index_checksum_}));
     }
-    Result<std::string> bytes =
-        connection.client->call(ReadSection{section_index}, BulkClient::kTransferTimeout);
-    if (bytes && compute_checksum(*bytes) != index_.sections.at(section_index).checksum) {
+    Result<std::string> bytes = connection.client->call(request, BulkClient::kTransferTimeout);
+    if (bytes &&
+        !has_valid_checksums(*bytes, std::span(index_.sections).subspan(first_index, count))) {
       return make_error(ErrorCode::kCorruption, "checksum mismatch from node {:?}", member.node);
     }
     return bytes;
@@ -81,12 +100,22 @@ class MemberDownload final : public SnapshotDownload {
   const SnapshotIndex index_;
   const std::uint64_t index_checksum_;
 
+  std::atomic<bool> has_batch_failed_ = false;
   std::mutex mutex_;
   std::size_t preferred_member_index_;
   std::vector<Connection> idle_connections_;
 };
 
 }  // namespace
+
+Result<std::string> SnapshotDownload::read_sections(std::size_t first_index, std::size_t count) {
+  std::string sections;
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string bytes, read_section(index));
+    sections += bytes;
+  }
+  return sections;
+}
 
 Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open(
     const io::PeerContext& context, std::vector<io::PeerAddress> members, ShardId shard,

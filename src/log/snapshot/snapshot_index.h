@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "base/types.h"
 
@@ -26,6 +28,18 @@ struct SnapshotSection {
   std::uint64_t size_bytes = 0;
   std::uint64_t checksum = 0;
 };
+
+// Returns whether `bytes` is the concatenation of `sections`.
+inline bool has_valid_checksums(std::string_view bytes, std::span<const SnapshotSection> sections) {
+  for (const SnapshotSection& section : sections) {
+    if (bytes.size() < section.size_bytes ||
+        compute_checksum(bytes.substr(0, section.size_bytes)) != section.checksum) {
+      return false;
+    }
+    bytes.remove_prefix(section.size_bytes);
+  }
+  return bytes.empty();
+}
 
 struct SnapshotIndex {
   SnapshotDescription description;

@@ -12,7 +12,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kRequiredSiteCount = 2;
-constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;
+// Per member. The kernel's socket buffer covers the round trip.
+constexpr std::size_t kMaxQueuedBytes = 256 * kKiB;
 constexpr Duration kQuorumTimeout = 60s;
 
 // How long the upload waits for the last member once two sites are ready.

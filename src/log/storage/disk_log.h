@@ -34,6 +34,9 @@ class DiskLog final : public StoredLog {
 
   const LogContents& get_contents() const { return contents_; }
 
+  // Precondition: the file is durable, and its entries start at get_end().lsn + 1.
+  void append_segment(const AppendSegment& segment) { write_mutation(segment); }
+
   // Adopts a durable, verified snapshot file. Fails, and leaves the file to the caller, with
   // kAlreadyExists if the log's snapshot is newer, and with kInvalidArgument if `snapshot`
   // contradicts the committed entries.

@@ -22,7 +22,7 @@ bool LogContents::contains(Position position) const {
 SegmentLocation LogContents::locate_entry(Lsn lsn) const {
   const SegmentDescriptor& segment =
       *std::ranges::lower_bound(manifest_.segments, lsn, {}, &SegmentDescriptor::last_lsn);
-  const Lsn first_cached_lsn = tail_.get_first_lsn().value_or(manifest_.end.lsn + 1);
+  const Lsn first_cached_lsn = tail_.find_first_lsn_after(lsn).value_or(manifest_.end.lsn + 1);
   SegmentLocation location{.file_id = segment.file_id,
                            .cursor = {segment.first_lsn, 0},
                            .last_lsn = std::min(segment.last_lsn, first_cached_lsn - 1)};
@@ -71,6 +71,18 @@ void LogContents::append(const EntryView& entry) {
     add_cursor(segment.file_id, {header.first_lsn, offset});
   }
   is_last_segment_sealed_ = segment.size_bytes >= context_.options.segment_bytes;
+}
+
+void LogContents::append_segment(const AppendSegment& change) {
+  const SegmentDescriptor& segment = change.segment;
+  KEELKV_CHECK(segment.first_lsn == manifest_.end.lsn + 1, "segment at lsn {} follows lsn {}",
+               segment.first_lsn, manifest_.end.lsn);
+  std::ranges::copy(change.epoch_starts, std::back_inserter(manifest_.epoch_starts));
+  if (!change.epoch_starts.empty()) manifest_.end.epoch = change.epoch_starts.back().epoch;
+  manifest_.end.lsn = segment.last_lsn;
+  manifest_.segments.push_back(segment);
+  size_bytes_ += segment.size_bytes;
+  seal_last_segment();
 }
 
 void LogContents::pad_last_segment() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/storage/manifest.h"
+#include "log/storage/mutation.h"
 #include "log/storage/segment_reader.h"
 #include "log/storage/storage_options.h"
 #include "log/storage/tail_cache.h"
@@ -60,6 +61,7 @@ class LogContents {
   void set_state(std::string_view state) { manifest_.state = state; }
   void raise_commit_hint(Lsn lsn);
   void append(const EntryView& entry);
+  void append_segment(const AppendSegment& change);
   void truncate_after(Lsn lsn);
   void trim(Position start);
   void reset(Position start);

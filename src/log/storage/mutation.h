@@ -36,10 +36,16 @@ struct RemoveLog {};
 // Applies to the node, not to a log.
 struct ClearDamage {};
 
+// Appends the entries of a file that is already durable.
+struct AppendSegment {
+  SegmentDescriptor segment;
+  std::vector<EpochStart> epoch_starts;
+};
+
 struct Mutation {
   ShardId shard = 0;
   std::variant<AppendEntry, WriteState, TruncateEntries, TrimEntries, ResetEntries, ReplaceSnapshot,
-               RemoveLog, ClearDamage>
+               RemoveLog, ClearDamage, AppendSegment>
       change;
 };
 

@@ -1,11 +1,10 @@
-// Snapshot files. All calls block and use direct I/O: writeback of a large buffered file would
-// stall the journal's syncs.
+// Snapshot files. All calls block and use direct I/O.
 #pragma once
 
 #include <memory>
 
 #include "log/snapshot/snapshot_index.h"
-#include "log/storage/aligned_buffer.h"
+#include "log/storage/direct_file_writer.h"
 #include "log/storage/manifest.h"
 
 namespace keelkv::log {
@@ -22,18 +21,12 @@ class SnapshotFileWriter {
   Result<SnapshotDescriptor> finish(const SnapshotDescription& description);
 
  private:
-  SnapshotFileWriter(FileSystem& file_system, std::unique_ptr<File> file, std::uint64_t file_id)
-      : file_system_(&file_system), file_(std::move(file)), descriptor_{.file_id = file_id} {}
+  SnapshotFileWriter(DirectFileWriter file, std::uint64_t file_id)
+      : file_(std::move(file)), descriptor_{.file_id = file_id} {}
 
-  Status append_bytes(std::string_view bytes);
-  Status write_buffer();
-
-  FileSystem* file_system_;
-  std::unique_ptr<File> file_;
+  DirectFileWriter file_;
   SnapshotDescriptor descriptor_;
   SnapshotIndex index_;
-  AlignedBuffer buffer_;
-  std::uint64_t written_bytes_ = 0;
 };
 
 // Reports a missing, short or damaged file as kCorruption.
@@ -44,20 +37,24 @@ class SnapshotFileReader {
 
   const SnapshotIndex& get_index() const { return index_; }
 
-  // The result is valid until the next call.
-  Result<std::string_view> read_section(std::size_t section_index);
+  // The results are valid until the next call.
+  Result<std::string_view> read_section(std::size_t section_index) {
+    return read_sections(section_index, /*count=*/1);
+  }
+  // Returns the concatenation, which may not exceed kMaxSnapshotSectionBytes.
+  Result<std::string_view> read_sections(std::size_t first_index, std::size_t count);
 
  private:
   SnapshotFileReader(std::unique_ptr<File> file, std::string name)
       : file_(std::move(file)), name_(std::move(name)) {}
 
   Result<std::string_view> read_verified(std::uint64_t offset, std::uint64_t size,
-                                         std::uint64_t checksum);
+                                         std::span<const SnapshotSection> sections);
 
   std::unique_ptr<File> file_;
   std::string name_;
   SnapshotIndex index_;
-  std::vector<std::uint64_t> section_offsets_;
+  std::vector<std::uint64_t> section_offsets_;  // Ends with the offset after the last section.
   AlignedBuffer buffer_;
 };
 

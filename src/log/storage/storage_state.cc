@@ -45,6 +45,7 @@ void StorageState::apply_mutation(const Mutation& mutation, std::string_view bod
             get_log().replace_snapshot(std::nullopt);
             logs_.erase(mutation.shard);
           },
+          [&](const AppendSegment& change) { get_log().append_segment(change); },
           [&](const ClearDamage&) { identity_.is_damaged = false; },
       },
       mutation.change);

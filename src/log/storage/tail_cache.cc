@@ -63,7 +63,7 @@ void TailCache::truncate_after(Lsn lsn) {
   const std::size_t entry_count = chunk.find_entry(lsn) + 1;
   chunk.size = chunk.get_entry_offset(entry_count);
   chunk.entry_starts.resize(entry_count);
-  chunk.last_lsn = lsn;
+  chunk.last_lsn = std::min(chunk.last_lsn, lsn);
   chunk.is_sealed = true;
 }
 
@@ -82,12 +82,11 @@ void TailCache::evict_oldest_chunk() {
 }
 
 std::string_view TailCache::read(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes) const {
-  if (chunks_.empty()) return {};
-  const auto get_last_lsn = [](const std::shared_ptr<Chunk>& chunk) { return chunk->last_lsn; };
+  if (chunks_.empty() || first_lsn > chunks_.back()->last_lsn) return {};
   const bool is_in_last_chunk = first_lsn >= chunks_.back()->entry_starts.front().first_lsn;
   const Chunk& chunk = is_in_last_chunk
                            ? *chunks_.back()
-                           : **std::ranges::lower_bound(chunks_, first_lsn, {}, get_last_lsn);
+                           : **std::ranges::lower_bound(chunks_, first_lsn, {}, &Chunk::last_lsn);
   if (first_lsn < chunk.entry_starts.front().first_lsn) return {};
 
   std::size_t index = chunk.find_entry(first_lsn);
@@ -99,9 +98,10 @@ std::string_view TailCache::read(Lsn first_lsn, Lsn last_lsn, std::size_t max_by
   return {chunk.data.get() + start_offset, chunk.get_entry_offset(index) - start_offset};
 }
 
-std::optional<Lsn> TailCache::get_first_lsn() const {
-  if (chunks_.empty()) return std::nullopt;
-  return chunks_.front()->entry_starts.front().first_lsn;
+std::optional<Lsn> TailCache::find_first_lsn_after(Lsn lsn) const {
+  const auto chunk = std::ranges::lower_bound(chunks_, lsn, {}, &Chunk::last_lsn);
+  if (chunk == chunks_.end()) return std::nullopt;
+  return (*chunk)->entry_starts.front().first_lsn;
 }
 
 std::optional<Lsn> TailCache::get_first_unwritten_lsn() const {

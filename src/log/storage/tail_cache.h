@@ -34,8 +34,8 @@ struct Chunk {
   }
 };
 
-// The newest entries of one log, up to its end: all that are not in a segment file yet, and as many
-// older ones as the memory limit allows.
+// The newest entries of one log: all that are not in a segment file yet, and as many older ones as
+// the memory limit allows. A segment that was copied from a peer leaves a gap.
 class TailCache {
  public:
   explicit TailCache(std::size_t chunk_bytes) : chunk_bytes_(chunk_bytes) {}
@@ -43,6 +43,7 @@ class TailCache {
   // Adds `entry`, which belongs at `file_offset` of segment `file_id`.
   void append(const EntryView& entry, std::uint64_t file_id, std::uint64_t file_offset);
 
+  // Also seals the last chunk.
   void truncate_after(Lsn lsn);
 
   // Removes the chunks that end at or below `lsn`, written or not.
@@ -54,7 +55,8 @@ class TailCache {
   // See StoredLog::read_cached.
   std::string_view read(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes) const;
 
-  std::optional<Lsn> get_first_lsn() const;
+  // Precondition: `lsn` is not cached.
+  std::optional<Lsn> find_first_lsn_after(Lsn lsn) const;
   std::optional<Lsn> get_first_unwritten_lsn() const;
   std::vector<std::shared_ptr<Chunk>> list_unwritten_chunks() const;
   std::uint64_t get_memory_bytes() const { return memory_bytes_; }

@@ -10,7 +10,7 @@ namespace keelkv::server {
 namespace {
 
 // The scan pauses while this much is waiting for the upload.
-constexpr std::size_t kPauseQueuedBytes = 4 * kMiB;
+constexpr std::size_t kPauseQueuedBytes = 1 * kMiB;
 // Writes produce sections even then. The job fails if the upload falls this far behind them.
 constexpr std::size_t kMaxQueuedBytes = 1 * kGiB;
 constexpr Duration kPollInterval = 2ms;

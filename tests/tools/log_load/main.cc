@@ -24,6 +24,10 @@ struct Arguments {
   std::size_t record_bytes = 100;
   double duration_seconds = 5;
   std::size_t snapshot_mib = 0;
+  // About the size of a compressed section of the game's data.
+  std::size_t section_kib = 128;
+
+  std::size_t get_section_count() const { return snapshot_mib * kMiB / (section_kib * kKiB); }
 };
 
 class ShardLoad final : public SessionListener {
@@ -131,7 +135,7 @@ class LogLoad {
     return refused_count;
   }
 
-  // Uploads and then downloads a snapshot of shard 0, in sections of 1 MiB.
+  // Uploads and then downloads a snapshot of shard 0.
   nlohmann::json transfer_snapshot(Position position) const {
     if (arguments_.snapshot_mib == 0) return nlohmann::json::object();
     const auto measure_rate = [this](const std::function<Status()>& transfer) {
@@ -146,8 +150,8 @@ class LogLoad {
 
   Status upload_snapshot(Position position) const {
     SnapshotUpload upload(context_, addresses_, /*shard=*/0);
-    const std::string section(kMiB, 's');
-    for (std::size_t index = 0; index < arguments_.snapshot_mib; ++index) {
+    const std::string section(arguments_.section_kib * kKiB, 's');
+    for (std::size_t index = 0; index < arguments_.get_section_count(); ++index) {
       KEELKV_RETURN_IF_ERROR(upload.add_section(index, section));
     }
     return upload.publish({.lsn = position.lsn, .epoch = position.epoch});
@@ -156,7 +160,7 @@ class LogLoad {
   Status download_snapshot(Position position) const {
     KEELKV_ASSIGN_OR_RETURN(const auto download,
                             SnapshotDownload::open(context_, addresses_, 0, position.lsn));
-    return run_in_parallel(arguments_.snapshot_mib, 8, [&](std::size_t index) -> Status {
+    return run_in_parallel(arguments_.get_section_count(), 8, [&](std::size_t index) -> Status {
       KEELKV_RETURN_IF_ERROR(download->read_section(index));
       return {};
     });
@@ -186,6 +190,7 @@ int main(int argument_count, char** argument_values) {
   application.add_option("--record-bytes", arguments.record_bytes);
   application.add_option("--duration", arguments.duration_seconds);
   application.add_option("--snapshot-mib", arguments.snapshot_mib);
+  application.add_option("--section-kib", arguments.section_kib)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, argument_values);
 
   keelkv::set_log_level(keelkv::LogLevel::kWarning);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/logging.h"
+#include "log/storage/segment_copy.h"
 #include "storage_fixture.h"
 
 namespace keelkv::log {
@@ -84,7 +85,8 @@ class CrashSimulation {
 
   void mutate_log(DiskLog& log, ModelLog& model) {
     const std::uint64_t choice = draw(100);
-    if (choice < 85) return append_entry(log, model);
+    if (choice < 82) return append_entry(log, model);
+    if (choice < 85) return append_segment(log, model);
     if (choice < 90) return log.write_state(model.state = std::to_string(random_()));
     if (choice < 91) return install_snapshot(log, model);
     if (model.entries.empty()) return;
@@ -102,6 +104,27 @@ class CrashSimulation {
     log.append(*parse_entry(*entry));
     model.end = parse_entry(*entry)->get_end();
     model.entries[model.end.lsn] = entry;
+  }
+
+  void append_segment(DiskLog& log, ModelLog& model) {
+    ModelLog extended = model;
+    std::string entries;
+    for (std::uint64_t count = 1 + draw(5); count > 0; --count) {
+      const auto entry = std::make_shared<std::string>(
+          make_entry(extended.end.epoch + draw(2), extended.end.lsn + 1, draw(2000), 1 + draw(3)));
+      extended.end = parse_entry(*entry)->get_end();
+      extended.entries[extended.end.lsn] = entry;
+      entries += *entry;
+    }
+    auto writer =
+        SegmentFileWriter::create(node_.disk, log.get_contents().get_manifest().shard, random_(),
+                                  {.previous = model.end, .end = extended.end});
+    if (!writer) return;
+    ASSERT_TRUE(writer->add_entries(entries) && writer->is_complete());
+    const Result<CopiedSegment> segment = writer->finish();
+    if (!segment) return;
+    log.append_segment(segment->contents);
+    model = std::move(extended);
   }
 
   static void truncate_log(DiskLog& log, ModelLog& model, Position end) {

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "log/storage/quota_file_system.h"
 #include "log/storage/restart_proof.h"
+#include "log/storage/segment_copy.h"
 #include "log/storage/snapshot_file.h"
 #include "storage_fixture.h"
 
@@ -397,10 +398,29 @@ TEST(SnapshotFileTest, SectionsRoundTripAndABitFlipDamagesOnlyOne) {
   for (std::size_t index = 0; index < sections.size(); ++index) {
     EXPECT_TRUE(reader.read_section(index) == sections[index]);
   }
+  EXPECT_TRUE(reader.read_sections(1, 2) == sections[1] + sections[2]);
+  EXPECT_EQ(reader.read_sections(1, SIZE_MAX).error().code, ErrorCode::kInvalidArgument);
   disk.flip_bit(get_snapshot_file_name(kShard, 1), 3 * kMiB);
   EXPECT_EQ(reader.read_section(1).error().code, ErrorCode::kCorruption);
   EXPECT_EQ(reader.read_section(2), "bc");
   EXPECT_EQ(reader.read_section(3).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(SegmentFileWriterTest, RefusesEntriesThatAreDamagedOrOutsideItsRange) {
+  SimulatedFileSystem disk;
+  const auto add_entries = [&](const std::string& entries) {
+    const SegmentRange range{.previous = {2, 10}, .end = {3, 12}};
+    return SegmentFileWriter::create(disk, kShard, 1, range)->add_entries(entries).has_value();
+  };
+  const std::string first = make_entry(2, 11, 50);
+  EXPECT_TRUE(add_entries(first + make_entry(3, 12, 50)));
+  EXPECT_FALSE(add_entries(""));
+  EXPECT_FALSE(add_entries(first.substr(0, first.size() - 1) + "?"));
+  EXPECT_FALSE(add_entries(make_entry(1, 11, 50)));
+  EXPECT_FALSE(add_entries(make_entry(3, 12, 50)));
+  EXPECT_FALSE(add_entries(first + make_entry(4, 12, 50)));
+  EXPECT_FALSE(add_entries(first + make_entry(3, 12, 50, /*record_count=*/2)));
+  EXPECT_FALSE(add_entries(first + make_entry(3, 12, 50) + make_entry(3, 13, 50)));
 }
 
 TEST(QuotaFileSystemTest, CountsExistingFilesAndFreedSpace) {
