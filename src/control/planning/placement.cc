@@ -1,7 +1,6 @@
 #include "control/planning/placement.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace keelkv::control {
 namespace {
@@ -47,14 +46,14 @@ Placement::Placement(MapEditor& editor, const ClusterView& view)
   }
 }
 
-Status Placement::add_shard(const std::vector<SlotRange>& initial_slots) {
+Status Placement::add_shard(const ShardLayout& layout, const std::vector<SlotRange>& initial_slots) {
   ClusterRecord cluster = map_.cluster;
   ShardRecord shard{
       .id = cluster.next_shard_id++, .initial_slots = initial_slots, .slots = initial_slots};
   LogRecord log{.id = shard.id};
-  const std::string primary_site = choose_primary_site();
-  for (const std::string& site : list_sites(map_, NodeRole::kData)) {
-    KEELKV_RETURN_IF_ERROR(place_copy(shard, site, primary_site));
+  shard.preferred_node = layout.nodes.at(layout.primary_site);
+  for (const auto& [site, node] : layout.nodes) {
+    shard.copies.push_back(make_copy(map_.nodes.at(node)));
   }
   for (const std::string& site : list_sites(map_, NodeRole::kLog)) {
     KEELKV_RETURN_IF_ERROR(place_log_member(log, site));
@@ -124,8 +123,6 @@ void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
   totals.size_bytes += get_memory_bytes(shard.id);
   if (copy.is_leaving) return;
   ++totals.item_count;
-  if (copy.node == shard.preferred_node) ++totals.preferred_count;
-  ++totals.copy_counts_by_primary_site[map_.nodes.at(shard.preferred_node).site];
   const CopyStatus* status = view_.find_copy(copy.node, shard.id);
   if (status == nullptr || status->role == CopyRole::kLoading) ++totals.incoming_count;
 }
@@ -152,45 +149,6 @@ CopyRecord Placement::make_copy(const NodeRecord& node) const {
     if (used_index == copy.port_index) ++copy.port_index;
   }
   return copy;
-}
-
-std::string Placement::choose_primary_site() const {
-  std::map<std::string, std::size_t> preferred_counts;
-  for (const auto& [name, node] : map_.nodes) {
-    if (node.role != NodeRole::kData) continue;
-    preferred_counts[node.site] += totals_.at(name).preferred_count;
-  }
-  return std::ranges::min_element(preferred_counts, {},
-                                  [](const auto& entry) { return entry.second; })
-      ->first;
-}
-
-Status Placement::place_copy(ShardRecord& shard, const std::string& site,
-                             const std::string& primary_site) const {
-  const bool is_preferred = site == primary_site;
-  // Among nodes with equally many copies, a primary goes to the one with the fewest primaries. A
-  // replica goes to one with many primaries, and with few shards to take over from `primary_site`.
-  const auto get_cost = [&](const NodeRecord& node) {
-    const NodeTotals& totals = totals_.at(node.name);
-    const auto preferred_count = static_cast<std::int64_t>(totals.preferred_count);
-    const auto entry = totals.copy_counts_by_primary_site.find(primary_site);
-    const auto takeover_count = static_cast<std::int64_t>(
-        entry == totals.copy_counts_by_primary_site.end() ? 0 : entry->second);
-    return std::tuple(!view_.is_available(node.name), totals.item_count,
-                      is_preferred ? preferred_count : takeover_count - preferred_count);
-  };
-  const NodeRecord* node = find_cheapest_node(
-      map_, site, [this](const NodeRecord& candidate) { return has_free_port(candidate); },
-      get_cost);
-  if (node == nullptr) {
-    return make_error(ErrorCode::kNoSpace,
-                      "no data node in site {} has a free client port; raise client_port_count or "
-                      "add a data node",
-                      site);
-  }
-  shard.copies.push_back(make_copy(*node));
-  if (is_preferred) shard.preferred_node = node->name;
-  return {};
 }
 
 Status Placement::place_log_member(LogRecord& log, const std::string& site) const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "control/planning/map_editor.h"
+#include "control/planning/shard_layout.h"
 
 namespace keelkv::control {
 
@@ -18,8 +19,8 @@ class Placement {
   Placement(MapEditor& editor, const ClusterView& view);
 
   // Adds a shard in state kCreating, with a copy and a log member in each site. Fails, and changes
-  // nothing, if a site has no free client port or no reachable log node.
-  Status add_shard(const std::vector<SlotRange>& initial_slots);
+  // nothing, if a site has no reachable log node.
+  Status add_shard(const ShardLayout& layout, const std::vector<SlotRange>& initial_slots);
 
   // Whether `node` is reachable and staying, and has room for the copy or log member now.
   bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
@@ -42,8 +43,6 @@ class Placement {
   struct NodeTotals {
     std::set<std::uint16_t> port_indexes;
     std::size_t item_count = 0;  // Copies or log members.
-    std::size_t preferred_count = 0;
-    std::map<std::string, std::size_t> copy_counts_by_primary_site;
     std::size_t incoming_count = 0;
     std::uint64_t size_bytes = 0;
   };
@@ -53,9 +52,6 @@ class Placement {
   std::pair<bool, std::size_t> get_log_node_cost(const NodeRecord& node) const;
   bool has_free_port(const NodeRecord& node) const;
   CopyRecord make_copy(const NodeRecord& node) const;
-  std::string choose_primary_site() const;
-  Status place_copy(ShardRecord& shard, const std::string& site,
-                    const std::string& primary_site) const;
   Status place_log_member(LogRecord& log, const std::string& site) const;
 
   MapEditor& editor_;

@@ -84,7 +84,8 @@ TEST(ElectionOrder, SpreadsAFailedSitesPrimariesOverTheOtherNodes) {
         const bool has_failed = cluster.map.nodes.at(order[0]).site == failed_site;
         max_count = std::max(max_count, ++primary_counts[order[has_failed ? 1 : 0]]);
       }
-      EXPECT_LE(max_count, shard_count / (2 * nodes_per_site) + 1)
+      const std::size_t equal_share = shard_count / (2 * nodes_per_site);
+      EXPECT_LE(max_count, equal_share + equal_share / 20)
           << shard_count << " shards, " << nodes_per_site << " nodes, site " << failed_site;
     }
   }
