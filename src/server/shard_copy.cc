@@ -32,6 +32,7 @@ ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment
       assignment_(assignment),
       state_hook_(port.get_worker().get_loop(), [this] { publish_state(); }),
       background_hook_(port.get_worker().get_loop(), [this] { run_background_step(); }),
+      background_timer_(port.get_worker().get_loop(), [this] { background_hook_.schedule(); }),
       shard_(make_shard_options(port, assignment), port.get_worker().get_log_client(), *this),
       snapshots_(port.get_worker().get_loop(), shard_, *port.get_node().snapshots) {
   snapshots_.apply_topology(port.get_topology());

@@ -60,6 +60,9 @@ class ShardCopy final : private shard::ShardHost {
   void handle_state_change() override;
   void handle_rollback() override;
   void schedule_background_work() override { background_hook_.schedule(); }
+  void schedule_background_work_at(MonotonicTime time) override {
+    background_timer_.start_at(time);
+  }
   void handle_expiry(const shard::Dependency& dependency) override;
   void load_snapshot(Lsn min_lsn) override { snapshots_.load_snapshot(min_lsn); }
   void send_to_shard(ShardId shard_id, std::string message) override;
@@ -73,6 +76,7 @@ class ShardCopy final : private shard::ShardHost {
   control::CopyAssignment assignment_;
   io::IterationHook state_hook_;
   io::IterationHook background_hook_;
+  io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
   DataStatistics committed_statistics_;
   std::optional<UncommittedStatistics> uncommitted_statistics_;

@@ -146,11 +146,10 @@ bool Shard::run_background_step() {
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
   is_expiry_due_ = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
-  if (!move_messages_.empty()) process_move_message();
+  if (!move_messages_.empty()) process_next_move_message();
   const bool is_streaming =
       move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
-  return is_expiry_due_ || is_streaming || !move_messages_.empty() ||
-         database_->has_background_work();
+  return is_expiry_due_ || is_streaming || database_->has_background_work();
 }
 
 // Returns whether more keys are likely to have expired.

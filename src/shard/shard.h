@@ -73,6 +73,8 @@ class ShardHost {
 
   // Call run_background_step() soon, between I/O, until it returns false.
   virtual void schedule_background_work() = 0;
+  // The same, but at `time`. Replaces the time of the previous call.
+  virtual void schedule_background_work_at(MonotonicTime time) = 0;
 
   // A background transaction has deleted expired keys. Events about them have `dependency`. This
   // callback alone may call run_when_released().
@@ -231,7 +233,8 @@ class Shard final : private log::SessionListener, private MoveContext {
                                            store::Transaction& transaction);
   Dependency log_transaction(const store::TransactionResult& result);
   bool expire_keys();
-  void process_move_message();
+  void process_next_move_message();
+  void process_move_message(std::string_view bytes);
 
   Status apply_records(const log::EntryView& entry);
   void schedule_rebuild();
@@ -255,6 +258,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   // One is processed per background step, so that clients do not wait for a whole window of chunks.
   // The source's window bounds their size.
   std::deque<std::string> move_messages_;
+  MonotonicTime next_move_message_time_;
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.

@@ -5,6 +5,11 @@
 #include "shard/shard.h"
 
 namespace keelkv::shard {
+namespace {
+
+constexpr Duration kMaxMoveMessagePause = 2ms;
+
+}  // namespace
 
 void Shard::start_slot_move(SlotMove move) {
   move_source_.start_move(std::move(move));
@@ -16,15 +21,25 @@ void Shard::handle_move_message(std::string_view bytes) {
   host_.schedule_background_work();
 }
 
-void Shard::process_move_message() {
-  const std::string bytes = std::move(move_messages_.front());
-  move_messages_.pop_front();
+// Pauses for as long as each message took. An import that used a whole core would leave the
+// target's replicas, which repeat its work beside other shards' primaries, no time to catch up.
+void Shard::process_next_move_message() {
+  refresh_time();
+  if (const MonotonicTime start_time = now_; start_time >= next_move_message_time_) {
+    process_move_message(move_messages_.front());
+    move_messages_.pop_front();
+    refresh_time();
+    next_move_message_time_ = now_ + std::min(now_ - start_time, kMaxMoveMessagePause);
+  }
+  if (!move_messages_.empty()) host_.schedule_background_work_at(next_move_message_time_);
+}
+
+void Shard::process_move_message(std::string_view bytes) {
   const Result<SlotMoveMessage> message = decode<SlotMoveMessage>(bytes);
   if (!message) {
     log_warning("shard {}: slot move message: {}", get_id(), message.error().message);
     return;
   }
-  refresh_time();
   std::visit(
       Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk); },
                  [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },

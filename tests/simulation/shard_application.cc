@@ -202,6 +202,9 @@ class ShardApplication::Copy final : private shard::ShardHost {
     });
   }
 
+  // An early step only asks again.
+  void schedule_background_work_at(MonotonicTime /*time*/) override { schedule_background_work(); }
+
   void load_snapshot(Lsn min_lsn) override {
     node_.get_worker().schedule(scheduler_.draw_log_uniform_duration(1ms, 200ms), [this, min_lsn] {
       const auto snapshot = cluster_.download_snapshot(node_, shard_.get_id());

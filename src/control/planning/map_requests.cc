@@ -29,10 +29,12 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const Initializ
   for (const NodeRecord& node : request.nodes) editor.apply_change(node);
   // The controller fills in the members from its own session.
   editor.apply_change(LogRecord{.id = kSystemShardId});
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts, plan_shard_layouts(editor.get_map(), view, request.shard_count));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts,
+                          plan_shard_layouts(editor.get_map(), view, request.shard_count));
   Placement placement(editor, view);
   for (std::size_t index = 0; index < request.shard_count; ++index) {
-    KEELKV_RETURN_IF_ERROR(placement.add_shard(layouts[index], {get_slot_share(index, request.shard_count)}));
+    KEELKV_RETURN_IF_ERROR(
+        placement.add_shard(layouts[index], {get_slot_share(index, request.shard_count)}));
   }
   return {};
 }
@@ -114,7 +116,8 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
   KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
   const ClusterMap& map = editor.get_map();
   if (request.shard_count <= map.shards.size()) return {};
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts, plan_shard_layouts(map, view, request.shard_count - map.shards.size()));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts,
+                          plan_shard_layouts(map, view, request.shard_count - map.shards.size()));
   Placement placement(editor, view);
   for (const ShardLayout& layout : layouts) KEELKV_RETURN_IF_ERROR(placement.add_shard(layout, {}));
   return {};

@@ -46,7 +46,8 @@ Placement::Placement(MapEditor& editor, const ClusterView& view)
   }
 }
 
-Status Placement::add_shard(const ShardLayout& layout, const std::vector<SlotRange>& initial_slots) {
+Status Placement::add_shard(const ShardLayout& layout,
+                            const std::vector<SlotRange>& initial_slots) {
   ClusterRecord cluster = map_.cluster;
   ShardRecord shard{
       .id = cluster.next_shard_id++, .initial_slots = initial_slots, .slots = initial_slots};

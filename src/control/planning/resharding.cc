@@ -9,6 +9,8 @@ namespace {
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
 constexpr std::uint64_t kMaxBytesPerMove = kGiB;
+// An import takes up to half a worker on each of the target's nodes, and they may share a worker.
+constexpr int kMaxImportsPerNode = 2;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
 
@@ -69,15 +71,10 @@ class MoveSelection {
       if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
       (surplus > 0 ? sources_ : targets).push_back({id, std::abs(surplus)});
     }
-    // A move keeps one worker of every copy of its target busy.
-    const std::size_t max_move_count = std::ranges::count_if(
-        map.nodes, [](const auto& entry) { return entry.second.role == config::NodeRole::kData; });
+    for (const auto& [id, move] : map.slot_moves) count_import(move.target);
     for (const Imbalance& target : targets) {
-      if (moves_.size() == sources_.size() ||
-          map.slot_moves.size() + moves_.size() >= max_move_count) {
-        break;
-      }
-      add_move(sources_[moves_.size()], target);
+      if (moves_.size() == sources_.size()) break;
+      if (can_import(target.shard_id)) add_move(sources_[moves_.size()], target);
     }
   }
 
@@ -90,6 +87,16 @@ class MoveSelection {
     ShardId shard_id = 0;
     std::int64_t slot_count = 0;
   };
+
+  void count_import(ShardId target_id) {
+    for (const CopyRecord& copy : map_.shards.at(target_id).copies) ++import_counts_[copy.node];
+  }
+
+  bool can_import(ShardId target_id) {
+    return std::ranges::all_of(map_.shards.at(target_id).copies, [this](const CopyRecord& copy) {
+      return import_counts_[copy.node] < kMaxImportsPerNode;
+    });
+  }
 
   void add_move(const Imbalance& source, const Imbalance& target) {
     const ShardRecord& shard = map_.shards.at(source.shard_id);
@@ -109,8 +116,9 @@ class MoveSelection {
       full_nodes_.insert(copy.node);
       has_room = false;
     }
-    if (has_room)
-      moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
+    if (!has_room) return;
+    moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
+    count_import(target.shard_id);
   }
 
   const ClusterMap& map_;
@@ -118,6 +126,7 @@ class MoveSelection {
   std::vector<Imbalance> sources_;
   std::vector<SlotMove> moves_;
   std::set<std::string> full_nodes_;
+  std::map<std::string, int> import_counts_;  // By node.
 };
 
 void start_moves(MapEditor& editor, const ClusterView& view) {

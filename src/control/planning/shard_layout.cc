@@ -60,8 +60,9 @@ class LayoutPlanner {
         site_primary_counts_, {}, [](const auto& entry) { return entry.second; });
     ++primary_count;
     layout.primary_site = site;
-    KEELKV_ASSIGN_OR_RETURN(
-        DataNode * node, place_copy(layout, [](const DataNode& other) { return other.primary_count; }));
+    KEELKV_ASSIGN_OR_RETURN(DataNode * node, place_copy(layout, [](const DataNode& other) {
+                              return other.primary_count;
+                            }));
     ++node->primary_count;
     return {};
   }

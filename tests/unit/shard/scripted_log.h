@@ -120,11 +120,12 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   }
 
   void run_background_work() {
-    while (shard.run_background_step()) {
+    while (shard.run_background_step() || std::exchange(is_step_due, false)) {
     }
   }
 
   MonotonicTime now{1h};
+  bool is_step_due = false;
   int rollback_count = 0;
   std::optional<Lsn> requested_snapshot_lsn;
   std::deque<std::string> sent_messages;
@@ -137,6 +138,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   void handle_state_change() override {}
   void handle_rollback() override { ++rollback_count; }
   void schedule_background_work() override {}
+  void schedule_background_work_at(MonotonicTime time) override { is_step_due = time <= now; }
   void handle_expiry(const Dependency& /*dependency*/) override {}
   void load_snapshot(Lsn min_lsn) override { requested_snapshot_lsn = min_lsn; }
   void send_to_shard(ShardId /*shard_id*/, std::string message) override {
