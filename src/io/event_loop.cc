@@ -86,7 +86,9 @@ bool EventLoop::run_until(const std::function<bool()>& condition, MonotonicTime 
 }
 
 void EventLoop::stop() {
-  post([this] { is_stopped_ = true; });
+  // The loop's thread may destroy the loop before post() returns.
+  const std::shared_ptr<Mailbox> mailbox = mailbox_;
+  mailbox->post([this] { is_stopped_ = true; });
 }
 
 void EventLoop::flush_streams() { backend_->flush_sockets(); }

@@ -25,6 +25,19 @@ TEST_P(EventLoopTest, RunsTimersInDeadlineOrderAndSkipsCancelledOnes) {
   EXPECT_GE(MonotonicClock::now(), start + 3ms);
 }
 
+// The sanitizers report a use of the destroyed loop.
+TEST(EventLoop, MayBeDestroyedByItsThreadBeforeStopReturns) {
+  for (int round = 0; round < 200; ++round) {
+    auto owned_loop = std::make_unique<EventLoop>();
+    EventLoop& loop = *owned_loop;
+    const std::jthread thread([&owned_loop] {
+      owned_loop->run();
+      owned_loop.reset();
+    });
+    loop.stop();
+  }
+}
+
 TEST_P(EventLoopTest, RunsAHookOncePerIteration) {
   int run_count = 0;
   IterationHook hook(*loop_, [&] {
