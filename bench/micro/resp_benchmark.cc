@@ -15,7 +15,8 @@ namespace {
 void measure_request_parsing(benchmark::State& state) {
   const std::string value(100, 'v');
   std::string request;
-  resp::encode_request(std::array<std::string_view, 3>{"SET", "session:12345678", value}, request);
+  resp::ReplyWriter(request).write_bulk_string_array(
+      std::array<std::string_view, 3>{"SET", "session:12345678", value});
   resp::RequestParser parser;
   std::vector<std::string_view> arguments;
   for ([[maybe_unused]] auto iteration : state) {

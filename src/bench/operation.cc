@@ -5,14 +5,12 @@
 #include <array>
 #include <limits>
 
+#include "bench/command_encoding.h"
+#include "bench/reply_reader.h"
 #include "resp/numbers.h"
-#include "resp/reply_parser.h"
-#include "resp/reply_writer.h"
 
 namespace keelkv::bench {
 namespace {
-
-using resp::ReplyType;
 
 // Longer than any run, so a missing key is always a wrong answer.
 constexpr std::string_view kTtlSeconds = "604800";
@@ -25,79 +23,6 @@ if tonumber(redis.call('HGET', KEYS[1], 'matches')) >= tonumber(ARGV[1]) then re
 redis.call('HSET', KEYS[1], 'matches', ARGV[1])
 redis.call('SET', KEYS[2], ARGV[2], 'EX', ARGV[3])
 return 1)";
-
-// Encoding. A request has the same wire format as an array of bulk strings in a reply.
-
-// An argument that Dataset::write_value() generates directly into the output.
-struct GeneratedValue {
-  const Dataset& dataset;
-  const Request& request;
-  std::size_t size;
-};
-
-void append_argument(std::string& output, std::string_view argument) {
-  resp::ReplyWriter(output).write_bulk_string(argument);
-}
-
-void append_argument(std::string& output, std::int64_t argument) {
-  resp::ReplyWriter(output).write_bulk_integer(argument);
-}
-
-void append_argument(std::string& output, const GeneratedValue& value) {
-  resp::NumberBuffer buffer;
-  output.append("$").append(resp::format_int64(value.size, buffer)).append("\r\n");
-  output.resize(output.size() + value.size);
-  value.dataset.write_value(value.request.value.item, value.request.version, value.size,
-                            output.data() + output.size() - value.size);
-  output.append("\r\n");
-}
-
-// `later_count` more arguments follow through append_argument().
-template <typename... Arguments>
-void begin_command(std::string& output, std::size_t later_count, const Arguments&... arguments) {
-  resp::ReplyWriter(output).write_array_header(sizeof...(arguments) + later_count);
-  (append_argument(output, arguments), ...);
-}
-
-template <typename... Arguments>
-void append_command(std::string& output, const Arguments&... arguments) {
-  begin_command(output, 0, arguments...);
-}
-
-// Decoding.
-
-class ReplyReader {
- public:
-  explicit ReplyReader(std::string_view replies) : input_(replies) {}
-
-  // Each returns a value that no check accepts if the next token has another type.
-  std::string_view read_string() {
-    const resp::ReplyToken token = read_token();
-    return token.type == ReplyType::kBulkString ? token.text : std::string_view();
-  }
-  std::int64_t read_integer() {
-    const resp::ReplyToken token = read_token();
-    return token.type == ReplyType::kInteger ? token.integer : -1;
-  }
-  std::size_t read_array_size() { return read_token().element_count; }
-
-  // Servers print some whole scores with an exponent.
-  std::int64_t read_score() {
-    const double score = resp::parse_double(read_string()).value_or(-1);
-    return score >= 0 && score < 0x1p53 ? static_cast<std::int64_t>(score) : -1;
-  }
-
- private:
-  resp::ReplyToken read_token() {
-    resp::ReplyToken token;
-    const resp::ParseResult result = resp::parse_reply_token(input_, token);
-    if (result.status != resp::ParseStatus::kComplete) return {};
-    input_.remove_prefix(result.byte_count);
-    return token;
-  }
-
-  std::string_view input_;
-};
 
 std::optional<Version> parse_version(std::string_view text) {
   const std::int64_t value = resp::parse_int64(text).value_or(-1);

@@ -64,7 +64,7 @@ struct ClusterSettings {
 struct LogSettings {
   ReadMode read_mode = ReadMode::kLease;
   Duration lease_duration = 300ms;
-  Duration worker_stall_timeout = 5s;    // A worker that is stuck for longer loses its leases.
+  Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.
   Duration min_local_append_interval{};  // The same, to the log node in its own site.
   Duration feed_interval = 2ms;          // A log node sends commits to replicas at most this often.

@@ -128,7 +128,7 @@ class EventLoop {
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
   // Thread-safe. Returns when the running iteration began, or MonotonicTime::max() while the loop
-  // waits for events. A watchdog finds a stuck thread with it.
+  // waits for events. A watchdog finds a stalled thread with it.
   MonotonicTime get_busy_since() const { return busy_since_.load(std::memory_order_relaxed); }
 
   // Total time spent waiting for events, sleeping or polling in vain. For measuring utilization.

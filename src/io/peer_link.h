@@ -16,8 +16,6 @@ class PeerLink {
   // Returns null while the link is down.
   PeerChannel* get_channel() { return is_open_ ? channel_.get() : nullptr; }
 
-  const PeerAddress& get_peer() const { return peer_; }
-
  private:
   void connect();
   void handle_open();

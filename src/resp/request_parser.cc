@@ -8,8 +8,6 @@
 #include <optional>
 #include <utility>
 
-#include "resp/reply_writer.h"
-
 namespace keelkv::resp {
 namespace {
 
@@ -181,10 +179,6 @@ ParseResult RequestParser::parse_inline(std::string_view input,
 ParseResult RequestParser::report_error(std::string_view cause) {
   error_ = fmt::format("ERR Protocol error: {}", cause);
   return {.status = ParseStatus::kError};
-}
-
-void encode_request(Arguments arguments, std::string& buffer) {
-  ReplyWriter(buffer).write_bulk_string_array(arguments);
 }
 
 }  // namespace keelkv::resp

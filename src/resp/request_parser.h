@@ -78,7 +78,4 @@ class RequestParser {
   std::string error_;
 };
 
-// Appends `arguments` to `buffer` as a request.
-void encode_request(Arguments arguments, std::string& buffer);
-
 }  // namespace keelkv::resp

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 
-// Prefers a live copy to a dead primary: it holds the request until the election is over.
+// Prefers a reachable copy to a failed primary: it holds the request until the election is over.
 const control::Endpoint* select_reachable_copy(const control::ShardRoute& route) {
   if (route.get_primary().is_reachable) return &route.get_primary();
   const auto copy = std::ranges::find_if(route.copies, &control::Endpoint::is_serving);

@@ -154,11 +154,6 @@ std::uint64_t Transaction::count_keys() {
   return state_.keyspace.get_counts().key_count;
 }
 
-std::uint64_t Transaction::count_keys_with_deadline() {
-  depend_on_all_writes();
-  return state_.keyspace.get_counts().deadline_count;
-}
-
 std::uint64_t Transaction::count_keys_in_slot(Slot slot) {
   depend_on_all_writes();
   const Table* table = state_.keyspace.find_table(slot);

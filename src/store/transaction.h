@@ -99,7 +99,6 @@ class Transaction {
   // --- Reads of the whole keyspace, which depend on every uncommitted write ---
 
   std::uint64_t count_keys();
-  std::uint64_t count_keys_with_deadline();
   std::uint64_t count_keys_in_slot(Slot slot);
 
   // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the

@@ -114,7 +114,7 @@ def test_next_controller_finishes_a_removal(start_cluster, start_load):
         status = json.loads(cluster.run_cluster("status", "--json", address=address).stdout)
         return all(node["name"] != name for node in status["nodes"])
 
-    wait_until(is_removed, f"{name} leaves while site {site} is dark")
+    wait_until(is_removed, f"{name} leaves while site {site} is unreachable")
     cluster.heal_network()
     load.finish()
 

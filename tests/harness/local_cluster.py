@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster_client import ClusterClient, find_key_in_slots
+from harness.managed_cluster import ManagedCluster
 from harness.paths import KEELKV
 from harness.ports import PortRange
 from harness.processes import is_process_running, run_keelkv
@@ -20,7 +21,7 @@ SITES = ("a", "b", "c")
 JsonObject = dict[str, Any]
 
 
-class LocalCluster:
+class LocalCluster(ManagedCluster):
     """Owns a port range and the processes under `directory`.
 
     A `target` is a node name, such as data-a1 or log-b1, or a site. `environment` reaches the
@@ -55,17 +56,6 @@ class LocalCluster:
             *(f"--set={name}={value}" for name, value in (settings or {}).items()),
             *up_arguments,
         ]
-
-    def __enter__(self) -> "LocalCluster":
-        try:
-            self.start_cluster()
-        except BaseException:
-            self.close()
-            raise
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
 
     def close(self) -> None:
         """Stops every process and releases the ports. The directory stays."""

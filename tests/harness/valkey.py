@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from harness.cluster_client import SLOT_COUNT
+from harness.managed_cluster import ManagedCluster
 from harness.paths import find_tool
 from harness.ports import PortRange
 from harness.resp import Connection, is_listening
@@ -13,7 +14,7 @@ from harness.waiting import wait_until
 CLUSTER_BUS_PORT_OFFSET = 500
 
 
-class ValkeyCluster:
+class ValkeyCluster(ManagedCluster):
     """`shard_count` primaries with `replica_count` replicas each, without persistence.
 
     `server_arguments` override that configuration. `addresses` lists the primaries first.
@@ -36,18 +37,10 @@ class ValkeyCluster:
         self.address = self.addresses[0]
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def __enter__(self) -> "ValkeyCluster":
-        try:
-            for index in range(len(self.addresses)):
-                self.processes.append(self._start_server(self.base_port + index))
-            self._form_cluster()
-        except BaseException:
-            self.close()
-            raise
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def start_cluster(self) -> None:
+        for index in range(len(self.addresses)):
+            self.processes.append(self._start_server(self.base_port + index))
+        self._form_cluster()
 
     def close(self) -> None:
         for process in self.processes:

@@ -51,7 +51,7 @@ class EntryCollector {
     if (source_index_ == peers_.size()) return resources_.catalog.read_entries(request);
     if (!client_) {
       client_.emplace(resources_.context, peers_[source_index_]);
-      KEELKV_RETURN_IF_ERROR(client_->call(ListLogs{}));  // Detects a dark site quickly.
+      KEELKV_RETURN_IF_ERROR(client_->call(ListLogs{}));  // Detects an unreachable site quickly.
     }
     return client_->call(request, BulkClient::kTransferTimeout);
   }

@@ -28,7 +28,7 @@ class ConnectionExchange::BorrowedSocket final : public io::StreamHandler {
   }
 
  private:
-  // Bounds the input that waits in the mailbox of an owner that is stuck.
+  // Bounds the input that waits in the mailbox of an owner that is stalled.
   static constexpr std::size_t kMaxInputBytes = 64 * kKiB;
 
   std::size_t handle_input(std::string_view input) override {

@@ -74,7 +74,7 @@ TEST(Topology, NoCopyWaitsForTheCurrentPrimaryToStand) {
 }
 
 TEST(ElectionOrder, SpreadsAFailedSitesPrimariesOverTheOtherNodes) {
-  for (const auto [shard_count, nodes_per_site] :
+  for (const auto& [shard_count, nodes_per_site] :
        {std::pair{12U, 1}, {64U, 2}, {64U, 4}, {64U, 8}, {64U, 16}, {64U, 32}, {512U, 8}}) {
     const ModelCluster cluster(shard_count, nodes_per_site);
     for (const char* failed_site : {"a", "b", "c"}) {
