@@ -2,20 +2,28 @@
 
     PYTHONPATH=tests python3 bench/large_rebuild.py --workload leaderboard --keys 40000000
 
-The shard has two copies, so the machine needs a little more than twice its size in memory.
+The shard has two copies, so the machine needs a little more than twice its size in memory. Each
+log node needs disk for the log of the whole data and for a snapshot.
 """
 
 import argparse
+import os
+import re
+import shutil
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
-from harness import BenchProcess, LocalCluster, wait_until
+from harness import SITES, BenchProcess, LocalCluster, run_keelkv, wait_until
+from harness.metrics import read_metrics
 from harness.processes import read_resident_bytes
 
 TIMEOUT_S = 1800
+SEGMENT_BYTES = 16 << 20
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,6 +33,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--value-bytes", type=int, default=100)
     parser.add_argument("--rate", type=int, default=30_000, help="requests/s during the snapshot")
     parser.add_argument("--tail-records", type=int, default=0, help="writes after the snapshot")
+    parser.add_argument("--snapshot-count", type=int, default=1, help="measured one after another")
+    parser.add_argument(
+        "--log-directories",
+        nargs="+",
+        type=Path,
+        default=[],
+        help="a parent directory for each log node; with two, the third node is stopped",
+    )
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE")
     return parser.parse_args()
 
@@ -36,6 +52,29 @@ class Experiment:
         self.primary = cluster.wait_for_primary()
         self.replica, unused_replica = (copy["node"] for copy in cluster.get_shard()["replicas"])
         cluster.kill_nodes(unused_replica)
+
+    def move_log_directories(self, stack: ExitStack) -> None:
+        for site, parent in zip_longest(SITES, self.arguments.log_directories):
+            node = f"log-{site}1"
+            directory = Path(self.cluster.get_node(node)["directory"])
+            self.cluster.kill_nodes(node)
+            if parent is None:
+                continue
+            new_parent = stack.enter_context(tempfile.TemporaryDirectory(dir=parent))
+            directory.symlink_to(shutil.move(directory, new_parent))
+            self.cluster.start_nodes(node)
+
+    def is_trim_complete(self) -> bool:
+        """Returns whether the running log nodes have deleted their obsolete files."""
+        for node in self.cluster.get_status()["nodes"]:
+            if node["role"] == "log" and node["pid"]:
+                names = os.listdir(node["directory"])
+                log_bytes = read_metrics(node["metrics_address"])["keelkv_log_size_bytes"]
+                segment_count = sum(name.startswith("segment-0-") for name in names)
+                snapshot_count = sum(name.startswith("snapshot-0-") for name in names)
+                if segment_count > log_bytes / SEGMENT_BYTES + 3 or snapshot_count > 1:
+                    return False
+        return True
 
     def start_bench(self, **options: Any) -> BenchProcess:
         return BenchProcess(
@@ -67,28 +106,37 @@ class Experiment:
 
         wait_until(is_idle, "the replica is current and takes no snapshot", TIMEOUT_S)
 
+    def take_snapshot(self) -> None:
+        run_keelkv("cluster", "snapshot", "--address", self.primary["address"], timeout_s=TIMEOUT_S)
+
     def measure_snapshot(self) -> None:
-        (baseline,) = self.run_bench(rate=self.arguments.rate, duration=10)["measurements"]
-        print("without snapshot:", describe_latency(baseline))
+        (baseline,) = self.run_bench(rate=self.arguments.rate, duration=5)["measurements"]
         pids = [
             node["pid"] for node in self.cluster.get_status()["nodes"] if node["role"] == "data"
         ]
         start_bytes = {pid: read_resident_bytes(pid) for pid in pids if pid}
         max_growth, max_lag = 0.0, 0
-        with self.start_bench(rate=self.arguments.rate, duration=TIMEOUT_S) as bench:
+        with self.start_bench(
+            rate=self.arguments.rate, duration=TIMEOUT_S, report_interval=0.25
+        ) as bench:
             bench.wait_until_measuring()
             start_time = time.monotonic()
             with ThreadPoolExecutor() as executor:
-                snapshot = executor.submit(self.cluster.run_cluster, "snapshot")
+                snapshot = executor.submit(self.take_snapshot)
                 while not wait([snapshot], timeout=0.25).done:
                     max_lag = max(max_lag, self.get_replica_lag() or 0)
                     for pid, size in start_bytes.items():
                         max_growth = max(max_growth, read_resident_bytes(pid) / size - 1)
                 snapshot.result()
             seconds = time.monotonic() - start_time
+            while not self.is_trim_complete():
+                time.sleep(0.25)
             (measurement,) = bench.finish()["measurements"]
-        print(f"during snapshot: {describe_latency(measurement)}")
-        print(f"snapshot {seconds:.1f} s, RSS {max_growth:+.1%}, replica lag up to {max_lag}")
+        ratio = measurement["write"]["p99_ms"] / baseline["write"]["p99_ms"]
+        print(
+            f"before: {describe_latency(baseline)}; snapshot and trim: {describe_latency(measurement)}"
+        )
+        print(f"p99 {ratio:.2f}x, {seconds:.1f} s, RSS {max_growth:+.1%}, replica lag {max_lag}")
 
     def measure_rebuild(self) -> None:
         self.cluster.kill_nodes(self.replica)
@@ -104,21 +152,21 @@ class Experiment:
         start_time = time.monotonic()
         self.cluster.start_nodes(self.replica)
         wait_until(lambda: self.get_replica_lag() == 0, "the replica is rebuilt", TIMEOUT_S)
-        print(
-            f"rebuild {time.monotonic() - start_time:.1f} s: {shard['memory_bytes'] / 1e9:.2f} GB, "
-            f"tail of {shard['commit_lsn'] - shard['snapshot_lsn']} records"
-        )
+        seconds = time.monotonic() - start_time
         output = (self.cluster.directory / "output" / f"{self.replica}.log").read_text()
+        load_seconds = float(re.findall(r"loaded the snapshot at .* in (\S+) s", output)[-1])
+        record_count = shard["commit_lsn"] - shard["snapshot_lsn"]
         print(
-            *[line.split(": ", 1)[1] for line in output.splitlines() if "snapshot at" in line][-2:],
-            sep="\n",
+            f"rebuild {seconds:.1f} s: {shard['memory_bytes'] / 1e9:.2f} GB in {load_seconds} s, "
+            f"then {record_count} records at {record_count / (seconds - load_seconds):.0f}/s"
         )
 
 
 def describe_latency(measurement: Any) -> str:
-    return ", ".join(
-        f"{kind} p99 {measurement[kind]['p99_ms']:.2f} max {measurement[kind]['max_ms']:.1f} ms"
-        for kind in ("write", "read")
+    write, read = measurement["write"], measurement["read"]
+    return (
+        f"write p99 {write['p99_ms']:.2f} max {write['max_ms']:.1f}, "
+        f"read max {read['max_ms']:.1f} ms"
     )
 
 
@@ -126,12 +174,15 @@ def main() -> None:
     arguments = parse_arguments()
     settings = {"snapshots.min_log_size": "1024GiB", "snapshots.max_log_records": 10**12}
     settings |= dict(setting.split("=", 1) for setting in arguments.set)
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as log_directories:
         with LocalCluster(Path(directory, "cluster"), settings=settings) as cluster:
             experiment = Experiment(cluster, arguments)
+            if arguments.log_directories:
+                experiment.move_log_directories(log_directories)
             experiment.run_bench(duration=0, threads=4, pipeline=64)
             experiment.wait_until_idle()
-            experiment.measure_snapshot()
+            for _ in range(arguments.snapshot_count):
+                experiment.measure_snapshot()
             experiment.measure_rebuild()
 
 
