@@ -28,9 +28,8 @@ void RequestScheduler::run_slice() {
   const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
   const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
-  run_queue(ready_sessions_, std::clamp(fair_share, kMaxSliceDuration, kMaxExtendedSliceDuration),
-            kPrefetchRequestCount);
-  run_queue(keyless_sessions_, kMaxKeylessSliceDuration, 1);
+  run_ready_sessions(std::clamp(fair_share, kMaxSliceDuration, kMaxExtendedSliceDuration));
+  run_keyless_sessions();
   run_wakeups();
   backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
   hook_.cancel();
@@ -45,16 +44,26 @@ void RequestScheduler::run_wakeups() {
   }
 }
 
-void RequestScheduler::run_queue(ReadyList& sessions, Duration max_duration,
-                                 std::size_t batch_request_count) {
-  if (sessions.empty()) return;
+void RequestScheduler::run_ready_sessions(Duration max_duration) {
+  if (ready_sessions_.empty()) return;
   MonotonicTime now = MonotonicClock::now();
-  for (const MonotonicTime deadline = now + max_duration; !sessions.empty() && now < deadline;) {
-    while (!sessions.empty() && requests_.size() < batch_request_count) {
-      Session& session = sessions.front();
-      sessions.pop_front();
-      parse_turn(session);
+  for (const MonotonicTime deadline = now + max_duration;
+       !ready_sessions_.empty() && now < deadline;) {
+    while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
+      parse_next_turn(ready_sessions_);
     }
+    execute_batch(now);
+  }
+}
+
+void RequestScheduler::run_keyless_sessions() {
+  if (keyless_sessions_.empty()) return;
+  MonotonicTime now = MonotonicClock::now();
+  const MonotonicTime deadline = now + kMaxKeylessSliceDuration;
+  for (std::size_t turn_count = 0;
+       turn_count < kMaxKeylessTurnCount && !keyless_sessions_.empty() && now < deadline;
+       ++turn_count) {
+    parse_next_turn(keyless_sessions_);
     execute_batch(now);
   }
 }
@@ -70,7 +79,9 @@ void RequestScheduler::execute_batch(MonotonicTime& now) {
   if (arguments_.capacity() > kMaxRetainedArgumentCount) arguments_.shrink_to_fit();
 }
 
-void RequestScheduler::parse_turn(Session& session) {
+void RequestScheduler::parse_next_turn(ReadyList& sessions) {
+  Session& session = sessions.front();
+  sessions.pop_front();
   Turn turn{.session = &session, .first_request_index = requests_.size()};
   RequestBuffer& input = session.get_input();
   shard::Shard* const shard = session.get_port().find_shard();

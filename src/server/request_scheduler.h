@@ -27,6 +27,8 @@ class RequestScheduler {
   // After long other work, such as a replica's replay, a slice may last half as long as that work.
   static constexpr Duration kMaxExtendedSliceDuration = 10ms;
   static constexpr Duration kMaxKeylessSliceDuration = 200us;
+  // A turn can be short and still cost 25 us after the slice, in which its socket is closed.
+  static constexpr std::size_t kMaxKeylessTurnCount = 16;
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
   RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table);
@@ -70,9 +72,10 @@ class RequestScheduler {
 
   void run_slice();
   void run_wakeups();
-  void run_queue(ReadyList& sessions, Duration max_duration, std::size_t batch_request_count);
+  void run_ready_sessions(Duration max_duration);
+  void run_keyless_sessions();
   void execute_batch(MonotonicTime& now);
-  void parse_turn(Session& session);
+  void parse_next_turn(ReadyList& sessions);
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
