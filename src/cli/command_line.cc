@@ -17,6 +17,24 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Shows the whole help only if no argument was given, because it would scroll the cause away.
+std::string describe_usage_error(const CLI::App* command, const CLI::Error& error) {
+  // CLI11 reports a mistyped subcommand or option as the absence of the required one.
+  const std::vector<std::string> unknown_arguments = command->remaining(/*recurse=*/true);
+  std::string path = command->get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  if (unknown_arguments.empty() && command->get_require_subcommand_min() > 0) {
+    return command->help();
+  }
+  const std::string cause = unknown_arguments.empty()
+                                ? error.what()
+                                : fmt::format("unknown argument {:?}", unknown_arguments.front());
+  return fmt::format("keelkv: {}\nRun `{} --help` for usage.\n", cause, path);
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Status()> action) {
@@ -35,7 +53,7 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App application("KeelKV: a durable in-memory database that speaks Redis Cluster", "keelkv");
   application.set_version_flag("--version", "keelkv " KEELKV_VERSION);
   application.require_subcommand(1);
-  application.failure_message(CLI::FailureMessage::help);
+  application.failure_message(describe_usage_error);
   for (const AddCommand add_command : kSubcommands) add_command(application);
   CLI11_PARSE(application, argument_count, arguments);
   return 0;
