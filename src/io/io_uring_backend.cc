@@ -27,11 +27,13 @@ constexpr Duration kAllocationRetryDelay = 1ms;
 enum Operation : std::uint64_t { kIgnore, kReceive, kSend, kPollWatchers };
 constexpr std::uint64_t kOperationMask = 3;
 
-// After EAGAIN the kernel could not allocate a request, which stays queued. Any other error of
-// io_uring_enter(2) means that the ring is misused or has dropped a completion.
+// After EAGAIN the kernel could not allocate a request, which stays queued. After EBUSY it holds
+// completions that did not fit into the ring. Any other error of io_uring_enter(2) means that the
+// ring is misused or has dropped a completion.
 void check_enter_result(int result) {
-  KEELKV_CHECK(result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN,
-               "io_uring_enter failed with errno {}", -result);
+  KEELKV_CHECK(
+      result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN || result == -EBUSY,
+      "io_uring_enter failed with errno {}", -result);
 }
 
 class IoUringBackend final : public Backend {
