@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run package build-tests test soak verify lint format sanitize fuzz clean
+.PHONY: all configure run package build-tests test soak verify lint format sanitize sanitize-threads fuzz clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -47,6 +47,19 @@ sanitize: configure
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(PYTEST) tests/integration/server
+
+# A node writes its reports to its own output, so they are collected in files.
+RACE_REPORTS := $(CURDIR)/build/threads/reports
+
+sanitize-threads: configure
+	scripts/install-test-packages
+	$(CMAKE_CONFIGURE) -B build/threads -DKEELKV_SANITIZERS=thread
+	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented
+	rm -rf $(RACE_REPORTS) && mkdir $(RACE_REPORTS)
+	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/threads TSAN_OPTIONS=log_path=$(RACE_REPORTS)/report \
+	  $(PYTEST) -m "not soak" tests/integration/server tests/integration/test_snapshots.py \
+	  tests/fault/test_random_faults.py tests/fault/test_resharding.py
+	! grep -r . $(RACE_REPORTS)
 
 FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*.cc)))
 

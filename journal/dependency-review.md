@@ -34,19 +34,19 @@ proof. It found no fault of those kinds in a default deployment, and fixed three
    error on the thread closed a healthy connection in the new test. No source of such an error in
    the product is known.
 
-## Open points
+## Points that the first reading left open
 
-The review reproduced none of them.
+It reproduced none of them. All are closed.
 
 1. An append to a segment rewrote its last, partly filled block, which could hold checkpointed
    entries. This was later reproduced and fixed: [log-storage.md](log-storage.md).
-2. `IoUringBackend::submit` ignores its result. After `EAGAIN`, when the kernel is out of memory, a
-   queued send or receive can outlive its descriptor and reach the next socket with that number.
-   The epoll backend, which is the default, is not affected.
-3. `keelkv relay` forwards to any address, and neither of its ports has authentication. `local up`
-   binds it to loopback, but the command accepts any address.
-4. An S3 listing with `IsTruncated` and no continuation token ends without an error. A conforming
-   server does not send that.
+2. `IoUringBackend::submit` ignored its result. After `EAGAIN`, a queued send or receive could outlive
+   its descriptor and reach the next socket with that number. It now submits until the queue is empty,
+   and any error that io_uring_enter(2) does not describe as transient stops the node. It has no test,
+   because `EAGAIN` needs a kernel that is out of memory.
+3. `keelkv relay` has no authentication. It refuses to listen beyond loopback
+   (`DelayRelay.ListensOnlyOnLoopback`).
+4. An S3 listing with `IsTruncated` and no continuation token ended without an error. It now fails.
 
 ## Two tests that were changed after they failed
 
@@ -58,8 +58,30 @@ The review reproduced none of them.
   such writes where no node is killed, and `wait_for_writes` counted them as acknowledged. Both checks
   are restored.
 
+## The second reading
+
+Another model read what the first had left out, and ran the checks below.
+
+| Subject | Method | Result |
+|---|---|---|
+| Elections, membership, replication | Reading, then simulator scenarios | One way to lose data, and two ways to miss a timeout: [log-protocol.md](log-protocol.md#former-members-that-form-a-quorum) |
+| The reply gate, role changes, slot moves, leases, segment copies, the tail cache | Reading against I1-I10 | Nothing |
+| Threads | ThreadSanitizer: eight unit suites, and 104 tests on real processes with random faults, snapshots, resharding and lost disks | Fault 4, in `keelkv bench` only. No report from a node. |
+| Lua patterns, `cmsgpack`, `struct` | 100,000 random scripts against Valkey 9.1, a quarter of them on patterns | No difference in patterns. KeelKV also unpacks MessagePack's binary type, and keeps the sign of integers from 2^63. `struct.pack` differs for numbers from 2^64, whose conversion C leaves undefined. |
+| S3 signing | Amazon's published example, now a unit test | Equal |
+| epoll | epoll_wait(2) | `epoll_pwait2` needs Linux 5.11, which no page said |
+| The default memory limit | Reading | It ignores a container's limit. The configuration page now says so. |
+| ACL rules, the HTTP client, direct I/O and `fallocate` | Reading | Nothing |
+| What the stock clients send when they connect | Their `HELLO`, `INFO`, `CONFIG GET`, `COMMAND` and `CLUSTER` queries against a local cluster | Nothing |
+| The configuration file | 29 variants of the example: line endings, byte order marks, letter case, foreign text | 13 read the same, 15 were refused with line and cause, and one omitted the optional cluster name |
+| The command line | About 45 wrong invocations | Fault 5 |
+
+4. **`EventLoop::stop` could use a destroyed mailbox.** It posted a task and then woke the loop. A thread
+   that owns its loop could run the task and destroy the loop in between. Every run of `keelkv bench`
+   could do so at its end. AddressSanitizer had missed it, because it needs the race to happen.
+5. **A usage error was followed by the whole help**, up to 65 lines, and a mistyped subcommand was
+   reported as a missing one. The tests had checked only the errors that come after parsing.
+
 ## Not covered
 
-The election and replication logic, the reply gate and the store, slot moves, ACL rule matching,
-`cmsgpack`, Lua's pattern matcher and reply conversion, the tail cache, segment repair, the HTTP
-client and RDB parsing. No real power loss, container or AWS endpoint was used.
+RDB parsing, which has a fuzzer, and segment repair. No container or AWS endpoint was used.
