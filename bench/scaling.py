@@ -5,6 +5,7 @@ usage: PYTHONPATH=tests python3 bench/scaling.py {shards,reshard-game,reshard-le
 
 import argparse
 import json
+import re
 import tempfile
 import time
 from pathlib import Path
@@ -84,12 +85,23 @@ def reshard(cluster: LocalCluster, shard_count: int) -> float:
     return round(time.monotonic() - start_time, 2)
 
 
+def summarize_freezes(directory: Path) -> Result:
+    logs = "".join(path.read_text() for path in directory.rglob("data-*.log"))
+    durations_ms = [float(duration) for duration in re.findall(r"were frozen for (\S+) ms", logs)]
+    return {"longest_freeze_ms": max(durations_ms, default=None)}
+
+
 def measure_game_resharding(directory: Path, player_count: int = 1_000_000) -> Result:
     with LocalCluster(directory, 4, WORKER_COUNT) as cluster:
         with start_load(cluster, players=player_count, rate=100_000, pipeline=16) as load:
             size_bytes = sum(shard["memory_bytes"] for shard in cluster.get_status()["shards"])
             durations = {"grow_s": reshard(cluster, 8), "shrink_s": reshard(cluster, 4)}
-            return {"data_bytes": size_bytes} | durations | summarize_load(load)
+            return (
+                {"data_bytes": size_bytes}
+                | durations
+                | summarize_freezes(directory)
+                | summarize_load(load)
+            )
 
 
 def measure_leaderboard_move(directory: Path, member_count: int = 10_000_000) -> Result:
@@ -99,7 +111,7 @@ def measure_leaderboard_move(directory: Path, member_count: int = 10_000_000) ->
         with start_load(cluster, rate=20_000, pipeline=16, no_audit=True, **options) as load:
             result = {"move_s": reshard(cluster, 2)}
             result["moved_bytes"] = cluster.get_shard(1)["memory_bytes"]
-            return result | summarize_load(load)
+            return result | summarize_freezes(directory) | summarize_load(load)
 
 
 def main() -> None:
