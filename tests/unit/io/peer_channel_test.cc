@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <future>
 
+#include "base/bytes.h"
 #include "base/random.h"
 #include "io/blocking_peer_channel.h"
 #include "io/peer_link.h"
@@ -52,6 +53,19 @@ class MemoryTlsClient {
 
   std::shared_ptr<SSL_CTX> context_{SSL_CTX_new(TLS_client_method()), SSL_CTX_free};
   std::shared_ptr<SSL> ssl_{SSL_new(context_.get()), SSL_free};
+};
+
+struct FirstFrameReader final : StreamHandler {
+  std::size_t handle_input(std::string_view input) override {
+    if (frame || input.size() < sizeof(FrameSize)) return 0;
+    const auto frame_bytes = load_unaligned<FrameSize>(input.data());
+    input.remove_prefix(sizeof(FrameSize));
+    if (input.size() >= frame_bytes) frame = input.substr(0, frame_bytes);
+    return 0;
+  }
+  void handle_close(const Error& /*error*/) override {}
+
+  std::optional<std::string> frame;
 };
 
 class PeerChannelTest : public LoopTest {
@@ -125,6 +139,28 @@ TEST_P(PeerChannelTest, RefusesAnotherServiceNodeOrCluster) {
   client_context_.cluster = "other";
   EXPECT_THAT(request_echo("x").error().message, HasSubstr("belongs to cluster"));
   EXPECT_TRUE(accepted_channels_.empty());
+}
+
+TEST_P(PeerChannelTest, AgreesOnTheNewestCommonVersionOrRefuses) {
+  start_echo_server();
+  const auto send_hello = [this](std::uint32_t oldest_version, std::uint32_t newest_version) {
+    const std::string hello = encode(PeerHello{.oldest_version = oldest_version,
+                                               .newest_version = newest_version,
+                                               .cluster = "cluster",
+                                               .service = "echo"});
+    FirstFrameReader reader;
+    Stream stream(*loop_, address_.endpoint, reader);
+    std::string header(sizeof(FrameSize), '\0');
+    store_unaligned(header.data(), static_cast<FrameSize>(hello.size()));
+    stream.write(header + hello);
+    EXPECT_TRUE(run_until([&reader] { return reader.frame.has_value(); }));
+    return decode<PeerHelloReply>(reader.frame.value_or("")).value();
+  };
+  constexpr std::uint32_t kFutureVersion = kNewestProtocolVersion + 1;
+  EXPECT_EQ(send_hello(0, kOldestProtocolVersion).version, kOldestProtocolVersion);
+  EXPECT_EQ(send_hello(kOldestProtocolVersion, kFutureVersion).version, kNewestProtocolVersion);
+  EXPECT_THAT(send_hello(kFutureVersion, kFutureVersion).refusal, HasSubstr("protocol versions"));
+  EXPECT_THAT(send_hello(0, kOldestProtocolVersion - 1).refusal, HasSubstr("protocol versions"));
 }
 
 TEST_P(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
