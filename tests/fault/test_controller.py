@@ -229,3 +229,34 @@ def test_random_faults_during_random_changes(start_cluster, start_load, seed):
         run_cluster("rebalance")
         wait_until(lambda: is_healthy() and is_fully_replicated(cluster), "every member votes")
     load.finish()
+
+
+@pytest.mark.parametrize("remedy", ["start", "force"])
+def test_damaged_member_waits_for_every_log_node_of_two_sites(start_cluster, remedy):
+    """The other log nodes have to confirm that the log has not moved to them."""
+    cluster = start_cluster(up_arguments=["--log-nodes", 3])
+    with cluster.create_client() as client:
+        client.execute("SET", "key", "value")
+    status = get_cluster_status(cluster)
+    members = {member["node"] for member in status["shards"][0]["log_members"]}
+    system_members = {member["node"] for member in status["cluster"]["log_members"]}
+    other_nodes = {node["name"] for node in status["nodes"] if node["role"] == "log"}
+    other_nodes -= members | system_members
+    stopped_nodes = [min(name for name in other_nodes if f"-{site}" in name) for site in "bc"]
+
+    cluster.reboot_nodes(*SITES)
+    cluster.wipe_nodes(min(members))
+    cluster.start_nodes(*({node["name"] for node in status["nodes"]} - set(stopped_nodes)))
+
+    def is_advised_to_start_nodes():
+        problems = get_cluster_status(cluster)["problems"]
+        return any("start every log node of two sites" in item["advice"] for item in problems)
+
+    wait_until(is_advised_to_start_nodes, "status asks for the stopped log nodes")
+    assert all(shard["primary"] is None for shard in get_cluster_status(cluster)["shards"])
+    if remedy == "start":
+        cluster.start_nodes(stopped_nodes[0])
+    else:
+        cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") == "value"

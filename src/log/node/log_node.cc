@@ -56,7 +56,7 @@ class LogNode final : private Endpoint {
     KEELKV_RETURN_IF_ERROR(create_service());
     create_background_components();
     KEELKV_RETURN_IF_ERROR(open_listeners());
-    log_info("log node {:?} serves {} logs on port {} after a {} start", node_.name,
+    log_info("log node {:?} serves {} logs on port {} after its {} start", node_.name,
              storage_->list_logs().size(), node_.peer_port,
              get_start_kind_name(storage_->get_start_kind()));
     return {};
