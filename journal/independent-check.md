@@ -28,6 +28,12 @@ milliseconds around the change of ownership. The first run on separate machines 
 showed it 13 times in 34 reshardings. Earlier histories sent scripts only to primaries, and the resharding
 tests of stock clients do not read from replicas.
 
+**A failed snapshot was reported for good.** After one copy's snapshot had failed during an outage,
+`cluster status` kept that problem although another copy stored a snapshot every 3 s. An operator who waits
+for "no problem" between the sites of a rolling restart would wait forever. One of the 16 long random runs
+showed it, and the first mixed-version run again. It needs the failure on a copy that never takes another
+snapshot, and a test that then waits for health; the random tests do so only after a wipe or a resharding.
+
 ## Review of test edits
 
 A fault test that fails is not to be loosened, so someone who did not write an edit checks it.
@@ -37,3 +43,5 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | 35a38d4 adds the fault `interrupt_adoption`, because `ShardBugs` no longer found one deliberate bug | The bug list, the limit of 1,000 seeds and the oracle are unchanged, and no fault was removed. `ShardBugs` accepts any violation, so a fault that broke the cluster by itself would satisfy it. But the exposing seeds (0 to 6) pass without a bug, and each report is the expected kind: a stale read, a lost write or a diverged copy. | As strict. It also adds a fault to the tests that must pass. |
 | 7980bed changes `LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove` from "the log is absent" to "its size is 0" | That follows the tombstone design. The precondition and the voters are checked more exactly, and the epoch is new. But an empty log that still voted in the old membership would also have size 0, and that was the very bug. | Stricter in three ways, weaker in one. The test now also checks that the tombstone names the new member and does not vote. |
 | d2d4c03 makes the simulated host reread the snapshot LSN on each retry | It changes the host, not the oracle, the faults or the timeouts, and removes an exemption for forced recovery. With the change reverted, seed 46632 still fails at 4db8223. | As strict. The simulator now assumes that the data node retries like this, and does not run that code. The regression test is one seed, so it stops reaching the case when the draws change. |
+| e849b4b asserts in `test_disks_fill_and_a_snapshot_frees_them` that two disks were full twice | The workload and the other assertions are unchanged | Stricter: before, it passed if no disk ever filled |
+| 9f3a58e makes the simulated disk tear whole blocks | Every earlier outcome is still possible, and the bytes around a write can now be damaged too | Stricter |
