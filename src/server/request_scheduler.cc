@@ -28,12 +28,20 @@ void RequestScheduler::run_slice() {
   const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
   const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
-  run_ready_sessions(std::clamp(fair_share, kMaxSliceDuration, kMaxExtendedSliceDuration));
+  run_ready_sessions(std::clamp(std::max(fair_share, compute_overloaded_duration()),
+                                kMaxSliceDuration, kMaxExtendedSliceDuration));
   run_keyless_sessions();
   run_wakeups();
   backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
+  ++slice_index_;
   hook_.cancel();
   if (!ready_sessions_.empty() || !keyless_sessions_.empty()) hook_.schedule_next_iteration();
+}
+
+Duration RequestScheduler::compute_overloaded_duration() const {
+  if (ready_sessions_.empty()) return Duration::zero();
+  const std::int64_t slice_count = slice_index_ - ready_sessions_.front().ready_slice_index;
+  return std::min(kMaxSliceDuration * slice_count / kSlicesPerExtension, kMaxOverloadedSliceDuration);
 }
 
 void RequestScheduler::run_wakeups() {

@@ -26,6 +26,10 @@ class RequestScheduler {
   static constexpr Duration kMaxSliceDuration = 400us;
   // After long other work, such as a replica's replay, a slice may last half as long as that work.
   static constexpr Duration kMaxExtendedSliceDuration = 10ms;
+  // Each slice ends with an append to every log node. If the next session has already waited for n
+  // slices, this one is n / kSlicesPerExtension times as long, which adds little to that wait.
+  static constexpr int kSlicesPerExtension = 4;
+  static constexpr Duration kMaxOverloadedSliceDuration = 2ms;
   static constexpr Duration kMaxKeylessSliceDuration = 200us;
   // A turn can be short and still cost 25 us after the slice, in which its socket is closed.
   static constexpr std::size_t kMaxKeylessTurnCount = 16;
@@ -36,6 +40,7 @@ class RequestScheduler {
   // Both are idempotent, and only queue the session.
   void schedule_turn(Session& session) {
     if (!session.ready_hook.is_linked()) {
+      session.ready_slice_index = slice_index_;
       (session.has_used_key() ? ready_sessions_ : keyless_sessions_).push_back(session);
     }
     hook_.schedule();
@@ -71,6 +76,7 @@ class RequestScheduler {
   };
 
   void run_slice();
+  Duration compute_overloaded_duration() const;
   void run_wakeups();
   void run_ready_sessions(Duration max_duration);
   void run_keyless_sessions();
@@ -86,6 +92,7 @@ class RequestScheduler {
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
   MonotonicTime backlog_time_ = MonotonicTime::max();  // When a slice ended with sessions waiting.
+  std::int64_t slice_index_ = 0;  // Of the running or the next slice.
 
   // The batch.
   std::vector<Turn> turns_;

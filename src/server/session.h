@@ -217,6 +217,7 @@ class Session final : public commands::Environment,
   void receive_message(const Message& message, const std::string* pattern) override;
 
   ListHook ready_hook;
+  std::int64_t ready_slice_index = 0;  // When `ready_hook` was linked.
   ListHook wakeup_hook;
 
  private:
