@@ -1,5 +1,6 @@
 // Commands on ranges of bits. Bit 0 is the highest bit of the first byte.
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <functional>
 #include <string>
@@ -53,7 +54,16 @@ std::size_t count_set_bits(std::string_view bytes, IndexRange range) {
   std::size_t count = 0;
   std::size_t index = range.begin;
   for (; index < range.end && index % 8 != 0; ++index) count += get_bit(bytes, index) ? 1 : 0;
-#pragma GCC unroll 8
+  // Independent sums, because one would allow only one addition per cycle.
+  std::array<std::size_t, 4> sums{};
+  for (; index + sums.size() * kWordBits <= range.end; index += sums.size() * kWordBits) {
+    const char* const words = bytes.data() + index / 8;
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < sums.size(); ++lane) {
+      sums[lane] += std::popcount(load_unaligned<Word>(words + lane * sizeof(Word)));
+    }
+  }
+  count += sums[0] + sums[1] + sums[2] + sums[3];
   for (; index + kWordBits <= range.end; index += kWordBits) {
     count += std::popcount(load_word(bytes, index));
   }

@@ -197,6 +197,17 @@ std::string make_empty_sketch() {
 }
 
 std::string encode_sketch(const Registers& registers) {
+  // Each run takes a byte at least. Blocks of a fixed size let the compiler vectorize the count.
+  constexpr std::size_t kBlockSize = 128;
+  std::size_t min_run_count = 0;
+  for (std::size_t first = 0; first + kBlockSize < kRegisterCount; first += kBlockSize) {
+    std::uint8_t change_count = 0;
+    for (std::size_t index = 0; index < kBlockSize; ++index) {
+      change_count += registers[first + index] != registers[first + index + 1] ? 1 : 0;
+    }
+    min_run_count += change_count;
+    if (min_run_count > kMaxSparseBytes) return encode_dense(registers);
+  }
   std::string sketch = make_header(kSparseEncoding);
   for (const auto* begin = registers.begin(); begin != registers.end();) {
     const std::uint8_t value = *begin;

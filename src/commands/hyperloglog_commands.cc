@@ -1,6 +1,5 @@
 #include <array>
 
-#include "base/checksum.h"
 #include "commands/families.h"
 #include "commands/hyperloglog.h"
 #include "commands/key_access.h"
@@ -65,15 +64,15 @@ hyperloglog::Registers merge_keys(CommandContext& context, Arguments names) {
 
 // Valkey caches the count inside the value, which would make PFCOUNT a write that waits for a
 // commit. This cache is keyed by a checksum of the sketch instead.
-std::uint64_t estimate_count_with_cache(std::string_view sketch) {
+std::uint64_t estimate_count_with_cache(const Key& key) {
   struct CacheEntry {
     std::uint64_t checksum = 0;
     std::uint64_t count = 0;
   };
   thread_local std::array<CacheEntry, 256> cache;
-  const std::uint64_t checksum = compute_checksum(sketch);
+  const std::uint64_t checksum = key.get_value_digest();
   CacheEntry& entry = cache[checksum % cache.size()];
-  if (entry.checksum != checksum) entry = {checksum, hyperloglog::estimate_count(sketch)};
+  if (entry.checksum != checksum) entry = {checksum, hyperloglog::estimate_count(key.get_string())};
   return entry.count;
 }
 
@@ -84,7 +83,7 @@ void execute_pfcount(CommandContext& context) {
     return;
   }
   const Key key = open_sketch(context, context.arguments[1]);
-  context.reply.write_integer(key.exists() ? estimate_count_with_cache(key.get_string()) : 0);
+  context.reply.write_integer(key.exists() ? estimate_count_with_cache(key) : 0);
 }
 
 void execute_pfmerge(CommandContext& context) {

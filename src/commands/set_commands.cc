@@ -180,10 +180,15 @@ void visit_intersection(Operands operands, Set::Visitor visit) {
 
 void visit_union(Operands operands, Set::Visitor visit) {
   sort_by_size(operands);
-  absl::flat_hash_set<std::string_view> visited(operands.back()->size());
+  const Set& largest = *operands.back();
+  operands.pop_back();
+  largest.for_each(visit);
+  // Sets are enumerated in hash order, so the probes of `largest` are nearly sequential.
+  absl::flat_hash_set<std::string_view> visited;
   for (const Set* set : operands) {
     set->for_each([&](std::string_view member) {
-      if (visited.insert(member).second) visit(member);
+      if (largest.contains(member)) return;
+      if (operands.size() == 1 || visited.insert(member).second) visit(member);
     });
   }
 }

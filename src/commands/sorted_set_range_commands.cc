@@ -188,50 +188,13 @@ void execute_zcount(CommandContext& context) {
       select_range(context, context.arguments.subspan(1), kType, false).ranks.size());
 }
 
-// Returns the members outside `removed`, or nullopt if logging them would take too many bytes.
-std::optional<store::SortedSet> copy_remainder(const store::SortedSet& sorted_set,
-                                               IndexRange removed) {
-  constexpr std::size_t kMaxRemainderBytes = 16 * kMiB;
-  std::vector<ScoredMember> members;
-  std::size_t bytes = 0;
-  for (const IndexRange kept : {IndexRange{0, removed.begin}, {removed.end, sorted_set.size()}}) {
-    if (kept.empty()) continue;
-    std::size_t remaining_count = kept.size();
-    sorted_set.visit_forward(kept.begin, [&](const ScoredMember& entry) {
-      members.push_back(entry);
-      bytes += sizeof(entry) + entry.member.size();
-      return --remaining_count > 0 && bytes <= kMaxRemainderBytes;
-    });
-  }
-  if (bytes > kMaxRemainderBytes) return std::nullopt;
-  store::SortedSet remainder;
-  remainder.reserve(members.size());
-  remainder.insert_missing(members);
-  return remainder;
-}
-
-// Cutting a huge leaderboard down to its top replaces the set, so that the cost follows the members
-// that stay, and the others are freed in the background.
-void remove_range(store::Transaction& transaction, Key& key, IndexRange ranks) {
-  constexpr std::size_t kMinReplacedCount = 10'000;
-  constexpr std::size_t kMinRemovedPerKept = 8;
-  const store::SortedSet& sorted_set = *key.get_sorted_set();
-  const std::size_t kept_count = sorted_set.size() - ranks.size();
-  if (ranks.size() >= std::max(kMinReplacedCount, kMinRemovedPerKept * kept_count)) {
-    if (std::optional<store::SortedSet> remainder = copy_remainder(sorted_set, ranks)) {
-      return transaction.put_sorted_set(key, *std::move(remainder), key.get_deadline());
-    }
-  }
-  transaction.remove_ranks(key, ranks.begin, ranks.size());
-}
-
 template <RangeType kType>
 void execute_zremrange(CommandContext& context) {
   constexpr std::string_view kEvents[] = {"zremrangebyrank", "zremrangebyscore", "zremrangebylex"};
   const IndexRange ranks = select_range(context, context.arguments.subspan(1), kType, false).ranks;
   if (!ranks.empty()) {
     Key key = open_first_key(context, ValueType::kSortedSet);
-    remove_range(context.transaction, key, ranks);
+    context.transaction.remove_ranks(key, ranks.begin, ranks.size());
     notify_removal(context, kSortedSetEvent, kEvents[std::to_underlying(kType)], key);
   }
   context.reply.write_integer(ranks.size());

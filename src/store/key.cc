@@ -26,6 +26,8 @@ const SortedSet* Key::get_stream() const {
   return get_container<SortedSet>(entry_, ValueType::kStream);
 }
 
+std::uint64_t Key::get_value_digest() const { return store::get_value_digest(*entry_); }
+
 std::size_t Key::get_memory_bytes() const {
   if (!exists()) return 0;
   const std::size_t value_bytes = entry_->is_inline() ? 0 : entry_->get_value()->get_memory_bytes();

@@ -58,6 +58,10 @@ class Key {
   // The encoded records of a stream; see types/stream.h.
   const SortedSet* get_stream() const;
 
+  // Returns a checksum of the value, in constant time unless that is a short string.
+  // Precondition: exists().
+  std::uint64_t get_value_digest() const;
+
   // Returns the bytes allocated for the key and its value, or 0 for a missing key.
   std::size_t get_memory_bytes() const;
 

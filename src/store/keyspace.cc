@@ -1,5 +1,7 @@
 #include "store/keyspace.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "store/digest.h"
 #include "store/types/memory.h"
@@ -16,11 +18,6 @@ constexpr std::size_t kMaxSweptEntryCount = 4096;
 constexpr std::size_t kMaxExpiredEntryCount = 256;
 // Sweeping continues without a pause while more than one in this many examined keys has expired.
 constexpr std::size_t kExaminedPerExpiredEntry = 16;
-
-std::uint64_t get_value_digest(const Entry& entry) {
-  return entry.is_inline() ? compute_string_digest(entry.get_string())
-                           : entry.get_value()->get_digest();
-}
 
 std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry) {
   return entry == nullptr ? 0 : compute_key_digest(name_digest, *entry, get_value_digest(*entry));
@@ -45,15 +42,17 @@ Table& Keyspace::get_table(std::size_t table) {
 }
 
 std::size_t Keyspace::find_nonempty_table(std::size_t first, std::size_t end) const {
-  for (std::size_t id = first; id < end; ++id) {
-    const Table* table = find_table(id);
-    if (table == nullptr) {
-      id |= kGroupSize - 1;
-    } else if (table->keys.get_size() > 0) {
-      return id;
-    }
+  for (std::size_t id = first; id < end; id = (id | 63) + 1) {
+    const std::uint64_t word = nonempty_words_[id / 64] >> (id % 64);
+    if (word != 0) return std::min(end, id + std::countr_zero(word));
   }
   return end;
+}
+
+void Keyspace::set_nonempty(TableId id, bool is_nonempty) {
+  std::uint64_t& word = nonempty_words_[id / 64];
+  const std::uint64_t bit = std::uint64_t{1} << (id % 64);
+  word = is_nonempty ? word | bit : word & ~bit;
 }
 
 void Keyspace::prefetch(std::span<const KeyLookup> lookups) const {
@@ -129,11 +128,13 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   memory_bytes_ -= table.keys.get_memory_bytes();
   if (new_entry == nullptr) {
     table.keys.erase(location.hash, old_entry);
+    if (table.keys.get_size() == 0) set_nonempty(location.table, false);
   } else {
     const UnixMilliseconds deadline = get_earliest_deadline(*new_entry);
     lower_earliest_deadline(deadline);
     if (old_entry == nullptr) {
       table.keys.insert(location.hash, new_entry, deadline);
+      set_nonempty(location.table, true);
     } else {
       table.keys.replace(location.hash, old_entry, new_entry, deadline);
     }
@@ -187,6 +188,7 @@ void Keyspace::add_totals(TableId id, const Table& table, std::int64_t sign) {
   digest_ += sign * table.digest;
   memory_bytes_ += sign * table.keys.get_memory_bytes();
   if (is_served(id)) add_counts(table, sign);
+  set_nonempty(id, sign > 0 && table.keys.get_size() > 0);
   ++version_;
 }
 

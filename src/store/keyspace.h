@@ -96,6 +96,7 @@ class Keyspace {
 
   Table& get_table(std::size_t table);
   bool is_served(std::size_t table) const { return table < kSlotCount && served_slots_[table]; }
+  void set_nonempty(TableId id, bool is_nonempty);
   void add_digest(Table& table, std::uint64_t difference);
   void add_counts(const Table& table, std::int64_t sign);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
@@ -115,6 +116,8 @@ class Keyspace {
   std::uint64_t sweep_position_ = 0;
 
   std::array<std::unique_ptr<Group>, kTableCount / kGroupSize + 1> groups_;
+  // One bit per table that has a key, so that scans and sweeps skip the others unread.
+  std::array<std::uint64_t, kTableCount / 64 + 1> nonempty_words_{};
   SlotSet served_slots_ = SlotSet().set();
 };
 

@@ -167,7 +167,8 @@ class Transaction {
   std::optional<double> set_score(Key& key, std::string_view member, double score);
   // Returns whether the member existed.
   bool remove_score(Key& key, std::string_view member);
-  // Removes the members with ranks in [first_rank, first_rank + count), which must exist.
+  // Removes the members with ranks in [first_rank, first_rank + count), which must exist. May
+  // replace the container of a sorted set, but not that of a stream.
   void remove_ranks(Key& key, std::size_t first_rank, std::size_t count);
 
   // --- Lists. Indexes count from the front and must be in range. ---

@@ -1,4 +1,5 @@
 // The mutation primitives of Transaction.
+#include <array>
 #include <limits>
 
 #include "base/check.h"
@@ -252,11 +253,11 @@ void Transaction::write_string_range(Key& key, std::size_t offset, std::string_v
     Allocator& allocator = state_.allocator;
     const std::size_t size = std::max(key.get_string().size(), offset + bytes.size());
     if (size <= kMaxCopiedStringBytes) {
-      std::string copy(key.get_string());
-      copy.resize(size);
-      copy.replace(offset, bytes.size(), bytes);
+      std::array<char, kMaxCopiedStringBytes> copy;
+      std::fill(store_bytes(copy.data(), key.get_string()), copy.data() + size, '\0');
+      store_bytes(copy.data() + offset, bytes);
       log_effect(key, change);
-      replace_entry(key, allocator.create_entry(key.get_name(), copy, key.get_deadline()));
+      replace_entry(key, allocator.create_entry(key.get_name(), {copy.data(), size}, key.get_deadline()));
       return;
     }
     Value& value = allocator.adopt(std::make_unique<Value>(key.get_string()));
@@ -306,7 +307,18 @@ void Transaction::remove_ranks(Key& key, std::size_t first_rank, std::size_t cou
   if (count == 0) return;
   prepare_write(key);
   check_range(key.entry_, first_rank, count);
-  change_value(key, ValueType::kSortedSet, effect::RemoveRanks{first_rank, count});
+  effect::RemoveRanks removal{first_rank, count};
+  const SortedSet* sorted_set = key.get_sorted_set();
+  if (sorted_set == nullptr || sorted_set->is_packed() || count < sorted_set->size() - count) {
+    change_value(key, ValueType::kSortedSet, removal);
+    return;
+  }
+  // The cost follows the members that stay. The old set is the undo record, and is freed in steps.
+  log_effect(key, removal);
+  if (count == sorted_set->size()) return replace_entry(key, nullptr);
+  Value& remainder = state_.allocator.adopt(std::make_unique<Value>(
+      ValueType::kSortedSet, sorted_set->copy_without_ranks(first_rank, count)));
+  replace_entry(key, state_.allocator.create_entry(key.get_name(), remainder, key.get_deadline()));
 }
 
 void Transaction::push_element(Key& key, ListEnd end, std::string_view element) {

@@ -92,8 +92,14 @@ std::uint64_t Value::compute_digest() const {
 }
 
 std::unique_ptr<Value> Value::clone() const {
-  auto copy = std::make_unique<Value>(type_, get_size());
-  visit_as_changes([&](const auto& change) { copy->apply(change, nullptr); });
+  auto copy = std::make_unique<Value>(ValueType::kList, 0);
+  std::visit(Overloaded{[&](const std::unique_ptr<Buffer>& buffer) {
+                          copy->container_ = std::make_unique<Buffer>(*buffer);
+                        },
+                        [&](const auto& container) { copy->container_ = container.clone(); }},
+             container_);
+  copy->digest_ = digest_;
+  copy->type_ = type_;
   return copy;
 }
 

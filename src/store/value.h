@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "store/digest.h"
 #include "store/effects.h"
 #include "store/entry.h"
 #include "store/types/hash.h"
@@ -113,6 +114,11 @@ class Value : public DataAllocated {
   std::uint16_t capture_count_ = 0;
   ValueType type_;
 };
+
+inline std::uint64_t get_value_digest(const Entry& entry) {
+  return entry.is_inline() ? compute_string_digest(entry.get_string())
+                           : entry.get_value()->get_digest();
+}
 
 template <typename AnyEffect>
 concept Change = requires(Value& value, const AnyEffect& effect) { value.apply(effect, nullptr); };

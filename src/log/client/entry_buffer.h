@@ -23,7 +23,8 @@ class EntryBuffer {
   bool contains(Position position) const;
 
   std::size_t get_open_entry_bytes() const { return get_end_offset() - boundaries_.back().offset; }
-  // Includes the open entry.
+  // Both include the open entry.
+  std::uint64_t get_size_bytes() const { return get_end_offset() - boundaries_.front().offset; }
   std::uint64_t get_bytes_after(Lsn lsn) const {
     return get_end_offset() - find_boundary(lsn)->offset;
   }

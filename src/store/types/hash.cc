@@ -182,6 +182,17 @@ void Hash::reserve(std::size_t field_count) {
   storage_.get_large().reserve(field_count);
 }
 
+Hash Hash::clone() const {
+  Hash copy;
+  if (is_packed()) {
+    copy.storage_.get_packed() = storage_.get_packed().clone();
+  } else {
+    copy.reserve(size());
+    for_each([&](const HashField& field) { copy.set(field); });
+  }
+  return copy;
+}
+
 bool Hash::release_memory(std::size_t& budget) {
   if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();

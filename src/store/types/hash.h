@@ -63,6 +63,7 @@ class Hash {
   // Prepares an empty hash for a bulk load of `field_count` fields.
   void reserve(std::size_t field_count);
   void prefetch() const { storage_.prefetch(5 * kCacheLineBytes); }
+  Hash clone() const;
   bool release_memory(std::size_t& budget);
 
  private:

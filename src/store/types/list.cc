@@ -313,6 +313,19 @@ void List::visit_backward(std::size_t first_index, Visitor visit) const {
   visit_chunk_backward(storage_.get_packed(), first_index + 1, visit);
 }
 
+List List::clone() const {
+  List copy;
+  if (is_packed()) {
+    copy.storage_.get_packed() = storage_.get_packed().clone();
+  } else {
+    visit_forward(0, [&](std::string_view element) {
+ copy.push_back(element);
+ return true;
+});
+  }
+  return copy;
+}
+
 bool List::release_memory(std::size_t& budget) {
   if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();

@@ -37,6 +37,7 @@ class List {
   void visit_forward(std::size_t first_index, Visitor visit) const;
   void visit_backward(std::size_t first_index, Visitor visit) const;
 
+  List clone() const;
   bool release_memory(std::size_t& budget);
 
  private:

@@ -68,6 +68,14 @@ void PackedArray::reallocate(std::size_t used_bytes) {
   header_ = header;
 }
 
+PackedArray PackedArray::clone() const {
+  PackedArray copy;
+  if (empty()) return copy;
+  copy.header_ = reinterpret_cast<Header*>(allocate_bytes(header_->capacity_bytes));
+  std::memcpy(copy.header_, header_, header_->used_bytes);
+  return copy;
+}
+
 void PackedArray::shrink_if_sparse() {
   // The margin keeps alternating insertions and removals from reallocating each time.
   const std::size_t used_bytes = header_->used_bytes;

@@ -72,6 +72,9 @@ class PackedArray {
   void splice_records(std::size_t index, PackedArray& source, std::size_t first_index,
                       std::size_t count);
 
+  // Copies the bytes of the records, but nothing that they point to.
+  PackedArray clone() const;
+
   // Reads no memory, so `size` may exceed the allocation.
   void prefetch(std::size_t size) const { prefetch_bytes(header_, size); }
 

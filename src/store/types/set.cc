@@ -166,6 +166,17 @@ void Set::reserve(std::size_t member_count) {
   storage_.get_large().reserve(member_count);
 }
 
+Set Set::clone() const {
+  Set copy;
+  if (is_packed()) {
+    copy.storage_.get_packed() = storage_.get_packed().clone();
+  } else {
+    copy.reserve(size());
+    for_each([&](std::string_view member) { copy.insert(member); });
+  }
+  return copy;
+}
+
 bool Set::release_memory(std::size_t& budget) {
   if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();

@@ -39,6 +39,7 @@ class Set {
   // Prepares an empty set for a bulk load of `member_count` members.
   void reserve(std::size_t member_count);
   void prefetch() const { storage_.prefetch(2 * kCacheLineBytes); }
+  Set clone() const;
   bool release_memory(std::size_t& budget);
 
  private:

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxPackedMemberCount = 128;
 constexpr std::size_t kMaxPackedBytes = 8192;
+constexpr std::size_t kCopyBatchSize = 1024;
 
 std::size_t find_packed_member(const PackedArray& records, std::string_view member) {
   return leaf::find_member(records, member, leaf::compute_member_hash(member));
@@ -177,6 +178,32 @@ std::size_t SortedSet::insert_missing(std::span<const ScoredMember> members) {
   }
   if (!members.empty()) storage_.get_large().insert_missing(members);
   return size() - previous_size;
+}
+
+SortedSet SortedSet::copy_without_ranks(std::size_t first_rank, std::size_t count) const {
+  SortedSet copy;
+  copy.reserve(size() - count);
+  std::vector<ScoredMember> batch;
+  const auto copy_ranks = [&](std::size_t rank, std::size_t end_rank) {
+    for (; rank < end_rank; rank += batch.size()) {
+      batch.clear();
+      visit_forward(rank, [&](const ScoredMember& entry) {
+        batch.push_back(entry);
+        return batch.size() < std::min(kCopyBatchSize, end_rank - rank);
+      });
+      copy.insert_missing(batch);
+    }
+  };
+  copy_ranks(0, first_rank);
+  copy_ranks(first_rank + count, size());
+  return copy;
+}
+
+SortedSet SortedSet::clone() const {
+  if (!is_packed()) return copy_without_ranks(0, 0);
+  SortedSet copy;
+  copy.storage_.get_packed() = storage_.get_packed().clone();
+  return copy;
 }
 
 bool SortedSet::release_memory(std::size_t& budget) {

@@ -75,6 +75,9 @@ class SortedSet {
   // members that exist and returns the number inserted. Ascending order is several times faster.
   void reserve(std::size_t member_count);
   std::size_t insert_missing(std::span<const ScoredMember> members);
+  // Precondition: `first_rank` + `count` <= size().
+  SortedSet copy_without_ranks(std::size_t first_rank, std::size_t count) const;
+  SortedSet clone() const;
 
   void prefetch() const { storage_.prefetch(4 * kCacheLineBytes); }
   bool release_memory(std::size_t& budget);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "store/effects.h"
+#include "store/types/sorted_set.h"
 #include "unit/store/database_model.h"
 
 namespace keelkv::store {
@@ -299,6 +300,46 @@ TEST_F(DatabaseTest, EffectsAndDigestKeepTheirFormat) {
   });
   EXPECT_EQ(result.effects, "\x39\x01z\x01m\x02\x38\x01n\x01\0\0\0\0\0\0\xE0\x3F"sv);
   EXPECT_EQ(database_.get_digest(), 14307871705710461044U);
+}
+
+TEST_F(DatabaseTest, RemovingMostRanksIsReplayedAndUndone) {
+  constexpr std::size_t kSize = 5000;
+  const TransactionResult load = execute([&](Transaction& transaction) {
+    Key key = transaction.open("z");
+    for (std::size_t index = 0; index < kSize; ++index) {
+      transaction.set_score(key, std::string(index % 300, 'm') + std::to_string(index), index / 3);
+    }
+    transaction.set_deadline(key, 9000);
+  });
+  const std::string load_effects(load.effects);
+  commit();
+  const std::uint64_t original_digest = database_.get_digest();
+  for (const auto& [first_rank, count] :
+       {std::pair<std::size_t, std::size_t>{0, kSize}, {0, 4999}, {1200, 2600}, {2500, 2500}}) {
+    const auto remove_in_steps = [&](Transaction& transaction) {
+      Key key = transaction.open("z");
+      for (std::size_t index = 0; index < count; ++index) {
+        transaction.remove_score(key, key.get_sorted_set()->get_at_rank(first_rank).member);
+      }
+    };
+    execute(remove_in_steps);
+    const std::uint64_t expected_digest = database_.get_digest();
+    database_.roll_back_to(--lsn_);
+
+    const TransactionResult removal = execute([&](Transaction& transaction) {
+      Key key = transaction.open("z");
+      transaction.remove_ranks(key, first_rank, count);
+      EXPECT_EQ(key.exists(), count < kSize);
+    });
+    EXPECT_EQ(database_.get_digest(), expected_digest);
+    EXPECT_LT(removal.effects.size(), 10);
+    Database replica;
+    ASSERT_TRUE(replica.apply_record(load_effects));
+    ASSERT_TRUE(replica.apply_record(removal.effects));
+    EXPECT_EQ(replica.get_digest(), expected_digest);
+    database_.roll_back_to(--lsn_);
+    EXPECT_EQ(database_.get_digest(), original_digest);
+  }
 }
 
 TEST_F(DatabaseTest, DamagedEffectsAreRefusedOrAppliedButNeverAbort) {
