@@ -10,6 +10,8 @@ constexpr FrameSize kPingFrame = 0xFFFF'FFFF;
 constexpr FrameSize kPongFrame = 0xFFFF'FFFE;
 
 constexpr int kTicksPerIdleTimeout = 4;
+// Copying less is cheaper than a system call that other frames might have shared.
+constexpr std::size_t kMinUnbufferedBytes = 48 * kKiB;
 
 bool is_relayed(const PeerContext& context, const PeerAddress& peer) {
   return context.relay && !context.site.empty() && context.site != peer.site;
@@ -66,13 +68,20 @@ void PeerChannel::resume_input() {
   if (std::exchange(is_input_paused_, false)) stream_.resume_input();
 }
 
+void PeerChannel::send_frame(std::string_view head, std::string_view body) {
+  std::string& output = stream_.get_output();
+  const std::size_t start = begin_frame(output);
+  end_frame(output.append(head), start, body.size());
+  body.size() < kMinUnbufferedBytes ? stream_.write(body) : stream_.write_unbuffered(body);
+}
+
 std::size_t PeerChannel::begin_frame(std::string& output) {
   output.append(sizeof(FrameSize), '\0');
   return output.size();
 }
 
-void PeerChannel::end_frame(std::string& output, std::size_t start) {
-  const std::size_t size = output.size() - start;
+void PeerChannel::end_frame(std::string& output, std::size_t start, std::size_t unbuffered_bytes) {
+  const std::size_t size = output.size() - start + unbuffered_bytes;
   KEELKV_CHECK(size <= kMaxFrameBytes, "frame has {} bytes", size);
   store_unaligned(output.data() + start - sizeof(FrameSize), static_cast<FrameSize>(size));
 }

@@ -65,6 +65,9 @@ class PeerChannel final : private StreamHandler {
     end_frame(output, start);
   }
 
+  // Sends `head` and `body` as one frame. A large `body` is usually not copied.
+  void send_frame(std::string_view head, std::string_view body);
+
   void send_frame(std::string_view payload) {
     write_frame([payload](std::string& output) { output.append(payload); });
   }
@@ -89,7 +92,7 @@ class PeerChannel final : private StreamHandler {
   friend class PeerListener;
 
   static std::size_t begin_frame(std::string& output);
-  static void end_frame(std::string& output, std::size_t start);
+  static void end_frame(std::string& output, std::size_t start, std::size_t unbuffered_bytes = 0);
 
   std::size_t handle_input(std::string_view input) override;
   void handle_close(const Error& error) override;

@@ -2,6 +2,10 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
 
 #include "base/types.h"
 #include "io/backend.h"
@@ -111,6 +115,21 @@ void Socket::fail(int error_number, std::string_view operation) {
 std::string& Socket::get_output() {
   schedule_flush();
   return output_;
+}
+
+void Socket::write_unbuffered(std::string_view bytes) {
+  if (is_open() && !tls_ && sending_.empty()) {
+    std::array parts{iovec{output_.data(), output_.size()},
+                     iovec{const_cast<char*>(bytes.data()), bytes.size()}};
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    // After an error everything is buffered, and the send of the next flush reports the failure.
+    const std::size_t sent_bytes =
+        std::max<ssize_t>(sendmsg(get_descriptor(), &message, MSG_DONTWAIT | MSG_NOSIGNAL), 0);
+    total_sent_bytes_ += sent_bytes;
+    bytes.remove_prefix(sent_bytes - std::min(sent_bytes, output_.size()));
+    output_.erase(0, sent_bytes);
+  }
+  get_output().append(bytes);
 }
 
 void Socket::request_drain_notification() {

@@ -28,6 +28,7 @@ class Socket {
   void release(std::move_only_function<void(ReleasedStream)> callback);
   void detach();
   std::string& get_output();
+  void write_unbuffered(std::string_view bytes);
   std::size_t get_queued_bytes() const { return output_.size() + get_unsent().size(); }
   std::uint64_t get_total_sent_bytes() const { return total_sent_bytes_; }
   void request_drain_notification();

@@ -32,6 +32,8 @@ Stream::~Stream() {
 }
 
 std::string& Stream::get_output() { return socket_->get_output(); }
+void Stream::write_unbuffered(std::string_view bytes) { socket_->write_unbuffered(bytes); }
+
 std::size_t Stream::get_queued_bytes() const { return socket_->get_queued_bytes(); }
 std::uint64_t Stream::get_total_sent_bytes() const { return socket_->get_total_sent_bytes(); }
 void Stream::request_drain_notification() { socket_->request_drain_notification(); }

@@ -72,6 +72,9 @@ class Stream {
   // bounds get_queued_bytes().
   std::string& get_output();
   void write(std::string_view bytes) { get_output().append(bytes); }
+  // Like write(), but if no send is in progress, offers the buffered output and `bytes` to the
+  // kernel at once and copies only the remainder. For large `bytes`.
+  void write_unbuffered(std::string_view bytes);
 
   // Output that the kernel has not taken yet.
   std::size_t get_queued_bytes() const;

@@ -41,7 +41,8 @@ void RequestScheduler::run_slice() {
 Duration RequestScheduler::compute_overloaded_duration() const {
   if (ready_sessions_.empty()) return Duration::zero();
   const std::int64_t slice_count = slice_index_ - ready_sessions_.front().ready_slice_index;
-  return std::min(kMaxSliceDuration * slice_count / kSlicesPerExtension, kMaxOverloadedSliceDuration);
+  return std::min(kMaxSliceDuration * slice_count / kSlicesPerExtension,
+                  kMaxOverloadedSliceDuration);
 }
 
 void RequestScheduler::run_wakeups() {

@@ -92,7 +92,7 @@ class RequestScheduler {
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
   MonotonicTime backlog_time_ = MonotonicTime::max();  // When a slice ended with sessions waiting.
-  std::int64_t slice_index_ = 0;  // Of the running or the next slice.
+  std::int64_t slice_index_ = 0;                       // Of the running or the next slice.
 
   // The batch.
   std::vector<Turn> turns_;

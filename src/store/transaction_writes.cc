@@ -257,7 +257,8 @@ void Transaction::write_string_range(Key& key, std::size_t offset, std::string_v
       std::fill(store_bytes(copy.data(), key.get_string()), copy.data() + size, '\0');
       store_bytes(copy.data() + offset, bytes);
       log_effect(key, change);
-      replace_entry(key, allocator.create_entry(key.get_name(), {copy.data(), size}, key.get_deadline()));
+      replace_entry(
+          key, allocator.create_entry(key.get_name(), {copy.data(), size}, key.get_deadline()));
       return;
     }
     Value& value = allocator.adopt(std::make_unique<Value>(key.get_string()));

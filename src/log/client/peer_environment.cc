@@ -54,8 +54,7 @@ void PeerEnvironment::send(ConnectionId connection, std::string_view head,
                            std::string_view payload) {
   io::PeerChannel* channel = find_channel(connection);
   if (channel == nullptr || channel->get_queued_bytes() > kMaxQueuedBytes) return;
-  channel->write_frame(
-      [head, payload](std::string& output) { output.append(head).append(payload); });
+  channel->send_frame(head, payload);
 }
 
 std::size_t PeerEnvironment::get_queued_bytes(ConnectionId connection) const {

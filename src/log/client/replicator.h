@@ -19,9 +19,7 @@ class Replicator {
   Epoch get_epoch() const { return epoch_; }
   const Membership& get_membership() const { return membership_; }
   Position get_commit_position() const { return commit_; }
-  std::uint64_t get_backlog_bytes() const {
-    return buffer_.get_size_bytes() - retained_bytes_;
-  }
+  std::uint64_t get_backlog_bytes() const { return buffer_.get_size_bytes() - retained_bytes_; }
   // When a member last gained on another, or the log was last found fully committed.
   MonotonicTime get_progress_time() const { return progress_time_; }
   ConnectionId get_connection(std::size_t index) const {

@@ -319,9 +319,9 @@ List List::clone() const {
     copy.storage_.get_packed() = storage_.get_packed().clone();
   } else {
     visit_forward(0, [&](std::string_view element) {
- copy.push_back(element);
- return true;
-});
+      copy.push_back(element);
+      return true;
+    });
   }
   return copy;
 }

@@ -1,5 +1,6 @@
 #include "io/stream.h"
 
+#include "base/random.h"
 #include "base/types.h"
 #include "io/listener.h"
 #include "unit/io/loop_fixture.h"
@@ -68,6 +69,25 @@ TEST_P(StreamTest, PausedReceiverStopsTheSenderAndLosesNothing) {
   ASSERT_TRUE(
       run_until([&] { return client_.is_drained && server_.received.size() == expected.size(); }));
   EXPECT_TRUE(server_.received == expected);
+}
+
+TEST_P(StreamTest, UnbufferedWritesKeepTheirOrderWhenTheKernelTakesOnlyAPart) {
+  connect();
+  std::string expected;
+  for (const std::size_t size : {10 * kKiB, 4 * kMiB, 100 * kKiB}) {
+    for (const std::size_t prefix_size : {std::size_t{5}, size}) {
+      const std::string prefix = generate_random_hex(prefix_size) + "\n";
+      const std::string body = generate_random_hex(size) + "\n";
+      for (int repetition = 0; repetition < 2; ++repetition) {
+        client_.stream->write(prefix);
+        client_.stream->write_unbuffered(body);
+        expected += prefix + body;
+      }
+      ASSERT_TRUE(run_until([&] { return server_.received.size() == expected.size(); }));
+    }
+  }
+  EXPECT_TRUE(server_.received == expected);
+  EXPECT_TRUE(run_until([&] { return client_.stream->get_total_sent_bytes() == expected.size(); }));
 }
 
 TEST_P(StreamTest, CloseAfterFlushDeliversAllOutput) {
