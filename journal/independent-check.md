@@ -34,6 +34,13 @@ for "no problem" between the sites of a rolling restart would wait forever. One 
 showed it, and the first mixed-version run again. It needs the failure on a copy that never takes another
 snapshot, and a test that then waits for health; the random tests do so only after a wipe or a resharding.
 
+**docs/clients.md promised a wait before every `CLUSTERDOWN`.** In the recorded histories most came at
+once: only the first commands of an outage wait. That behavior is the useful one, so the page was corrected.
+
+Runs outside the suite found nothing further: a rolling upgrade from 0.1.0, one node at a time in two orders,
+with random faults, a resharding and a wiped log node after each step; and random faults with io_uring, and
+with committed-version reads off.
+
 ## Review of test edits
 
 A fault test that fails is not to be loosened, so someone who did not write an edit checks it.
