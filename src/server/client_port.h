@@ -79,7 +79,7 @@ class ClientPort final : private store::KeyObserver {
     return copy_ && copy_->get_shard().get_slot_ownership().is_owned(slot);
   }
   // Returns whether the request is for this port's shard, which then decides on its admission.
-  bool may_serve_slot(std::optional<Slot> slot) const {
+  bool may_serve_slot(const std::optional<Slot>& slot) const {
     return copy_ && (!slot || owns_slot(*slot) || find_route(slot) == find_route(std::nullopt));
   }
   // Returns the error for a request that was not executed: MOVED, READONLY or CLUSTERDOWN.

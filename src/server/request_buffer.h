@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/types.h"
 #include "resp/request_parser.h"
+#include "store/types/memory.h"
 
 namespace keelkv::server {
 
@@ -23,6 +25,12 @@ class RequestBuffer {
   void set_limits(const resp::RequestLimits& limits) {
     limits_ = limits;
     parser_.set_limits(limits);
+  }
+
+  // Input that has waited for its turn has left the cache.
+  void prefetch() const {
+    store::prefetch_bytes(bytes_.data() + parsed_bytes_,
+                          std::min(bytes_.size() - parsed_bytes_, kMaxPrefetchedBytes));
   }
 
   // The words appended to `arguments` are valid until rewind().
@@ -49,6 +57,7 @@ class RequestBuffer {
 
  private:
   static constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
+  static constexpr std::size_t kMaxPrefetchedBytes = 10 * kKiB;
 
   std::string bytes_;
   std::size_t consumed_bytes_ = 0;

@@ -93,6 +93,7 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   sessions.pop_front();
   Turn turn{.session = &session, .first_request_index = requests_.size()};
   RequestBuffer& input = session.get_input();
+  input.prefetch();
   shard::Shard* const shard = session.get_port().find_shard();
   store::Database* const database = shard == nullptr ? nullptr : &shard->get_database();
   // AUTH raises the size limits of the requests that follow it.

@@ -167,7 +167,9 @@ class Session final : public commands::Environment,
   bool are_watches_invalid() const { return are_watches_invalid_; }
 
   // `flags` are those of the command, or the union of a transaction's.
-  shard::Request make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const;
+  shard::Request make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
+    return {.access = select_access(flags, slot.has_value()), .slot = slot};
+  }
 
   // Returns whether execute_transaction() may follow. Otherwise it has written the refusal, or
   // is_request_deferred() holds: the handler must then return without a reply or a side effect.
@@ -261,6 +263,7 @@ class Session final : public commands::Environment,
 
   // session_dispatch.cc
   shard::Shard& get_shard() const;
+  shard::Access select_access(std::uint32_t flags, bool has_slot) const;
   // Returns false if the request was refused without being executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                         const store::KeyLocation* first_key);
@@ -270,7 +273,7 @@ class Session final : public commands::Environment,
   bool queue_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                      std::optional<Slot> slot);
   bool execute_data_command(const commands::CommandSpec& spec, commands::Arguments arguments,
-                            std::optional<Slot> slot, const store::KeyLocation* first_key);
+                            shard::Request& request);
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
                    store::Transaction& transaction);
   void finish_transaction(const shard::Dependency& dependency);

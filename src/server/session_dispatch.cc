@@ -63,7 +63,8 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments,
     is_request_deferred_ = port_.is_paused_for(is_write);
     if (is_request_deferred_) return false;
   }
-  std::optional<Slot> slot;
+  shard::Request request{.located_key = first_key};
+  std::optional<Slot>& slot = request.slot;
   if (first_key != nullptr && has_single_key(spec)) [[likely]] {
     slot = first_key->table;
   } else if (!merge_key_slots(spec, arguments, slot)) {
@@ -75,7 +76,7 @@ bool Session::dispatch_request(const CommandSpec& spec, Arguments arguments,
   }
   if (command_queue_ && !spec.has_flag(kNotQueued)) return queue_command(spec, arguments, slot);
   if (spec.handler != nullptr) [[likely]] {
-    return execute_data_command(spec, arguments, slot, first_key);
+    return execute_data_command(spec, arguments, request);
   }
   commands::execute_session_command(spec, *this, arguments, reply_);
   // A message must not overtake the writes that this client sent before it.
@@ -147,10 +148,12 @@ bool Session::queue_command(const CommandSpec& spec, Arguments arguments,
   return false;
 }
 
+// `request` has its slot and its located key. It is completed in place, because a copy would stall
+// on the narrower stores.
 bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
-                                   std::optional<Slot> slot, const store::KeyLocation* first_key) {
-  shard::Request request = make_shard_request(spec.flags, slot);
-  request.located_key = first_key;
+                                   shard::Request& request) {
+  const std::optional<Slot>& slot = request.slot;
+  request.access = select_access(spec.flags, slot.has_value());
   // Clients send these to every node, whatever its role.
   if (!slot && spec.name.starts_with("script|") && port_.get_role() == shard::Role::kReplica) {
     request.access = shard::Access::kReplicaRead;
@@ -197,20 +200,19 @@ void Session::execute_nested_command(const CommandSpec& spec, Arguments argument
   port_.record_call(spec, reply_.get_bytes_since(reply_begin), Duration::zero());
 }
 
-shard::Request Session::make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
-  if (slot) [[likely]] {
-    if ((flags & kWriteFlags) != 0) return {.access = shard::Access::kWrite, .slot = slot};
-    return {.access = is_read_only_ ? shard::Access::kReplicaRead : shard::Access::kRead,
-            .slot = slot};
+shard::Access Session::select_access(std::uint32_t flags, bool has_slot) const {
+  if (has_slot) [[likely]] {
+    if ((flags & kWriteFlags) != 0) return shard::Access::kWrite;
+    return is_read_only_ ? shard::Access::kReplicaRead : shard::Access::kRead;
   }
   // A command without keys addresses this copy, so a replica answers it. The exception is a client
   // that connected while the copy was the primary, and may rely on that.
   const bool is_replica = port_.get_role() == shard::Role::kReplica;
   if (is_replica && (flags & commands::kWrite) == 0 &&
       (is_read_only_ || info_.created_at > port_.get_demotion_time())) {
-    return {.access = shard::Access::kReplicaRead};
+    return shard::Access::kReplicaRead;
   }
-  return {.access = (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead};
+  return (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead;
 }
 
 bool Session::admit(const shard::Request& request) {

@@ -72,7 +72,9 @@ class ReplyGate {
     Mark& mark = marks_.emplace_back();
     mark.begin = begin;
     mark.end = buffer_.size();
-    mark.dependency = dependency;
+    mark.dependency.lsn = dependency.lsn;
+    mark.dependency.term_id = dependency.term_id;
+    mark.dependency.wrote_record = dependency.wrote_record;
     mark.slot = slot;
     mark.is_write = is_write;
     max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);

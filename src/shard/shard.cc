@@ -85,9 +85,8 @@ store::Transaction& Shard::begin_transaction(store::TransactionMode mode,
                            .located_key = located_key});
 }
 
-std::optional<Dependency> Shard::finish_command(ReplyGate& gate, const Request& request,
-                                                std::size_t reply_begin,
-                                                store::Transaction& transaction) {
+bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
+                           store::Transaction& transaction, Dependency& dependency) {
   const std::size_t effects_bytes = transaction.get_effects_bytes();
   const bool is_too_large = effects_bytes > log::kMaxRecordBytes;
   if (is_too_large) [[unlikely]] {
@@ -100,19 +99,20 @@ std::optional<Dependency> Shard::finish_command(ReplyGate& gate, const Request& 
   const store::TransactionResult result = transaction.finish();
   if (result.must_retry) [[unlikely]] {
     gate.get_buffer().resize(reply_begin);
-    return std::nullopt;
+    return false;
   }
-  if (role_ != Role::kPrimary) return Dependency{};
+  if (role_ != Role::kPrimary) return true;
 
-  Dependency dependency = log_transaction(result);
+  log_transaction(result, dependency);
   dependency.was_undone = is_too_large;
   gate.hold_reply(tracker_, reply_begin, dependency, request.slot,
                   request.access == Access::kWrite);
-  return dependency;
+  return true;
 }
 
-Dependency Shard::log_transaction(const store::TransactionResult& result) {
-  Dependency dependency{.lsn = result.dependency_lsn, .term_id = tracker_->get_active_term_id()};
+void Shard::log_transaction(const store::TransactionResult& result, Dependency& dependency) {
+  dependency.lsn = result.dependency_lsn;
+  dependency.term_id = tracker_->get_active_term_id();
   if (!result.effects.empty()) {
     dependency.lsn = session_->append(result.effects);
     dependency.wrote_record = true;
@@ -120,7 +120,6 @@ Dependency Shard::log_transaction(const store::TransactionResult& result) {
   } else if (dependency.lsn != 0 && reach_injection_point("bug_skip_dirty_check")) {
     dependency.lsn = 0;
   }
-  return dependency;
 }
 
 void Shard::tick() {
@@ -158,7 +157,8 @@ bool Shard::expire_keys() {
   refresh_time();
   store::Transaction& transaction = begin_transaction(store::TransactionMode::kLatest);
   const bool has_more = transaction.expire_keys();
-  const Dependency dependency = log_transaction(transaction.finish());
+  Dependency dependency;
+  log_transaction(transaction.finish(), dependency);
   if (dependency.wrote_record) host_.handle_expiry(dependency);
   return has_more;
 }

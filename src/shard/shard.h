@@ -126,12 +126,11 @@ class Shard final : private log::SessionListener, private MoveContext {
   Dependency execute(ReplyGate& gate, const Request& request, Command&& command) {
     const std::size_t reply_begin = gate.get_buffer().size();
     store::TransactionMode mode = select_mode(gate, request);
+    Dependency dependency;
     while (true) {
       store::Transaction& transaction = begin_transaction(mode, request.located_key);
       command(transaction);
-      if (const auto dependency = finish_command(gate, request, reply_begin, transaction)) {
-        return *dependency;
-      }
+      if (finish_command(gate, request, reply_begin, transaction, dependency)) return dependency;
       mode = store::TransactionMode::kLatest;
     }
   }
@@ -227,11 +226,11 @@ class Shard final : private log::SessionListener, private MoveContext {
   store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
   store::Transaction& begin_transaction(store::TransactionMode mode,
                                         const store::KeyLocation* located_key = nullptr);
-  // Returns nothing if the command must be executed again.
-  std::optional<Dependency> finish_command(ReplyGate& gate, const Request& request,
-                                           std::size_t reply_begin,
-                                           store::Transaction& transaction);
-  Dependency log_transaction(const store::TransactionResult& result);
+  // Returns false if the command must be executed again. These two set the fields of a default
+  // `dependency`, because copying a returned one would stall on its narrower stores.
+  bool finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
+                      store::Transaction& transaction, Dependency& dependency);
+  void log_transaction(const store::TransactionResult& result, Dependency& dependency);
   bool expire_keys();
   void process_next_move_message();
   void process_move_message(std::string_view bytes);

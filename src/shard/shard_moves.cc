@@ -53,7 +53,8 @@ Dependency Shard::execute_internal(absl::FunctionRef<void(store::Transaction&)> 
   store::Transaction& transaction = begin_transaction(store::TransactionMode::kLatest);
   write(transaction);
   if (slot_state != nullptr) slots_.write(transaction, *slot_state, session_->get_last_lsn() + 1);
-  const Dependency dependency = log_transaction(transaction.finish());
+  Dependency dependency;
+  log_transaction(transaction.finish(), dependency);
   if (slot_state != nullptr) database_->set_served_slots(slots_.get_served_slots());
   return dependency;
 }

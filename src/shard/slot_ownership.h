@@ -51,7 +51,7 @@ class SlotOwnership {
   explicit SlotOwnership(std::vector<SlotRange> initial_slots);
 
   // A command without keys may touch every slot, so it is served only while none is frozen.
-  bool is_served(std::optional<Slot> slot) const {
+  bool is_served(const std::optional<Slot>& slot) const {
     return slot ? served_slots_[*slot] : !has_frozen_slots_;
   }
   bool is_owned(Slot slot) const { return owned_slots_[slot]; }

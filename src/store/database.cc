@@ -72,10 +72,11 @@ Status Database::absorb(Database& other) {
 }
 
 void Database::prefetch(std::span<const KeyLookup> lookups) const {
-  if (!state_->undo_log.is_empty()) {
-    for (const KeyLookup& lookup : lookups) state_->undo_log.prefetch_bucket(lookup.location.hash);
-  }
+  const UndoLog& undo_log = state_->undo_log;
+  const auto dirty_lookups = lookups.first(undo_log.is_empty() ? 0 : lookups.size());
+  for (const KeyLookup& lookup : dirty_lookups) undo_log.prefetch_bucket(lookup.location.hash);
   state_->keyspace.prefetch(lookups);
+  for (const KeyLookup& lookup : dirty_lookups) undo_log.prefetch_chain(lookup.location.hash);
 }
 
 bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {

@@ -153,19 +153,24 @@ class EffectWriter {
     return std::exchange(buffer_, {});
   }
 
-  // These return `effect` with views into the buffer, which stay valid until the next call.
   template <typename AnyEffect>
-  AnyEffect write(TableId table, std::string_view name, const AnyEffect& effect) {
+  void write(TableId table, std::string_view name, AnyEffect effect) {
+    write_and_redirect(table, name, effect);
+  }
+
+  // Also points the views of `effect` into the buffer, where they stay valid until the next call.
+  template <typename AnyEffect>
+  void write_and_redirect(TableId table, std::string_view name, AnyEffect& effect) {
     if (has_key_ && table == table_ && name == get_bytes().substr(name_offset_, name_size_)) {
       return append(KeyForm::kPrevious, table, {}, effect);
     }
-    return append(table < kSlotCount ? KeyForm::kClient : KeyForm::kHidden, table, name, effect);
+    append(table < kSlotCount ? KeyForm::kClient : KeyForm::kHidden, table, name, effect);
   }
 
   template <typename AnyEffect>
-  AnyEffect write_without_key(const AnyEffect& effect) {
+  void write_without_key(AnyEffect effect) {
     has_key_ = false;
-    return append(KeyForm::kNone, 0, {}, effect);
+    append(KeyForm::kNone, 0, {}, effect);
   }
 
  private:
@@ -195,7 +200,7 @@ class EffectWriter {
   }
 
   template <typename AnyEffect>
-  AnyEffect append(KeyForm form, TableId table, std::string_view name, AnyEffect effect) {
+  void append(KeyForm form, TableId table, std::string_view name, AnyEffect& effect) {
     const std::size_t size = buffer_.size();
     std::size_t bound = 1 + get_size_bound(table) + get_size_bound(name);
     boost::pfr::for_each_field(effect, [&](const auto& field) { bound += get_size_bound(field); });
@@ -213,7 +218,6 @@ class EffectWriter {
       boost::pfr::for_each_field(effect, [&](auto& field) { output = store_field(output, field); });
       return output - buffer;
     });
-    return effect;
   }
 
   std::string buffer_;

@@ -45,7 +45,8 @@ void Transaction::prepare_write(Key& key) {
 // Also redirects the views in `effect` to the log record, so that they survive the mutation.
 template <typename AnyEffect>
 void Transaction::log_effect(const Key& key, AnyEffect& effect) {
-  if (!is_replaying_) effect = state_.effects.write(key.location_.table, key.get_name(), effect);
+  if (!is_replaying_)
+    state_.effects.write_and_redirect(key.location_.table, key.get_name(), effect);
 }
 
 void Transaction::notify_change(const Key& key) const {

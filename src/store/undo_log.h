@@ -12,7 +12,7 @@ namespace keelkv::store {
 
 // One uncommitted mutation, with what is needed to reverse it. Its entries stay allocated while it
 // is in the log: an entry is freed only when the record that replaced it commits.
-struct UndoRecord {
+struct alignas(kCacheLineBytes) UndoRecord {
   enum class Kind : std::uint8_t { kReplaceEntry, kSetDeadline, kChangeValue, kClearTables };
 
   Lsn lsn = 0;
@@ -57,8 +57,11 @@ class UndoLog {
   const UndoRecord& get_newest() const { return get(end_sequence_ - 1); }
 
   // Precondition: !is_empty().
-  void prefetch_bucket(std::uint64_t hash) const {
-    __builtin_prefetch(&buckets_[hash & bucket_mask_]);
+  void prefetch_bucket(std::uint64_t hash) const { prefetch_line(&buckets_[hash & bucket_mask_]); }
+  // Reads what prefetch_bucket() has loaded.
+  void prefetch_chain(std::uint64_t hash) const {
+    const std::uint64_t sequence = buckets_[hash & bucket_mask_];
+    prefetch_line(&get(sequence >= first_sequence_ ? sequence : end_sequence_));
   }
 
   // Returns the newest mutation of the key, or null if the key is clean.
