@@ -105,6 +105,7 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
   cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
   for (const auto& node : cluster.get_log_nodes()) {
     node->max_sync_duration = scheduler.draw_log_uniform_duration(200us, 20ms);
+    node->varies_segment_size = true;
   }
   const std::unique_ptr<Application> application = make_application(cluster);
   cluster.start(*application);

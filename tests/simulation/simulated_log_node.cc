@@ -11,7 +11,7 @@ log::StorageOptions make_storage_options(const std::string& owner, std::uint64_t
           .seed = seed,
           .journal_bytes = 256 * kKiB,
           .tail_cache_bytes = 16 * kKiB,
-          .segment_bytes = seed % 2 == 0 ? 16 * kKiB : 512,
+          .segment_bytes = 16 * kKiB,
           .chunk_bytes = 4 * kKiB};
 }
 
@@ -54,6 +54,7 @@ void SimulatedLogNode::start() {
   process.executor.set_submit_observer([this](log::DiskQueue queue) { schedule_disk_job(queue); });
 
   log::StorageOptions options = make_storage_options(address_.name, scheduler_.draw_integer());
+  if (varies_segment_size && options.seed % 2 != 0) options.segment_bytes = 512;
   options.handle_sync = [&process] { process.environment.request_poll(); };
   options.handle_failure = [this, &process](const Error&) {
     process.disk_thread.schedule({}, [this] { loses_power_on_failure_ ? lose_power() : kill(); });

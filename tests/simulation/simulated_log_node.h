@@ -35,6 +35,8 @@ class SimulatedLogNode {
   void limit_disk(std::optional<std::uint64_t> free_bytes);
   Duration min_sync_duration = 50us;  // Of any disk job.
   Duration max_sync_duration = 300us;
+  // Half of the starts then use tiny segments, which makes segment copies frequent and reads slow.
+  bool varies_segment_size = false;
 
   // Each of these stops the node first.
   void wipe_disk();
