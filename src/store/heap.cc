@@ -1,6 +1,7 @@
 #include "store/heap.h"
 
 #include <jemalloc/jemalloc.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -203,7 +204,12 @@ char* allocate_bytes(std::size_t size) {
   return static_cast<char*>(bytes);
 }
 void free_bytes(void* bytes) { std::free(bytes); }
-void free_bytes(void* bytes, std::size_t /*size*/) { std::free(bytes); }
+void free_bytes(void* bytes, std::size_t size) {
+  // A wrong size would corrupt jemalloc's heap silently. The sanitizers report the exact one.
+  KEELKV_CHECK(malloc_usable_size(bytes) == size, "{} bytes are freed as {}",
+               malloc_usable_size(bytes), size);
+  std::free(bytes);
+}
 std::uint64_t* allocate_cell_array(std::size_t cell_count) { return new std::uint64_t[cell_count]; }
 void free_cell_array(std::uint64_t* cells) { delete[] cells; }
 std::jthread start_heap_maintenance() { return {}; }
