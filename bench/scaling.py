@@ -59,6 +59,7 @@ def summarize_load(load: Any) -> Result:
     return {
         "write_p99_ms": round(phase["write"]["p99_ms"], 1),
         "request_max_ms": round(max(phase["write"]["max_ms"], phase["read"]["max_ms"]), 1),
+        "generator_lag_max_ms": round(phase["generator_lag"]["max_ms"], 1),
         "longest_write_gap_ms": round(phase["longest_write_gap_ms"]),
         "errors": phase["errors_by_cause"],
     }

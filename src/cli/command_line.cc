@@ -1,21 +1,15 @@
 #include "cli/command_line.h"
 
-#include <sys/resource.h>
-
 #include <csignal>
 
 #include "cli/subcommands.h"
+#include "io/file_descriptor.h"
 
 namespace keelkv::cli {
 namespace {
 
 // Nodes and the benchmark hold thousands of sockets, and the default soft limit is 1,024.
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
+constexpr std::uint64_t kReservedDescriptorCount = 16384;
 
 // Shows the whole help only if no argument was given, because it would scroll the cause away.
 std::string describe_usage_error(const CLI::App* command, const CLI::Error& error) {
@@ -48,7 +42,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 
 int run_command_line(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
-  raise_open_file_limit();
+  io::reserve_descriptors(kReservedDescriptorCount);
 
   CLI::App application("KeelKV: a durable in-memory database that speaks Redis Cluster", "keelkv");
   application.set_version_flag("--version", "keelkv " KEELKV_VERSION);

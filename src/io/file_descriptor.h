@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cstdint>
 #include <utility>
 
 namespace keelkv::io {
@@ -29,5 +30,10 @@ class FileDescriptor {
  private:
   int value_ = -1;
 };
+
+// Raises the open file limit to its maximum, which it returns, and grows the descriptor table to
+// `descriptor_count`. Call it before starting threads: afterwards each doubling of the table blocks
+// the threads that open a descriptor for an RCU grace period, tens of milliseconds.
+std::uint64_t reserve_descriptors(std::uint64_t descriptor_count);
 
 }  // namespace keelkv::io

@@ -1,9 +1,7 @@
 #include "server/data_node.h"
 
-#include <fcntl.h>
 #include <openssl/evp.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <future>
@@ -40,22 +38,13 @@ config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   return node;
 }
 
-// Once a process has threads, each doubling of its descriptor table blocks accept() for an RCU
-// grace period, so the table is grown now.
-void reserve_descriptors(std::uint64_t client_count) {
+void reserve_client_descriptors(std::uint64_t client_count) {
   constexpr std::uint64_t kOtherDescriptorCount = 4096;
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
   const std::uint64_t descriptor_count = client_count + kOtherDescriptorCount;
-  if (limit.rlim_cur < descriptor_count) {
-    log_warning("the open file limit {} is too low for max_clients {}", limit.rlim_cur,
-                client_count);
+  if (const std::uint64_t limit = io::reserve_descriptors(descriptor_count);
+      limit < descriptor_count) {
+    log_warning("the open file limit {} is too low for max_clients {}", limit, client_count);
   }
-  const io::FileDescriptor highest_descriptor(
-      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
-            static_cast<int>(std::min(descriptor_count, limit.rlim_cur) - 1)));
 }
 
 Status load_credentials(NodeContext& node) {
@@ -227,7 +216,7 @@ void reload_certificates(const NodeContext& node) {
 Status run_data_node(const config::Configuration& configuration,
                      const config::NodeConfiguration& self) {
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
-  reserve_descriptors(configuration.server.max_clients);
+  reserve_client_descriptors(configuration.server.max_clients);
 
   const std::jthread heap_thread = store::start_heap_maintenance();
   NodeContext node{.configuration = configuration,
