@@ -76,10 +76,7 @@ LogOverview LogCatalog::make_overview(ShardId shard) const {
 
 // A reader that a trim overtakes loads the whole snapshot, and that load makes other readers lag.
 bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
-  const StorageStatistics statistics = storage_.get_statistics();
-  if (statistics.is_disk_full || statistics.space.free_bytes < 2 * statistics.headroom_bytes) {
-    return false;
-  }
+  if (storage_.get_statistics().is_space_low()) return false;
   if (is_held_by_backup(shard, lsn)) return true;
   const MonotonicTime now = MonotonicClock::now();
   if (service_.has_reader_before(shard, lsn) || !storage_.list_open_snapshots(shard).empty()) {

@@ -13,6 +13,7 @@
 #include "io/tls.h"
 #include "log/client/peer_environment.h"
 #include "log/node/bulk_server.h"
+#include "log/node/file_deleter.h"
 #include "log/node/node_metrics.h"
 #include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
@@ -47,7 +48,7 @@ class LogNode final : private Endpoint {
         context_(std::move(context)),
         executor_(loop_, configuration.log.max_concurrent_syncs),
         environment_(loop_, context_),
-        tick_timer_(loop_, [this] { storage_->tick(); }),
+        tick_timer_(loop_, [this] { tick(); }),
         signal_watcher_(loop_, {SIGTERM, SIGINT, SIGHUP},
                         [this](int signal) { handle_signal(signal); }) {}
 
@@ -98,6 +99,11 @@ class LogNode final : private Endpoint {
     return deadline;
   }
 
+  void tick() {
+    deleter_->set_urgent(storage_->get_statistics().is_space_low());
+    storage_->tick();
+  }
+
   Status open_storage() {
     KEELKV_ASSIGN_OR_RETURN(directory_, open_data_directory(node_.directory));
     const std::uint64_t max_bytes = node_.max_disk_bytes;
@@ -105,6 +111,7 @@ class LogNode final : private Endpoint {
                             apply_quota(*directory_, max_bytes != 0 ? max_bytes : UINT64_MAX));
     KEELKV_ASSIGN_OR_RETURN(
         proof_, map_restart_proof({configuration_.cluster.name, node_.name, node_.directory}));
+    deleter_.emplace(*file_system_);
     auto storage = DiskStorage::open(*file_system_, executor_, *proof_, make_storage_options());
     if (!storage) {
       return make_error(storage.error().code, "cannot open {:?}: {}", node_.directory.native(),
@@ -120,6 +127,7 @@ class LogNode final : private Endpoint {
             .journal_bytes = round_up_to_block(configuration_.log.journal_bytes),
             .tail_cache_bytes = configuration_.log.tail_cache_bytes,
             .max_concurrent_syncs = configuration_.log.max_concurrent_syncs,
+            .delete_file = [this](std::string name) { deleter_->delete_file(std::move(name)); },
             .handle_sync =
                 [this] {
                   environment_.request_poll();
@@ -258,6 +266,7 @@ class LogNode final : private Endpoint {
   io::EventLoop loop_;
   std::unique_ptr<FileSystem> directory_;
   std::unique_ptr<FileSystem> file_system_;
+  std::optional<FileDeleter> deleter_;
   std::shared_ptr<RestartProof> proof_;
   ThreadDiskExecutor executor_;
   std::unique_ptr<DiskStorage> storage_;

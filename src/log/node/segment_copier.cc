@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kSegmentsInFlight = 6;
 
 // Downloads the segments of one log in parallel, and adopts them in order. Every request has the
-// short control timeout, so that a dark peer delays the catch-up only briefly.
+// short control timeout, so that an unreachable peer delays the catch-up only briefly.
 class SegmentCopy {
  public:
   SegmentCopy(NodeResources& resources, ShardId shard, io::PeerAddress peer)

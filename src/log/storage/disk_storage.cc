@@ -9,6 +9,11 @@ Result<std::unique_ptr<DiskStorage>> DiskStorage::open(FileSystem& file_system,
                                                        DiskExecutor& executor, RestartProof& proof,
                                                        StorageOptions options) {
   KEELKV_CHECK(options.journal_bytes > 0 && options.journal_bytes % kBlockBytes == 0);
+  if (!options.delete_file) {
+    options.delete_file = [&file_system](const std::string& name) {
+      std::ignore = file_system.remove_file(name);
+    };
+  }
   auto owned_options = std::make_unique<StorageOptions>(std::move(options));
   KEELKV_ASSIGN_OR_RETURN(RecoveredStorage recovered,
                           recover_storage(file_system, proof, *owned_options));

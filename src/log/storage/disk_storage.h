@@ -22,6 +22,8 @@ struct StorageStatistics {
   std::uint64_t journal_used_bytes = 0;
   std::uint64_t journal_written_bytes = 0;
   std::uint64_t checkpoint_count = 0;
+
+  bool is_space_low() const { return is_disk_full || space.free_bytes < 2 * headroom_bytes; }
 };
 
 // Not thread-safe, and never blocks after open(). Destroying it is a crash; the executor must not
@@ -61,8 +63,8 @@ class DiskStorage final : public LogStorage {
   void request_checkpoint() { writeback_.request_checkpoint(); }
   bool is_checkpoint_requested() const { return writeback_.is_checkpoint_requested(); }
 
-  // Deletes, gradually, a file that no log has adopted.
-  void discard_file(std::string name) { writeback_.discard_file(std::move(name)); }
+  // Deletes a file that no log has adopted.
+  void discard_file(std::string name) { options_->delete_file(std::move(name)); }
 
   StartKind get_start_kind() const { return start_kind_; }
   StorageStatistics get_statistics() const;

@@ -23,6 +23,10 @@ struct StorageOptions {
   std::size_t chunk_bytes = 128 * kKiB;
   std::size_t max_concurrent_syncs = 1;
 
+  // Deletes a file that is no longer needed, now or later; the next start deletes it otherwise. The
+  // default blocks, which suits only a simulated disk.
+  std::function<void(std::string name)> delete_file;
+
   // Called after the synced sequence has advanced.
   std::function<void()> handle_sync = [] {};
 

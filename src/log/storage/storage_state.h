@@ -19,6 +19,7 @@ class StorageState {
   // `options` must outlive the state.
   StorageState(const StorageOptions& options, Manifest manifest);
 
+  const StorageOptions& get_options() const { return context_.options; }
   NodeIdentity& get_identity() { return identity_; }
   const NodeIdentity& get_identity() const { return identity_; }
   const LogMap& get_logs() const { return logs_; }

@@ -56,7 +56,7 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
   const JournalWriter::Position position = journal_.get_position();
   WritebackJob job{.writes = state_.list_segment_writes(is_checkpoint),
                    .headroom_bytes = headroom_bytes_};
-  if (std::exchange(is_tick_pending_, false)) job.deletions = take_deletable_files();
+  if (std::exchange(is_tick_pending_, false)) delete_obsolete_files();
   if (is_checkpoint) {
     job.manifest = Manifest{.identity = state_.get_identity(),
                             .checkpoint_number = ++checkpoint_number_,
@@ -79,17 +79,16 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                    });
 }
 
-std::vector<std::string> WritebackScheduler::take_deletable_files() {
+void WritebackScheduler::delete_obsolete_files() {
   std::vector<ObsoleteFile>& files = state_.get_obsolete_files();
   const auto deletable_end = files.begin() + static_cast<std::ptrdiff_t>(deletable_file_count_);
   const auto closed_begin = std::stable_partition(
       files.begin(), deletable_end, [](const auto& file) { return !file.snapshot.expired(); });
-  std::vector<std::string> names = std::exchange(pending_deletions_, {});
-  std::transform(closed_begin, deletable_end, std::back_inserter(names),
-                 [](ObsoleteFile& file) { return std::move(file.name); });
+  std::for_each(closed_begin, deletable_end, [this](ObsoleteFile& file) {
+    state_.get_options().delete_file(std::move(file.name));
+  });
   deletable_file_count_ = closed_begin - files.begin();
   files.erase(closed_begin, deletable_end);
-  return names;
 }
 
 void WritebackScheduler::complete_job(const WritebackJob& job,
@@ -97,7 +96,6 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
                                       const WritebackOutcome& outcome) {
   is_job_running_ = false;
   is_waiting_for_space_ = !outcome.is_written;
-  pending_deletions_.insert(pending_deletions_.end(), job.deletions.begin(), job.deletions.end());
   if (outcome.is_written) state_.complete_segment_writes(job.writes);
   if (job.manifest && outcome.is_written) {
     journal_.release(position);

@@ -28,9 +28,6 @@ class WritebackScheduler {
   void request_checkpoint() { requested_sequence_ = journal_.get_last_sequence(); }
   bool is_checkpoint_requested() const { return checkpointed_sequence_ < requested_sequence_; }
 
-  // Deletes a file that no manifest has ever listed.
-  void discard_file(std::string name) { pending_deletions_.push_back(std::move(name)); }
-
   // True while appends would use the space of the reserve file or of the next snapshot.
   bool is_disk_full() const { return is_disk_full_; }
 
@@ -41,7 +38,7 @@ class WritebackScheduler {
  private:
   bool is_checkpoint_due() const;
   void start_job(bool is_checkpoint);
-  std::vector<std::string> take_deletable_files();
+  void delete_obsolete_files();
   void complete_job(const WritebackJob& job, const JournalWriter::Position& position,
                     const WritebackOutcome& outcome);
   void update_space(const WritebackOutcome& outcome);
@@ -64,7 +61,6 @@ class WritebackScheduler {
   // This prefix of the state's obsolete files is in neither manifest copy.
   std::size_t deletable_file_count_ = 0;
   std::size_t checkpointed_file_count_ = 0;  // The same, once the running checkpoint is durable.
-  std::vector<std::string> pending_deletions_;
 
   DiskSpace space_;
   std::uint64_t headroom_bytes_ = 0;

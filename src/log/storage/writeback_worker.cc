@@ -7,9 +7,6 @@ namespace {
 
 constexpr const char* kReserveName = "reserve";
 
-// Freeing many extents at once stalls the journal's syncs.
-constexpr std::uint64_t kMaxDeletedBytesPerJob = 128 * kMiB;
-
 // Up to this backlog, one chunk at a time is in the disk's queue, and a journal write waits for no
 // more than that. Above it, throughput comes first. See journal/log-storage.md.
 constexpr std::uint64_t kMaxPacedBacklogBytes = 16 * kMiB;
@@ -27,8 +24,7 @@ Status pad_to_block(File& file) {
 
 }  // namespace
 
-Result<WritebackOutcome> WritebackWorker::run_job(WritebackJob& job) {
-  KEELKV_RETURN_IF_ERROR(delete_files(job.deletions));
+Result<WritebackOutcome> WritebackWorker::run_job(const WritebackJob& job) {
   Status status = write_job(job);
   if (is_disk_full(status)) {
     reach_injection_point("reserve_file_released");
@@ -74,20 +70,6 @@ Status WritebackWorker::write_checkpoint(const Manifest& manifest) {
   KEELKV_RETURN_IF_ERROR(make_fatal(file_system_.sync_directory()));
   reach_injection_point("checkpoint_segments_synced");
   return manifest_files_.store(manifest);
-}
-
-Status WritebackWorker::delete_files(std::vector<std::string>& names) {
-  for (std::uint64_t budget = kMaxDeletedBytesPerJob; !names.empty(); names.pop_back()) {
-    const auto file = file_system_.open_file(names.back(), {});
-    if (!file && file.error().code == ErrorCode::kNotFound) continue;
-    if (!file) return std::unexpected(file.error());
-    KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->get_size());
-    if (size > budget) return (*file)->truncate(size - budget);
-    budget -= size;
-    KEELKV_RETURN_IF_ERROR(file_system_.remove_file(names.back()));
-    reach_injection_point("obsolete_file_deleted");
-  }
-  return {};
 }
 
 Status WritebackWorker::create_reserve(std::uint64_t headroom_bytes) {

@@ -20,7 +20,6 @@ struct SegmentWrite {
 struct WritebackJob {
   std::vector<SegmentWrite> writes;
   std::optional<Manifest> manifest;    // Set for a checkpoint.
-  std::vector<std::string> deletions;  // Afterwards, the files that are not deleted yet.
   std::uint64_t headroom_bytes = 0;    // Free space that the reserve file must leave.
 };
 
@@ -30,7 +29,7 @@ struct WritebackOutcome {
   DiskSpace space;
 };
 
-// The blocking half of writeback: segment writes, checkpoints and file deletion.
+// The blocking half of writeback: segment writes and checkpoints.
 //
 // A reserve file holds as much space as the journal can make it write. It is deleted when the disk
 // fills, so that the journal can still be recycled for promises and trimmed files can be deleted.
@@ -43,13 +42,12 @@ class WritebackWorker {
         reserve_bytes_(reserve_bytes) {}
 
   // Any error is fatal.
-  Result<WritebackOutcome> run_job(WritebackJob& job);
+  Result<WritebackOutcome> run_job(const WritebackJob& job);
 
  private:
   Status write_job(const WritebackJob& job);
   Status write_segments(const std::vector<SegmentWrite>& writes);
   Status write_checkpoint(const Manifest& manifest);
-  Status delete_files(std::vector<std::string>& names);
   Status create_reserve(std::uint64_t headroom_bytes);
 
   FileSystem& file_system_;

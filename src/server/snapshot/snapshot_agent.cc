@@ -69,7 +69,8 @@ void SnapshotAgent::fill_status(control::CopyStatus& status) const {
   status.snapshot_time = snapshot_lsn_ >= newest_lsn ? snapshot_time_ : 0;
   status.is_taking_snapshot = is_requested_ || job_ != nullptr;
   if (loader_ != nullptr) status.load_percent = loader_->get_percent();
-  if (status.problem.empty()) status.problem = problem_;
+  // A newer snapshot ends the problem, whichever copy took it.
+  if (status.problem.empty() && newest_lsn <= problem_snapshot_lsn_) status.problem = problem_;
 }
 
 TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit permit) const {
@@ -90,6 +91,7 @@ TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit per
 void SnapshotAgent::report_problem(std::string problem) {
   if (problem != problem_) log_warning("shard {}: {}", shard_.get_id(), problem);
   problem_ = std::move(problem);
+  problem_snapshot_lsn_ = shard_.get_log_session().get_status().snapshot.lsn;
 }
 
 void SnapshotAgent::request_snapshot() {

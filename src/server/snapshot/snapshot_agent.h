@@ -77,6 +77,7 @@ class SnapshotAgent {
   Lsn snapshot_lsn_ = 0;
   UnixMilliseconds snapshot_time_ = 0;
   std::string problem_;
+  Lsn problem_snapshot_lsn_ = 0;  // Of the shard's newest snapshot when `problem_` occurred.
 };
 
 }  // namespace keelkv::server
