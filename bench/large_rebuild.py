@@ -7,7 +7,6 @@ log node needs disk for the log of the whole data and for a snapshot.
 """
 
 import argparse
-import os
 import re
 import shutil
 import tempfile
@@ -19,11 +18,10 @@ from pathlib import Path
 from typing import Any
 
 from harness import SITES, BenchProcess, LocalCluster, run_keelkv, wait_until
-from harness.metrics import read_metrics
+from harness.log_files import wait_until_files_are_deleted
 from harness.processes import read_resident_bytes
 
 TIMEOUT_S = 1800
-SEGMENT_BYTES = 16 << 20
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -63,18 +61,6 @@ class Experiment:
             new_parent = stack.enter_context(tempfile.TemporaryDirectory(dir=parent))
             directory.symlink_to(shutil.move(directory, new_parent))
             self.cluster.start_nodes(node)
-
-    def is_trim_complete(self) -> bool:
-        """Returns whether the running log nodes have deleted their obsolete files."""
-        for node in self.cluster.get_status()["nodes"]:
-            if node["role"] == "log" and node["pid"]:
-                names = os.listdir(node["directory"])
-                log_bytes = read_metrics(node["metrics_address"])["keelkv_log_size_bytes"]
-                segment_count = sum(name.startswith("segment-0-") for name in names)
-                snapshot_count = sum(name.startswith("snapshot-0-") for name in names)
-                if segment_count > log_bytes / SEGMENT_BYTES + 3 or snapshot_count > 1:
-                    return False
-        return True
 
     def start_bench(self, **options: Any) -> BenchProcess:
         return BenchProcess(
@@ -129,8 +115,7 @@ class Experiment:
                         max_growth = max(max_growth, read_resident_bytes(pid) / size - 1)
                 snapshot.result()
             seconds = time.monotonic() - start_time
-            while not self.is_trim_complete():
-                time.sleep(0.25)
+            wait_until_files_are_deleted(self.cluster, TIMEOUT_S)
             (measurement,) = bench.finish()["measurements"]
         ratio = measurement["write"]["p99_ms"] / baseline["write"]["p99_ms"]
         print(

@@ -15,6 +15,7 @@ from comparison.servers import (
     start_valkey,
 )
 from harness import Connection, PortRange, ReplyError, wait_until
+from harness.log_files import wait_until_files_are_deleted
 from harness.processes import read_resident_bytes
 
 KEY_COUNT = 10_000_000
@@ -81,6 +82,7 @@ def measure_snapshot_under_load(name: str, settings: Settings, results: Results)
         with start_bench(server, duration=1000, report_interval=0.05, **options) as bench:
             bench.wait_until_measuring()
             peak_growth = sample_memory_during_snapshot(server)
+            wait_until_files_are_deleted(server.cluster, REBUILD_TIMEOUT_S)
             (runs[name],) = bench.finish()["measurements"]
     for run_name, run in runs.items():
         results.add_value("Write p99 during a snapshot (ms)", run_name, run["write"]["p99_ms"])

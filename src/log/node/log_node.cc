@@ -18,6 +18,7 @@
 #include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
 #include "log/node/segment_copier.h"
+#include "log/node/snapshot_rate_controller.h"
 #include "log/node/snapshot_synchronizer.h"
 #include "log/node/thread_disk_executor.h"
 #include "log/storage/posix_file_system.h"
@@ -100,7 +101,12 @@ class LogNode final : private Endpoint {
   }
 
   void tick() {
-    deleter_->set_urgent(storage_->get_statistics().is_space_low());
+    const bool is_space_low = storage_->get_statistics().is_space_low();
+    deleter_->set_urgent(is_space_low);
+    snapshot_rate_.add_sample({.interval = DiskStorage::kTickInterval,
+                               .total_appended_bytes = service_->get_counters().appended_bytes,
+                               .snapshot_count = resources_->receiving_shards.copy_values().size(),
+                               .is_space_low = is_space_low});
     storage_->tick();
   }
 
@@ -170,11 +176,12 @@ class LogNode final : private Endpoint {
         .file_system = *file_system_,
         .catalog = *catalog_,
         .snapshot_files =
-            apply_pacing(*file_system_, {settings.max_write_bytes_per_second, kSnapshotRequestBytes,
+            apply_pacing(*file_system_, {[this] { return snapshot_rate_.get_bytes_per_second(); },
+                                         kSnapshotRequestBytes,
                                          /*max_concurrent_requests=*/1}),
-        .rebuild_files =
-            apply_pacing(*file_system_, {settings.max_rebuild_bytes_per_second,
-                                         kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
+        .rebuild_files = apply_pacing(
+            *file_system_, {[&settings] { return settings.max_rebuild_bytes_per_second; },
+                            kRebuildRequestBytes, /*max_concurrent_requests=*/2})});
     bulk_server_.emplace(*resources_);
     synchronizer_.emplace(*resources_);
     segment_copier_.emplace(*resources_);
@@ -273,6 +280,7 @@ class LogNode final : private Endpoint {
   PeerEnvironment environment_;
   std::unique_ptr<LogService> service_;
 
+  SnapshotRateController snapshot_rate_{configuration_.snapshots.max_write_bytes_per_second};
   std::optional<LogCatalog> catalog_;
   std::unique_ptr<NodeResources> resources_;
   std::optional<BulkServer> bulk_server_;

@@ -13,14 +13,15 @@ namespace {
 
 class RateLimiter {
  public:
-  explicit RateLimiter(std::uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+  explicit RateLimiter(std::function<std::uint64_t()> get_bytes_per_second)
+      : get_bytes_per_second_(std::move(get_bytes_per_second)) {}
 
   // Sleeps until a transfer of `byte_count` bytes may start.
   void acquire(std::uint64_t byte_count) {
     const MonotonicTime now = MonotonicClock::now();
     std::unique_lock lock(mutex_);
     const MonotonicTime start_time = std::max(now - kMaxCredit, next_start_time_);
-    next_start_time_ = start_time + Duration(1s) * byte_count / bytes_per_second_;
+    next_start_time_ = start_time + Duration(1s) * byte_count / get_bytes_per_second_();
     lock.unlock();
     std::this_thread::sleep_for(start_time - now);
   }
@@ -29,7 +30,7 @@ class RateLimiter {
   // Makes up for oversleeping.
   static constexpr Duration kMaxCredit = 500us;
 
-  const std::uint64_t bytes_per_second_;
+  const std::function<std::uint64_t()> get_bytes_per_second_;
   std::mutex mutex_;
   MonotonicTime next_start_time_;
 };
@@ -60,8 +61,8 @@ class RequestSlots {
 struct Pacer {
   explicit Pacer(const PacingOptions& options)
       : request_bytes(options.request_bytes),
-        read_limiter(options.bytes_per_second),
-        write_limiter(options.bytes_per_second),
+        read_limiter(options.get_bytes_per_second),
+        write_limiter(options.get_bytes_per_second),
         request_slots(options.max_concurrent_requests) {}
 
   template <typename Request>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "log/storage/file_system.h"
@@ -7,8 +8,9 @@
 namespace keelkv::log {
 
 struct PacingOptions {
-  std::uint64_t bytes_per_second = 0;  // For reads, and separately for writes.
-  std::size_t request_bytes = 0;       // A multiple of kBlockBytes.
+  // For reads, and separately for writes. Called before each request, on any thread.
+  std::function<std::uint64_t()> get_bytes_per_second;
+  std::size_t request_bytes = 0;  // A multiple of kBlockBytes.
   std::size_t max_concurrent_requests = 1;
 };
 

@@ -9,7 +9,8 @@
 namespace keelkv::log {
 namespace {
 
-constexpr PacingOptions kPacing = {.bytes_per_second = 32 * kMiB, .request_bytes = 64 * kKiB};
+constexpr std::uint64_t kBytesPerSecond = 32 * kMiB;
+constexpr std::size_t kRequestBytes = 64 * kKiB;
 
 // The scrubber is active a tenth of the time, so it reads 2 TB in a week.
 constexpr int kPauseFactor = 9;
@@ -20,7 +21,8 @@ constexpr Duration kMinPause = 5s;
 Scrubber::Scrubber(NodeResources& resources, SegmentRepairer& repairer)
     : resources_(resources),
       repairer_(repairer),
-      file_system_(apply_pacing(resources.file_system, kPacing)) {}
+      file_system_(
+          apply_pacing(resources.file_system, {[] { return kBytesPerSecond; }, kRequestBytes})) {}
 
 void Scrubber::run() {
   while (true) {

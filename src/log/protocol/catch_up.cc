@@ -13,7 +13,8 @@ constexpr Duration kReadTimeout = 1s;                   // For each result.
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr std::size_t kMaxRetryDelayDoublings = 7;
 constexpr Duration kCopyPollInterval = 10ms;
-// After a failed segment copy, as from an unreachable or older peer, all logs read entries for this long.
+// After a failed segment copy, as from an unreachable or older peer, all logs read entries for this
+// long.
 constexpr Duration kCopyRetryDelay = 1s;
 
 // Extrapolates from the `read_bytes` that were just stored after `previous_lsn`.

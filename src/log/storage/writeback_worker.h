@@ -19,8 +19,8 @@ struct SegmentWrite {
 
 struct WritebackJob {
   std::vector<SegmentWrite> writes;
-  std::optional<Manifest> manifest;    // Set for a checkpoint.
-  std::uint64_t headroom_bytes = 0;    // Free space that the reserve file must leave.
+  std::optional<Manifest> manifest;  // Set for a checkpoint.
+  std::uint64_t headroom_bytes = 0;  // Free space that the reserve file must leave.
 };
 
 struct WritebackOutcome {
