@@ -52,3 +52,4 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | d2d4c03 makes the simulated host reread the snapshot LSN on each retry | It changes the host, not the oracle, the faults or the timeouts, and removes an exemption for forced recovery. With the change reverted, seed 46632 still fails at 4db8223. | As strict. The simulator now assumes that the data node retries like this, and does not run that code. The regression test is one seed, so it stops reaching the case when the draws change. |
 | e849b4b asserts in `test_disks_fill_and_a_snapshot_frees_them` that two disks were full twice | The workload and the other assertions are unchanged | Stricter: before, it passed if no disk ever filled |
 | 9f3a58e makes the simulated disk tear whole blocks | Every earlier outcome is still possible, and the bytes around a write can now be damaged too | Stricter |
+| f411834 uses 512-byte segments only in random runs, after e849b4b had given them to scenario tests too and two of those failed | The scenarios' limits and seeds are unchanged, and they run with the segment size that they had in 0.1.0. Random runs keep the small segments. | As strict as in 0.1.0 |

@@ -53,6 +53,35 @@ members are equally fast. The options were to throttle the primary for a lagging
 slow disk in one site the power to slow every write, or to report the lag and catch up faster. We chose
 the second.
 
+## The full peak again
+
+Between the runs, the controller learned to move a lagging log member, and placement to give each surviving
+machine one primary. We also started 170 machines, probed them all at once with a busy loop and a direct
+write, and left out the slowest.
+
+| | 3809bab | cfca65c |
+|---|---|---|
+| Failed requests | 1.9% | 0.28% |
+| Longest write gap of any shard | 100 s | 0.83 s |
+| Machines with two primaries after the failover | 10 | 2 |
+| Write p99 with three sites, and with one dark | 33, 41 ms | 23, 33 ms |
+| Players that the load touched | 122 million | 218 million |
+| Until no problem was reported | 170 s, the last 60 without load | 151 s, all under load |
+
+The runs had different machines, so these are not the gains of the changes alone. In particular **no log
+member lagged in the second run, and the controller moved none**: it shows that the move does not trigger
+falsely under a bulk load, and not that it cures a starved machine. The probe did not predict starvation
+either. No machine had more than 2% steal time in it, and one later had 41%.
+
+A rehearsal on ten machines paid for itself. The 8 GiB volumes filled during the bulk load, because each log node
+held two members of 3 GB shards, and so the real run used larger ones.
+
+The clients' gaps were 150-250 ms longer than the elections. Our first guess was that slot maps spread slowly,
+because status intervals stretch with the node count. A second failure, with 17 clients polling `CLUSTER SLOTS`,
+showed that to be wrong: every node knew within about 50 ms of the last election. The generators had
+stalled, each for about the missing time. The benchmark's descriptor table doubling under 600 new connections
+(fixed in 66f778d, after this run) is a likely cause, which was not confirmed at this scale.
+
 ## A feedback loop at ten times the mean log rate
 
 The first 30-minute run (139 MB/s of log, 3 GB of data, one log node per site, commit 4ceaae8) was
