@@ -101,12 +101,12 @@ class LogNode final : private Endpoint {
   }
 
   void tick() {
-    const bool is_space_low = storage_->get_statistics().is_space_low();
-    deleter_->set_urgent(is_space_low);
+    const StorageStatistics statistics = storage_->get_statistics();
+    deleter_->set_urgent(statistics.is_nearly_full());
     snapshot_rate_.add_sample({.interval = DiskStorage::kTickInterval,
                                .total_appended_bytes = service_->get_counters().appended_bytes,
                                .snapshot_count = resources_->receiving_shards.copy_values().size(),
-                               .is_space_low = is_space_low});
+                               .is_space_low = statistics.is_space_low()});
     storage_->tick();
   }
 

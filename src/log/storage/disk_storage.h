@@ -24,6 +24,7 @@ struct StorageStatistics {
   std::uint64_t checkpoint_count = 0;
 
   bool is_space_low() const { return is_disk_full || space.free_bytes < 2 * headroom_bytes; }
+  bool is_nearly_full() const { return is_disk_full || space.free_bytes < headroom_bytes / 4 * 5; }
 };
 
 // Not thread-safe, and never blocks after open(). Destroying it is a crash; the executor must not
