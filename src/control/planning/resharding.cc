@@ -9,8 +9,6 @@ namespace {
 // Bounds the data that is held twice, and the keys that one freeze delays.
 constexpr std::int64_t kMaxSlotsPerMove = 512;
 constexpr std::uint64_t kMaxBytesPerMove = kGiB;
-// An import takes up to half a worker on each of the target's nodes, and they may share a worker.
-constexpr int kMaxImportsPerNode = 2;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
 
@@ -71,7 +69,7 @@ class MoveSelection {
       if (surplus == 0 || moving_shards.contains(id) || !view.find_primary(id)) continue;
       (surplus > 0 ? sources_ : targets).push_back({id, std::abs(surplus)});
     }
-    for (const auto& [id, move] : map.slot_moves) count_import(move.target);
+    for (const auto& [id, move] : map.slot_moves) reserve_nodes(move.target);
     for (const Imbalance& target : targets) {
       if (moves_.size() == sources_.size()) break;
       if (can_import(target.shard_id)) add_move(sources_[moves_.size()], target);
@@ -88,13 +86,16 @@ class MoveSelection {
     std::int64_t slot_count = 0;
   };
 
-  void count_import(ShardId target_id) {
-    for (const CopyRecord& copy : map_.shards.at(target_id).copies) ++import_counts_[copy.node];
+  // An import takes up to half of a worker on each of the target's nodes. Two could saturate one.
+  void reserve_nodes(ShardId target_id) {
+    for (const CopyRecord& copy : map_.shards.at(target_id).copies) {
+      importing_nodes_.insert(copy.node);
+    }
   }
 
-  bool can_import(ShardId target_id) {
-    return std::ranges::all_of(map_.shards.at(target_id).copies, [this](const CopyRecord& copy) {
-      return import_counts_[copy.node] < kMaxImportsPerNode;
+  bool can_import(ShardId target_id) const {
+    return std::ranges::none_of(map_.shards.at(target_id).copies, [this](const CopyRecord& copy) {
+      return importing_nodes_.contains(copy.node);
     });
   }
 
@@ -118,7 +119,7 @@ class MoveSelection {
     }
     if (!has_room) return;
     moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
-    count_import(target.shard_id);
+    reserve_nodes(target.shard_id);
   }
 
   const ClusterMap& map_;
@@ -126,7 +127,7 @@ class MoveSelection {
   std::vector<Imbalance> sources_;
   std::vector<SlotMove> moves_;
   std::set<std::string> full_nodes_;
-  std::map<std::string, int> import_counts_;  // By node.
+  std::set<std::string> importing_nodes_;
 };
 
 void start_moves(MapEditor& editor, const ClusterView& view) {
