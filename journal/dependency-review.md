@@ -81,6 +81,9 @@ Another model read what the first had left out, and ran the checks below.
    could do so at its end. AddressSanitizer had missed it, because it needs the race to happen.
 5. **A usage error was followed by the whole help**, up to 65 lines, and a mistyped subcommand was
    reported as a missing one. The tests had checked only the errors that come after parsing.
+6. **An aborted snapshot upload could stay charged to `max_disk_size` until a restart.** Two separate
+   changes made the last write of an upload asynchronous and the deletion of its file immediate. A write
+   that followed the removal charged the whole file again. It was found by reading the two together.
 
 ## Not covered
 

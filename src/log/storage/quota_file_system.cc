@@ -13,10 +13,22 @@ class Quota {
  public:
   explicit Quota(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
+  void add_file(const std::string& name, std::uint64_t size) {
+    const std::lock_guard lock(mutex_);
+    if (file_sizes_.try_emplace(name, size).second) used_bytes_ += size;
+  }
+
+  void remove_file(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    if (const auto file = file_sizes_.extract(name)) used_bytes_ -= file.mapped();
+  }
+
+  // Ignores a removed file, whose last write may still have been in progress.
   Status grow_file(const std::string& name, std::uint64_t size) {
     const std::lock_guard lock(mutex_);
-    std::uint64_t& old_size = file_sizes_[name];
-    if (size <= old_size) return {};
+    const auto file = file_sizes_.find(name);
+    if (file == file_sizes_.end() || size <= file->second) return {};
+    std::uint64_t& old_size = file->second;
     if (used_bytes_ + (size - old_size) > max_bytes_) {
       return make_error(ErrorCode::kNoSpace, "writing {} would exceed max_disk_bytes ({})", name,
                         max_bytes_);
@@ -27,8 +39,8 @@ class Quota {
 
   void set_file_size(const std::string& name, std::uint64_t size) {
     const std::lock_guard lock(mutex_);
-    used_bytes_ += size - std::exchange(file_sizes_[name], size);
-    if (size == 0) file_sizes_.erase(name);
+    const auto file = file_sizes_.find(name);
+    if (file != file_sizes_.end()) used_bytes_ += size - std::exchange(file->second, size);
   }
 
   DiskSpace limit_space(const DiskSpace& space) {
@@ -81,18 +93,19 @@ class QuotaFileSystem final : public ForwardingFileSystem {
       const auto file = ForwardingFileSystem::open_file(name, {});
       if (!file) continue;  // Not one of the node's files, for example lost+found.
       KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->get_size());
-      quota_.set_file_size(name, size);
+      quota_.add_file(name, size);
     }
     return {};
   }
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
     KEELKV_ASSIGN_OR_RETURN(auto file, ForwardingFileSystem::open_file(name, options));
+    if (options.create) quota_.add_file(name, 0);
     return std::make_unique<QuotaFile>(std::move(file), name, quota_);
   }
 
   Status remove_file(const std::string& name) override {
-    quota_.set_file_size(name, 0);
+    quota_.remove_file(name);
     return ForwardingFileSystem::remove_file(name);
   }
 
