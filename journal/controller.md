@@ -47,6 +47,8 @@ The map only follows the facts that a log owns: slot ownership, and log membersh
   primary, including one that was merely starting, where it could have discarded writes for nothing.
   It now selects only shards whose members can elect nobody.
 
+Members that lag, and the choice of successors, are in [lagging-members.md](lagging-members.md).
+
 ## Status exchange
 
 Each data node streams changes of its copies' status to every other one, so an idle node sends only

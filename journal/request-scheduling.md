@@ -44,7 +44,21 @@ their handshakes took longer than an iteration's 400 µs, so the round-robin que
 of sessions, and each established request waited a whole round. Sessions that have not used a key
 now have their own queue with a third of the time. The descriptor table is also grown at startup,
 because doubling it in a threaded process waits for an RCU grace period. These two were measured
-only together, and the remaining 44-71 ms have not been profiled.
+only together, and left 44-71 ms.
+
+Those came from the end of each storm, not from its handshakes. Timing each loop iteration showed
+single ones of 20-58 ms, nearly all in `close`. The turn of a session whose client has left takes under
+a microsecond, so thousands fitted into one 200 µs slice, and each then cost 25 µs outside it. A slice now
+has at most 16 keyless turns. That change alone took the p99 from 82-102 ms to 5.8-7.1 ms on a busy
+shared machine (three alternating runs). On the idle machine, 4db8223 has 74-91 ms and 45e3bb1 has
+1.0-1.3 ms, with a slowest read of 5-7 ms; a round of the storm takes 1.3-1.4 s instead of 1.2 s.
+
+Thousands of *established* sessions that close at once still queue in epoll ahead of other clients'
+requests. That was not measured.
+
+**Other work.** Clients had 400 µs per iteration even when a replica's replay had taken 20 ms of it, so
+their queue could grow without bound ([resharding.md](resharding.md)). A slice may now last half as
+long as the work before it, up to 10 ms.
 
 ## Overload
 
@@ -61,3 +75,8 @@ No election took place. Excess load waits in the clients' sockets, because a ses
 of waiting input is not read. The latency at half the capacity is high: requests that arrive singly
 need more system calls than the closed loop's full pipelines, so the worker is saturated there too,
 and batches grow until it keeps up.
+
+Repeated at 1a8036c on eight shared cores, three runs of 3 s a step: at twice the capacity of 0.91-0.94 M
+requests/s it served 1.01-1.04 times that capacity, with no election. Read p99 was 18-21 ms before and
+12-20 ms directly after. One run counted 25,486 errors in the overloaded step. The script does not print
+their cause; the generator drops requests once 2 million are pending on a thread, which that step approaches.

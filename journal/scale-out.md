@@ -51,7 +51,7 @@ stopped, nothing could commit until it had caught up. No acknowledged write was 
 cannot show this, since it has no notion of a slow link being too slow, and on one machine all three
 members are equally fast. The options were to throttle the primary for a lagging member, which gives a
 slow disk in one site the power to slow every write, or to report the lag and catch up faster. We chose
-the second.
+the second, and later had the controller move such members ([lagging-members.md](lagging-members.md)).
 
 ## The full peak again
 
