@@ -1,10 +1,13 @@
 // Commands on ranges of bits. Bit 0 is the highest bit of the first byte.
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <functional>
 #include <string>
 #include <vector>
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #include "base/bytes.h"
 #include "commands/argument_parsing.h"
@@ -50,20 +53,33 @@ Word load_word(std::string_view bytes, std::size_t bit_index) {
   return load_unaligned<Word>(bytes.data() + (bit_index / 8));
 }
 
+#ifdef __x86_64__
+// Counts the whole blocks of 512 bits in [index, end), and advances `index`, a multiple of 8.
+[[gnu::target("avx512f,avx512vpopcntdq")]] std::size_t count_blocks_with_avx512(
+    std::string_view bytes, std::size_t& index, std::size_t end) {
+  constexpr std::size_t kBlockBits = 512;
+  const std::size_t block_count = (end - index) / kBlockBits;
+  __m512i sums{};
+  for (std::size_t block = 0; block < block_count; ++block) {
+    sums += _mm512_popcnt_epi64(_mm512_loadu_si512(&bytes[(index + block * kBlockBits) / 8]));
+  }
+  index += block_count * kBlockBits;
+  std::size_t count = 0;
+  for (std::size_t lane = 0; lane < kBlockBits / kWordBits; ++lane) count += sums[lane];
+  return count;
+}
+#endif
+
 std::size_t count_set_bits(std::string_view bytes, IndexRange range) {
   std::size_t count = 0;
   std::size_t index = range.begin;
   for (; index < range.end && index % 8 != 0; ++index) count += get_bit(bytes, index) ? 1 : 0;
-  // Independent sums, because one would allow only one addition per cycle.
-  std::array<std::size_t, 4> sums{};
-  for (; index + sums.size() * kWordBits <= range.end; index += sums.size() * kWordBits) {
-    const char* const words = bytes.data() + index / 8;
-#pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < sums.size(); ++lane) {
-      sums[lane] += std::popcount(load_unaligned<Word>(words + lane * sizeof(Word)));
-    }
+#ifdef __x86_64__
+  if (index < range.end && __builtin_cpu_supports("avx512vpopcntdq")) {
+    count += count_blocks_with_avx512(bytes, index, range.end);
   }
-  count += sums[0] + sums[1] + sums[2] + sums[3];
+#endif
+#pragma GCC unroll 8
   for (; index + kWordBits <= range.end; index += kWordBits) {
     count += std::popcount(load_word(bytes, index));
   }

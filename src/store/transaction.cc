@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxRetainedEffectsBytes = 1 * kMiB;
 // The number of fields that one call of expire_keys() deletes.
 constexpr std::size_t kMaxExpiredFieldCount = 1024;
+constexpr std::size_t kMaxReservedScanCount = 1024;
 
 // A SCAN cursor is a slot and a position in its table. It stays below 2^53, because some clients
 // parse it as a double.
@@ -166,6 +167,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
   const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
   cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
   std::vector<Entry*> entries;
+  entries.reserve(std::min(count, kMaxReservedScanCount));
   do {
     const std::size_t cursor_slot = cursor >> KeyTable::kPositionBits;
     const std::size_t id = state_.keyspace.find_served_slot(cursor_slot, end_slot);
@@ -197,6 +199,8 @@ std::optional<std::string_view> Transaction::find_random_key() {
     return combine_digest(key_hash_seed, ++state_.random_state);
   };
   std::vector<ScannedKey> keys;
+  keys.reserve(kSampleSize);
+  if (count_keys() <= kSampleSize) scan_keys(0, kSampleSize, keys);
   while (keys.empty() && count_keys() > 0 && !must_retry_) {
     std::size_t slot = state_.keyspace.find_served_slot(generate_random() % kSlotCount, kSlotCount);
     if (slot == kSlotCount) slot = 0;
