@@ -32,7 +32,7 @@ namespace {
 
 constexpr std::size_t kMinExcessBytes = 8 * kMiB;
 constexpr std::size_t kMinExcessPercent = 2;
-constexpr ssize_t kDecayMs = 1000;
+constexpr ssize_t kDecayMs = 400;
 constexpr ssize_t kNoDecay = -1;
 // Larger allocations would leave much of a huge page unused. This is also the largest size that a
 // thread cache holds, so the caches for data never hold memory of another arena.

@@ -29,7 +29,7 @@ std::uint64_t* allocate_cell_array(std::size_t cell_count);
 void free_cell_array(std::uint64_t* cells);
 
 // For a process that stores data; call it before starting the threads that allocate. Makes the
-// allocator return free buffer pages after a second. The returned thread prefaults huge pages.
+// allocator return free buffer pages within a second. The returned thread prefaults huge pages.
 [[nodiscard]] std::jthread start_heap_maintenance();
 
 // Returns the free data pages to the kernel if they exceed both 8 MiB and 2% of the data. Nothing

@@ -158,6 +158,19 @@ TEST_F(DataCommandsTest, SamplesAreDistinctAndReachEveryMember) {
   }
 }
 
+TEST_F(DataCommandsTest, BitcountCoversRangesOfManyBlocks) {
+  execute_arguments({"SET", "bits", std::string(1000, '\x81')});
+  for (const int first : {0, 3, 8, 509}) {
+    for (const int last : {511, 512, 1030, 7998, 7999}) {
+      int expected = 0;
+      for (int bit = first; bit <= last; ++bit) expected += bit % 8 == 0 || bit % 8 == 7 ? 1 : 0;
+      const auto reply = execute_for_reply(
+          {"BITCOUNT", "bits", std::to_string(first), std::to_string(last), "BIT"});
+      EXPECT_EQ(reply->integer, expected) << first << " to " << last;
+    }
+  }
+}
+
 TEST_F(DataCommandsTest, CorruptSketchesAreRefused) {
   execute("PFADD sketch a");
   execute("APPEND sketch \"\\x7f\\xff\"");
