@@ -19,7 +19,8 @@
 // jemalloc's options for the whole process. The MALLOC_CONF environment variable overrides them.
 // journal/allocator.md has the measurements.
 const char* malloc_conf =
-    "metadata_thp:auto,"
+    // This covers jemalloc's own mappings, which hold the buffers, and not the HugePagePool.
+    "thp:never,metadata_thp:auto,"
     // Returning memory to the kernel would otherwise stall a worker.
     "background_thread:true,max_background_threads:1,"
     // Otherwise each large buffer is returned as soon as it is freed, and faulted in again.
@@ -54,7 +55,8 @@ void write_control(const std::string& name, T value) {
 
 // Never destroyed, because threads may allocate while the process exits.
 struct Heap {
-  HugePagePool pages;
+  // MALLOC_CONF=thp:default leaves the page size of the data to the system too.
+  HugePagePool pages{read_control<const char*>("opt.thp") != std::string_view("default")};
   extent_hooks_t* default_hooks = read_control<extent_hooks_t*>("arena.0.extent_hooks");
   extent_hooks_t hooks = *default_hooks;
   std::mutex mutex;

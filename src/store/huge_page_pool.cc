@@ -51,7 +51,7 @@ char* HugePagePool::map_page() {
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapping == MAP_FAILED) return nullptr;
     // Fails on a kernel without transparent huge pages, where ordinary pages serve as well.
-    madvise(mapping, size, MADV_HUGEPAGE);
+    if (should_advise_) madvise(mapping, size, MADV_HUGEPAGE);
     next_page_ = static_cast<char*>(std::align(kPageBytes, kPageBytes, mapping, size));
     remaining_page_count_ = size / kPageBytes;
   }

@@ -17,6 +17,9 @@ class HugePagePool {
  public:
   static constexpr std::size_t kPageBytes = 2 * kMiB;
 
+  // Without `should_advise`, the pages are huge only if the system makes all memory so.
+  explicit HugePagePool(bool should_advise = true) : should_advise_(should_advise) {}
+
   // Returns kPageBytes of zeros that stay mapped, or null if the kernel refuses the mapping.
   char* take_page();
 
@@ -28,6 +31,7 @@ class HugePagePool {
  private:
   char* map_page();
 
+  const bool should_advise_;
   mutable std::mutex mutex_;
   std::condition_variable page_taken_;
   std::array<char*, 2> resident_pages_{};

@@ -307,7 +307,8 @@ TEST_F(DatabaseTest, RemovingMostRanksIsReplayedAndUndone) {
   const TransactionResult load = execute([&](Transaction& transaction) {
     Key key = transaction.open("z");
     for (std::size_t index = 0; index < kSize; ++index) {
-      transaction.set_score(key, std::string(index % 300, 'm') + std::to_string(index), index / 3);
+      transaction.set_score(key, std::string(index % 300, 'm') + std::to_string(index),
+                            index % 2000);
     }
     transaction.set_deadline(key, 9000);
   });
