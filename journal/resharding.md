@@ -34,8 +34,41 @@ not measured alone.
 Moves now take a little over twice as long. One sorted set moves at 37 MB/s, so by extrapolation half
 of a 31 GB shard takes about seven minutes, with shards on different nodes moving in parallel.
 
-The slowest request is still above 50 ms in two runs of three, and has not been profiled. The imported
-data makes the target's log due for a snapshot during the move, which is the first thing to rule out.
+## The remaining 43-103 ms
+
+A CPU profile was flat: about 30 ns per imported byte, on the target and again on each of its replicas.
+What helped was to log the freezes, and every loop iteration above 4 ms of thread CPU time, and to match
+those with the profile's samples. That works on a busy machine, where latency alone says little. A
+freeze typically took 10-15 ms, so it was never the main cause. There were four others.
+
+1. **Bursts.** The target applied its whole window at once, and clients then got 400 µs. Their queue
+   grew to 400 ms in one run. Chunks are now 16 KiB, one is applied per iteration, and clients get a
+   share of the time ([request-scheduling.md](request-scheduling.md)).
+2. **Replicas without headroom.** The target then imported with a whole core, so a replica that fell
+   behind once stayed behind, and applied 512 KiB at a time, for up to 28 ms. The target now pauses as
+   long as each chunk took. Two imports and a snapshot could still saturate a worker, so a node takes one.
+3. **Page faults.** The first touch of a huge page took 10 ms on this guest ([allocator.md](allocator.md)).
+4. **The generator.** Connections to a new primary doubled its descriptor table, which waits for an RCU
+   grace period. Its lag was not in the script's output, so this had counted as the server's.
+
+All on eight cores of a busy shared machine, with two workers per node. Only the last two rows alternate.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| Small chunks, one per iteration, and the clients' share | Game, 50,000/s; slowest request | 56 and 416 ms | 124 ms: no gain shown |
+| Half a worker and two imports per node, with prefaulted huge pages | Iterations above 8 ms: game; sorted set | 97; 441 | 6; 5 |
+| The generator's descriptor table | Set of 1 million members; slowest request | 34-49 ms | 21-24 ms |
+| One import per node instead of two | Game, 20,000/s; slowest request | 62 and 75 ms | 42 and 46 ms |
+
+The price is time. The sorted set takes 15-18 s instead of 10, and with one import per node the
+three-node cluster needs 1.6 times as long as with two.
+
+On the idle machine, before the last two changes, two of three game runs had a freeze of 45 and 60 ms.
+A freeze contains three commits, and at that commit trimming a log could stall commits for 20-45 ms, which
+has been fixed since. That is the likely cause, and was not confirmed.
+
+Not built: postponing snapshots during a move. Each move's deletion cancels the source's snapshot, and
+the target's is soon outdated, but a long resharding must still trim its logs.
 
 ## Wrong measurements
 
