@@ -2,7 +2,7 @@
 
     PYTHONPATH=tests python3 bench/large_rebuild.py --workload leaderboard --keys 40000000
 
-The shard has two copies, so the machine needs a little more than twice its size in memory. Each
+By default the shard has two copies, so the machine needs a little more than twice its size in memory. Each
 log node needs disk for the log of the whole data and for a snapshot.
 """
 
@@ -31,6 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--value-bytes", type=int, default=100)
     parser.add_argument("--rate", type=int, default=30_000, help="requests/s during the snapshot")
     parser.add_argument("--tail-records", type=int, default=0, help="writes after the snapshot")
+    parser.add_argument(
+        "--single-copy", action="store_true", help="the primary takes the snapshot, and is killed"
+    )
     parser.add_argument("--snapshot-count", type=int, default=1, help="measured one after another")
     parser.add_argument(
         "--log-directories",
@@ -50,6 +53,8 @@ class Experiment:
         self.primary = cluster.wait_for_primary()
         self.replica, unused_replica = (copy["node"] for copy in cluster.get_shard()["replicas"])
         cluster.kill_nodes(unused_replica)
+        if arguments.single_copy:
+            cluster.kill_nodes(self.replica)
 
     def move_log_directories(self, stack: ExitStack) -> None:
         for site, parent in zip_longest(SITES, self.arguments.log_directories):
@@ -84,11 +89,15 @@ class Experiment:
         copies = [copy for copy in shard["replicas"] if copy["node"] == self.replica]
         return max(shard["commit_lsn"] - copies[0]["applied_lsn"], 0) if copies else None
 
+    def is_rebuilt(self) -> bool:
+        if self.arguments.single_copy:
+            return self.cluster.get_shard()["primary"] is not None
+        return self.get_replica_lag() == 0
+
     def wait_until_idle(self) -> None:
         def is_idle() -> bool:
-            return (
-                self.get_replica_lag() == 0 and not self.cluster.get_shard()["is_taking_snapshot"]
-            )
+            is_current = self.arguments.single_copy or self.get_replica_lag() == 0
+            return is_current and not self.cluster.get_shard()["is_taking_snapshot"]
 
         wait_until(is_idle, "the replica is current and takes no snapshot", TIMEOUT_S)
 
@@ -124,7 +133,8 @@ class Experiment:
         print(f"p99 {ratio:.2f}x, {seconds:.1f} s, RSS {max_growth:+.1%}, replica lag {max_lag}")
 
     def measure_rebuild(self) -> None:
-        self.cluster.kill_nodes(self.replica)
+        if not self.arguments.single_copy:
+            self.cluster.kill_nodes(self.replica)
         if self.arguments.tail_records > 0:
             self.run_bench(
                 requests=self.arguments.tail_records,
@@ -134,9 +144,11 @@ class Experiment:
             )
         wait_until(lambda: self.get_replica_lag() is None, "the replica is reported as down")
         shard = self.cluster.get_shard()
+        if self.arguments.single_copy:
+            self.cluster.kill_nodes(self.primary["node"])
         start_time = time.monotonic()
         self.cluster.start_nodes(self.replica)
-        wait_until(lambda: self.get_replica_lag() == 0, "the replica is rebuilt", TIMEOUT_S)
+        wait_until(self.is_rebuilt, "the copy is rebuilt", TIMEOUT_S)
         seconds = time.monotonic() - start_time
         output = (self.cluster.directory / "output" / f"{self.replica}.log").read_text()
         load_seconds = float(re.findall(r"loaded the snapshot at .* in (\S+) s", output)[-1])
@@ -158,6 +170,7 @@ def describe_latency(measurement: Any) -> str:
 def main() -> None:
     arguments = parse_arguments()
     settings = {"snapshots.min_log_size": "1024GiB", "snapshots.max_log_records": 10**12}
+    settings["controller.trim_when_disk_is_low"] = "false"
     settings |= dict(setting.split("=", 1) for setting in arguments.set)
     with tempfile.TemporaryDirectory() as directory, ExitStack() as log_directories:
         with LocalCluster(Path(directory, "cluster"), settings=settings) as cluster:
