@@ -26,13 +26,15 @@ with a deliberate bug.
 `ERR Script attempted to access a non local key` instead of a value or `MOVED`, on both replicas, for a few
 milliseconds around the change of ownership. The first run on separate machines with the new requests
 showed it 13 times in 34 reshardings. Earlier histories sent scripts only to primaries, and the resharding
-tests of stock clients do not read from replicas.
+tests of stock clients do not read from replicas. It is fixed, with a regression test. A later rolling upgrade
+showed it once more, on a node that still ran 0.1.0.
 
 **A failed snapshot was reported for good.** After one copy's snapshot had failed during an outage,
 `cluster status` kept that problem although another copy stored a snapshot every 3 s. An operator who waits
 for "no problem" between the sites of a rolling restart would wait forever. One of the 16 long random runs
 showed it, and the first mixed-version run again. It needs the failure on a copy that never takes another
 snapshot, and a test that then waits for health; the random tests do so only after a wipe or a resharding.
+Fixed in e21b4b8.
 
 **docs/clients.md promised a wait before every `CLUSTERDOWN`.** In the recorded histories most came at
 once: only the first commands of an outage wait. That behavior is the useful one, so the page was corrected.
@@ -40,6 +42,12 @@ once: only the first commands of an outage wait. That behavior is the useful one
 Runs outside the suite found nothing further: a rolling upgrade from 0.1.0, one node at a time in two orders,
 with random faults, a resharding and a wiped log node after each step; and random faults with io_uring, and
 with committed-version reads off.
+
+**Four soak tests failed on separate machines, and the cause was the machines' setup.** Two showed requests
+coming back as their own replies, and two a port in use. Those machines take ephemeral ports from 16384 on, which
+includes the tests' ports. A client that keeps connecting to a stopped node there eventually connects to itself,
+and holds the port. The tests ran there with ports below that range afterwards, and docs/configuration.md now
+states the rule.
 
 ## Review of test edits
 
