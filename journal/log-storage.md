@@ -122,4 +122,5 @@ Two deadlocks appeared only with whole clusters, in `test_disks_fill_and_a_snaps
    it nor trim. It was rescued only when the leader's buffer moved past its end, after 8 to 22 s, and
    never on an idle shard. It now skips to the snapshot.
 
-The storage tests had missed both, because they supply the snapshot themselves.
+The storage tests had missed both, because they supply the snapshot themselves. The cluster test in turn
+would have passed if no disk had filled; it now requires refused writes while `cluster status` reports full disks.

@@ -29,9 +29,51 @@ which is nearly idle at this load.
 I had expected the rate limit to be what matters. At an eighth of the rate, the p99 was no better:
 the limiter spaced whole sections, and each section still went to the disk in one burst, on all three
 members at once. Pacing therefore moved below the file interface (`paced_file_system.cc`): requests
-of 128 KiB, evenly spaced, one in flight per node, for the read-back too. **Its effect on latency has
-not been measured on an idle machine.** On a loaded one the p99 ranged from 3 to 81 ms, which says
-nothing, and uploads ran at 51 to 119 MiB/s.
+of 128 KiB, evenly spaced, one in flight per node, for the read-back too. A whole cluster then had a
+write p99 of 1.22 times that without a snapshot.
+
+## The trim was not in that figure
+
+`cluster snapshot` returns when the logs are trimmed, and the benchmark stopped there. The files are deleted
+afterwards. Once it waited for that too, the p99 was three to eight times the baseline, with stalls of 20 to
+45 ms. Files were already deleted "gradually", 128 MiB per 100 ms. But the disk is mounted with
+`discard`, and ext4 sends all blocks that were freed since its last commit to the device at once.
+
+A probe that syncs 4 KiB in a loop, beside the deletion of 256 MiB (shared machine, one run each):
+
+| Deletion | p90 ms | p99 ms | Maximum ms |
+|---|---|---|---|
+| None, before and after | 1.26 and 0.62 | 4.7 and 2.0 | 20 and 4.8 |
+| 128 MiB per 100 ms | 2.73 | 7.1 | 22 |
+| 4 MiB per 20 ms | 0.61 | 4.0 | 20 |
+| 16 MiB and a sync per 80 ms | 1.66 | 9.2 | 43 |
+| 4 MiB and a sync per 20 ms | 1.04 | 3.9 | 9.1 |
+| 1 MiB and a sync per 5 ms (chosen) | 0.78 | 2.0 | 13 |
+
+That is noisy, and only suggested the direction. The syncs would hold up segment writeback, so deletion
+moved to its own thread. Recycling files would avoid the discards altogether, but a snapshot's size varies
+and a stale segment holds valid entries; not built.
+
+The pace of snapshots changed with it. The limit of 400 MiB/s was also the rate, so each buffer and the whole
+read-back saturated the disk, although a snapshot only has to keep up with the log. The rate is now 96 MiB/s plus
+twice the log's.
+
+`bench/large_rebuild.py --workload game --keys 1000000`, on an idle machine with three log nodes on one disk.
+Each figure is one snapshot and its trim, over the p99 just before it (3.2 to 3.4 ms):
+
+| Version | Write p99 | Slowest write, ms | Snapshot, s |
+|---|---|---|---|
+| Deletion in steps of 128 MiB, 400 MiB/s (c460d6c) | 3.2x, 8.0x, 6.0x | 24, 45, 35 | 7 |
+| The same at 100 MiB/s | 2.8x, 6.9x | 26, 45 | 10 |
+| The same at 50 MiB/s | 2.4x, 1.4x | 23, 39 | 19 and 39 |
+| The same at 400 MiB/s, with the files in tmpfs (baseline 2.8 ms) | 1.32x, 1.29x | 28, 8 | 7 |
+| Steps of 1 MiB, 96 MiB/s (6902239) | 1.33x, 1.18x | 33, 9 | 11 |
+
+The rate alone gains nothing until the deletion is fixed; I did not measure the deletion's fix at 400 MiB/s on the
+idle machine. **The limit of 1.2x is not reliably met.** The tmpfs row says that much of the rest is not the
+disk. The delay relay, which carries two copies of the snapshot beside the appends, is a suspect. The first snapshot after
+loading has one stall of about 30 ms in every row, also without a disk, and no read is delayed by it. Its cause is
+not known.
 
 ## Refilling an empty node
 
@@ -42,9 +84,36 @@ nothing, and uploads ran at 51 to 119 MiB/s.
 | The same | 2,400 MiB snapshot | 307 and 191 MiB/s | 449 and 625 MB/s | Loaded |
 | Log entries only, one run | 488 MiB | 279 MiB/s | | Loaded |
 
-That is 32 to 72% of `dd`, mostly about 55%, so **the target of 70% is missed**. The source reads from
-the same disk here, and the time includes the election. Log entries cannot exceed 50%, because they
-pass through the journal and are written twice. Copying whole segments would remove that; not built.
+That is 32 to 72% of `dd`, mostly about 55%. The benchmark flattered it with sections of 1 MiB, where the
+game's are about 128 KiB, and hurt it with sources that read from the disk under test. It now has such sections, puts the
+sources in tmpfs (`--peer-directory`), and measures the disk right after each refill. Three things were slow:
+
+- **Entries passed through the journal,** so they were written twice, and through the event loops that
+  handle commits, on both nodes. A log that is 32 MiB behind now copies whole segments over the bulk port,
+  and a journal record adopts each synced file. Appending without a journal record and waiting for a checkpoint
+  would have been less code, but would delay the acknowledgements of every other log on the node.
+- **`std::ranges::copy` copied byte by byte.** libstdc++ 12 uses `memmove` only for a mutable source. It was
+  25% of all samples in a refill, and every append went through it twice.
+- **Each section was one request,** with two thread hand-offs on the source. Pipelining the requests did not
+  remove those. One request now reads 2 MiB, and the receiver writes behind.
+
+MiB/s of the refill, and of the disk in parentheses. Each figure is one run:
+
+| Version | Machine | Snapshot of 2,000 MiB | 950 to 1,700 MiB of entries |
+|---|---|---|---|
+| 0.1.0 | Shared | 340 (1,117) | 491 (878) |
+| Segment copies, pipelined sections, write-behind | Shared | 790 (1,843) | 855 (1,278) |
+| With `memcpy` | Shared | 733 (1,352), 695 (1,646) | 981 (1,042), 842 (1,503) |
+| With requests of 2 MiB (e849b4b and later) | Shared | 640 (1,016) for 1,500 MiB | |
+| 0.1.0 | Idle | Failed to run | 487 (2,677) |
+| c460d6c | Idle | 1,026 (3,492), 984 (2,931) | 1,304 (2,503), 1,210 (2,741) |
+
+The shared machine was too noisy to show what the last two steps gain alone. A refill is 2.5 times as fast, and
+about fills a 10 Gbit/s link. **It still misses 70% of the idle machine's disk,** whose host caches the writes: it
+reaches 29 to 52%. The times include finding the leader, 0.1 to 0.3 s. The source's one bulk thread was half
+busy at 750 MiB/s, copying and sending, so it cannot exceed about 1.5 GB/s. More bulk threads are the next step.
+
+The simulator copies segments too, through the same functions: 140 adoptions in 2,000 seeds.
 
 ## Convergence instead of a protocol
 
@@ -73,3 +142,9 @@ At first a log was trimmed as soon as two sites had the snapshot. In a run on se
 139 MB/s of log, with the network nearly saturated, replicas that lagged by seconds were overtaken by
 the trim and reloaded the snapshot, which made others lag: 137 reloads in 14 minutes. A trim now waits
 up to two minutes for a reader that still responds, unless the disk is short.
+
+## A failure that was reported for ever
+
+A copy forgot its failed snapshot when none was due at one of its checks, once a second. In a soak with
+constant writes and a tiny threshold, one was always due, and another copy took them, so `cluster status`
+never became clean. Earlier tests had pauses in their writes. A newer snapshot now ends the problem.

@@ -88,7 +88,10 @@ Shared machine (load 40 to 90), one run each. Its latencies were too noisy to sa
 | One sorted set of 40 million, 1.6 GB | 10.2 s | 5.0% | 16.1 s | 1.0 million records |
 | The game, 1.4 GB | 15.3 s | 5.6% | 3.2 s | 0.35 million records |
 
-The extra memory is 60 to 80 MB in all three, mostly buffers, so small shards miss the 5%.
+The extra memory was 60 to 80 MB in all three, so a shard of 1 GB missed the 5%, with 11%. The uploader queued up to
+8 MiB per member, in two buffers each that grow by doubling. The kernel's socket buffer already covers the round trip,
+so that queue is now 256 KiB, and the scan pauses at 1 MiB instead of 4. Together they leave 1.0 to 1.3% at 1 GB, and
+2.2 to 3.0% at 370 MB.
 
 The disk could not hold three logs and snapshots of 31 GB, so that size ran in one process without sockets
 or disks (`snapshot_benchmark`, 222 million strings): 38 s of scanning, no step above 1.0 ms, and a load in

@@ -26,6 +26,14 @@ INSTALL_CRASH_POINTS = [
     "snapshot_copied",
     "log_reset_to_snapshot",
 ]
+UPLOADER_CRASH_POINTS = ["snapshot_started", "snapshot_section_uploaded", "snapshot_before_publish"]
+# The nodes that can reach each point.
+MEMBER_MOVE_CRASH_POINTS = {
+    "snapshot_file_synced": ["log-b2"],
+    "log_reset_to_snapshot": ["log-b2"],
+    "log_member_moved": DATA_NODES,
+    "log_member_recovered": ["log-b2"],
+}
 KEY_COUNT = 90
 VALUE_SIZE = 10_000
 
@@ -103,6 +111,67 @@ def test_log_node_crashes_at_each_step_of_a_snapshot_and_trim(start_cluster, sta
     rebuild_from(cluster, "log-b1")
     load.wait_for_progress()
     cluster.start_nodes("data-a1", "data-c1")
+    load.finish()
+
+
+def restart_crashed_nodes(cluster):
+    """Returns their number. They restart without a crash point."""
+    names = [node["name"] for node in cluster.get_status()["nodes"] if node["pid"] is None]
+    if names:
+        cluster.start_nodes(*names)
+    return len(names)
+
+
+def test_uploader_crashes_at_each_step_of_a_snapshot(start_cluster, start_load):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    load = start_load(cluster)
+    for crash_point in UPLOADER_CRASH_POINTS:
+        cluster.kill_nodes(*DATA_NODES)
+        cluster.start_nodes(*DATA_NODES, environment={"KEELKV_CRASH_AT": crash_point})
+        load.wait_for_progress()
+        cluster.run_cluster("snapshot", "--timeout", 0, check=False)
+        wait_until(lambda: restart_crashed_nodes(cluster), f"a data node crashes at {crash_point}")
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    load.wait_for_progress()
+    cluster.run_cluster("snapshot")
+    for node in LOG_NODES:
+        wait_until(
+            lambda: len(list_files(cluster, node, "snapshot-0-*")) == 1,
+            f"{node} has deleted the incomplete snapshots",
+        )
+    load.finish()
+
+
+@pytest.mark.parametrize("crash_point", MEMBER_MOVE_CRASH_POINTS)
+def test_node_crashes_at_each_step_of_a_member_move(start_cluster, start_load, crash_point):
+    cluster = start_cluster(
+        shard_count=2, executable=KEELKV_INSTRUMENTED, up_arguments=("--log-nodes", 2)
+    )
+    load = start_load(cluster)
+    cluster.run_cluster("snapshot")
+    nodes = MEMBER_MOVE_CRASH_POINTS[crash_point]
+    cluster.kill_nodes(*nodes)
+    for node in nodes:
+        start_until_crash(cluster, node, crash_point)
+    load.wait_for_progress()
+    crash_count = 0
+
+    def is_removed():
+        nonlocal crash_count
+        crash_count += restart_crashed_nodes(cluster)
+        # Each call repeats the request, which a crashed controller may not have stored.
+        arguments = ("--name", "log-b1", "--timeout", 0)
+        cluster.run_cluster("remove-node", *arguments, check=False)
+        status = cluster.run_cluster("status", "--json", check=False)
+        return crash_count > 0 and status.stdout and "log-b1" not in status.stdout
+
+    wait_until(is_removed, f"a node crashes at {crash_point}, and log-b1 is removed")
+    # Every write now needs the moved members.
+    cluster.kill_nodes("log-b1", "log-b2", "log-a1", "log-a2", *DATA_NODES)
+    cluster.start_nodes("log-b2", *DATA_NODES)
+    load.wait_for_progress()
+    cluster.start_nodes("log-a1", "log-a2", "log-b1")
     load.finish()
 
 
