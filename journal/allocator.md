@@ -18,7 +18,7 @@ from a shared machine (load 40 to 100), with 5 million 100-byte strings unless s
 
 Huge pages save about 15% of a lookup. For SET the noise hides any difference. Their cost is the first
 touch: the slowest insertion took 12 ms with them and 3 ms without (sorted-set-layout.md has more).
-mimalloc was not measured.
+The last sections compare the allocators in the whole server.
 
 ## Slab sizes
 
@@ -59,10 +59,67 @@ I first blamed the table cells alone: 16,384 tables outgrow each size class at t
 50 MB. Their own arena removed the 10 bytes per key just after a load, but not the splitting, which any
 freed buffer causes too.
 
+That policy shipped in 0.1.0. It left three problems, found by profiling the primary:
+
+- Only 60 to 230 MB of 730 stayed in huge pages, and a string took 143 to 145 bytes.
+- 30% of a primary that served 64 KiB reads, pinned to one core, was `futex` calls. With decay off, jemalloc's
+  background thread sleeps without a timeout, so every large `free` woke it.
+- The first touch of each huge page stalled the worker for 3 to 17 ms.
+
+## Data apart from buffers
+
+Commit "Keep stored data in prefaulted huge pages, apart from buffers". Entries, values and the elements of
+containers have their own arenas and thread caches, which take 2 MiB at a time from a pool. A thread keeps two pages of
+the pool resident. Everything else has ordinary pages and jemalloc's own decay.
+
+| | Before | After |
+|---|---|---|
+| In huge pages, after loading 5 million strings | 60 to 300 of 725 MB | 650 to 680 of 700 MB |
+| Resident bytes per string, 1.5 s after the load | 143.3, 143.8, 144.5 | 141.7 to 142.5 in five runs; 141.7 with the final decay |
+| Commands over 1 ms while loading 3 million strings, two runs | 185 and 161, up to 13 ms | 2 and 9, up to 2.7 ms |
+| CPU per 64 KiB `GET`, median of five | 42 µs | 33 µs (Valkey 31) |
+| CPU per pipelined `SET` and `GET`, median ratio of six pairs | 1 | 0.97 and 0.96 |
+
+Memory that a flush has returned is reused without prefaulting, so refilling it can still stall.
+
+Rejected without building: `oversize_threshold:16384`, which also separates buffers, but into one arena with one lock and
+with eager purging in every process; and a purge hook that refuses partial huge pages, after which jemalloc no longer
+counts them, so nothing bounds the resident size.
+
+## The last bytes per string
+
+Counted memory is 139.2 bytes. Resident bytes per key in `store_benchmark`'s fill, one run each:
+
+| Variant | Counted | Resident |
+|---|---|---|
+| Chosen | 139.2 | 141.3 |
+| Key tables up to 7/8 full instead of 13/16 | 138.4 | 141.1 |
+| 16-page slabs for 128 bytes, to halve their metadata | 139.2 | 145.2 |
+| That with `cache_oblivious:false` | 139.2 | 144.9 |
+
+Both ideas failed. The fuller tables leave partly used slabs in the size class that most tables have just outgrown.
+With 16-page slabs, jemalloc's statistics show one slab of every huge page unused. I blamed the page of padding in its
+extent size classes, but turning that off changed nothing, and the cause is not known. The server adds buffers that have
+not decayed yet, 0.8 bytes per key with a decay of 1 s, so the decay is 400 ms. The margin to 142 bytes is 0.3.
+
+## Allocators and huge pages on the game workload
+
+One shard, 500,000 players, 200 connections x pipeline 64, each variant alone against the chosen one. mimalloc 2.0.9 ran with
+`MIMALLOC_LARGE_OS_PAGES=1`. glibc ran with `glibc.malloc.hugetlb=1`, which gave the workers' arenas no huge pages. Both
+kept the recycling of entries. "User time" is the ratio that [request-cost.md](request-cost.md) explains, median and range of
+seven alternating runs (four for `GET`).
+
+| Variant | User time, game | User time, `GET` | Bytes per string, two runs |
+|---|---|---|---|
+| jemalloc with huge pages | 2.03 (1.92-2.27) | 1.73 (1.70-1.79) | 142.3, 141.8 |
+| jemalloc with 4 KiB pages | 2.34 (2.09-2.40) | 1.93 (1.90-2.05) | |
+| mimalloc | 2.15 (2.03-2.28) | 1.72 (1.67-1.79) | 143.2, 143.6 |
+| glibc | 2.55 (2.35-2.74) | | 161.6, 161.5 |
+
+mimalloc is as fast as jemalloc within the noise: its plain CPU time was 12% lower on the game and 23% higher on `GET`.
+
 ## Choice
 
-A data node returns free pages only when they exceed 8 MiB and 2% of its heap, checked every second. The
-game's data keeps most of its huge pages, and a flush still returns its memory. The string target is met
-within the noise, not clearly. The pure string load still loses most huge pages, because its connections
-free more than 2% of so small a heap. Extent hooks that return only whole huge pages would avoid both, but
-give no bound on the resident size, and were not built.
+jemalloc, with data in prefaulted huge pages. It takes 1.4 bytes per string less than mimalloc, Debian has it as a static
+library, and its extent hooks make the prefaulting possible. Free data pages are returned when they exceed 8 MiB and 2% of
+the data, checked every second.

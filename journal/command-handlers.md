@@ -73,3 +73,38 @@ What is slower, and what was tried:
 - **`BITCOUNT`** of 1.6 MB takes 103 µs against 64. The build targets x86-64-v2, without AVX2.
 - **`COPY`** of a small hash (3.1 µs against 1.7) and **`RANDOMKEY`** among a few keys (1.3 against 0.6) were not
   profiled. `XADD` is in streams-as-sorted-sets.md, and Lua loops are in script-sandbox.md.
+
+## A second pass over the slower commands
+
+Speedup over Valkey in `bench/command_families.py`, in 0.1.0's table and now. Both are single runs on a loaded
+machine, and each row also includes the changes of [request-cost.md](request-cost.md).
+
+| Command | Change | Before | After |
+|---|---|---|---|
+| `COPY` of a small hash | Copies the packed bytes and the digest instead of inserting each field | 0.56 | 0.92 |
+| `COPY` of a huge hash | Does not hash the fields for the digest again | 1.02 | 2.38 |
+| `RANDOMKEY` among two keys | A bitmap of the tables that have keys, and one scan instead of three | 0.44 | 0.97 |
+| `PFCOUNT`, dense | The cache's key is the digest that the value already has | 0.43 | 1.70 |
+| `SUNION`, huge | Probes the largest operand instead of filling a temporary table | 0.78 | 2.88 |
+| `SUNIONSTORE`, huge | The same | 0.63 | 0.85 |
+| `BITCOUNT` of 1.6 MB | AVX-512 where the processor has it | 0.62 | 1.96 |
+| `GET` of 1.6 MB | Large buffers are reused instead of returned to the kernel | 0.13 | 0.52 |
+| `PFMERGE`, dense | Counts the runs before it tries the sparse encoding | 0.13 | 0.21 |
+| `SETRANGE`, `SETBIT`, small | The copy of a short string is on the stack | 0.63, 0.61 | 0.83, 0.70 |
+
+For `BITCOUNT` I first blamed the single running sum. Four sums changed nothing (104 µs against 103), and g++ 12 did not
+vectorize the plain loop at `-O2`, so it uses intrinsics.
+
+What stays slower, and why:
+
+- **Cheap writes** (`INCR` 0.76, `SETBIT` 0.70, `MSET` 0.96, and `SADD` with `SREM` or `ZADD` with `ZPOPMIN` on a huge key,
+  0.83 to 0.85) take 0.1 to 0.45 µs more than Valkey's. That is the effect, the undo record, the digest and three appends,
+  which Valkey with durability off does not have. `INCR` was at 0.98 in the earlier table and at 0.89 in a run between the
+  two, with no change to its handler.
+- **`BITOP`** of 1.6 MB (0.02 to 0.04), **`PFMERGE`** and **`SUNIONSTORE`** log their whole result. Logging the operation
+  instead would need new opcodes, which a replica of the previous version refuses during a rolling upgrade.
+- **`GET` of 1.6 MB** still copies the value once. A reply that refers to the stored value would have to pin it through the
+  reply gate, TLS and a lent socket, for values six times the size of the game's largest.
+- **`XADD`** (0.70 to 0.74; 0.87 to 1.06 in another run), **Lua loops** (0.71 to 1.29) and **errors** are unchanged, for
+  the reasons above.
+- `GEOPOS` (0.96), `PFCOUNT` of two keys (0.97) and `LPUSH` with `RPOP` (0.99) are level within the noise.

@@ -83,12 +83,23 @@ their page faults, gave:
 The worst groups grew the set by at most 34 KiB and had a page fault, so no operation of the tree or the index is the
 cause. The kernel's `compact_stall` counter did not move in the second run, and touching 6 GiB of huge pages a few
 minutes earlier never took over 2 ms per fault. The likely cause is the hypervisor backing 2 MiB of guest memory for
-the first time; that is not confirmed. Faulting memory in ahead of the worker, on another thread, would hide it and is
-not built. `MALLOC_CONF=thp:default` avoids it at the price of slower lookups.
+the first time; that is not confirmed. Faulting memory in ahead of the worker, on another thread, hides it: see
+[allocator.md](allocator.md).
 
 **Range removals.** Removing 1 million of 5 million members took 158 ms at the client. Cutting the
 remaining 4 million down to the top 1,000 took 10 ms including the commit, because that case builds a new set from the
-members that stay and frees the old one in the background.
+members that stay and frees the old one in the background. At first only the command did that, when it removed eight times
+as many members as it kept, and it logged the members that stayed. Now the primitive does it from half of the set on, so the
+record holds only the bounds. Execution time in ms from the slow log, 2 million members, two runs:
+
+| Removed | 10% | 40% | 60% | 85% | 99% |
+|---|---|---|---|---|---|
+| Before | 46, 50 | 336, 337 | 226, 227 | 467, 713 | 3, 4 |
+| After | 54, 47 | 173, 159 | 72, 87 | 44, 30 | 2, 2 |
+
+The 40% case takes the same path in both; its gain came with the changes to the heap, and was not isolated. A removal
+costs about 220 ns per member and a copy 100, so a middle-sized removal still blocks the worker. Making it logarithmic needs
+a digest per leaf, a member index that tolerates stale slots, and undo by reattaching subtrees. That was not built.
 
 End to end, `bench/compare --only T7 T8 --repeats 1` on the shared machine, before the prefetch fix: 257,000 ZADD/s
 against Valkey's 65,800; 656,000 ZREVRANK/s against 111,000; 40.8 resident bytes per member against 69.2.
@@ -97,6 +108,8 @@ against Valkey's 65,800; 656,000 ZREVRANK/s against 111,000; 40.8 resident bytes
 ## Distance from the roofline
 
 A batched rank needs four random locations. At 47 ns each that is about 190 ns, against 420 measured. An
-update still takes the misses of its descent and of its new leaf one at a time; they were about a quarter of
-the primary's time in a profile of pipelined ZADD. Batching them needs the new score before the command
-executes, which ZINCRBY does not have. It was not tried.
+update took the misses of its descent and of its new leaf one at a time, a quarter of the primary's time in a profile of
+pipelined ZADD. The scheduler now parses the score of a ZADD ahead, and replay reads it from the effect, so a batch
+prefetches the last inner node, then the leaf's identifier, then both leaves. Together with hashing the key once (10% of
+a `GET`), that cut the CPU time of a ZADD by 20% in seven alternating runs. ZINCRBY has no new score before it
+executes, and still takes those misses.
