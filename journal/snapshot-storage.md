@@ -71,9 +71,11 @@ Each figure is one snapshot and its trim, over the p99 just before it (3.2 to 3.
 
 The rate alone gains nothing until the deletion is fixed; I did not measure the deletion's fix at 400 MiB/s on the
 idle machine. **The limit of 1.2x is not reliably met.** The tmpfs row says that much of the rest is not the
-disk. The delay relay, which carries two copies of the snapshot beside the appends, is a suspect. The first snapshot after
-loading has one stall of about 30 ms in every row, also without a disk, and no read is delayed by it. Its cause is
-not known.
+disk. The delay relay, which carries two copies of the snapshot beside the appends, is a suspect.
+
+The first snapshot after loading had one stall of about 30 ms in every row, also without a disk, that delayed no read.
+Only that trim empties a full tail cache. Timing it showed 25 to 33 ms on each log node's event loop, to free
+256 MiB of chunks, on all members at once. The writeback thread now frees them, and the trim takes 0.2 ms.
 
 ## Refilling an empty node
 

@@ -158,7 +158,7 @@ void LogContents::remove_segments_through(Lsn lsn) {
   const auto end = std::ranges::upper_bound(segments, lsn, {}, &SegmentDescriptor::last_lsn);
   if (end == segments.begin()) return;
   // A segment that stays keeps its trimmed entries: readers scan it from its first byte.
-  tail_.remove_through(end[-1].last_lsn);
+  tail_.remove_through(end[-1].last_lsn, context_.obsolete_chunks);
   std::for_each(segments.begin(), end, [this](const auto& segment) { retire_segment(segment); });
   segments.erase(segments.begin(), end);
 }

@@ -27,6 +27,8 @@ struct LogContext {
   const StorageOptions& options;
   std::mt19937_64 random;
   std::vector<ObsoleteFile> obsolete_files;  // Since the last checkpoint began.
+  // The writeback thread frees these: a full tail cache would take the event loop 30 ms.
+  std::vector<std::shared_ptr<Chunk>> obsolete_chunks;
 };
 
 // Where to start reading the segment that holds an LSN.

@@ -24,6 +24,9 @@ class StorageState {
   const NodeIdentity& get_identity() const { return identity_; }
   const LogMap& get_logs() const { return logs_; }
   std::vector<ObsoleteFile>& get_obsolete_files() { return context_.obsolete_files; }
+  std::vector<std::shared_ptr<Chunk>> take_obsolete_chunks() {
+    return std::exchange(context_.obsolete_chunks, {});
+  }
 
   // Never returns 0.
   std::uint64_t generate_identifier() { return context_.random() | 1; }

@@ -67,8 +67,11 @@ void TailCache::truncate_after(Lsn lsn) {
   chunk.is_sealed = true;
 }
 
-void TailCache::remove_through(Lsn lsn) {
-  while (!chunks_.empty() && chunks_.front()->last_lsn <= lsn) evict_oldest_chunk();
+void TailCache::remove_through(Lsn lsn, std::vector<std::shared_ptr<Chunk>>& removed_chunks) {
+  while (!chunks_.empty() && chunks_.front()->last_lsn <= lsn) {
+    removed_chunks.push_back(chunks_.front());
+    evict_oldest_chunk();
+  }
 }
 
 bool TailCache::can_evict() const {

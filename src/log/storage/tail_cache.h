@@ -46,8 +46,9 @@ class TailCache {
   // Also seals the last chunk.
   void truncate_after(Lsn lsn);
 
-  // Removes the chunks that end at or below `lsn`, written or not.
-  void remove_through(Lsn lsn);
+  // Removes the chunks that end at or below `lsn`, written or not, and appends them to
+  // `removed_chunks`.
+  void remove_through(Lsn lsn, std::vector<std::shared_ptr<Chunk>>& removed_chunks);
 
   bool can_evict() const;
   void evict_oldest_chunk();

@@ -69,7 +69,9 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
   last_job_offset_ = position.offset;
   is_job_running_ = true;
   executor_.submit(DiskQueue::kWriteback,
-                   [this, worker = worker_, position, job = std::move(job)]() mutable {
+                   [this, worker = worker_, position, job = std::move(job),
+                    obsolete_chunks = state_.take_obsolete_chunks()]() mutable {
+                     obsolete_chunks.clear();
                      Result<WritebackOutcome> outcome = worker->run_job(job);
                      return [this, position, job = std::move(job), outcome = std::move(outcome)] {
                        if (!outcome) return callback_(std::unexpected(outcome.error()));
