@@ -75,7 +75,7 @@ the pool resident. Everything else has ordinary pages and jemalloc's own decay.
 | | Before | After |
 |---|---|---|
 | In huge pages, after loading 5 million strings | 60 to 300 of 725 MB | 650 to 680 of 700 MB |
-| Resident bytes per string, 1.5 s after the load | 143.3, 143.8, 144.5 | 141.7 to 142.5 in five runs; 141.7 with the final decay |
+| Resident bytes per string, 1.5 s after the load | 143.3, 143.8, 144.5 | 141.7 to 142.5 in five runs; 141.5 to 141.7 in three with the final decay |
 | Commands over 1 ms while loading 3 million strings, two runs | 185 and 161, up to 13 ms | 2 and 9, up to 2.7 ms |
 | CPU per 64 KiB `GET`, median of five | 42 µs | 33 µs (Valkey 31) |
 | CPU per pipelined `SET` and `GET`, median ratio of six pairs | 1 | 0.97 and 0.96 |
@@ -100,7 +100,7 @@ Counted memory is 139.2 bytes. Resident bytes per key in `store_benchmark`'s fil
 Both ideas failed. The fuller tables leave partly used slabs in the size class that most tables have just outgrown.
 With 16-page slabs, jemalloc's statistics show one slab of every huge page unused. I blamed the page of padding in its
 extent size classes, but turning that off changed nothing, and the cause is not known. The server adds buffers that have
-not decayed yet, 0.8 bytes per key with a decay of 1 s, so the decay is 400 ms. The margin to 142 bytes is 0.3.
+not decayed yet, 0.8 bytes per key with a decay of 1 s, so the decay is 400 ms. The margin to 142 bytes is 0.3 to 0.5.
 
 ## Allocators and huge pages on the game workload
 
