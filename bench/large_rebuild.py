@@ -2,8 +2,8 @@
 
     PYTHONPATH=tests python3 bench/large_rebuild.py --workload leaderboard --keys 40000000
 
-By default the shard has two copies, so the machine needs a little more than twice its size in memory. Each
-log node needs disk for the log of the whole data and for a snapshot.
+By default the shard has two copies, so the machine needs a little more than twice its size in
+memory. Each log node needs disk for the log of the whole data and for a snapshot.
 """
 
 import argparse
@@ -127,9 +127,8 @@ class Experiment:
             wait_until_files_are_deleted(self.cluster, TIMEOUT_S)
             (measurement,) = bench.finish()["measurements"]
         ratio = measurement["write"]["p99_ms"] / baseline["write"]["p99_ms"]
-        print(
-            f"before: {describe_latency(baseline)}; snapshot and trim: {describe_latency(measurement)}"
-        )
+        print("without snapshot:", describe_latency(baseline))
+        print("snapshot and trim:", describe_latency(measurement))
         print(f"p99 {ratio:.2f}x, {seconds:.1f} s, RSS {max_growth:+.1%}, replica lag {max_lag}")
 
     def measure_rebuild(self) -> None:

@@ -96,3 +96,25 @@ so that queue is now 256 KiB, and the scan pauses at 1 MiB instead of 4. Togethe
 The disk could not hold three logs and snapshots of 31 GB, so that size ran in one process without sockets
 or disks (`snapshot_benchmark`, 222 million strings): 38 s of scanning, no step above 1.0 ms, and a load in
 16.8 s on 16 threads or 86 s on one. One sorted set loads on one thread, at 3 million members a second.
+
+## Large shards on a running cluster
+
+`bench/large_rebuild.py` with 30,000 requests/s during the snapshot, one run each. The shared machine gave the cluster
+and the generator eight cores that other work also used.
+
+| Shard | Machine | Snapshot | Extra RAM | Load | Tail | Rebuild |
+|---|---|---|---|---|---|---|
+| One sorted set of 40 million, 1.6 GB (6902239) | Shared | 9 s | 0.3% | 19.1 s | 10.1 million at 376,000/s | 45.9 s |
+| 42 million strings of 400 B, 19.3 GB, one copy, logs in tmpfs (55b2538) | Shared | 277 s | 0.9% | 15.3 s | 11.7 million at 914,000/s | 28.0 s |
+| 68 million such strings, 31.6 GB resident, two copies (6902239, paced at 400 MiB/s) | Idle | About 150 s | 0.3%, sampled every 30 s | | | Not reached |
+
+The 31.6 GB run timed out before its rebuild. The controller had rightly found the disk too small and taken a snapshot
+first, which the time allowed for did not include; the script now turns that off. At the rate of the 19.3 GB run, 31 GB
+would take about 37 s. That is an extrapolation.
+
+The latencies of the shared runs say little. In the 19.3 GB run the primary took the snapshot itself, the p99 was 83 ms before
+it began, and the slowest request took 7.6 s while test suites ran on the same cores. No lease was lost, so it was probably
+a queue and not one stall, but the run cannot show that.
+
+A sorted set of 40 million replays at well under the target of 1 million records/s. Replay already prefetches as a
+pipelined `ZADD` does, and runs at about that command's speed. All records change one tree, so more threads would not help.
