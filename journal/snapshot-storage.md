@@ -73,6 +73,9 @@ The rate alone gains nothing until the deletion is fixed; I did not measure the 
 idle machine. **The limit of 1.2x is not reliably met.** The tmpfs row says that much of the rest is not the
 disk. The delay relay, which carries two copies of the snapshot beside the appends, is a suspect.
 
+Both changes cost disk. In `test_sustained_load.py` (500 GB an hour, 1 GB of data, tmpfs), a node's peak use was
+2.1 GiB before them (160 s), and 6.4 GiB after (480 s, flat within 2%).
+
 The first snapshot after loading had one stall of about 30 ms in every row, also without a disk, that delayed no read.
 Only that trim empties a full tail cache. Timing it showed 25 to 33 ms on each log node's event loop, to free
 256 MiB of chunks, on all members at once. The writeback thread now frees them, and the trim takes 0.2 ms.
