@@ -124,6 +124,10 @@ def test_checker_catches_deliberate_bug(start_cluster, bug):
             cluster.resume_nodes(node)
             time.sleep(0.5)
             cluster.heal_network()
+    except TimeoutError:
+        # A bug can also leave logs that elect no primary. The history must still show a violation.
+        if not bug:
+            raise
     finally:
         recorder.abort()
     assert bool(check_history(recorder.operations)) == bool(bug)
