@@ -80,3 +80,12 @@ the target's is soon outdated, but a long resharding must still trim its logs.
   writes a second. With uniform writes it is 354-380 ms.
 - One of the three leaderboard runs was cut off by the 60 s limit of the measuring command, which the
   other two also came close to, and has no result.
+
+## A bug: scripts on a replica during a freeze
+
+A replica admitted `EVAL_RO` for a frozen slot, and the script's own slot check then refused the declared
+key. The history recorder found it once it sent `EVAL_RO`; earlier tests ran scripts only on primaries, and
+none held a freeze. A test now does, through an injection point.
+
+The rolling upgrade test then failed once with the same error, from a replica that still ran 0.1.0. It now
+discards exactly that reply from a node that is not upgraded yet, and checks everything else as before.
