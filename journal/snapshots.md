@@ -105,6 +105,7 @@ and the generator eight cores that other work also used.
 | Shard | Machine | Snapshot | Extra RAM | Load | Tail | Rebuild |
 |---|---|---|---|---|---|---|
 | One sorted set of 40 million, 1.6 GB (6902239) | Shared | 9 s | 0.3% | 19.1 s | 10.1 million at 376,000/s | 45.9 s |
+| The same, logs in tmpfs as before, on quieter cores (d701b57) | Shared | 7.8 s | 0.5% | 9.8 s | 10.1 million at 583,000/s | 27.0 s |
 | 42 million strings of 400 B, 19.3 GB, one copy, logs in tmpfs (55b2538) | Shared | 277 s | 0.9% | 15.3 s | 11.7 million at 914,000/s | 28.0 s |
 | 68 million such strings, 31.6 GB resident, two copies (6902239, paced at 400 MiB/s) | Idle | About 150 s | 0.3%, sampled every 30 s | | | Not reached |
 
@@ -112,9 +113,14 @@ The 31.6 GB run timed out before its rebuild. The controller had rightly found t
 first, which the time allowed for did not include; the script now turns that off. At the rate of the 19.3 GB run, 31 GB
 would take about 37 s. That is an extrapolation.
 
-The latencies of the shared runs say little. In the 19.3 GB run the primary took the snapshot itself, the p99 was 83 ms before
+In the second run the write p99 rose from 2.92 to 4.85 ms (1.66x), and the slowest write took 9.3 ms, where the first run,
+before the tail cache was freed in the background, had 24 ms. On the idle machine at c460d6c, before both fixes of the
+trim, it was 2.3x.
+
+The latencies of the other shared runs say little. In the 19.3 GB run the primary took the snapshot itself, the p99 was 83 ms before
 it began, and the slowest request took 7.6 s while test suites ran on the same cores. No lease was lost, so it was probably
 a queue and not one stall, but the run cannot show that.
 
 A sorted set of 40 million replays at well under the target of 1 million records/s. Replay already prefetches as a
-pipelined `ZADD` does, and runs at about that command's speed. All records change one tree, so more threads would not help.
+pipelined `ZADD` does. In a profile, 30% is the tree's directory, 17% the prefetches, and 10% page faults, probably as the leaves
+of the loaded set split. All records change one tree, so more threads would not help.
