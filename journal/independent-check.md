@@ -61,3 +61,33 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | e849b4b asserts in `test_disks_fill_and_a_snapshot_frees_them` that two disks were full twice | The workload and the other assertions are unchanged | Stricter: before, it passed if no disk ever filled |
 | 9f3a58e makes the simulated disk tear whole blocks | Every earlier outcome is still possible, and the bytes around a write can now be damaged too | Stricter |
 | f411834 uses 512-byte segments only in random runs, after e849b4b had given them to scenario tests too and two of those failed | The scenarios' limits and seeds are unchanged, and they run with the segment size that they had in 0.1.0. Random runs keep the small segments. | As strict as in 0.1.0 |
+| `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | Written by the author of this check, so not judged here |
+
+## Rare branches of the simulator
+
+At 3b90244, from seed 100,000 on, with no failure. Seeds from 0 on had passed at
+618b7fb, and from 1,000,000 on at df4467b, in the same numbers.
+
+| Branch | The log, 100,000 seeds | With shards, 100,000 | Forced recovery, 20,000 |
+|---|---|---|---|
+| A raise finds a later leader | 59 | 54 | 13 |
+| A candidate is refused for its membership | 122 | 84 | 37 |
+| A stream leaves the leader's buffer | 407 | 110 | 102 |
+| The reserve file is released | 1,507 | 959 | 353 |
+| The journal is full | 2,775 | 0 | 722 |
+| A copied segment is adopted | 8,438 | 1,938 | 4,638 |
+| A copy has diverged | 0 | 0 | 13,381 |
+| A slot move is refused | 0 | 23,173 | 0 |
+| A primary inherits a freeze | 0 | 27,904 | 0 |
+| A member moves | 15,959 | 18,419 | 3,796 |
+| A log is truncated | 42,055 | 43,702 | 8,085 |
+| An election is won | 715,596 | 718,750 | 154,830 |
+
+The seeds reached 52 of the 70 named points in `src/`, not counting deliberate bugs. The other 18:
+
+| Points | Covered by |
+|---|---|
+| Ten steps of writing, copying and loading snapshots, `log_trimmed`, `obsolete_file_deleted`, `controller_before_planned_change`, `log_slow_disk` | Tests on real processes that crash or slow a node there. The simulator replaces most of that code. |
+| `log_witness_objected` | One scenario test. Random faults never revive an old membership. |
+| `server_token_replayed` | No test names it. The recorder's resent tokens exercise the behavior. |
+| `segment_replacement_written`, `shard_primary_diverged` | No test names them, so nothing shows that they are reached |
