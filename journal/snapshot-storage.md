@@ -79,6 +79,7 @@ Both changes cost disk. In `test_sustained_load.py` (500 GB an hour, 1 GB of dat
 The first snapshot after loading had one stall of about 30 ms in every row, also without a disk, that delayed no read.
 Only that trim empties a full tail cache. Timing it showed 25 to 33 ms on each log node's event loop, to free
 256 MiB of chunks, on all members at once. The writeback thread now frees them, and the trim takes 0.2 ms.
+Three snapshots on the shared machine then had 1.16x, 0.93x and 1.37x of a noisy baseline, and slowest writes of 8 to 11 ms.
 
 ## Refilling an empty node
 
