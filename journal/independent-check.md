@@ -34,7 +34,8 @@ showed it once more, on a node that still ran 0.1.0.
 for "no problem" between the sites of a rolling restart would wait forever. One of the 16 long random runs
 showed it, and the first mixed-version run again. It needs the failure on a copy that never takes another
 snapshot, and a test that then waits for health; the random tests do so only after a wipe or a resharding.
-Fixed in e21b4b8.
+Fixed in e21b4b8. That seed has passed in three runs since, but it depends on timing, and there is no
+deterministic regression test.
 
 **docs/clients.md promised a wait before every `CLUSTERDOWN`.** In the recorded histories most came at
 once: only the first commands of an outage wait. That behavior is the useful one, so the page was corrected.
@@ -61,7 +62,8 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | e849b4b asserts in `test_disks_fill_and_a_snapshot_frees_them` that two disks were full twice | The workload and the other assertions are unchanged | Stricter: before, it passed if no disk ever filled |
 | 9f3a58e makes the simulated disk tear whole blocks | Every earlier outcome is still possible, and the bytes around a write can now be damaged too | Stricter |
 | f411834 uses 512-byte segments only in random runs, after e849b4b had given them to scenario tests too and two of those failed | The scenarios' limits and seeds are unchanged, and they run with the segment size that they had in 0.1.0. Random runs keep the small segments. | As strict as in 0.1.0 |
-| `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | Written by the author of this check, so not judged here |
+| `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | As strict, by a second reader: a build with a bug still passes only if its history has a violation |
+| 51d8569 drops 0.1.0's `EVAL_RO` error from the history of the upgrade test | It removes only replica reads with that text, only of a site whose old data node has just stopped, and only when the earlier executable is another one. The same reply from an upgraded node still fails. | As strict for the new code |
 
 ## Rare branches of the simulator
 
