@@ -144,7 +144,6 @@ void MoveSource::handle_chunks_received(std::uint64_t chunk_count, MonotonicTime
   Attempt& attempt = *attempt_;
   while (attempt.sent_chunk_count - attempt.in_flight_sizes.size() < chunk_count) {
     attempt.in_flight_bytes -= attempt.in_flight_sizes.front();
-    attempt.transferred_bytes += attempt.in_flight_sizes.front();
     attempt.in_flight_sizes.pop_front();
     attempt.last_progress_time = now;
   }

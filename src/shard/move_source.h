@@ -30,9 +30,6 @@ class MoveSource {
   // with this or a higher id. Forgotten when its term ends.
   void start_move(SlotMove move);
 
-  // Bytes that the target has committed in the current attempt.
-  std::uint64_t get_transferred_bytes() const { return attempt_ ? attempt_->transferred_bytes : 0; }
-
   // Returns whether there is more to do at once.
   bool run_step(MonotonicTime now);
   bool is_active() const { return move_ || context_.get_slot_ownership().get_state().frozen; }
@@ -49,7 +46,6 @@ class MoveSource {
     std::uint64_t sent_chunk_count = 0;
     std::deque<std::size_t> in_flight_sizes;
     std::size_t in_flight_bytes = 0;
-    std::uint64_t transferred_bytes = 0;
     std::uint64_t digest = 0;
     MonotonicTime last_progress_time;
     MonotonicTime freeze_deadline = MonotonicTime::max();

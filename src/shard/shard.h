@@ -169,7 +169,6 @@ class Shard final : private log::SessionListener, private MoveContext {
   void start_slot_move(SlotMove move);
   // Takes what another shard passed to ShardHost::send_to_shard().
   void handle_move_message(std::string_view bytes);
-  std::uint64_t get_move_transferred_bytes() const { return move_source_.get_transferred_bytes(); }
 
   // --- State ---
 
