@@ -5,13 +5,12 @@ usage: PYTHONPATH=tests:bench python3 bench/event_loop.py [--seconds N] [SCENARI
 """
 
 import argparse
-import os
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from comparison.measuring import load_data, measure
-from comparison.servers import SERVER_CORES, Server, start_keelkv
+from comparison.pinning import PINNED_RELAY_ENVIRONMENT, list_threads, pin_event_loops
+from comparison.servers import Server, start_keelkv
 from harness.processes import read_cpu_seconds
 
 VARIANTS: dict[str, dict[str, object]] = {
@@ -64,24 +63,6 @@ SCENARIOS = {
 }
 
 
-def list_threads(pids: list[int]) -> list[Path]:
-    return [thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()]
-
-
-def pin_workers(server: Server) -> None:
-    """Gives each worker its own core, and all other threads the remaining server cores."""
-    pids = [int(path.read_text().split()[0]) for path in server.directory.rglob("*.pid")]
-    cores = list(SERVER_CORES)
-    other_threads = []
-    for thread in list_threads(pids):
-        if (thread / "comm").read_text().startswith("worker") and len(cores) > 1:
-            os.sched_setaffinity(int(thread.name), [cores.pop()])
-        else:
-            other_threads.append(thread)
-    for thread in other_threads:
-        os.sched_setaffinity(int(thread.name), cores)
-
-
 def read_run_queue_seconds(server: Server) -> float:
     """Returns how long the servers' threads have waited for a core."""
     statistics = [(thread / "schedstat").read_text() for thread in list_threads(server.pids)]
@@ -90,10 +71,13 @@ def read_run_queue_seconds(server: Server) -> float:
 
 def measure_variant(scenario: Scenario, variant: str, seconds: int) -> str:
     settings = VARIANTS[variant]
-    with start_keelkv(scenario.shard_count, scenario.worker_count, settings=settings) as server:
+    environment = PINNED_RELAY_ENVIRONMENT if variant == "pinned" else {}
+    with start_keelkv(
+        scenario.shard_count, scenario.worker_count, settings=settings, environment=environment
+    ) as server:
         options = load_data(server, **scenario.bench_options)
         if variant == "pinned":
-            pin_workers(server)
+            pin_event_loops(server)
         start_queue_seconds = read_run_queue_seconds(server)
         start_cpu_seconds = read_cpu_seconds(server.pids[0])
         run = measure(server, duration=seconds, no_audit=True, **options)

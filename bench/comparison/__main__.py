@@ -34,6 +34,9 @@ def parse_arguments() -> argparse.Namespace:
         metavar="KEY=VALUE",
         help="a KeelKV setting, for T2, T9 and T11",
     )
+    parser.add_argument(
+        "--pin-threads", action="store_true", help="a core for each event loop, for T2 and T9"
+    )
     parser.add_argument("--keelkv-only", action="store_true", help="skip the reference servers")
     parser.add_argument("--append", action="store_true", help="add to the existing results.json")
     parser.add_argument("--output", type=Path, default=REPOSITORY_ROOT / "build" / "comparison")
@@ -43,7 +46,13 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     cluster_settings = dict(setting.partition("=")[::2] for setting in arguments.set)
-    settings = Settings(arguments.seconds, arguments.scale, arguments.workers, cluster_settings)
+    settings = Settings(
+        arguments.seconds,
+        arguments.scale,
+        arguments.workers,
+        cluster_settings,
+        arguments.pin_threads,
+    )
     arguments.output.mkdir(parents=True, exist_ok=True)
     results_path = arguments.output / "results.json"
     results = Results()

@@ -13,6 +13,7 @@ class Settings:
     scale: float
     worker_count: int
     cluster_settings: dict[str, str]
+    should_pin_threads: bool
 
     def scale_count(self, count: int) -> int:
         return round(count * self.scale)

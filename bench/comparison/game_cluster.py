@@ -3,11 +3,13 @@
 import os
 import signal
 import time
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import measure_floor, measure_rates, start_bench
+from comparison.pinning import PINNED_RELAY_ENVIRONMENT, pin_event_loops
 from comparison.results import Results, Target
 from comparison.servers import NO_AUTOMATIC_SNAPSHOTS, Server, start_keelkv, start_valkey
 
@@ -25,10 +27,17 @@ LOAD_CURVE = "Latency against load"
 FAILOVER_TIMELINE = "Writes/s around a failover"
 
 
-def start_game_keelkv(settings: Settings) -> AbstractContextManager[Server]:
+@contextmanager
+def start_game_keelkv(settings: Settings) -> Iterator[Server]:
     # Loading would otherwise start a snapshot of every shard at once. T11 measures snapshots.
     cluster_settings = NO_AUTOMATIC_SNAPSHOTS | settings.cluster_settings
-    return start_keelkv(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
+    environment = PINNED_RELAY_ENVIRONMENT if settings.should_pin_threads else {}
+    with start_keelkv(
+        SHARD_COUNT, settings.worker_count, settings=cluster_settings, environment=environment
+    ) as server:
+        if settings.should_pin_threads:
+            pin_event_loops(server)
+        yield server
 
 
 def summarize_step(run: Any) -> dict[str, float]:
