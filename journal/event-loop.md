@@ -68,7 +68,8 @@ that were runnable without a core.
 - Threads wait for a core although half the cores are idle, which suggests that the kernel places a
   woken thread on its waker's core. Pinning halves that wait. It gave the lowest p99 in four of
   the six runs, but the ranges overlap, and it needs every other process kept off those cores. It
-  is not built in; `bench/event_loop.py` shows how to apply it from outside.
+  is not built in; `bench/comparison/pinning.py` applies it from outside, now to the log nodes and
+  the relay too ([peak-latency.md](peak-latency.md)).
 
 ## Prefetching for pipelined writes
 

@@ -108,10 +108,13 @@ and the generator eight cores that other work also used.
 | The same, logs in tmpfs as before, on quieter cores (d701b57) | Shared | 7.8 s | 0.5% | 9.8 s | 10.1 million at 583,000/s | 27.0 s |
 | 42 million strings of 400 B, 19.3 GB, one copy, logs in tmpfs (55b2538) | Shared | 277 s | 0.9% | 15.3 s | 11.7 million at 914,000/s | 28.0 s |
 | 68 million such strings, 31.6 GB resident, two copies (6902239, paced at 400 MiB/s) | Idle | About 150 s | 0.3%, sampled every 30 s | | | Not reached |
+| The same, 31.2 GB, two log nodes, one of them in tmpfs (cb58a34) | Idle | 408 s | 0.3% | 26.5 s | 12.4 million at 991,000/s | 39.0 s |
 
 The 31.6 GB run timed out before its rebuild. The controller had rightly found the disk too small and taken a snapshot
-first, which the time allowed for did not include; the script now turns that off. At the rate of the 19.3 GB run, 31 GB
-would take about 37 s. That is an extrapolation.
+first, which the time allowed for did not include; the script now turns that off. At the rate of the 19.3 GB run I expected
+37 s, and the repeated run took 39. Its two copies and the log in tmpfs used 109 of the machine's 125 GiB, with no free page
+left. Write p99 was 14.4 ms before the snapshot and 13.9 ms during it, and the slowest read took 480 ms. That stall was not
+traced; memory reclaim is the suspect.
 
 In the second run the write p99 rose from 2.92 to 4.85 ms (1.66x), and the slowest write took 9.3 ms, where the first run,
 before the tail cache was freed in the background, had 24 ms. On the idle machine at c460d6c, before both fixes of the

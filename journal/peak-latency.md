@@ -1,0 +1,77 @@
+# Write p99 at the peak
+
+## Problem
+
+At 1.8 million operations/s on 64 shards, write p99 was 16 ms against a limit of about 3.8, although
+the nodes used only 14 of their 24 cores. Even at 100,000 operations/s it was 6 ms. So the time is spent
+waiting, and the question was for what.
+
+All figures are from one otherwise idle 32-vCPU EPYC guest, with the code of commit 3b90244, 1 million
+players, the clients of T2, and 3 s per figure. **Each is one run**, and the host withheld 0.2 to 4.9
+cores (*steal*), which moves p99 more than most variants do. The alternating runs of the variant that
+was kept are in [performance.md](../docs/performance.md).
+
+## What a wake-up costs
+
+Pinned threads without any I/O, each due every 250 µs. Lateness in µs:
+
+| Threads | Between deadlines | p50 | p90 | p99 | p99.9 |
+|---|---|---|---|---|---|
+| 1 | Works half of the time, then sleeps | 35 | 46 | 89 | 219 |
+| 8 | The same | 37 | 50 | 107 | 329 |
+| 16 | The same | 39 | 65 | 349 | 948 |
+| 30 | The same, two runs | 45-46 | 216-273 | 672-895 | 2,200 |
+| 30 | Spins, two runs | 0 | 0 | 30 | 147-517 |
+
+A vCPU that sleeps goes back to the host, and the more of them do, the longer the way back. A write passes
+up to nine threads that can be asleep: generator, worker, relay, log loop, journal, log loop, relay, worker,
+generator. The floor passes five, and is measured while the rest of the machine is idle. **With 30 vCPUs in
+use, one wake-up's p99 takes most of the 1 ms that the limit allows for all of them.**
+
+The floor's own probe shows the same. Idle, its p99 was 3.5 ms. Run beside the load, with no KeelKV node
+on its path, it was 6.3, 5.9 and 7.7 ms at 0.3, 0.9 and 1.8 million operations/s. The limit keeps the idle
+floor, because a floor that rises with our own load would excuse anything.
+
+## Variants
+
+*Queued* is the mean number of workers that were runnable without a core.
+
+| At 1.8 million operations/s | Write p50, p99 (ms) | Generator lag p99 | Queued | Steal |
+|---|---|---|---|---|
+| As T2: 6 workers per node, 8 relay threads, nothing pinned | 5.96, 18.6 | 5.6 | 3.5 | 0.9 |
+| The generator's threads pinned | 5.96, 14.8 | 4.5 | 3.7 | 1.3 |
+| Also workers and log loops; the relay's 8 threads share the 3 cores that are left | 4.39, 12.6 | 4.5 | 1.0 | 0.3 |
+| The same, with the generator off the core that takes the disk's interrupts | 6.03, 16.1 | 5.2 | 1.0 | 2.2 |
+| 5 workers, 3 relay threads, every loop pinned | 3.47, 7.7 | 1.7 | 0.0 | 0.3 |
+| The same with CUBIC instead of BBR | 3.57, 10.1 | 2.6 | 0.0 | 0.3 |
+| The same with Reno | 5.05, 12.3 | 2.4 | 0.0 | 1.6 |
+| 5 workers, 3 relay threads, nothing pinned; CUBIC | 4.10, 10.0 | 2.5 | 0.9 | 0.6 |
+| Every loop pinned, and a spinning thread of idle priority on each vCPU | 5.31, 13.5 | 1.9 | 0.1 | 0.2 |
+
+- **Fewer threads, each on its own core, gave the best figure.** Unpinned, 3.5 workers wait for a core
+  while others are idle: this guest's kernel is configured to pack threads onto few vCPUs. The variant is
+  `bench/compare --workers 5 --pin-threads`.
+- I expected the disk's interrupts to matter, since they all reach one of the generator's cores. Moving the
+  generator gained nothing that the steal did not hide.
+- I suspected BBR, this guest's default, because it kept the congestion windows at 10 to 20 segments.
+  The other algorithms were no faster.
+- I expected the spinning threads to remove the wake-up cost, as they do in the first table. They made
+  writes slower. The journal threads ran a third as often, and the floor's p99 beside the load rose to
+  28 ms. Probably the host then has no core left for the threads that emulate the disk.
+
+## What is left
+
+In the best run the three relay threads were saturated (3.0 cores), the log loops were 90% busy, and the
+generator used 6.5 of its 8 cores and alone lagged by 1.7 ms at p99. The machine holds the load, the network,
+three sites and one disk queue, and has no idle core to absorb a burst. In a profile, the largest symbol
+after the idle loop is the kernel's unlock after a wake-up, with 9% of all samples; the largest function of
+KeelKV has 1.5%.
+
+Pinning is not a setting of the nodes. On a machine with one node, the default of one worker per core leaves
+no core for the other threads, and whether pinning helps there was not measured.
+
+Not tried, in the order of their promise:
+
+- A second event loop per log node. Its one loop is the busiest thread on the commit path.
+- Submitting journal writes from the loop with io_uring, which removes two of the nine wake-ups. Syncing on
+  the loop saved 60 µs when idle ([log-storage.md](log-storage.md)), and T1 misses by about 100.
