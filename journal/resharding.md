@@ -66,6 +66,8 @@ three-node cluster needs 1.6 times as long as with two.
 On the idle machine, before the last two changes, two of three game runs had a freeze of 45 and 60 ms.
 A freeze contains three commits, and at that commit trimming a log could stall commits for 20-45 ms, which
 has been fixed since. That is the likely cause, and was not confirmed.
+The slowest requests there were 71-74 ms, and 36-53 ms with the sorted set. With all changes (9d32deb), the longest
+freezes of three game runs were 28, 38 and 39 ms, the slowest requests 45-66 ms, and a resharding took 26-35 s instead of 10-12.
 
 Not built: postponing snapshots during a move. Each move's deletion cancels the source's snapshot, and
 the target's is soon outdated, but a long resharding must still trim its logs.
