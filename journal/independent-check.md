@@ -92,4 +92,5 @@ The seeds reached 52 of the 70 named points in `src/`, not counting deliberate b
 | Ten steps of writing, copying and loading snapshots, `log_trimmed`, `obsolete_file_deleted`, `controller_before_planned_change`, `log_slow_disk` | Tests on real processes that crash or slow a node there. The simulator replaces most of that code. |
 | `log_witness_objected` | One scenario test. Random faults never revive an old membership. |
 | `server_token_replayed` | No test names it. The recorder's resent tokens exercise the behavior. |
-| `segment_replacement_written`, `shard_primary_diverged` | No test names them, so nothing shows that they are reached |
+| `segment_replacement_written` | A test on real processes that crashes a node there, added after this count |
+| `shard_primary_diverged` | Unit tests of the replica and of the controller. No test makes a real primary diverge. |

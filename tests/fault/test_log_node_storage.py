@@ -272,6 +272,22 @@ def test_segment_that_is_damaged_on_every_node_is_rebuilt_from_its_intact_entrie
     check_keys(cluster)
 
 
+def test_log_node_dies_before_it_adopts_a_repaired_segment(start_cluster):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED)
+    write_keys(cluster)
+    cluster.wait_until_replicated()
+    cluster.terminate_node("log-b1")
+    [segment] = list_files(cluster, "log-b1", "segment-0-*")
+    flip_bit(segment, segment.read_bytes().index(make_value(10).encode()) + 100)
+    start_until_crash(cluster, "log-b1", "segment_replacement_written")
+    wait_for_crash(cluster, "log-b1")
+    cluster.start_nodes("log-b1")
+    wait_until(lambda: read_metric(cluster, "log-b1", "repaired_segments_total"), "it repairs")
+    wait_until(lambda: not segment.exists(), "the damaged segment is deleted")
+    rebuild_from(cluster, "log-b1")
+    check_keys(cluster)
+
+
 @pytest.mark.parametrize("damage", ["flipped", "deleted"])
 def test_scrubbing_replaces_a_damaged_snapshot(cluster, damage):
     write_keys(cluster)
