@@ -59,6 +59,16 @@ floor, because a floor that rises with our own load would excuse anything.
   writes slower. The journal threads ran a third as often, and the floor's p99 beside the load rose to
   28 ms. Probably the host then has no core left for the threads that emulate the disk.
 
+## Alternating runs, and a gain that was not there
+
+Three alternating runs on a steadier machine confirmed the pinned variant: 6.0, 7.2 and 9.6 ms, against 16.5, 8.3 and
+12.6 ms for the default in the same repetitions. They also ran the [baseline](baseline.md), which had 11.7, 12.5 and 8.9 ms.
+The gain from 24.6 to 16 ms that I had reported rested on one baseline run that did not alternate, and **there is no
+evidence for it**.
+
+At 35a38d4, four of 18 steps had a stall of 130 to 160 ms. None of the 54 steps of these runs had a write slower than
+40 ms, the baseline's included. So that cannot be credited to a fix, and its cause remains unknown.
+
 ## What is left
 
 In the best run the three relay threads were saturated (3.0 cores), the log loops were 90% busy, and the
