@@ -41,6 +41,10 @@ With evenly loaded workers the mechanism costs nothing measurable: at 900,000 ga
 64 shards, write p99 was 5.8-10.0 ms with it and 5.8-6.4 ms without, and the 10.0 ms run was the one
 in which the host withheld the most CPU time.
 
+Writes gain less. With four workers, T3's 1,000 connections reach 128,000 writes/s (92,400-128,000) against 79,200 with
+one on a steadier machine, and the writes per CPU-second of all processes fall from 52,100 to 28,800
+(`bench/compare --only T3-four-cores`).
+
 Option 1 stays behind the switch for a node whose quiet shards must never share a core's time with a
 hot one.
 

@@ -99,7 +99,7 @@ def make_valkey_command(directory: Path, port: int, *arguments: object) -> list[
 
 
 @contextmanager
-def start_durable_valkey() -> Iterator[Server]:
+def start_durable_valkey(io_thread_count: int) -> Iterator[Server]:
     """`appendfsync always`, two replicas 1 ms away, and WAITAOF 1 1 0 after each write."""
     durability = ("--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync-delay", 0)
     with create_server_directory() as directory, PortRange() as ports, ExitStack() as processes:
@@ -109,7 +109,8 @@ def start_durable_valkey() -> Iterator[Server]:
         pids = []
         for index in range(3):
             role = ("--replicaof", "127.0.0.1", proxy_port) if index > 0 else ()
-            command = make_valkey_command(directory, port + index, *durability, *role)
+            threads = ("--io-threads", io_thread_count if index == 0 else 1)
+            command = make_valkey_command(directory, port + index, *durability, *role, *threads)
             pids.append(processes.enter_context(run_process(*command)))
             wait_for_port(port + index)
         with Connection(wait_for_port(port)) as connection:

@@ -3,6 +3,7 @@
 import subprocess
 import time
 from contextlib import AbstractContextManager
+from functools import partial
 from statistics import median
 from typing import Any
 
@@ -31,7 +32,7 @@ def start_server(name: str, core_count: int = 1) -> AbstractContextManager[Serve
         return start_keelkv(worker_count=core_count)
     if name == "Valkey":
         return start_valkey(server_arguments=("--io-threads", core_count))
-    return start_durable_valkey() if name == "durable Valkey" else start_echo_server()
+    return start_durable_valkey(core_count) if name == "durable Valkey" else start_echo_server()
 
 
 def measure_single_write(name: str, settings: Settings, results: Results) -> None:
@@ -43,8 +44,19 @@ def measure_single_write(name: str, settings: Settings, results: Results) -> Non
         results.add_value(metric, "floor", measure_floor(server, settings.seconds)["p50_ms"])
 
 
-def measure_unpipelined_writes(name: str, settings: Settings, results: Results) -> None:
-    with start_server(name) as server:
+def get_write_metrics(core_count: int) -> list[str]:
+    metrics = (
+        "Writes/s, 1,000 unpipelined connections",
+        "The same per CPU-second of all processes",
+        "Their p99 (ms)",
+    )
+    return [metric if core_count == 1 else f"{metric}, {core_count} cores" for metric in metrics]
+
+
+def measure_unpipelined_writes(
+    core_count: int, name: str, settings: Settings, results: Results
+) -> None:
+    with start_server(name, core_count) as server:
         options = {"keys": 100_000, "write_fraction": 1, "connections": 1000, **UNIFORM_STRINGS}
         run = measure(server, duration=settings.seconds, **options)
     # Valkey answers the last WAITAOF of a run a second late, so the last interval is left out.
@@ -52,11 +64,23 @@ def measure_unpipelined_writes(name: str, settings: Settings, results: Results) 
     seconds = sum(sample["seconds"] for sample in samples)
     rate = sum(sample["writes"] for sample in samples) / seconds
     cpu_seconds = run["server_cores"] * run["seconds"]
-    results.add_value("Writes/s, 1,000 unpipelined connections", name, rate)
-    results.add_value(
-        "The same per CPU-second of all processes", name, run["write"]["count"] / cpu_seconds
+    p99_ms = median(sample["write_p99_ms"] for sample in samples)
+    values = (rate, run["write"]["count"] / cpu_seconds, p99_ms)
+    for metric, value in zip(get_write_metrics(core_count), values):
+        results.add_value(metric, name, value)
+
+
+def make_unpipelined_write_experiment(core_count: int) -> Experiment:
+    rate_metric, efficiency_metric, latency_metric = get_write_metrics(core_count)
+    return Experiment(
+        partial(measure_unpipelined_writes, core_count),
+        ["durable Valkey"],
+        [
+            Target("T3", rate_metric, "durable Valkey", ">=", 4),
+            Target("T3", efficiency_metric, "durable Valkey", ">=", 2),
+            Target("", latency_metric, "durable Valkey"),
+        ],
     )
-    results.add_value("Their p99 (ms)", name, median(sample["write_p99_ms"] for sample in samples))
 
 
 def measure_writes_then_reads(
@@ -165,15 +189,8 @@ EXPERIMENTS = {
             Target("T1", "Write p50, one connection (ms)", "floor", "<=", factor=1, offset=0.2),
         ],
     ),
-    "T3": Experiment(
-        measure_unpipelined_writes,
-        ["durable Valkey"],
-        [
-            Target("T3", "Writes/s, 1,000 unpipelined connections", "durable Valkey", ">=", 4),
-            Target("T3", "The same per CPU-second of all processes", "durable Valkey", ">=", 2),
-            Target("", "Their p99 (ms)", "durable Valkey"),
-        ],
-    ),
+    "T3": make_unpipelined_write_experiment(core_count=1),
+    "T3-four-cores": make_unpipelined_write_experiment(core_count=4),
     "T4": Experiment(
         measure_pipelined_strings,
         ["Valkey"],
