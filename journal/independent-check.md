@@ -64,6 +64,7 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | f411834 uses 512-byte segments only in random runs, after e849b4b had given them to scenario tests too and two of those failed | The scenarios' limits and seeds are unchanged, and they run with the segment size that they had in 0.1.0. Random runs keep the small segments. | As strict as in 0.1.0 |
 | `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | As strict, by a second reader: a build with a bug still passes only if its history has a violation |
 | 51d8569 drops 0.1.0's `EVAL_RO` error from the history of the upgrade test | It removes only replica reads with that text, only of a site whose old data node has just stopped, and only when the earlier executable is another one. The same reply from an upgraded node still fails. | As strict for the new code |
+| `test_pubsub.py` follows `MOVED` while it waits for the successor's first commit | `make verify` failed once in the build with `bug_commit_on_one_site`: a copy diverged, the controller replaced the successor, and the test had assumed that it stays. A correct build may replace it too. The assertions and the workload are unchanged. | As strict for its promises. The reviewer noted that a real divergence no longer failed it by accident, and that timeouts now nest; both have assertions now. |
 
 ## Rare branches of the simulator
 

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, Connection, wait_until
+from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, wait_until
+from harness.waiting import DEFAULT_TIMEOUT_S
 
 CHANNEL = "channel"
 SET_KEY = "published"
@@ -34,13 +35,31 @@ def receive_messages(subscriber):
     return list(iter(lambda: subscriber.read_reply()[2], END_MESSAGE))
 
 
+def count_logged_messages(cluster, isolated_node):
+    """Reads from the current successor, since the first one may be replaced."""
+
+    def read_count():
+        address = cluster.wait_for_primary(other_than=isolated_node)["address"]
+        with Connection(address) as connection:
+            try:
+                return [connection.execute("SCARD", SET_KEY)]
+            except ReplyError as error:
+                if not str(error).startswith("MOVED"):
+                    raise
+                return []
+
+    [message_count] = wait_until(read_count, "a successor answers")
+    return message_count
+
+
 def isolate_primary(cluster):
     """Returns once the successor has acknowledged a transaction and the network is healed."""
     node = cluster.wait_for_primary()["node"]
     cluster.isolate_site(cluster.get_site(node))
-    with Connection(cluster.wait_for_primary(other_than=node)["address"]) as connection:
-        message_count = connection.execute("SCARD", SET_KEY)
-        wait_until(lambda: connection.execute("SCARD", SET_KEY) > message_count, "a write commits")
+    message_count = count_logged_messages(cluster, node)
+    deadline = time.monotonic() + DEFAULT_TIMEOUT_S
+    wait_until(lambda: count_logged_messages(cluster, node) > message_count, "a write commits")
+    assert time.monotonic() < deadline
     cluster.heal_network()
     cluster.wait_until_replicated()
 
@@ -93,6 +112,8 @@ def test_messages_are_ordered_and_follow_committed_writes(cluster):
     message_lists = record_messages(cluster)
     assert [find_misordered_messages(messages) for messages in message_lists] == [[], [], []]
     assert find_messages_of_lost_writes(cluster, message_lists) == set()
+    outputs = [path.read_text() for path in (cluster.directory / "output").glob("data-*.log")]
+    assert outputs and not any("state digest" in output for output in outputs)
 
 
 def test_order_check_rejects_duplicate_and_late_messages():
