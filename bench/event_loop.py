@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from comparison.measuring import load_data, measure
-from comparison.pinning import PINNED_RELAY_ENVIRONMENT, list_threads, pin_event_loops
+from comparison.pinning import list_threads, start_pinned_keelkv
 from comparison.servers import Server, start_keelkv
 from harness.processes import read_cpu_seconds
 
@@ -71,13 +71,9 @@ def read_run_queue_seconds(server: Server) -> float:
 
 def measure_variant(scenario: Scenario, variant: str, seconds: int) -> str:
     settings = VARIANTS[variant]
-    environment = PINNED_RELAY_ENVIRONMENT if variant == "pinned" else {}
-    with start_keelkv(
-        scenario.shard_count, scenario.worker_count, settings=settings, environment=environment
-    ) as server:
+    start_server = start_pinned_keelkv if variant == "pinned" else start_keelkv
+    with start_server(scenario.shard_count, scenario.worker_count, settings=settings) as server:
         options = load_data(server, **scenario.bench_options)
-        if variant == "pinned":
-            pin_event_loops(server)
         start_queue_seconds = read_run_queue_seconds(server)
         start_cpu_seconds = read_cpu_seconds(server.pids[0])
         run = measure(server, duration=seconds, no_audit=True, **options)

@@ -3,13 +3,12 @@
 import os
 import signal
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from typing import Any
 
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import measure_floor, measure_rates, start_bench
-from comparison.pinning import PINNED_RELAY_ENVIRONMENT, pin_event_loops
+from comparison.pinning import start_pinned_keelkv
 from comparison.results import Results, Target
 from comparison.servers import NO_AUTOMATIC_SNAPSHOTS, Server, start_keelkv, start_valkey
 
@@ -27,17 +26,11 @@ LOAD_CURVE = "Latency against load"
 FAILOVER_TIMELINE = "Writes/s around a failover"
 
 
-@contextmanager
-def start_game_keelkv(settings: Settings) -> Iterator[Server]:
+def start_game_keelkv(settings: Settings) -> AbstractContextManager[Server]:
     # Loading would otherwise start a snapshot of every shard at once. T11 measures snapshots.
     cluster_settings = NO_AUTOMATIC_SNAPSHOTS | settings.cluster_settings
-    environment = PINNED_RELAY_ENVIRONMENT if settings.should_pin_threads else {}
-    with start_keelkv(
-        SHARD_COUNT, settings.worker_count, settings=cluster_settings, environment=environment
-    ) as server:
-        if settings.should_pin_threads:
-            pin_event_loops(server)
-        yield server
+    start_server = start_pinned_keelkv if settings.should_pin_threads else start_keelkv
+    return start_server(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
 
 
 def summarize_step(run: Any) -> dict[str, float]:

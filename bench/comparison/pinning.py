@@ -1,9 +1,12 @@
 """Gives each event loop of a local cluster its own core."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
-from comparison.servers import SERVER_CORES, Server
+from comparison.servers import SERVER_CORES, Server, start_keelkv
 
 # A pinned relay thread takes a core from the nodes, and three forward the peak.
 PINNED_RELAY_ENVIRONMENT = {"KEELKV_RELAY_THREADS": "3"}
@@ -34,3 +37,14 @@ def pin_event_loops(server: Server) -> None:
                 other_threads.append(thread)
     for thread in other_threads:
         os.sched_setaffinity(int(thread.name), cores)
+
+
+@contextmanager
+def start_pinned_keelkv(
+    shard_count: int = 1, worker_count: int = 1, **options: Any
+) -> Iterator[Server]:
+    with start_keelkv(
+        shard_count, worker_count, environment=PINNED_RELAY_ENVIRONMENT, **options
+    ) as server:
+        pin_event_loops(server)
+        yield server
