@@ -61,8 +61,8 @@ floor, because a floor that rises with our own load would excuse anything.
 
 ## Alternating runs, and a gain that was not there
 
-Three alternating runs on a steadier machine confirmed the pinned variant: 6.0, 7.2 and 9.6 ms, against 16.5, 8.3 and
-12.6 ms for the default in the same repetitions. They also ran the [baseline](baseline.md), which had 11.7, 12.5 and 8.9 ms.
+Three alternating runs on a steadier machine favor the pinned variant: 6.0, 7.2 and 9.6 ms, against 16.5, 8.3 and
+12.6 ms for the default in the same repetitions, although the ranges overlap. They also ran the [baseline](baseline.md), which had 11.7, 12.5 and 8.9 ms.
 The gain from 24.6 to 16 ms that I had reported rested on one baseline run that did not alternate, and **there is no
 evidence for it**.
 
