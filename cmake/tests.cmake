@@ -15,6 +15,8 @@ function(add_test_executable name directory library)
   endif()
 endfunction()
 
+add_library(clock_shim MODULE tests/clock_shim/clock_shim.cc)
+
 # tests/support holds code that several test executables share.
 file(GLOB_RECURSE support_sources CONFIGURE_DEPENDS tests/support/*.cc)
 if(support_sources)

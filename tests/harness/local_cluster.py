@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from harness.clocks import NodeClocks, create_shim_environment
 from harness.cluster_client import ClusterClient, find_key_in_slots
 from harness.managed_cluster import ManagedCluster
 from harness.paths import KEELKV
@@ -26,7 +27,8 @@ class LocalCluster(ManagedCluster):
 
     A `target` is a node name, such as data-a1 or log-b1, or a site. `environment` reaches the
     processes that the call starts. `settings` go into the configuration file, for example
-    {"log.read_mode": "quorum"}. `up_arguments` are appended to `keelkv local up`.
+    {"log.read_mode": "quorum"}. `up_arguments` are appended to `keelkv local up`. With
+    `has_clock_shim`, a test can change each node's clocks through `get_clocks`.
     """
 
     def __init__(
@@ -40,10 +42,14 @@ class LocalCluster(ManagedCluster):
         settings: Mapping[str, object] | None = None,
         up_arguments: Sequence[object] = (),
         fixed_base_port: int | None = None,
+        has_clock_shim: bool = False,
     ) -> None:
         self.directory = directory
         self.executable = executable
         self._environment = dict(environment or {})
+        self._clock_directory = directory.with_name(f"{directory.name}-clocks")
+        if has_clock_shim:
+            self._environment.update(create_shim_environment(self._clock_directory))
         self.fault_count = 0
         self._ports = PortRange(fixed_base_port)
         self.base_port = self._ports.base_port
@@ -130,6 +136,9 @@ class LocalCluster(ManagedCluster):
 
     def heal_network(self) -> None:
         self.run_local("heal")
+
+    def get_clocks(self, node_name: str) -> NodeClocks:
+        return NodeClocks(self._clock_directory / node_name)
 
     def terminate_node(self, name: str) -> None:
         """Sends SIGTERM and waits for the process to exit."""

@@ -9,6 +9,7 @@ BUILD_DIRECTORY = Path(os.environ.get("KEELKV_BUILD_DIRECTORY", REPOSITORY_ROOT 
 KEELKV = BUILD_DIRECTORY / "keelkv"
 # Honors the environment variables KEELKV_CRASH_AT and KEELKV_ENABLE.
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
+CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 
