@@ -34,6 +34,7 @@ if(KEELKV_BUILD_FUZZERS)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/schemas.cmake)
 include(cmake/modules.cmake)
 
 add_executable(keelkv src/main.cc)

@@ -13,3 +13,6 @@ foreach(module IN LISTS keelkv_modules)
   endif()
   set(lower_library keelkv_${module})
 endforeach()
+
+# No code names the generated classes: they register themselves, so the linker must keep them all.
+target_link_libraries(keelkv_base PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,keelkv_schemas>)

@@ -1,4 +1,4 @@
-// Binary encoding of plain structs, derived from their fields in declaration order.
+// Compact binary encoding of plain structs, derived from their fields in declaration order.
 //
 //   unsigned integer, enum, bool   varint          string, string_view   varint size, bytes
 //   signed integer, duration       zigzag varint   vector, map, set      varint count, elements
@@ -6,7 +6,12 @@
 //   aggregate, pair, array         the fields      variant               varint index, value
 //
 // A decoded string_view points into the input. Reordering, adding or removing a field changes the
-// format; appending a variant alternative does not.
+// format; appending a variant alternative does not. This encoding is therefore only for frequent
+// messages and for reading released formats. A struct that has a kSchema is instead encoded as a
+// varint size and a Protobuf message (base/protobuf.h), and can gain fields.
+//
+// A struct that has gained members since a release stored it in this encoding declares
+// `static constexpr std::size_t kReleasedFieldCount`. Only that many members are decoded.
 #pragma once
 
 #include <array>
@@ -20,22 +25,17 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/protobuf.h"
 #include "base/result.h"
+#include "base/type_traits.h"
 
 namespace keelkv {
 namespace codec_detail {
 
-template <typename T, template <typename...> typename Template>
-inline constexpr bool kIsInstance = false;
-template <template <typename...> typename Template, typename... Arguments>
-inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
-
+template <typename T>
+concept HasGainedFields = requires { T::kReleasedFieldCount; };
 template <typename T>
 concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
-template <typename T>
-concept Tuple = requires { std::tuple_size<T>::value; };
-template <typename T>
-concept Map = requires { typename T::mapped_type; };
 
 }  // namespace codec_detail
 
@@ -43,7 +43,9 @@ template <typename T>
 void encode_value(ByteWriter& writer, const T& value) {
   using namespace codec_detail;
   const auto encode_field = [&writer](const auto& field) { encode_value(writer, field); };
-  if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+  if constexpr (HasSchema<T>) {
+    writer.write_string(encode_protobuf(value, T::kSchema));
+  } else if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
     writer.write_varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {
     writer.write_signed_varint(value);
@@ -61,12 +63,13 @@ void encode_value(ByteWriter& writer, const T& value) {
   } else if constexpr (kIsInstance<T, std::variant>) {
     encode_field(value.index());
     std::visit(encode_field, value);
-  } else if constexpr (Tuple<T>) {
+  } else if constexpr (TupleLike<T>) {
     std::apply([&](const auto&... fields) { (encode_field(fields), ...); }, value);
   } else if constexpr (std::ranges::sized_range<T>) {
     encode_field(std::ranges::size(value));
     for (const auto& element : value) encode_field(element);
   } else if constexpr (!std::is_empty_v<T>) {
+    static_assert(!HasGainedFields<T>, "decoding would drop the new members");
     boost::pfr::for_each_field(value, encode_field);
   }
 }
@@ -105,12 +108,7 @@ void decode_container(ByteReader& reader, Container& container) {
   const std::uint64_t count = reader.read_varint();
   if (count > reader.get_remaining().size()) reader.mark_failed();
   for (std::uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
-    if constexpr (Map<Container>) {
-      using Pair = std::pair<typename Container::key_type, typename Container::mapped_type>;
-      container.insert(decode_new<Pair>(reader));
-    } else {
-      container.insert(container.end(), decode_new<typename Container::value_type>(reader));
-    }
+    container.insert(container.end(), decode_new<MutableElement<Container>>(reader));
   }
 }
 
@@ -120,7 +118,9 @@ template <typename T>
 void decode_value(ByteReader& reader, T& value) {
   using namespace codec_detail;
   const auto decode_field = [&reader](auto& field) { decode_value(reader, field); };
-  if constexpr (std::is_enum_v<T>) {
+  if constexpr (HasSchema<T>) {
+    if (!decode_protobuf(reader.read_string(), T::kSchema, value)) reader.mark_failed();
+  } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(narrow_integer<std::underlying_type_t<T>>(reader, reader.read_varint()));
   } else if constexpr (std::is_unsigned_v<T>) {
     value = narrow_integer<T>(reader, reader.read_varint());
@@ -138,10 +138,14 @@ void decode_value(ByteReader& reader, T& value) {
     if (decode_new<bool>(reader)) value = decode_new<typename T::value_type>(reader);
   } else if constexpr (kIsInstance<T, std::variant>) {
     decode_variant(reader, value, std::make_index_sequence<std::variant_size_v<T>>{});
-  } else if constexpr (Tuple<T>) {
+  } else if constexpr (TupleLike<T>) {
     std::apply([&](auto&... fields) { (decode_field(fields), ...); }, value);
   } else if constexpr (std::ranges::sized_range<T>) {
     decode_container(reader, value);
+  } else if constexpr (HasGainedFields<T>) {
+    boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
+      if (index < T::kReleasedFieldCount) decode_field(field);
+    });
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, decode_field);
   }
@@ -162,6 +166,16 @@ Result<T> decode(std::string_view input) {
   T value = codec_detail::decode_new<T>(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "malformed encoding of {} bytes", input.size());
+  }
+  return value;
+}
+
+// Fails with kCorruption unless `input` is a Protobuf message of `schema` that fits into a T.
+template <typename T>
+Result<T> decode_protobuf(std::string_view input, std::string_view schema) {
+  T value{};
+  if (!decode_protobuf(input, schema, value)) {
+    return make_error(ErrorCode::kCorruption, "malformed {} of {} bytes", schema, input.size());
   }
   return value;
 }

@@ -6,6 +6,16 @@
 #include "base/overloaded.h"
 
 namespace keelkv::control {
+namespace {
+
+constexpr std::uint32_t kCompactMapFormatVersion = 1;
+
+struct MapRecord {
+  static constexpr std::string_view kSchema = "keelkv.schema.MapRecord";
+  std::vector<MapChange> changes;
+};
+
+}  // namespace
 
 const CopyRecord* ShardRecord::find_copy(std::string_view node) const {
   const auto copy = std::ranges::find(copies, node, &CopyRecord::node);
@@ -61,17 +71,23 @@ std::vector<MapChange> ClusterMap::list_records() const {
 }
 
 std::string encode_map_record(const std::vector<MapChange>& changes) {
-  return encode(kMapFormatVersion) + encode(changes);
+  return encode(kMapFormatVersion) + encode(MapRecord{changes});
 }
 
 Result<std::vector<MapChange>> decode_map_record(std::string_view record) {
   ByteReader reader(record);
-  if (const std::uint64_t version = reader.read_varint(); version != kMapFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the cluster map has format version {}, and this build reads version {}",
-                      version, kMapFormatVersion);
+  const std::uint64_t version = reader.read_varint();
+  if (version == kCompactMapFormatVersion) {
+    return decode<std::vector<MapChange>>(reader.get_remaining());
   }
-  return decode<std::vector<MapChange>>(reader.get_remaining());
+  if (version != kMapFormatVersion) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "the cluster map has format version {}, and this build reads versions {} to {}", version,
+        kCompactMapFormatVersion, kMapFormatVersion);
+  }
+  KEELKV_ASSIGN_OR_RETURN(MapRecord decoded, decode<MapRecord>(reader.get_remaining()));
+  return std::move(decoded.changes);
 }
 
 NodeRecord make_node_record(const config::NodeConfiguration& node) {

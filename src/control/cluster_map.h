@@ -15,7 +15,7 @@
 
 namespace keelkv::control {
 
-inline constexpr std::uint32_t kMapFormatVersion = 1;
+inline constexpr std::uint32_t kMapFormatVersion = 2;
 inline constexpr std::uint32_t kMaxShardCount = 4096;
 
 // Cluster-wide entries whose values only the server interprets.

@@ -1,5 +1,5 @@
-// Messages between the control threads of data nodes, encoded with base/codec.h. New variant
-// alternatives go at the end.
+// Messages between the control threads of data nodes, encoded as messages.proto defines. New
+// variant alternatives go at the end.
 #pragma once
 
 #include <optional>
@@ -77,6 +77,7 @@ using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, De
                                    TakeSnapshot, ForceRecover, DiscardLogMember>;
 
 struct CopyCommand {
+  static constexpr std::string_view kSchema = "keelkv.schema.CopyCommand";
   std::string node;
   ShardId shard_id = 0;
   CopyOperation operation;
@@ -84,12 +85,14 @@ struct CopyCommand {
 
 // From the connecting side of a channel.
 struct Request {
+  static constexpr std::string_view kSchema = "keelkv.schema.Request";
   std::uint64_t id = 0;
   // Without one, the peer sends fresh status and then replies.
   std::optional<MapRequest> map_request;
 };
 
 struct Broadcast {
+  static constexpr std::string_view kSchema = "keelkv.schema.Broadcast";
   std::string payload;
 };
 
@@ -97,6 +100,7 @@ using ClientMessage = std::variant<Request, CopyCommand, Broadcast>;
 
 // From the accepting side. The first NodeStatus lists every copy, and later ones the changes.
 struct NodeStatus {
+  static constexpr std::string_view kSchema = "keelkv.schema.NodeStatus";
   std::string version;
   std::uint64_t memory_capacity_bytes = 0;
   bool is_shutting_down = false;
@@ -105,6 +109,7 @@ struct NodeStatus {
 };
 
 struct Reply {
+  static constexpr std::string_view kSchema = "keelkv.schema.Reply";
   std::uint64_t request_id = 0;
   std::optional<Error> error;
   Lsn map_lsn = 0;  // Of the record that a map request committed.

@@ -17,9 +17,9 @@ using FrameSize = std::uint32_t;
 inline constexpr std::uint32_t kMaxHandshakeBytes = 4096;
 inline constexpr std::uint32_t kPeerMagic = 0x4C45454B;  // "KEEL"
 
-// The versions of the node-to-node messages and stored formats that this build reads and writes.
-inline constexpr std::uint32_t kOldestProtocolVersion = 1;
-inline constexpr std::uint32_t kNewestProtocolVersion = 2;
+// The versions of the node-to-node messages that this build reads and writes.
+inline constexpr std::uint32_t kOldestProtocolVersion = 3;
+inline constexpr std::uint32_t kNewestProtocolVersion = 3;
 
 // Asks the delay relay to forward the rest of the connection to `destination`.
 struct RelayRequest {

@@ -67,7 +67,9 @@ Status PeerListener::check_hello(const Result<PeerHello>& hello) const {
   if (!hello || hello->magic != kPeerMagic) return make_error(kRefused, "malformed handshake");
   if (hello->oldest_version > kNewestProtocolVersion ||
       hello->newest_version < kOldestProtocolVersion) {
-    return make_error(kRefused, "node {:?} has protocol versions {}-{}, and node {:?} has {}-{}",
+    return make_error(kRefused,
+                      "node {:?} has protocol versions {}-{}, and node {:?} has {}-{}: stop every "
+                      "node, and start them all with the same release",
                       hello->source_node, hello->oldest_version, hello->newest_version,
                       context_.node, kOldestProtocolVersion, kNewestProtocolVersion);
   }

@@ -1,5 +1,9 @@
-"""Writes a cluster's directory and its backup archive, with build/keelkv, to VERSION.tar.xz."""
+"""Writes a cluster's directory and its backup archive, with build/keelkv, to RELEASE.tar.xz.
 
+usage: PYTHONPATH=tests python3 -m released_formats RELEASE
+"""
+
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -39,8 +43,8 @@ def write_cluster(directory: Path) -> None:
 
 
 def main() -> None:
-    version = run_keelkv("--version").stdout.split()[-1]
-    output_path = Path(__file__).with_name(f"{version}.tar.xz")
+    (release,) = sys.argv[1:]
+    output_path = Path(__file__).with_name(f"{release}.tar.xz")
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         write_cluster(directory)

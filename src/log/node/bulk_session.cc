@@ -61,12 +61,8 @@ Result<SnapshotIndex> BulkSession::handle_request(const OpenSnapshot& request) {
   return reader_->get_index();
 }
 
-Result<std::string_view> BulkSession::handle_request(const ReadSection& request) {
-  return handle_request(ReadSections{request.section_index, /*count=*/1});
-}
-
 Result<std::string_view> BulkSession::handle_request(const ReadSections& request) {
-  if (!reader_) return make_sequence_error("ReadSection", "OpenSnapshot");
+  if (!reader_) return make_sequence_error("ReadSections", "OpenSnapshot");
   const Result<std::string_view> bytes = reader_->read_sections(request.first_index, request.count);
   if (!bytes) return report_read_error(bytes.error());
   resources_.counters.snapshot_read_bytes += bytes->size();

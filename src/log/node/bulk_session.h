@@ -21,7 +21,6 @@ class BulkSession {
   Result<std::monostate> handle_request(const StoreUpload& request);
   Result<std::monostate> handle_request(const TrimLog& request);
   Result<SnapshotIndex> handle_request(const OpenSnapshot& request);
-  Result<std::string_view> handle_request(const ReadSection& request);
   Result<std::string_view> handle_request(const ReadSections& request);
   Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
   Result<std::string> handle_request(const ReadEntries& request);

@@ -12,9 +12,12 @@ namespace keelkv::log {
 
 inline constexpr std::string_view kLogNodeStatusService = "log-status";
 
-struct LogNodeStatusRequest {};
+struct LogNodeStatusRequest {
+  static constexpr std::string_view kSchema = "keelkv.schema.LogNodeStatusRequest";
+};
 
 struct LogNodeStatus {
+  static constexpr std::string_view kSchema = "keelkv.schema.LogNodeStatus";
   std::uint64_t disk_used_bytes = 0;
   std::uint64_t disk_capacity_bytes = 0;
   // Appends are refused. Snapshots still fit, and free the space of the logs that they trim.

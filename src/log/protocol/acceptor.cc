@@ -9,17 +9,22 @@
 namespace keelkv::log {
 namespace {
 
-constexpr char kStateFormatVersion = 2;
+constexpr char kCompactStateFormatVersion = 2;
+constexpr char kStateFormatVersion = 3;
+constexpr std::string_view kStateSchema = "keelkv.schema.AcceptorState";
 
-std::string encode_state(const AcceptorState& state) { return kStateFormatVersion + encode(state); }
+std::string encode_state(const AcceptorState& state) {
+  return kStateFormatVersion + encode_protobuf(state, kStateSchema);
+}
 
 Result<AcceptorState> decode_state(ShardId shard_id, std::string_view bytes) {
-  if (!bytes.starts_with(kStateFormatVersion)) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the acceptor state of shard {} is not of format version {}", shard_id,
-                      int{kStateFormatVersion});
+  if (bytes.starts_with(kStateFormatVersion)) {
+    return decode_protobuf<AcceptorState>(bytes.substr(1), kStateSchema);
   }
-  return decode<AcceptorState>(bytes.substr(1));
+  if (bytes.starts_with(kCompactStateFormatVersion)) return decode<AcceptorState>(bytes.substr(1));
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the acceptor state of shard {} is not of format version {} or {}", shard_id,
+                    int{kCompactStateFormatVersion}, int{kStateFormatVersion});
 }
 
 }  // namespace

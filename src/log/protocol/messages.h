@@ -1,5 +1,6 @@
-// The messages of the log protocol, encoded with base/codec.h. Append, FeedData and ReadResult are
-// followed by a payload of encoded entries. docs/log-protocol.md describes the exchanges.
+// The messages of the log protocol. Those with a kSchema are encoded as messages.proto defines, and
+// the frequent ones compactly, by base/codec.h. Append, FeedData and ReadResult are followed by a
+// payload of encoded entries. docs/log-protocol.md describes the exchanges.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +40,7 @@ struct AcceptorState {
 
 // One log as one log node sees it.
 struct LogStatus {
+  static constexpr std::string_view kSchema = "keelkv.schema.LogStatus";
   Incarnation incarnation = 0;
   std::uint64_t sequence = 0;  // Orders the statuses of one incarnation.
   bool exists = false;
@@ -56,16 +58,19 @@ struct LogStatus {
 
 // Asks for the status once.
 struct StatusRequest {
+  static constexpr std::string_view kSchema = "keelkv.schema.StatusRequest";
   std::uint64_t request_id = 0;
 };
 
 struct StatusResult {
+  static constexpr std::string_view kSchema = "keelkv.schema.StatusResult";
   std::uint64_t request_id = 0;
   LogStatus status;
 };
 
 // Asks for a LogStatus now and after every important change. Repeated periodically.
 struct Watch {
+  static constexpr std::string_view kSchema = "keelkv.schema.Watch";
   // Identifies a feed of the committed entries after `position`. 0 ends the feed.
   std::uint64_t feed_id = 0;
   Position position;
@@ -73,7 +78,9 @@ struct Watch {
   std::uint64_t byte_limit = 0;
 };
 
-struct Unwatch {};
+struct Unwatch {
+  static constexpr std::string_view kSchema = "keelkv.schema.Unwatch";
+};
 
 struct FeedCredit {
   std::uint64_t feed_id = 0;
@@ -96,6 +103,7 @@ struct FeedData {
 
 // Asks for a promise. Answered with PrepareResult.
 struct Prepare {
+  static constexpr std::string_view kSchema = "keelkv.schema.Prepare";
   Epoch epoch = 0;
   ProposerId proposer = 0;
   Membership known_membership = Membership();  // Refused by an acceptor that knows a newer member.
@@ -103,6 +111,7 @@ struct Prepare {
 };
 
 struct PrepareResult {
+  static constexpr std::string_view kSchema = "keelkv.schema.PrepareResult";
   Epoch epoch = 0;
   bool is_promised = false;
   LogStatus status;  // A promise and the log that it describes are durable.
@@ -110,6 +119,7 @@ struct PrepareResult {
 
 // Announces an elected leader, and starts or restarts its stream of appends.
 struct Lead {
+  static constexpr std::string_view kSchema = "keelkv.schema.Lead";
   Epoch epoch = 0;
   ProposerId proposer = 0;
   std::string leader_name;
@@ -142,6 +152,7 @@ struct AppendResult {
 
 // Gives up the lease of all of the proposer's epochs up to `epoch`.
 struct Release {
+  static constexpr std::string_view kSchema = "keelkv.schema.Release";
   Epoch epoch = 0;
   ProposerId proposer = 0;
   std::string successor_name;
@@ -150,6 +161,7 @@ struct Release {
 // Reads entries. An election's winner reads the log that it adopts, and a member that lags reads
 // committed entries from a peer. Answered only while `epoch` is the promised one.
 struct ReadRequest {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReadRequest";
   Epoch epoch = 0;
   Position previous;
   Lsn last_lsn = 0;
@@ -191,10 +203,12 @@ struct LeaseResult {
 
 // Creates a log. The incarnations that `membership` names vote at once.
 struct CreateLog {
+  static constexpr std::string_view kSchema = "keelkv.schema.CreateLog";
   Membership membership = Membership();
 };
 
 struct DeleteLog {
+  static constexpr std::string_view kSchema = "keelkv.schema.DeleteLog";
   // Not 0 if sent by a leader whose `membership` does not include the node. Unless the node knows a
   // later epoch, it then replaces the log with a tombstone.
   Epoch leader_epoch = 0;

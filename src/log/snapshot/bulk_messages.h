@@ -36,6 +36,7 @@ inline io::PeerAddress get_bulk_address(io::PeerAddress peer) {
 
 // Starts the connection's upload. Like UploadSection, it has a response only if it fails.
 struct BeginUpload {
+  static constexpr std::string_view kSchema = "keelkv.schema.BeginUpload";
   ShardId shard = 0;
 };
 
@@ -47,38 +48,38 @@ struct UploadSection {
 
 // Syncs and verifies the upload, and makes it the log's snapshot unless that is newer.
 struct StoreUpload {
+  static constexpr std::string_view kSchema = "keelkv.schema.StoreUpload";
   using Response = std::monostate;
   SnapshotDescription description;
 };
 
 // The sender attests that two sites have stored a snapshot at or above `lsn`.
 struct TrimLog {
+  static constexpr std::string_view kSchema = "keelkv.schema.TrimLog";
   using Response = std::monostate;
   ShardId shard = 0;
   Lsn lsn = 0;
 };
 
-// Selects the log's snapshot for ReadSection, and keeps its file until the connection closes.
+// Selects the log's snapshot for ReadSections, and keeps its file until the connection closes.
 struct OpenSnapshot {
+  static constexpr std::string_view kSchema = "keelkv.schema.OpenSnapshot";
   using Response = SnapshotIndex;
   ShardId shard = 0;
   // If set, selects the snapshot with this index, also a superseded one that is still open.
   std::optional<std::uint64_t> index_checksum;
 };
 
-struct ReadSection {
-  using Response = std::string;
-  std::uint64_t section_index = 0;
-};
-
-// Returns the sections' concatenation. A node of protocol version 1 answers with an error.
+// Returns the sections' concatenation.
 struct ReadSections {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReadSections";
   using Response = std::string;
   std::uint64_t first_index = 0;
   std::uint64_t count = 0;
 };
 
 struct LogExtent {
+  static constexpr std::string_view kSchema = "keelkv.schema.LogExtent";
   ShardId shard = 0;
   Lsn trim_lsn = 0;
   Position snapshot;  // {0, 0} if the node has none.
@@ -89,6 +90,7 @@ struct LogExtent {
 };
 
 struct ListLogs {
+  static constexpr std::string_view kSchema = "keelkv.schema.ListLogs";
   using Response = std::vector<LogExtent>;
 };
 
@@ -96,6 +98,7 @@ struct ListLogs {
 // commit LSN may be uncommitted. Fails with kNotFound if the log does not hold the next entry, and
 // with kInvalidArgument if it has another epoch at previous.lsn.
 struct ReadEntries {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReadEntries";
   using Response = std::string;
   ShardId shard = 0;
   Position previous;
@@ -105,6 +108,7 @@ struct ReadEntries {
 // Asks the node not to trim entries that a backup has yet to read. The node obeys for
 // kTrimHoldDuration, and only while its disk has room for two more snapshots.
 struct HoldTrimming {
+  static constexpr std::string_view kSchema = "keelkv.schema.HoldTrimming";
   using Response = std::monostate;
   std::map<ShardId, Lsn> archived_lsns;
 };
@@ -113,22 +117,23 @@ inline constexpr Duration kTrimHoldDuration = 60s;
 
 // The entries in (previous.lsn, end.lsn] of the log of the leader of `leader_epoch`.
 struct SegmentRange {
+  static constexpr std::string_view kSchema = "keelkv.schema.SegmentRange";
   Epoch leader_epoch = 0;
   Position previous;
   Position end;
 };
 
-// See list_segment_ranges(). A node of protocol version 1 answers with an error.
+// See list_segment_ranges().
 struct ListSegments {
+  static constexpr std::string_view kSchema = "keelkv.schema.ListSegments";
   using Response = std::vector<SegmentRange>;
   ShardId shard = 0;
   ReadRequest read;
   std::uint64_t max_count = 0;
 };
 
-using BulkRequest =
-    std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot, ReadSection,
-                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections>;
+using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
+                                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {

@@ -30,7 +30,7 @@ class MemberDownload final : public SnapshotDownload {
     std::string failures;
     for (std::size_t attempt = 0; attempt < members_.size(); ++attempt) {
       Result<std::string> bytes =
-          read_from_member(connection, ReadSection{section_index}, section_index, /*count=*/1);
+          read_from_member(connection, ReadSections{section_index, /*count=*/1});
       if (bytes) {
         return_connection(std::move(connection));
         return bytes;
@@ -46,12 +46,11 @@ class MemberDownload final : public SnapshotDownload {
   Result<std::string> read_sections(std::size_t first_index, std::size_t count) override {
     if (!has_batch_failed_) {
       Connection connection = take_connection();
-      if (auto bytes =
-              read_from_member(connection, ReadSections{first_index, count}, first_index, count)) {
+      if (auto bytes = read_from_member(connection, ReadSections{first_index, count})) {
         return_connection(std::move(connection));
         return bytes;
       }
-      // The member may be down, of an older version, or have a damaged section.
+      // The member may be down, or have a damaged section.
       has_batch_failed_ = true;
     }
     return SnapshotDownload::read_sections(first_index, count);
@@ -77,10 +76,7 @@ class MemberDownload final : public SnapshotDownload {
     idle_connections_.push_back(std::move(connection));
   }
 
-  // `request` asks for `count` sections from `first_index`.
-  template <typename Request>
-  Result<std::string> read_from_member(Connection& connection, const Request& request,
-                                       std::size_t first_index, std::size_t count) {
+  Result<std::string> read_from_member(Connection& connection, const ReadSections& request) {
     const io::PeerAddress& member = members_[connection.member_index];
     if (!connection.client) {
       connection.client = std::make_unique<BulkClient>(context_, member);
@@ -88,7 +84,8 @@ class MemberDownload final : public SnapshotDownload {
     }
     Result<std::string> bytes = connection.client->call(request, BulkClient::kTransferTimeout);
     if (bytes &&
-        !has_valid_checksums(*bytes, std::span(index_.sections).subspan(first_index, count))) {
+        !has_valid_checksums(
+            *bytes, std::span(index_.sections).subspan(request.first_index, request.count))) {
       return make_error(ErrorCode::kCorruption, "checksum mismatch from node {:?}", member.node);
     }
     return bytes;

@@ -13,13 +13,15 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::string_view kMagic = "KEELMNFT";
+constexpr std::string_view kSchema = "keelkv.schema.Manifest";
+constexpr std::uint32_t kFirstProtobufVersion = 3;
 constexpr std::array kCopyNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 
 // The framing is the same in every format version.
 std::string encode_copy(const Manifest& manifest) {
-  const std::string payload = encode(manifest);
+  const std::string payload = encode_protobuf(manifest, kSchema);
   std::string bytes(kMagic);
   ByteWriter writer(bytes);
   writer.write_fixed(kStorageFormatVersion);
@@ -43,7 +45,8 @@ Result<Manifest> decode_copy(std::string_view name, std::string_view bytes) {
                       "{} has format version {}, and this build reads versions {} to {}", name,
                       version, kOldestStorageFormatVersion, kStorageFormatVersion);
   }
-  return decode<Manifest>(payload);
+  return version < kFirstProtobufVersion ? decode<Manifest>(payload)
+                                         : decode_protobuf<Manifest>(payload, kSchema);
 }
 
 Result<Manifest> load_copy(std::string_view name, File& file) {

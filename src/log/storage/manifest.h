@@ -14,7 +14,7 @@
 namespace keelkv::log {
 
 // Covers the manifest, the journal, segments and snapshot files.
-inline constexpr std::uint32_t kStorageFormatVersion = 2;
+inline constexpr std::uint32_t kStorageFormatVersion = 3;
 inline constexpr std::uint32_t kOldestStorageFormatVersion = 1;
 
 // A file of consecutive entries, between which zeros may pad to the end of a block. After a

@@ -203,7 +203,7 @@ TEST(ClusterMap, ItsRecordsRebuildIt) {
 TEST(ClusterMap, RefusesAnUnknownFormatVersion) {
   std::string record = encode_map_record({EraseNode{"name"}});
   EXPECT_EQ(record, std::string("\x01\x01\x06\x04name"));
-  record[0] = 2;
+  record[0] = kMapFormatVersion + 1;
   EXPECT_EQ(decode_map_record(record).error().code, ErrorCode::kUnsupportedVersion);
 }
 

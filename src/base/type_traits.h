@@ -1,0 +1,30 @@
+// The type classification that the two encodings, base/codec.h and base/protobuf.h, share.
+#pragma once
+
+#include <tuple>
+#include <utility>
+
+namespace keelkv {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept TupleLike = requires { std::tuple_size<T>::value; };
+
+template <typename Element>
+struct WithMutableKey {
+  using Type = Element;
+};
+template <typename Key, typename Value>
+struct WithMutableKey<std::pair<const Key, Value>> {
+  using Type = std::pair<Key, Value>;
+};
+
+// The type into which an element of `Container` is decoded before it is inserted.
+template <typename Container>
+using MutableElement = typename WithMutableKey<typename Container::value_type>::Type;
+
+}  // namespace keelkv
