@@ -202,7 +202,9 @@ TEST(ClusterMap, ItsRecordsRebuildIt) {
 
 TEST(ClusterMap, RefusesAnUnknownFormatVersion) {
   std::string record = encode_map_record({EraseNode{"name"}});
-  EXPECT_EQ(record, std::string("\x01\x01\x06\x04name"));
+  EXPECT_EQ(record, "\x02\x0a\x0a\x08\x3a\x06\x0a\x04name");
+  const std::string version_1_record = "\x01\x01\x06\x04name";
+  EXPECT_EQ(encode_map_record(decode_map_record(version_1_record).value()), record);
   record[0] = kMapFormatVersion + 1;
   EXPECT_EQ(decode_map_record(record).error().code, ErrorCode::kUnsupportedVersion);
 }
