@@ -13,6 +13,9 @@ using Epoch = std::uint64_t;
 
 using ShardId = std::uint32_t;
 
+// Processes with the same MachineId read the same clocks. 0 stands for an unknown machine.
+using MachineId = std::uint64_t;
+
 // The hidden shard that stores the cluster map and the users.
 inline constexpr ShardId kSystemShardId = 0xFFFF'FFFF;
 

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <fstream>
 
+#include "base/checksum.h"
+
 namespace keelkv::config {
 
 Result<std::string> read_small_file(const std::filesystem::path& path) {
@@ -43,6 +45,14 @@ std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node) {
   constexpr std::uint64_t kDefaultPercent = 80;
   if (node.max_memory_bytes != 0) return node.max_memory_bytes;
   return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 100 * kDefaultPercent;
+}
+
+MachineId get_machine_id(const NodeConfiguration& node) {
+  // Containers of one kernel share its boot ID and its clocks. Nodes that cannot read the ID all
+  // count as one machine, which is the safe assumption.
+  std::string machine = node.machine;
+  if (machine.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> machine;
+  return compute_checksum(machine) | 1;
 }
 
 Result<std::string> read_password_file(const std::filesystem::path& path) {

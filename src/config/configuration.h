@@ -32,9 +32,10 @@ struct NodeConfiguration {
   std::string name;
   NodeRole role = NodeRole::kData;
   std::string site;
-  std::string host;                // Advertised to peers. A host name or an IP address.
-  std::string bind_host;           // Listening address. Defaults to `host`.
-  std::uint16_t peer_port = 0;     // Node-to-node traffic.
+  std::string machine;          // Equal for nodes that share clocks. Empty: the kernel's boot ID.
+  std::string host;             // Advertised to peers. A host name or an IP address.
+  std::string bind_host;        // Listening address. Defaults to `host`.
+  std::uint16_t peer_port = 0;  // Node-to-node traffic.
   std::uint16_t metrics_port = 0;  // HTTP metrics and health. 0 disables the endpoint.
 
   // Log nodes only.
@@ -155,6 +156,9 @@ Result<NodeConfiguration> find_node(const Configuration& configuration, std::str
 
 // Returns node.max_memory_bytes, or its default on this machine.
 std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node);
+
+// Returns the ID of node.machine, or of the running kernel if that is empty. Never returns 0.
+MachineId get_machine_id(const NodeConfiguration& node);
 
 inline constexpr std::size_t kMaxSmallFileBytes = 4 * kMiB;
 

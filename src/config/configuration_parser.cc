@@ -119,6 +119,7 @@ NodeConfiguration read_node(TableReader& reader) {
   std::optional<NodeRole> role;
   reader.read_choice("role", role, {{"log", NodeRole::kLog}, {"data", NodeRole::kData}});
   reader.read_identifier("site", node.site);
+  reader.read_identifier("machine", node.machine);
   reader.read_host("host", node.host);
   node.bind_host = node.host;
   reader.read_host("bind_host", node.bind_host);
@@ -228,6 +229,9 @@ void read_root(TableReader& reader, Configuration& configuration) {
   reader.require_keys({"nodes"});
   reader.read_table_array("nodes", [&](TableReader& table) {
     NodeConfiguration node = read_node(table);
+    // The delay relay simulates sites, and in them one machine per node.
+    if (node.machine.empty() && !configuration.cluster.relay_address.empty())
+      node.machine = node.name;
     check_node_exposure(table, node, configuration.security);
     check_node_conflicts(table, node, configuration.nodes);
     configuration.nodes.push_back(std::move(node));

@@ -17,6 +17,7 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
   const config::LogSettings& settings = node.configuration.log;
   return {.node_name = node.self.name,
           .site = node.self.site,
+          .machine_id = config::get_machine_id(node.self),
           .use_quorum_reads = settings.read_mode == config::ReadMode::kQuorum,
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,

@@ -17,6 +17,7 @@ namespace keelkv::log {
 struct LogClientOptions {
   std::string node_name;  // Of this data node.
   std::string site;       // Followers prefer the member in this site.
+  MachineId machine_id = 0;
   // Each read waits for a quorum round, and correctness depends on no clock.
   bool use_quorum_reads = false;
   Duration lease_duration = 300ms;

@@ -140,8 +140,6 @@ class LogSession {
   // any, stands first.
   virtual void release_leadership(std::string successor_name) = 0;
 
-  // Skips this copy's rank delay in the next election. Does not break a lease.
-  virtual void stand_now() = 0;
   // An ineligible copy never stands. Does not end a leadership.
   virtual void set_eligible(bool is_eligible) = 0;
   virtual void set_election_rank(std::uint32_t election_rank) = 0;

@@ -8,7 +8,6 @@ namespace {
 
 // Repeating the watches refreshes the members' positions, and repairs lost messages.
 constexpr Duration kWatchInterval = 1s;
-constexpr Duration kPriorityDuration = 1s;
 constexpr Duration kForceDuration = 10s;
 
 }  // namespace
@@ -130,11 +129,6 @@ void Session::release_leadership(std::string successor_name) {
   handover_ = {std::move(successor_name),
                context_.get_environment().get_time() + context_.get_options().lease_duration};
   request_poll();
-}
-
-void Session::stand_now() {
-  priority_end_ = context_.get_environment().get_time() + kPriorityDuration;
-  request_review();
 }
 
 void Session::set_eligible(bool is_eligible) {

@@ -48,7 +48,6 @@ class Session final : public LogSession {
   MonotonicTime get_confirmed_until() const override;
   void request_confirmation() override;
   void release_leadership(std::string successor_name) override;
-  void stand_now() override;
   void set_eligible(bool is_eligible) override;
   void set_election_rank(std::uint32_t election_rank) override;
   void set_seeds(std::vector<NodeAddress> seeds) override;
@@ -123,8 +122,7 @@ class Session final : public LogSession {
   const MonotonicTime open_time_;
   MonotonicTime vacancy_time_ = MonotonicTime::max();  // Since when an election has been possible.
   MonotonicTime backoff_end_;
-  MonotonicTime priority_end_;  // Of stand_now().
-  MonotonicTime force_end_;     // Of force_recover().
+  MonotonicTime force_end_;  // Of force_recover().
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;
   Epoch last_used_epoch_ = 0;

@@ -104,12 +104,10 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
   }
   vacancy_time_ = std::min(vacancy_time_, now);
 
-  MonotonicTime stand_time = backoff_end_;
-  if (now >= priority_end_) {
-    const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
-    stand_time = std::max({stand_time, vacancy_time_ + get_election_delay(),
-                           open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
-  }
+  const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
+  MonotonicTime stand_time =
+      std::max({backoff_end_, vacancy_time_ + get_election_delay(),
+                open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
   if (applied_.lsn < status_.known_commit_lsn) {
     stand_time = std::max(stand_time, feed_.get_progress_time() + kFeedWaitTimeout);
   }

@@ -152,6 +152,7 @@ class LogNode final : private Endpoint {
 
   Status create_service() {
     LogServiceOptions options{.node_name = node_.name,
+                              .machine_id = config::get_machine_id(node_),
                               .lease_duration = configuration_.log.lease_duration,
                               .feed_interval = configuration_.log.feed_interval,
                               .request_snapshot =

@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxConcurrentSegmentCopies = 2;
 
 struct LogServiceOptions {
   std::string node_name;
+  MachineId machine_id = 0;
   Duration lease_duration = 300ms;
   // Followers receive new commits at most this often, for all logs at once.
   Duration feed_interval = 2ms;

@@ -83,7 +83,6 @@ class ScriptedSession final : public log::LogSession {
     successor = std::move(successor_name);
   }
   void restart_from(log::Position position) override { commit_position_ = position; }
-  void stand_now() override {}
   void set_eligible(bool /*is_eligible*/) override {}
   void set_election_rank(std::uint32_t /*election_rank*/) override {}
   void set_seeds(std::vector<log::NodeAddress> /*seeds*/) override {}
