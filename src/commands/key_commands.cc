@@ -2,11 +2,13 @@
 #include <limits>
 #include <vector>
 
+#include "base/injection.h"
 #include "commands/argument_parsing.h"
 #include "commands/families.h"
 #include "commands/help.h"
 #include "commands/key_access.h"
 #include "commands/scan.h"
+#include "commands/shard_counters.h"
 #include "store/types/hash.h"
 #include "store/types/list.h"
 #include "store/types/set.h"
@@ -122,12 +124,25 @@ std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
   return cursor;
 }
 
+// The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
+// after one could miss the keys that moved.
 void execute_scan(CommandContext& context) {
+  constexpr std::uint64_t kStoreCursorCount = std::uint64_t{1} << store::kScanCursorBits;
   const std::uint64_t cursor = parse_scan_cursor(context.arguments[1]);
   const ScanOptions options = parse_scan_options(context.arguments.subspan(2), ValueType::kNone);
+  const std::uint64_t generation =
+      read_shard_counter(context.transaction, ShardEvent::kSlotChange).count %
+      (kScanCursorLimit / kStoreCursorCount);
+  if (cursor >= kScanCursorLimit) throw_error("ERR invalid cursor");
+  if (cursor != 0 && cursor / kStoreCursorCount != generation &&
+      !reach_injection_point("bug_continue_scan_after_slot_change")) {
+    throw_error("ERR invalid cursor: slots have moved during the scan; scan every shard again");
+  }
   const std::size_t position = context.reply.get_position();
   std::size_t key_count = 0;
-  const std::uint64_t next_cursor = write_scanned_keys(context, cursor, options, key_count);
+  std::uint64_t next_cursor =
+      write_scanned_keys(context, cursor % kStoreCursorCount, options, key_count);
+  if (next_cursor != 0) next_cursor += generation * kStoreCursorCount;
   insert_scan_header(context.reply, position, next_cursor, key_count);
 }
 
@@ -155,6 +170,7 @@ void execute_flushall(CommandContext& context) {
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   reader.expect_end();
   context.transaction.delete_all_keys();
+  count_shard_event(context.transaction, ShardEvent::kKeyFlush);
   context.reply.write_ok();
 }
 

@@ -12,6 +12,10 @@
 
 namespace keelkv::commands {
 
+// Every cursor is below this, because Lua's tostring() keeps only 14 digits of a number.
+inline constexpr std::uint64_t kScanCursorLimit = 100'000'000'000'000;
+static_assert(UINT64_MAX >> store::kCursorZeroBitCount < kScanCursorLimit);
+
 struct ScanOptions {
   std::size_t count = 10;
   std::optional<std::string_view> pattern;
@@ -38,7 +42,6 @@ void insert_scan_header(resp::ReplyWriter& reply, std::size_t position, std::uin
 // of an existing key, adds their number to `element_count` and returns the next cursor.
 template <typename Scanner>
 void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
-  // Clients get cursors below 2^53, because some parse them as signed or floating-point numbers.
   std::uint64_t cursor = parse_scan_cursor(context.arguments[2]) << store::kCursorZeroBitCount;
   const Key key = open_first_key(context, type);
   const std::size_t position = context.reply.get_position();

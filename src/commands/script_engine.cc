@@ -147,7 +147,7 @@ void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_
       });
   if (command_reply_buffer_.capacity() > kMaxRetainedBufferBytes)
     std::string().swap(command_reply_buffer_);
-  if (sandbox_->is_aborted()) {
+  if (sandbox_->is_aborted() || (error && error->message.starts_with(kNonLocalKeyError))) {
     context.transaction.roll_back(savepoint);
     context.environment.discard_command_messages();
   }

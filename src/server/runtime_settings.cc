@@ -5,8 +5,8 @@
 #include <limits>
 
 #include "commands/argument_parsing.h"
-#include "log/protocol/entry.h"
 #include "resp/numbers.h"
+#include "store/record_limit.h"
 
 namespace keelkv::server {
 namespace {
@@ -174,7 +174,7 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   settings.commands.max_string_bytes = get_integer("proto-max-bulk-len");
   settings.commands.max_reply_bytes = configuration.server.max_output_bytes;
   settings.commands.script_timeout = get_integer("script-timeout") * 1ms;
-  settings.commands.max_effects_bytes = log::kMaxRecordBytes;
+  settings.commands.max_effects_bytes = store::kMaxEffectsBytes;
   settings.commands.stream_trim_batch_entries = get_integer("stream-node-max-entries");
   const std::int64_t threshold_us = get_integer("slowlog-log-slower-than");
   settings.slow_log_threshold = threshold_us < 0 ? Duration::max() : Duration(threshold_us * 1us);

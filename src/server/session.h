@@ -43,6 +43,8 @@ struct ClientInfo {
   std::string library_name = {};
   std::string library_version = {};
   MonotonicTime created_at;
+  // When a command without keys was last refused because this copy is a replica.
+  MonotonicTime role_refusal_time = MonotonicTime::min();
 };
 
 // The requests between MULTI and EXEC.
@@ -264,6 +266,8 @@ class Session final : public commands::Environment,
   // session_dispatch.cc
   shard::Shard& get_shard() const;
   shard::Access select_access(std::uint32_t flags, bool has_slot) const;
+  bool may_run_on_replica(const commands::CommandSpec& spec, commands::Arguments arguments) const;
+  std::string describe_refusal(std::optional<Slot> slot);
   // Returns false if the request was refused without being executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                         const store::KeyLocation* first_key);

@@ -1,3 +1,4 @@
+#include "commands/script_engine.h"
 #include "server/client_port.h"
 #include "server/session.h"
 
@@ -154,10 +155,7 @@ bool Session::execute_data_command(const CommandSpec& spec, Arguments arguments,
                                    shard::Request& request) {
   const std::optional<Slot>& slot = request.slot;
   request.access = select_access(spec.flags, slot.has_value());
-  // Clients send these to every node, whatever its role.
-  if (!slot && spec.name.starts_with("script|") && port_.get_role() == shard::Role::kReplica) {
-    request.access = shard::Access::kReplicaRead;
-  }
+  if (!slot && may_run_on_replica(spec, arguments)) request.access = shard::Access::kReplicaRead;
   if (!admit(request)) [[unlikely]] {
     return false;
   }
@@ -215,6 +213,27 @@ shard::Access Session::select_access(std::uint32_t flags, bool has_slot) const {
   return (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead;
 }
 
+// Returns whether this copy is a replica that answers a command without keys even for a client
+// that connected while it was the primary.
+bool Session::may_run_on_replica(const CommandSpec& spec, Arguments arguments) const {
+  if (port_.get_role() != shard::Role::kReplica) return false;
+  // Clients continue a scan on the node that began it, which still has every key that it had then.
+  if (spec.name == "scan") return arguments[1] != "0";
+  // Some clients send these to every node. The others must first learn that the primary changed.
+  return spec.name.starts_with("script|") &&
+         std::max(info_.created_at, info_.role_refusal_time) > port_.get_demotion_time();
+}
+
+// No MOVED can answer a command without keys. CLUSTERDOWN makes a client fetch the topology again,
+// whereas redis-py would repeat READONLY for as long as it sends no other command.
+std::string Session::describe_refusal(std::optional<Slot> slot) {
+  std::string error = port_.describe_refusal(slot);
+  if (error != kReadOnlyError) return error;
+  info_.role_refusal_time = MonotonicClock::now();
+  if (is_read_only_ && port_.get_demotion_time() == MonotonicTime::min()) return error;
+  return "CLUSTERDOWN This node is not the primary of its shard; nothing was executed";
+}
+
 bool Session::admit(const shard::Request& request) {
   if (port_.may_serve_slot(request.slot)) [[likely]] {
     const shard::Admission admission = get_shard().admit(gate_, request);
@@ -223,12 +242,12 @@ bool Session::admit(const shard::Request& request) {
     }
     is_request_deferred_ = admission == shard::Admission::kWait;
   }
-  if (!is_request_deferred_) reply_.write_error(port_.describe_refusal(request.slot));
+  if (!is_request_deferred_) reply_.write_error(describe_refusal(request.slot));
   return false;
 }
 
 void Session::write_refusal(std::string& output, std::optional<Slot> slot) {
-  const std::string error = port_.describe_refusal(slot);
+  const std::string error = describe_refusal(slot);
   port_.get_statistics().record_error(error);
   resp::ReplyWriter(output).write_error(error);
 }
@@ -236,6 +255,11 @@ void Session::write_refusal(std::string& output, std::optional<Slot> slot) {
 shard::Shard& Session::get_shard() const { return *port_.find_shard(); }
 
 void Session::finish_transaction(const shard::Dependency& dependency) {
+  if (get_shard().has_postponed_request()) [[unlikely]] {
+    port_.discard_queued_messages(0);
+    admit(*get_shard().take_postponed_request());
+    return;
+  }
   if (dependency.wrote_record) port_.get_copy().update_memory_accounting();
   if (dependency.lsn != 0 &&
       (dependency.term_id != last_dependency_.term_id || dependency.lsn > last_dependency_.lsn)) {
@@ -296,15 +320,17 @@ std::optional<std::string> Session::check_script_command(const CommandSpec& spec
   if (const auto error = check_permissions(spec, arguments)) {
     return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
-  if (spec.handler != nullptr && !spec.has_keys() && port_.get_role() == shard::Role::kPrimary &&
-      !get_shard().get_slot_ownership().is_served(std::nullopt)) {
-    return fmt::format("ERR Script cannot call '{}' while a slot is being moved", spec.name);
-  }
+  const auto is_admitted = [&](std::optional<Slot> slot) {
+    const auto access = spec.has_flag(kWriteFlags) ? shard::Access::kWrite : shard::Access::kRead;
+    return get_shard().admit_script_command({access, slot}) == shard::Admission::kExecute;
+  };
+  const auto is_key_admitted = [&](std::uint32_t index) {
+    return is_admitted(get_key_slot(arguments[index]));
+  };
   // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
-  for (const std::uint32_t index : commands::get_key_indexes(spec, arguments)) {
-    if (!get_shard().may_access_slot(get_key_slot(arguments[index]))) {
-      return "ERR Script attempted to access a non local key in a cluster node";
-    }
+  if ((spec.handler != nullptr && !spec.has_keys() && !is_admitted(std::nullopt)) ||
+      !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
+    return std::string(commands::kNonLocalKeyError);
   }
   port_.record_call(spec, {}, Duration::zero());
   return std::nullopt;

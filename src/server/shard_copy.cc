@@ -102,6 +102,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.problem = port_.get_listener_problem().empty()
                        ? shard_.get_divergence_monitor().describe_problem(status.epoch)
                        : port_.get_listener_problem();
+  if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   snapshots_.fill_status(status);
   return status;

@@ -24,6 +24,10 @@ class MoveContext {
   virtual Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                                       const SlotState* slot_state) = 0;
 
+  // Both make requests wait for admission, until the next call lifts the pause.
+  virtual void pause_writes(const SlotSet& slots) = 0;
+  virtual void pause_keyless_commands(bool is_paused) = 0;
+
   virtual void send_message(ShardId destination, const SlotMoveMessage& message) = 0;
   virtual void run_when_released(const Dependency& dependency,
                                  std::move_only_function<void()> action) = 0;

@@ -2,6 +2,7 @@
 #include "shard/shard.h"
 
 #include "base/injection.h"
+#include "store/record_limit.h"
 
 namespace keelkv::shard {
 
@@ -54,7 +55,7 @@ Admission Shard::admit_otherwise(ReplyGate& gate, const Request& request) {
     return may_be_behind ? Admission::kNotPrimary : Admission::kSlotMoved;
   }
   if (is_replica_read) return Admission::kExecute;
-  if (!slots_.is_served(request.slot)) {
+  if (!slots_.is_admitted(request.slot, request.access == Access::kWrite)) {
     return wait_for_admission(gate, frozen_since_);
   }
   is_backlog_blocking_ = is_accepting_commands_;
@@ -87,14 +88,23 @@ store::Transaction& Shard::begin_transaction(store::TransactionMode mode,
 
 bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                            store::Transaction& transaction, Dependency& dependency) {
+  if (postponed_request_) [[unlikely]] {
+    transaction.roll_back();
+    std::ignore = transaction.finish();
+    gate.get_buffer().resize(reply_begin);
+    return true;
+  }
+  static_assert(2 * store::kMaxEffectsBytes + store::kMaxBytesBesideElement <=
+                log::kMaxRecordBytes);
   const std::size_t effects_bytes = transaction.get_effects_bytes();
-  const bool is_too_large = effects_bytes > log::kMaxRecordBytes;
+  const bool is_too_large =
+      effects_bytes > store::kMaxEffectsBytes && !store::fits_in_record(transaction.get_effects());
   if (is_too_large) [[unlikely]] {
     transaction.roll_back();
     gate.get_buffer().resize(reply_begin);
     gate.get_buffer() += fmt::format(
         "-ERR the command would log {} bytes, above the limit of {}; nothing was changed\r\n",
-        effects_bytes, log::kMaxRecordBytes);
+        effects_bytes, store::kMaxEffectsBytes);
   }
   const store::TransactionResult result = transaction.finish();
   if (result.must_retry) [[unlikely]] {
@@ -134,9 +144,8 @@ void Shard::tick() {
       host_.schedule_background_work();
     }
   }
-  if (rebuild_state_ == RebuildState::kScheduled ||
-      (is_accepting_commands_ && move_source_.is_active()))
-    host_.schedule_background_work();
+  if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
+  tick_moves();
   schedule_database_work();
 }
 
@@ -145,9 +154,7 @@ bool Shard::run_background_step() {
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
   is_expiry_due_ = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
-  if (!move_messages_.empty()) process_next_move_message();
-  const bool is_streaming =
-      move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
+  const bool is_streaming = run_move_step();
   return is_expiry_due_ || is_streaming || database_->has_background_work();
 }
 

@@ -112,7 +112,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   void refresh_time();
 
   Admission admit(ReplyGate& gate, const Request& request) {
-    if (is_accepting_commands_ && slots_.is_served(request.slot) &&
+    if (is_accepting_commands_ &&
+        slots_.is_admitted(request.slot, request.access == Access::kWrite) &&
         !gate.holds_reply_of_ended_term(*tracker_) &&
         (request.access != Access::kWrite || !session_->is_backlog_full())) [[likely]] {
       return Admission::kExecute;
@@ -134,6 +135,14 @@ class Shard final : private log::SessionListener, private MoveContext {
       mode = store::TransactionMode::kLatest;
     }
   }
+
+  // Admits a command that a script calls inside execute(), whose keys admit() could not know. After
+  // kWait, execute() undoes the whole request and holds no reply; see take_postponed_request().
+  Admission admit_script_command(const Request& request);
+  // Returns the script's command for which the last execute() was undone, if any. Pass it to
+  // admit(), which does not return kExecute, and after kWait execute the whole request again.
+  std::optional<Request> take_postponed_request() { return std::exchange(postponed_request_, {}); }
+  bool has_postponed_request() const { return postponed_request_.has_value(); }
 
   // Runs `action` once a reply with `dependency` could be released, in the order of the calls, or
   // drops it if that never happens. For notifications and messages published by a transaction.
@@ -169,6 +178,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   void start_slot_move(SlotMove move);
   // Takes what another shard passed to ShardHost::send_to_shard().
   void handle_move_message(std::string_view bytes);
+  // Returns why the move from this shard makes no progress, or an empty string.
+  std::string describe_move_problem() const;
 
   // --- State ---
 
@@ -181,10 +192,6 @@ class Shard final : private log::SessionListener, private MoveContext {
   // The data node of the primary, or an empty string while none is known.
   const std::string& get_primary_node() const { return primary_node_; }
   const SlotOwnership& get_slot_ownership() const override { return slots_; }
-  // A replica still answers for a frozen slot, because its reads may be stale anyway.
-  bool may_access_slot(Slot slot) const {
-    return role_ == Role::kPrimary ? slots_.is_served(slot) : slots_.is_owned(slot);
-  }
   const DivergenceMonitor& get_divergence_monitor() const { return divergence_; }
   // Nanoseconds from a sampled record's execution to its commit. The caller may reset it.
   Histogram& get_commit_latency() { return commit_latency_; }
@@ -218,6 +225,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   bool is_accepting_commands() const override { return is_accepting_commands_; }
   Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                               const SlotState* slot_state) override;
+  void pause_writes(const SlotSet& slots) override;
+  void pause_keyless_commands(bool is_paused) override;
   void send_message(ShardId destination, const SlotMoveMessage& message) override;
 
   Admission admit_otherwise(ReplyGate& gate, const Request& request);
@@ -231,6 +240,8 @@ class Shard final : private log::SessionListener, private MoveContext {
                       store::Transaction& transaction, Dependency& dependency);
   void log_transaction(const store::TransactionResult& result, Dependency& dependency);
   bool expire_keys();
+  void tick_moves();
+  bool run_move_step();
   void process_next_move_message();
   void process_move_message(std::string_view bytes);
 
@@ -240,6 +251,8 @@ class Shard final : private log::SessionListener, private MoveContext {
   void replace_database(std::unique_ptr<store::Database> database);
   void reload_slots();
   void handle_slot_change();
+  void update_served_slots();
+  void wake_slot_waiters();
   void update_role();
   void schedule_database_work();
 
@@ -257,6 +270,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   // The source's window bounds their size.
   std::deque<std::string> move_messages_;
   MonotonicTime next_move_message_time_;
+  std::optional<Request> postponed_request_;
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.

@@ -1,5 +1,6 @@
 // Connects a Shard to the two sides of a slot move.
 #include "base/codec.h"
+#include "base/injection.h"
 #include "base/logging.h"
 #include "base/overloaded.h"
 #include "shard/shard.h"
@@ -19,6 +20,53 @@ void Shard::start_slot_move(SlotMove move) {
 void Shard::handle_move_message(std::string_view bytes) {
   move_messages_.emplace_back(bytes);
   host_.schedule_background_work();
+}
+
+std::string Shard::describe_move_problem() const { return {}; }
+
+Admission Shard::admit_script_command(const Request& request) {
+  if (request.slot && !slots_.is_owned(*request.slot)) return Admission::kSlotMoved;
+  if (role_ != Role::kPrimary ||
+      slots_.is_admitted(request.slot, request.access == Access::kWrite)) {
+    return Admission::kExecute;
+  }
+  reach_injection_point("shard_script_postponed");
+  if (!reach_injection_point("bug_keep_writes_of_postponed_script")) postponed_request_ = request;
+  return Admission::kWait;
+}
+
+// A replica still answers for a frozen slot, because its reads may be stale anyway. It must then
+// count and scan the slot's keys too.
+void Shard::update_served_slots() {
+  const bool hides_frozen_slots =
+      role_ == Role::kPrimary || reach_injection_point("bug_hide_frozen_slots_on_replica");
+  database_->set_served_slots(hides_frozen_slots ? slots_.get_served_slots()
+                                                 : slots_.get_owned_slots());
+}
+
+void Shard::pause_writes(const SlotSet& slots) {
+  slots_.pause_writes(slots);
+  if (slots.none()) wake_slot_waiters();
+}
+
+void Shard::pause_keyless_commands(bool is_paused) {
+  slots_.pause_keyless_commands(is_paused);
+  if (!is_paused) wake_slot_waiters();
+}
+
+void Shard::wake_slot_waiters() {
+  frozen_since_.reset();
+  tracker_->wake_state_waiters();
+}
+
+void Shard::tick_moves() {
+  if (is_accepting_commands_ && move_source_.is_active()) host_.schedule_background_work();
+}
+
+// Returns whether there is more to do at once.
+bool Shard::run_move_step() {
+  if (!move_messages_.empty()) process_next_move_message();
+  return move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
 }
 
 // Pauses for as long as each message took. An import that used a whole core would leave the

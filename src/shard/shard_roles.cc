@@ -147,7 +147,7 @@ void Shard::replace_database(std::unique_ptr<store::Database> database) {
   database_->detach_listeners();
   host_.dispose_database(std::exchange(database_, std::move(database)));
   database_->set_observer(key_observer_);
-  database_->set_served_slots(slots_.get_served_slots());
+  update_served_slots();
   host_.handle_rollback();
 }
 
@@ -159,10 +159,9 @@ void Shard::reload_slots() {
 }
 
 void Shard::handle_slot_change() {
-  database_->set_served_slots(slots_.get_served_slots());
+  update_served_slots();
   if (move_source_.is_active()) host_.schedule_background_work();
-  frozen_since_.reset();
-  tracker_->wake_state_waiters();
+  wake_slot_waiters();
   host_.handle_state_change();
 }
 
@@ -187,6 +186,7 @@ void Shard::update_role() {
   if (role == role_ && primary_node == primary_node_ && get_epoch() == announced_epoch_) return;
 
   role_ = role;
+  update_served_slots();
   primary_node_ = primary_node;
   announced_epoch_ = get_epoch();
   if (role_ != Role::kLoading) divergence_.report_recovery();

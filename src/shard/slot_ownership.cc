@@ -32,6 +32,7 @@ void SlotOwnership::write(store::Transaction& transaction, const SlotState& stat
   store::Key key = transaction.open_metadata(kSlotStateName);
   transaction.set_string(key, uncommitted_state_);
   if (state.frozen) stop_serving(state.frozen);
+  is_changing_ = is_changing_ || state.owned_slots != state_.owned_slots;
 }
 
 bool SlotOwnership::commit(Lsn commit_lsn) {
@@ -50,8 +51,14 @@ void SlotOwnership::adopt(std::string encoded_state) {
 }
 
 void SlotOwnership::stop_serving(const std::optional<SlotTransfer>& frozen) {
-  has_frozen_slots_ = frozen.has_value();
+  is_changing_ = frozen.has_value();
   if (frozen) served_slots_ &= ~make_slot_set(frozen->slots);
+  writable_slots_ = served_slots_ & ~paused_slots_;
+}
+
+void SlotOwnership::pause_writes(const SlotSet& slots) {
+  paused_slots_ = slots;
+  writable_slots_ = served_slots_ & ~paused_slots_;
 }
 
 }  // namespace keelkv::shard

@@ -50,10 +50,20 @@ class SlotOwnership {
  public:
   explicit SlotOwnership(std::vector<SlotRange> initial_slots);
 
-  // A command without keys may touch every slot, so it is served only while none is frozen.
+  // A command without keys may touch every slot, so it is served only while none changes its owner.
   bool is_served(const std::optional<Slot>& slot) const {
-    return slot ? served_slots_[*slot] : !has_frozen_slots_;
+    return slot ? served_slots_[*slot] : !is_changing_;
   }
+  // Returns whether `slot` is served, and no move has paused such requests.
+  bool is_admitted(const std::optional<Slot>& slot, bool is_write) const {
+    if (!slot) return !is_changing_ && !is_keyless_paused_;
+    return (is_write ? writable_slots_ : served_slots_)[*slot];
+  }
+  // Pauses are not logged. Each call replaces the previous one.
+  void pause_writes(const SlotSet& slots);
+  void pause_keyless_commands(bool is_paused) { is_keyless_paused_ = is_paused; }
+
+  const SlotSet& get_owned_slots() const { return owned_slots_; }
   bool is_owned(Slot slot) const { return owned_slots_[slot]; }
   const SlotSet& get_served_slots() const { return served_slots_; }
   const SlotState& get_state() const { return state_; }
@@ -81,7 +91,10 @@ class SlotOwnership {
   SlotState state_;
   SlotSet owned_slots_;
   SlotSet served_slots_;
-  bool has_frozen_slots_ = false;
+  SlotSet paused_slots_;
+  SlotSet writable_slots_;
+  bool is_changing_ = false;
+  bool is_keyless_paused_ = false;
   std::string uncommitted_state_;
   Lsn uncommitted_lsn_ = 0;
 };

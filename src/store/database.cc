@@ -100,7 +100,8 @@ DatabaseStatistics Database::get_statistics() const {
           .key_with_field_deadline_count = state_->keyspace.get_counts().field_deadline_count,
           .expired_key_count = state_->expired_key_count,
           .expired_field_count = state_->expired_field_count,
-          .pending_free_count = state_->allocator.get_pending_count()};
+          .pending_free_count = state_->allocator.get_pending_count(),
+          .keyspace_read_count = state_->keyspace_read_count};
 }
 
 std::uint64_t Database::get_digest() const { return state_->keyspace.get_digest(); }
@@ -114,6 +115,11 @@ std::uint64_t Database::get_digest(const SlotSet& slots) const {
     }
   }
   return digest;
+}
+
+std::uint64_t Database::get_metadata_digest() const {
+  const Table* table = state_->keyspace.find_table(kMetadataTable);
+  return table == nullptr ? 0 : table->digest;
 }
 
 }  // namespace keelkv::store

@@ -39,6 +39,8 @@ struct DatabaseStatistics {
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;
   std::uint64_t pending_free_count = 0;
+  // Increases whenever a transaction counts or scans the keys.
+  std::uint64_t keyspace_read_count = 0;
 };
 
 // The data of one shard copy. Performs no I/O and reads no clock. Not thread-safe, but it can be
@@ -105,6 +107,7 @@ class Database {
   std::uint64_t get_digest() const;
   // Covers the keys and tokens of `slots`.
   std::uint64_t get_digest(const SlotSet& slots) const;
+  std::uint64_t get_metadata_digest() const;
 
   // For the snapshot code in this directory.
   DatabaseState& get_state() { return *state_; }

@@ -77,6 +77,7 @@ struct DatabaseState {
   std::vector<ScoreChange> score_changes;
 
   std::uint64_t random_state = 0;
+  std::uint64_t keyspace_read_count = 0;
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;
 };

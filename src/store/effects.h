@@ -127,6 +127,10 @@ class EffectWriter {
   std::string_view get_bytes() const { return buffer_; }
   std::size_t get_size() const { return buffer_.size(); }
 
+  bool is_previous_key(TableId table, std::string_view name) const {
+    return has_key_ && table == table_ && name == get_bytes().substr(name_offset_, name_size_);
+  }
+
   void truncate(std::size_t size) {
     buffer_.erase(size);
     has_key_ = false;
@@ -161,9 +165,7 @@ class EffectWriter {
   // Also points the views of `effect` into the buffer, where they stay valid until the next call.
   template <typename AnyEffect>
   void write_and_redirect(TableId table, std::string_view name, AnyEffect& effect) {
-    if (has_key_ && table == table_ && name == get_bytes().substr(name_offset_, name_size_)) {
-      return append(KeyForm::kPrevious, table, {}, effect);
-    }
+    if (is_previous_key(table, name)) return append(KeyForm::kPrevious, table, {}, effect);
     append(table < kSlotCount ? KeyForm::kClient : KeyForm::kHidden, table, name, effect);
   }
 

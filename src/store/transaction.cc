@@ -1,6 +1,8 @@
 // Lookups, dependencies, expiry and the life cycle of a transaction.
 #include "store/transaction.h"
 
+#include <bit>
+
 #include "store/database_state.h"
 #include "store/digest.h"
 
@@ -12,12 +14,22 @@ constexpr std::size_t kMaxRetainedEffectsBytes = 1 * kMiB;
 constexpr std::size_t kMaxExpiredFieldCount = 1024;
 constexpr std::size_t kMaxReservedScanCount = 1024;
 
-// A SCAN cursor is a slot and a position in its table. It stays below 2^53, because some clients
-// parse it as a double.
-constexpr int kUnusedPositionBits = 64 - KeyTable::kPositionBits;
+// A scan cursor is a slot and the leading bits of a position in its table.
+constexpr int kCursorPositionBits = kScanCursorBits - std::countr_zero(kSlotCount);
+constexpr int kUnusedPositionBits = 64 - kCursorPositionBits;
 
 std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
-  return slot << KeyTable::kPositionBits | position >> kUnusedPositionBits;
+  return slot << kCursorPositionBits | position >> kUnusedPositionBits;
+}
+
+// Like KeyTable::scan(), but does not stop between two keys that have the same cursor.
+std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t position,
+                                        std::size_t count, std::vector<Entry*>& entries) {
+  std::optional<std::uint64_t> next = keys.scan(position, count, entries);
+  if (!next || *next << kCursorPositionBits == 0) return next;
+  const std::uint64_t partial_cursor = make_cursor(0, *next);
+  while (next && make_cursor(0, *next) == partial_cursor) next = keys.scan(*next, 1, entries);
+  return next;
 }
 
 }  // namespace
@@ -43,6 +55,10 @@ TransactionResult Transaction::finish() {
   for (MutationListener* listener : state_.listeners) listener->after_transaction(effects);
   return {.effects = effects, .dependency_lsn = options_.lsn};
 }
+
+bool Transaction::has_served_slots() const { return state_.keyspace.get_served_slots().any(); }
+
+std::string_view Transaction::get_effects() const { return state_.effects.get_bytes(); }
 
 std::size_t Transaction::get_effects_bytes() const { return state_.effects.get_size(); }
 
@@ -151,6 +167,7 @@ bool Transaction::expire_keys() {
 }
 
 std::uint64_t Transaction::count_keys() {
+  ++state_.keyspace_read_count;
   depend_on_all_writes();
   return state_.keyspace.get_counts().key_count;
 }
@@ -164,12 +181,13 @@ std::uint64_t Transaction::count_keys_in_slot(Slot slot) {
 std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
                                      std::vector<ScannedKey>& keys, std::optional<Slot> slot) {
   depend_on_all_writes();
+  ++state_.keyspace_read_count;
   const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
   cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
   std::vector<Entry*> entries;
   entries.reserve(std::min(count, kMaxReservedScanCount));
   do {
-    const std::size_t cursor_slot = cursor >> KeyTable::kPositionBits;
+    const std::size_t cursor_slot = cursor >> kCursorPositionBits;
     const std::size_t id = state_.keyspace.find_served_slot(cursor_slot, end_slot);
     if (id == end_slot) {
       cursor = 0;
@@ -177,7 +195,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
     }
     const std::uint64_t position = id == cursor_slot ? cursor << kUnusedPositionBits : 0;
     const auto next =
-        state_.keyspace.find_table(id)->keys.scan(position, count - entries.size(), entries);
+        scan_table(state_.keyspace.find_table(id)->keys, position, count - entries.size(), entries);
     cursor = next ? make_cursor(id, *next)
                   : make_cursor(state_.keyspace.find_served_slot(id + 1, end_slot), 0);
     if (cursor == make_cursor(end_slot, 0)) cursor = 0;

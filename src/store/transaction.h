@@ -55,6 +55,9 @@ struct TransactionResult {
   bool must_retry = false;
 };
 
+// The cursors of Transaction::scan_keys() are below 2 to this power.
+inline constexpr int kScanCursorBits = 38;
+
 struct ScannedKey {
   std::string_view name;
   ValueType type = ValueType::kNone;
@@ -82,6 +85,7 @@ class Transaction {
   // Constant for the whole transaction.
   UnixMilliseconds get_now_ms() const { return options_.now_ms; }
   bool is_read_only() const { return options_.mode == TransactionMode::kReplica; }
+  bool has_served_slots() const;
 
   // --- Lookups ---
 
@@ -190,6 +194,7 @@ class Transaction {
   // transaction.
   Status apply_effects(std::string_view effects);
 
+  std::string_view get_effects() const;
   std::size_t get_effects_bytes() const;
   Savepoint get_savepoint() const;
   // Undoes the writes since `savepoint` and invalidates every Key. Dependencies remain.

@@ -85,7 +85,11 @@ Status Transaction::replay(std::string_view effects, bool is_snapshot) {
 
 Status Transaction::apply_effects(std::string_view effects) {
   depend_on_all_writes();
-  return apply_effects(effects, /*is_snapshot=*/false);
+  // An imported key is not a new key for the subscribers of keyspace events.
+  KeyObserver* const observer = std::exchange(state_.observer, nullptr);
+  Status status = apply_effects(effects, /*is_snapshot=*/false);
+  state_.observer = observer;
+  return status;
 }
 
 // Looks keys up without expiring them: the effects contain every deletion.

@@ -36,7 +36,8 @@ struct EntryHeader {
 inline constexpr std::size_t kEntryHeaderBytes = sizeof(EntryHeader);
 static_assert(kEntryHeaderBytes == 40);
 
-inline constexpr std::size_t kMaxRecordBytes = 64 * kMiB;
+// Holds the longest key name together with the largest element: see store/record_limit.h.
+inline constexpr std::size_t kMaxRecordBytes = 132 * kMiB;
 // An entry is sealed once it reaches this size, so only its last record can make it larger.
 inline constexpr std::size_t kTargetEntryBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxEntryBytes = kTargetEntryBytes + kMaxVarintBytes + kMaxRecordBytes;

@@ -279,8 +279,11 @@ void execute_queue(Session& session, const CommandQueue& queue, ReplyWriter& rep
 void execute_exec(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   std::unique_ptr<CommandQueue> queue = std::move(session.get_command_queue());
   if (!queue) throw_error("ERR EXEC without MULTI");
+  const bool had_watches = !session.get_watched_keys().empty();
   execute_queue(session, *queue, reply);
   if (session.is_request_deferred()) {
+    // A script that waits for a slot move has undone the transaction after the watches ended.
+    if (had_watches && session.get_watched_keys().empty()) session.invalidate_watches();
     session.get_command_queue() = std::move(queue);
   } else {
     session.clear_watches();

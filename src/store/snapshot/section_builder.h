@@ -4,6 +4,7 @@
 #include <string>
 
 #include "store/effects.h"
+#include "store/record_limit.h"
 
 namespace keelkv::store {
 
@@ -27,13 +28,20 @@ class SectionBuilder {
 
   template <typename AnyEffect>
   void write(TableId table, std::string_view name, const AnyEffect& effect) {
+    if (writer_.get_size() >= section_bytes_ && !writer_.is_previous_key(table, name)) {
+      finish_section();
+    }
     writer_.write(table, name, effect);
-    if (writer_.get_size() < section_bytes_) return;
+    // Each section repeats the name, so a long name must not get a section for every element.
+    const std::size_t name_bytes = name.size() + std::min(name.size(), kMaxBytesBesideElement / 2);
+    if (writer_.get_size() < section_bytes_ + name_bytes) return;
     finish_section();
     writer_.reserve(section_bytes_ + section_bytes_ / 8);
   }
 
   void write(const effect::ReserveTable& reservation) { writer_.write_without_key(reservation); }
+
+  std::size_t get_unfinished_bytes() const { return writer_.get_size(); }
 
   void finish_section() {
     if (writer_.get_size() == 0) return;

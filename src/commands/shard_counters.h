@@ -1,0 +1,34 @@
+// Counters in a shard's metadata keyspace, through which commands without keys and slot moves learn
+// of each other. docs/formats/slot-state.md describes the entries.
+#pragma once
+
+#include <cstdint>
+
+#include "store/transaction.h"
+
+namespace keelkv::commands {
+
+// The longest time that a client may take to send one command to every primary.
+inline constexpr std::chrono::milliseconds kMaxFanOutDuration{5000};
+
+enum class ShardEvent : std::uint8_t {
+  kSlotChange,   // The shard gained or lost slots.
+  kKeyFlush,     // FLUSHALL or FLUSHDB.
+  kScriptFlush,  // SCRIPT FLUSH.
+  kLibraryFlush  // FUNCTION FLUSH.
+};
+
+struct ShardCounter {
+  std::uint64_t count = 0;
+  UnixMilliseconds last_time_ms = 0;
+};
+
+ShardCounter read_shard_counter(store::Transaction& transaction, ShardEvent event);
+void count_shard_event(store::Transaction& transaction, ShardEvent event);
+
+// Returns whether a command that ran at `time_ms` may still be on its way to other shards.
+inline bool is_within_fan_out(const store::Transaction& transaction, UnixMilliseconds time_ms) {
+  return time_ms != 0 && transaction.get_now_ms() - time_ms < kMaxFanOutDuration.count();
+}
+
+}  // namespace keelkv::commands
