@@ -165,8 +165,11 @@ class LogServiceImplementation final : public LogService {
 
   void renew_leases(ConnectionId connection, const LeaseRequest& request) {
     const MonotonicTime now = context_.environment.get_time();
-    LeaseResult result{request.send_time, context_.storage.get_incarnation(),
-                       context_.options.lease_duration};
+    LeaseResult result{.send_time = request.send_time,
+                       .incarnation = context_.storage.get_incarnation(),
+                       .lease_duration = context_.options.lease_duration,
+                       .machine_id = context_.options.machine_id,
+                       .unix_time = context_.environment.get_unix_time()};
     for (const LeaseClaim& claim : request.claims) {
       const auto slot = slots_.find(claim.shard_id);
       if (slot == slots_.end()) continue;

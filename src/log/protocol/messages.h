@@ -199,6 +199,8 @@ struct LeaseResult {
   Incarnation incarnation = 0;
   Duration lease_duration{};
   std::vector<LeaseClaim> claims;  // Those whose proposer still holds the node's promise.
+  MachineId machine_id = 0;
+  UnixMilliseconds unix_time = 0;  // The node's wall clock when it answered.
 };
 
 // Creates a log. The incarnations that `membership` names vote at once.
