@@ -7,6 +7,8 @@
 
 #include "base/bytes.h"
 #include "store/types/external_string.h"
+#include "store/types/layered_list.h"
+#include "store/types/sharing.h"
 
 namespace keelkv::store {
 namespace {
@@ -258,21 +260,25 @@ List& List::operator=(List&& other) noexcept = default;
 List::~List() = default;
 
 std::size_t List::size() const {
+  if (const auto* layers = storage_.find_layered()) return layers->size();
   return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
 }
 
 std::size_t List::get_memory_bytes() const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
   return is_packed() ? storage_.get_packed().get_memory_bytes()
                      : storage_.get_large().get_memory_bytes();
 }
 
 std::string_view List::get_element(std::size_t index) const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_element(index);
   return is_packed() ? storage_.get_packed().get_record(index)
                      : storage_.get_large().get_element(index);
 }
 
 void List::insert(std::size_t index, std::string_view element) {
   KEELKV_CHECK(index <= size(), "index {} exceeds list size {}", index, size());
+  if (auto* layers = storage_.find_layered()) return layers->insert(index, element);
   if (is_packed()) {
     PackedArray& elements = storage_.get_packed();
     if (!is_full(elements) && element.size() <= kMaxInlineElementBytes) {
@@ -292,6 +298,7 @@ void List::erase(std::size_t first_index, std::size_t count) {
   KEELKV_CHECK(first_index <= size() && count <= size() - first_index,
                "{} elements from index {} exceed list size {}", count, first_index, size());
   if (count == 0) return;
+  if (auto* layers = storage_.find_layered()) return layers->erase(first_index, count);
   if (count == size()) {
     storage_.reset();
   } else if (is_packed()) {
@@ -303,17 +310,22 @@ void List::erase(std::size_t first_index, std::size_t count) {
 
 void List::visit_forward(std::size_t first_index, Visitor visit) const {
   if (first_index >= size()) return;
+  if (const auto* layers = storage_.find_layered())
+    return layers->visit_elements(first_index, /*is_reversed=*/false, visit);
   if (!is_packed()) return storage_.get_large().visit_forward(first_index, visit);
   visit_chunk_forward(storage_.get_packed(), first_index, visit);
 }
 
 void List::visit_backward(std::size_t first_index, Visitor visit) const {
   if (first_index >= size()) return;
+  if (const auto* layers = storage_.find_layered())
+    return layers->visit_elements(first_index, /*is_reversed=*/true, visit);
   if (!is_packed()) return storage_.get_large().visit_backward(first_index, visit);
   visit_chunk_backward(storage_.get_packed(), first_index + 1, visit);
 }
 
 List List::clone() const {
+  if (const auto* layers = storage_.find_layered()) return Sharing<List>::clone(*layers);
   List copy;
   if (is_packed()) {
     copy.storage_.get_packed() = storage_.get_packed().clone();
@@ -327,7 +339,10 @@ List List::clone() const {
 }
 
 bool List::release_memory(std::size_t& budget) {
-  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  if (is_packed() && empty()) return true;
+  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
+    return false;
+  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();
   budget -= std::min<std::size_t>(budget, 1);
   return true;

@@ -9,6 +9,8 @@
 
 namespace keelkv::store {
 
+class LayeredList;
+
 // One PackedArray, then a deque of them. Access by index takes logarithmic time.
 class List {
  public:
@@ -22,7 +24,7 @@ class List {
 
   std::size_t size() const;
   bool empty() const { return size() == 0; }
-  bool is_packed() const { return !storage_.is_large(); }
+  bool is_packed() const { return storage_.is_packed(); }
   std::size_t get_memory_bytes() const;
 
   // Indexes must be in range. insert() also accepts size().
@@ -41,9 +43,11 @@ class List {
   bool release_memory(std::size_t& budget);
 
  private:
+  friend class Sharing<List>;
+
   class Chunks;
 
-  PackedOrLarge<Chunks> storage_;
+  PackedOrLarge<Chunks, LayeredList> storage_;
 };
 
 }  // namespace keelkv::store

@@ -9,11 +9,17 @@
 
 namespace keelkv::store {
 
-// Owns either a PackedArray, initially empty, or a Large object, in one word. Like the containers
-// that consist of it, it may be relocated with memcpy, and all zero bytes are the empty state.
-template <typename Large>
+template <typename Container>
+class Sharing;
+
+// Owns a PackedArray, initially empty, a Large object or a Layered object, in one word. Like the
+// containers that consist of it, it may be relocated with memcpy, and all zero bytes are the empty
+// state.
+template <typename Large, typename Layered = Large>
 class PackedOrLarge {
  public:
+  using LayeredForm = Layered;
+
   PackedOrLarge() : packed_() {}
   PackedOrLarge(PackedOrLarge&& other) noexcept : packed_(std::move(other.packed_)) {}
   PackedOrLarge& operator=(PackedOrLarge&& other) noexcept {
@@ -22,11 +28,25 @@ class PackedOrLarge {
   }
   ~PackedOrLarge() { reset(); }
 
+  bool is_packed() const { return (get_word() & (kLargeFlag | kLayeredFlag)) == 0; }
   bool is_large() const { return (get_word() & kLargeFlag) != 0; }
   PackedArray& get_packed() { return packed_; }
   const PackedArray& get_packed() const { return packed_; }
   Large& get_large() { return *reinterpret_cast<Large*>(get_word() - kLargeFlag); }
   const Large& get_large() const { return *reinterpret_cast<Large*>(get_word() - kLargeFlag); }
+
+  // Returns null unless the form is layered.
+  Layered* find_layered() const {
+    if ((get_word() & kLayeredFlag) == 0) [[likely]] {
+      return nullptr;
+    }
+    return reinterpret_cast<Layered*>(get_word() - kLayeredFlag);
+  }
+
+  // Takes ownership of `layered`. Precondition: this object is in the empty state.
+  void set_layered(Layered* layered) {
+    store_unaligned(&packed_, reinterpret_cast<std::uintptr_t>(layered) + kLayeredFlag);
+  }
 
   void set_large(std::unique_ptr<Large> large) {
     reset();
@@ -36,6 +56,8 @@ class PackedOrLarge {
   void reset() {
     if (is_large()) {
       delete &get_large();
+    } else if (!is_packed()) {
+      delete find_layered();
     } else {
       std::destroy_at(&packed_);
     }
@@ -47,6 +69,7 @@ class PackedOrLarge {
 
  private:
   static constexpr std::uintptr_t kLargeFlag = 1;
+  static constexpr std::uintptr_t kLayeredFlag = 2;
 
   std::uintptr_t get_word() const { return load_unaligned<std::uintptr_t>(&packed_); }
 

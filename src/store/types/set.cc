@@ -6,6 +6,8 @@
 #include "base/bytes.h"
 #include "store/types/incremental_table.h"
 #include "store/types/key_hash.h"
+#include "store/types/layered_set.h"
+#include "store/types/sharing.h"
 
 namespace keelkv::store {
 namespace {
@@ -95,15 +97,18 @@ Set& Set::operator=(Set&& other) noexcept = default;
 Set::~Set() = default;
 
 std::size_t Set::size() const {
+  if (const auto* layers = storage_.find_layered()) return layers->size();
   return is_packed() ? storage_.get_packed().size() : storage_.get_large().get_entries().size();
 }
 
 std::size_t Set::get_memory_bytes() const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
   return is_packed() ? storage_.get_packed().get_memory_bytes()
                      : storage_.get_large().get_memory_bytes();
 }
 
 bool Set::contains(std::string_view member) const {
+  if (const auto* layers = storage_.find_layered()) return layers->contains(member);
   if (is_packed()) {
     return find_packed_member(storage_.get_packed(), member, compute_fingerprint(member)) < size();
   }
@@ -111,6 +116,7 @@ bool Set::contains(std::string_view member) const {
 }
 
 bool Set::insert(std::string_view member) {
+  if (auto* layers = storage_.find_layered()) return layers->insert(member);
   if (is_packed()) {
     PackedArray& members = storage_.get_packed();
     const std::uint16_t fingerprint = compute_fingerprint(member);
@@ -126,6 +132,7 @@ bool Set::insert(std::string_view member) {
 }
 
 bool Set::erase(std::string_view member) {
+  if (auto* layers = storage_.find_layered()) return layers->erase(member);
   if (!is_packed()) {
     const bool existed = storage_.get_large().erase(member);
     if (empty()) storage_.reset();
@@ -146,6 +153,7 @@ void Set::convert_to_table() {
 }
 
 std::uint64_t Set::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {
+  if (const auto* layers = storage_.find_layered()) return layers->scan(cursor, count, visit);
   if (!is_packed()) {
     return storage_.get_large().get_entries().scan(
         cursor, count, [&](const MemberEntry* entry) { visit(entry->get_key()); });
@@ -156,6 +164,7 @@ std::uint64_t Set::scan(std::uint64_t cursor, std::size_t count, Visitor visit) 
 }
 
 std::string_view Set::select_member(std::uint64_t random) const {
+  if (const auto* layers = storage_.find_layered()) return layers->select_member(random);
   return is_packed() ? storage_.get_packed().get_record(random % size())
                      : storage_.get_large().get_entries().select_entry(random)->get_key();
 }
@@ -167,6 +176,7 @@ void Set::reserve(std::size_t member_count) {
 }
 
 Set Set::clone() const {
+  if (const auto* layers = storage_.find_layered()) return Sharing<Set>::clone(*layers);
   Set copy;
   if (is_packed()) {
     copy.storage_.get_packed() = storage_.get_packed().clone();
@@ -178,7 +188,10 @@ Set Set::clone() const {
 }
 
 bool Set::release_memory(std::size_t& budget) {
-  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  if (is_packed() && empty()) return true;
+  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
+    return false;
+  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();
   budget -= std::min<std::size_t>(budget, 1);
   return true;

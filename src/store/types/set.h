@@ -10,6 +10,8 @@
 
 namespace keelkv::store {
 
+class LayeredSet;
+
 // Packed in insertion order up to 512 short members, then an IncrementalTable.
 class Set {
  public:
@@ -22,7 +24,7 @@ class Set {
 
   std::size_t size() const;
   bool empty() const { return size() == 0; }
-  bool is_packed() const { return !storage_.is_large(); }
+  bool is_packed() const { return storage_.is_packed(); }
   std::size_t get_memory_bytes() const;
 
   bool contains(std::string_view member) const;
@@ -43,10 +45,12 @@ class Set {
   bool release_memory(std::size_t& budget);
 
  private:
+  friend class Sharing<Set>;
+
   class Table;
   void convert_to_table();
 
-  PackedOrLarge<Table> storage_;
+  PackedOrLarge<Table, LayeredSet> storage_;
 };
 
 }  // namespace keelkv::store

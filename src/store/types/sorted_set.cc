@@ -4,6 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "store/types/layered_sorted_set.h"
+#include "store/types/sharing.h"
 #include "store/types/sorted_set_leaf.h"
 #include "store/types/sorted_set_tree.h"
 
@@ -32,7 +34,7 @@ void insert_packed(PackedArray& records, const ScoredMember& entry, std::uint64_
   leaf::write_record(record, entry, external_bytes);
 }
 
-std::size_t count_before_bound(const PackedOrLarge<SortedSetTree>& storage,
+std::size_t count_before_bound(const PackedOrLarge<SortedSetTree, LayeredSortedSet>& storage,
                                const leaf::Bound& bound) {
   return storage.is_large() ? storage.get_large().count_before(bound)
                             : leaf::count_before(storage.get_packed(), bound);
@@ -46,20 +48,24 @@ SortedSet& SortedSet::operator=(SortedSet&& other) noexcept = default;
 SortedSet::~SortedSet() = default;
 
 std::size_t SortedSet::size() const {
+  if (const auto* layers = storage_.find_layered()) return layers->size();
   return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
 }
 
 std::size_t SortedSet::get_memory_bytes() const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
   return is_packed() ? storage_.get_packed().get_memory_bytes()
                      : storage_.get_large().get_memory_bytes();
 }
 
 std::optional<double> SortedSet::find_score(std::string_view member) const {
+  if (const auto* layers = storage_.find_layered()) return layers->find_score(member);
   if (!is_packed()) return storage_.get_large().find_score(member);
   return find_rank(member).transform([](const RankedScore& found) { return found.score; });
 }
 
 std::optional<RankedScore> SortedSet::find_rank(std::string_view member) const {
+  if (const auto* layers = storage_.find_layered()) return layers->find_rank(member);
   if (!is_packed()) return storage_.get_large().find_rank(member);
   const PackedArray& records = storage_.get_packed();
   const std::size_t index = find_packed_member(records, member);
@@ -69,21 +75,29 @@ std::optional<RankedScore> SortedSet::find_rank(std::string_view member) const {
 
 ScoredMember SortedSet::get_at_rank(std::size_t rank) const {
   KEELKV_CHECK(rank < size(), "rank {} exceeds sorted set size {}", rank, size());
+  if (const auto* layers = storage_.find_layered()) return layers->get_at_rank(rank);
   return is_packed() ? leaf::get_entry(storage_.get_packed(), rank)
                      : storage_.get_large().get_at_rank(rank);
 }
 
 std::size_t SortedSet::count_before(const ScoredMember& key, bool inclusive) const {
+  if (const auto* layers = storage_.find_layered())
+    return layers->sum_counts(
+        [&](const SortedSet& layer) { return layer.count_before(key, inclusive); });
   using enum leaf::Bound::Kind;
   return count_before_bound(storage_, {key, inclusive ? kAfterKey : kBeforeKey});
 }
 
 std::size_t SortedSet::count_below_score(double score, bool inclusive) const {
+  if (const auto* layers = storage_.find_layered())
+    return layers->sum_counts(
+        [&](const SortedSet& layer) { return layer.count_below_score(score, inclusive); });
   using enum leaf::Bound::Kind;
   return count_before_bound(storage_, {{score, {}}, inclusive ? kAfterScore : kBeforeKey});
 }
 
 std::optional<double> SortedSet::set(std::string_view member, double score) {
+  if (auto* layers = storage_.find_layered()) return layers->set(member, score);
   const ScoredMember entry{score, member};
   if (is_packed()) {
     PackedArray& records = storage_.get_packed();
@@ -107,6 +121,7 @@ std::optional<double> SortedSet::set(std::string_view member, double score) {
 }
 
 std::optional<double> SortedSet::erase(std::string_view member) {
+  if (auto* layers = storage_.find_layered()) return layers->erase(member);
   if (!is_packed()) {
     const std::optional<double> score = storage_.get_large().erase(member);
     if (empty()) storage_.reset();
@@ -121,6 +136,7 @@ std::optional<double> SortedSet::erase(std::string_view member) {
 void SortedSet::erase_ranks(std::size_t first_rank, std::size_t count) {
   KEELKV_CHECK(first_rank <= size() && count <= size() - first_rank,
                "{} members from rank {} exceed sorted set size {}", count, first_rank, size());
+  if (auto* layers = storage_.find_layered()) return layers->erase_ranks(first_rank, count);
   if (count == size()) {
     storage_.reset();
   } else if (is_packed()) {
@@ -145,18 +161,23 @@ void SortedSet::convert_to_tree() {
 
 void SortedSet::visit_forward(std::size_t first_rank, Visitor visit) const {
   if (first_rank >= size()) return;
+  if (const auto* layers = storage_.find_layered())
+    return layers->visit_members(first_rank, /*is_reversed=*/false, visit);
   if (!is_packed()) return storage_.get_large().visit_forward(first_rank, visit);
   leaf::visit_forward(storage_.get_packed(), first_rank, visit);
 }
 
 void SortedSet::visit_backward(std::size_t first_rank, Visitor visit) const {
   if (first_rank >= size()) return;
+  if (const auto* layers = storage_.find_layered())
+    return layers->visit_members(first_rank, /*is_reversed=*/true, visit);
   if (!is_packed()) return storage_.get_large().visit_backward(first_rank, visit);
   leaf::visit_backward(storage_.get_packed(), first_rank + 1, visit);
 }
 
 std::uint64_t SortedSet::scan(std::uint64_t cursor, std::size_t count,
                               absl::FunctionRef<void(const ScoredMember&)> visit) const {
+  if (const auto* layers = storage_.find_layered()) return layers->scan(cursor, count, visit);
   if (!is_packed()) return storage_.get_large().scan(cursor, count, visit);
   visit_forward(0, [&](const ScoredMember& entry) {
     visit(entry);
@@ -173,33 +194,37 @@ void SortedSet::reserve(std::size_t member_count) {
 
 std::size_t SortedSet::insert_missing(std::span<const ScoredMember> members) {
   const std::size_t previous_size = size();
-  for (; is_packed() && !members.empty(); members = members.subspan(1)) {
+  for (; !storage_.is_large() && !members.empty(); members = members.subspan(1)) {
     if (!find_rank(members[0].member)) set(members[0].member, members[0].score);
   }
   if (!members.empty()) storage_.get_large().insert_missing(members);
   return size() - previous_size;
 }
 
+void SortedSet::insert_missing_ranks(const SortedSet& source, std::size_t first_rank,
+                                     std::size_t count) {
+  if (count == 0) return;
+  std::vector<ScoredMember> batch;
+  source.visit_forward(first_rank, [&](const ScoredMember& entry) {
+    batch.push_back(entry);
+    if (--count == 0 || batch.size() == kCopyBatchSize) {
+      insert_missing(batch);
+      batch.clear();
+    }
+    return count > 0;
+  });
+}
+
 SortedSet SortedSet::copy_without_ranks(std::size_t first_rank, std::size_t count) const {
   SortedSet copy;
   copy.reserve(size() - count);
-  std::vector<ScoredMember> batch;
-  const auto copy_ranks = [&](std::size_t rank, std::size_t end_rank) {
-    for (; rank < end_rank; rank += batch.size()) {
-      batch.clear();
-      visit_forward(rank, [&](const ScoredMember& entry) {
-        batch.push_back(entry);
-        return batch.size() < std::min(kCopyBatchSize, end_rank - rank);
-      });
-      copy.insert_missing(batch);
-    }
-  };
-  copy_ranks(0, first_rank);
-  copy_ranks(first_rank + count, size());
+  copy.insert_missing_ranks(*this, 0, first_rank);
+  copy.insert_missing_ranks(*this, first_rank + count, size() - first_rank - count);
   return copy;
 }
 
 SortedSet SortedSet::clone() const {
+  if (const auto* layers = storage_.find_layered()) return Sharing<SortedSet>::clone(*layers);
   if (!is_packed()) return copy_without_ranks(0, 0);
   SortedSet copy;
   copy.storage_.get_packed() = storage_.get_packed().clone();
@@ -207,7 +232,10 @@ SortedSet SortedSet::clone() const {
 }
 
 bool SortedSet::release_memory(std::size_t& budget) {
-  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  if (is_packed() && empty()) return true;
+  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
+    return false;
+  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();
   budget -= std::min<std::size_t>(budget, 1);
   return true;
@@ -215,6 +243,7 @@ bool SortedSet::release_memory(std::size_t& budget) {
 
 void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member,
                                   std::optional<double> new_score) {
+  if (auto* layers = set.storage_.find_layered()) return add_lookup(*layers->get_base(), member);
   if (set.is_packed() || count_ == kMaxLookupCount) return;
   const SortedSetTree& tree = set.storage_.get_large();
   lookups_[count_++] = {&tree, leaf::compute_member_hash(member), 0, new_score.has_value()};

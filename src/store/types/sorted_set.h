@@ -27,6 +27,7 @@ struct RankedScore {
   double score = 0;
 };
 
+class LayeredSortedSet;
 class SortedSetTree;
 
 // One packed leaf, then a counted B+tree of leaves with an index from member hash to leaf. A rank
@@ -43,7 +44,7 @@ class SortedSet {
 
   std::size_t size() const;
   bool empty() const { return size() == 0; }
-  bool is_packed() const { return !storage_.is_large(); }
+  bool is_packed() const { return storage_.is_packed(); }
   std::size_t get_memory_bytes() const;
 
   std::optional<double> find_score(std::string_view member) const;
@@ -75,6 +76,8 @@ class SortedSet {
   // members that exist and returns the number inserted. Ascending order is several times faster.
   void reserve(std::size_t member_count);
   std::size_t insert_missing(std::span<const ScoredMember> members);
+  // The same for `count` members of `source`, from `first_rank` on, which must exist.
+  void insert_missing_ranks(const SortedSet& source, std::size_t first_rank, std::size_t count);
   // Precondition: `first_rank` + `count` <= size().
   SortedSet copy_without_ranks(std::size_t first_rank, std::size_t count) const;
   SortedSet clone() const;
@@ -84,10 +87,11 @@ class SortedSet {
 
  private:
   friend class MemberPrefetcher;
+  friend class Sharing<SortedSet>;
 
   void convert_to_tree();
 
-  PackedOrLarge<SortedSetTree> storage_;
+  PackedOrLarge<SortedSetTree, LayeredSortedSet> storage_;
 };
 
 // Overlaps the cache misses of several lookups by member, one level of the lookups at a time.

@@ -3,10 +3,21 @@
 #include <deque>
 #include <vector>
 
+#include "store/types/layered_list.h"
 #include "unit/store/types/random_workload.h"
+#include "unit/store/types/sharing_schedule.h"
 
 namespace keelkv::store {
 namespace {
+
+std::vector<std::string> read_contents(const List& list) {
+  std::vector<std::string> elements;
+  list.visit_forward(0, [&](std::string_view element) {
+    elements.emplace_back(element);
+    return true;
+  });
+  return elements;
+}
 
 class ListModelTest : public RandomWorkloadTest {
  protected:
@@ -34,11 +45,13 @@ class ListModelTest : public RandomWorkloadTest {
   }
 
   List list_;
+  SharingSchedule<List> sharing_{list_, GetParam().sharing_interval, read_contents};
   std::deque<std::size_t> model_;
 };
 
 TEST_P(ListModelTest, MatchesModel) {
   for (std::size_t step = 0; step < GetParam().operation_count && !HasFailure(); ++step) {
+    sharing_.advance();
     const std::size_t number = draw_below(GetParam().key_count);
     if (model_.empty() || (draw_insertion(step) && model_.size() < GetParam().key_count)) {
       const std::size_t index = draw_index(model_.size());

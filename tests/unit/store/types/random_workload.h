@@ -14,14 +14,19 @@ struct WorkloadShape {
   // One string in this many is long enough to leave the packed form. 0 for none.
   std::size_t long_string_interval;
   std::size_t operation_count;
+  // The interval of a SharingSchedule, or 0 for a container that is never layered.
+  std::size_t sharing_interval = 0;
 };
 
-inline const auto kWorkloadShapes = testing::Values(
-    WorkloadShape{12, 0, 4'000}, WorkloadShape{12, 5, 4'000}, WorkloadShape{300, 0, 12'000},
-    WorkloadShape{3'000, 3, 30'000}, WorkloadShape{40'000, 0, 200'000});
+inline const auto kWorkloadShapes =
+    testing::Values(WorkloadShape{12, 0, 4'000}, WorkloadShape{12, 5, 4'000},
+                    WorkloadShape{300, 0, 12'000}, WorkloadShape{3'000, 3, 30'000},
+                    WorkloadShape{40'000, 0, 200'000}, WorkloadShape{12, 2, 4'000, 30},
+                    WorkloadShape{3'000, 3, 30'000, 2'000}, WorkloadShape{8'000, 0, 60'000, 8'000});
 
 inline void PrintTo(const WorkloadShape& shape, std::ostream* output) {
-  *output << shape.key_count << "_keys_" << shape.long_string_interval << "_long";
+  *output << shape.key_count << "_keys_" << shape.long_string_interval << "_long_"
+          << shape.sharing_interval << "_shared";
 }
 
 class RandomWorkloadTest : public testing::TestWithParam<WorkloadShape> {

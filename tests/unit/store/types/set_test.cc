@@ -2,17 +2,35 @@
 
 #include <set>
 
+#include "store/types/layered_set.h"
 #include "unit/store/types/random_workload.h"
+#include "unit/store/types/sharing_schedule.h"
 
 namespace keelkv::store {
 namespace {
 
 using SetModelTest = RandomWorkloadTest;
 
+// Also checks that each page of a scan has exactly its range of hashes.
+std::vector<std::string> read_contents(const Set& set) {
+  std::vector<std::string> members;
+  std::uint64_t cursor = 0;
+  do {
+    cursor = set.scan(cursor, 10, [&](std::string_view member) {
+      EXPECT_GE(compute_key_hash(member), cursor);
+      members.emplace_back(member);
+    });
+  } while (cursor != 0);
+  std::ranges::sort(members);
+  return members;
+}
+
 TEST_P(SetModelTest, MatchesModel) {
   Set set;
+  SharingSchedule<Set> sharing(set, GetParam().sharing_interval, read_contents);
   std::multiset<std::string> model;
   for (std::size_t step = 0; step < GetParam().operation_count; ++step) {
+    sharing.advance();
     const std::string member = draw_string();
     const bool existed = model.erase(member) > 0;
     ASSERT_EQ(set.contains(member), existed);

@@ -8,7 +8,9 @@
 #include <set>
 #include <vector>
 
+#include "store/types/layered_sorted_set.h"
 #include "unit/store/types/random_workload.h"
+#include "unit/store/types/sharing_schedule.h"
 
 namespace keelkv::store {
 namespace {
@@ -24,6 +26,13 @@ std::vector<Pair> read_range(const SortedSet& set, std::size_t first_rank, std::
   };
   is_reversed ? set.visit_backward(first_rank, collect) : set.visit_forward(first_rank, collect);
   return pairs;
+}
+
+std::vector<std::string> read_contents(const SortedSet& set) {
+  std::vector<std::string> contents;
+  for (const auto& [score, member] : read_range(set, 0, SIZE_MAX))
+    contents.push_back(fmt::format("{} {}", score, member));
+  return contents;
 }
 
 std::string make_member(std::size_t number) { return fmt::format("p{:011}", number); }
@@ -103,12 +112,14 @@ class SortedSetModelTest : public RandomWorkloadTest {
   }
 
   SortedSet set_;
+  SharingSchedule<SortedSet> sharing_{set_, GetParam().sharing_interval, read_contents};
   std::map<std::string, double> scores_;
   absl::btree_set<Pair> order_;
 };
 
 TEST_P(SortedSetModelTest, MatchesModel) {
   for (std::size_t step = 0; step < GetParam().operation_count && !HasFailure(); ++step) {
+    sharing_.advance();
     const bool is_bulk = draw_below(300) == 0;
     if (draw_insertion(step)) {
       is_bulk ? insert_random_batch() : set_random_member();
@@ -139,12 +150,31 @@ TEST_P(SortedSetModelTest, ScanFindsEveryMemberDespiteScoreChanges) {
       EXPECT_EQ(scores_.at(std::string(entry.member)), entry.score);
       missing.erase(std::string(entry.member));
     });
-    for (int change = 0; change < 10; ++change) set_random_member();
+    for (int change = 0; change < 10; ++change) {
+      sharing_.advance();
+      set_random_member();
+    }
   } while (cursor != 0);
   EXPECT_TRUE(missing.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, SortedSetModelTest, kWorkloadShapes);
+
+TEST(SortedSetTest, LayeredVisitCrossesLongRunsOfRemovedMembers) {
+  SortedSet set;
+  for (std::size_t number = 0; number < 10'000; ++number) set.set(make_member(number), number);
+  SortedSet expected = set.clone();
+  const SortedSet view = Sharing<SortedSet>::share(set);
+  for (SortedSet* changed : {&set, &expected}) {
+    for (const std::size_t first_rank : {8'000, 4'000, 0}) changed->erase_ranks(first_rank, 2'000);
+    for (const double score : {1'000, 4'500, 5'500, 9'000})
+      changed->set(fmt::to_string(score), score);
+  }
+  EXPECT_EQ(read_range(set, 0, SIZE_MAX), read_range(expected, 0, SIZE_MAX));
+  EXPECT_EQ(read_range(set, set.size() - 1, SIZE_MAX, true),
+            read_range(expected, set.size() - 1, SIZE_MAX, true));
+  EXPECT_EQ(view.size(), 10'000U);
+}
 
 TEST(SortedSetTest, BulkLoadKeepsOrderAndSkipsDuplicates) {
   constexpr std::size_t kCount = 300'000;  // Enough for members with equal 32-bit hashes.
