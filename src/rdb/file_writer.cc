@@ -1,11 +1,7 @@
 #include "rdb/file_writer.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
-#include <cstdio>
 
-#include "base/random.h"
 #include "base/types.h"
 #include "rdb/mapped_file.h"
 
@@ -21,11 +17,8 @@ std::string make_header(int version) {
 
 }  // namespace
 
-FileWriter::FileWriter(std::filesystem::path path, Dialect dialect)
-    : path_(std::move(path)),
-      temporary_path_(fmt::format("{}.{}.partial", path_.string(), generate_random_hex(8))),
-      dialect_(dialect),
-      buffer_(make_header(kCommonVersion)) {
+FileWriter::FileWriter(io::OutputFile file, Dialect dialect)
+    : file_(std::move(file)), dialect_(dialect), buffer_(make_header(kCommonVersion)) {
   Encoder encoder(buffer_);
   encoder.write_opcode(Opcode::kSelectDatabase);
   encoder.write_length(0);
@@ -33,26 +26,12 @@ FileWriter::FileWriter(std::filesystem::path path, Dialect dialect)
 
 Result<std::unique_ptr<FileWriter>> FileWriter::create(const std::filesystem::path& path,
                                                        Dialect dialect) {
-  if (std::error_code error; std::filesystem::exists(path, error)) {
-    return make_error(ErrorCode::kAlreadyExists, "{} exists already", path.string());
-  }
-  std::unique_ptr<FileWriter> writer(new FileWriter(path, dialect));
-  writer->file_ = io::FileDescriptor(
-      open(writer->temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!writer->file_.is_valid()) return make_system_error(errno, "create " + path.string());
-  return writer;
-}
-
-FileWriter::~FileWriter() {
-  if (file_.is_valid()) unlink(temporary_path_.c_str());
+  KEELKV_ASSIGN_OR_RETURN(io::OutputFile file, io::OutputFile::create(path));
+  return std::unique_ptr<FileWriter>(new FileWriter(std::move(file), dialect));
 }
 
 Status FileWriter::flush_buffer() {
-  for (std::string_view remaining = buffer_; !remaining.empty();) {
-    const ssize_t written_bytes = write(file_.get(), remaining.data(), remaining.size());
-    if (written_bytes < 0) return make_system_error(errno, "write " + temporary_path_.string());
-    remaining.remove_prefix(written_bytes);
-  }
+  KEELKV_RETURN_IF_ERROR(file_.append(buffer_));
   buffer_.clear();
   return {};
 }
@@ -94,21 +73,11 @@ Status FileWriter::finish() {
   encoder.write_opcode(Opcode::kEnd);
   KEELKV_RETURN_IF_ERROR(flush_buffer());
   // The version is known only now, and the checksum covers it.
-  const std::string header = make_header(version_);
-  if (pwrite(file_.get(), header.data(), header.size(), 0) != std::ssize(header)) {
-    return make_system_error(errno, "write " + temporary_path_.string());
-  }
-  KEELKV_ASSIGN_OR_RETURN(const MappedFile written, MappedFile::open(temporary_path_));
+  KEELKV_RETURN_IF_ERROR(file_.write_at(0, make_header(version_)));
+  KEELKV_ASSIGN_OR_RETURN(const MappedFile written, MappedFile::open(file_.get_temporary_path()));
   encoder.write_fixed(compute_crc64(written.get_contents()));
   KEELKV_RETURN_IF_ERROR(flush_buffer());
-
-  const io::FileDescriptor directory(
-      open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (fsync(file_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
-      fsync(directory.get()) != 0) {
-    return make_system_error(errno, "save " + path_.string());
-  }
-  return {};
+  return file_.publish();
 }
 
 }  // namespace keelkv::rdb

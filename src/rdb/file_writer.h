@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "io/file_descriptor.h"
+#include "io/output_file.h"
 #include "rdb/dump_payload.h"
 
 namespace keelkv::rdb {
@@ -20,9 +20,6 @@ class FileWriter {
   // Fails if `path` exists.
   static Result<std::unique_ptr<FileWriter>> create(const std::filesystem::path& path,
                                                     Dialect dialect);
-  FileWriter(const FileWriter&) = delete;
-  FileWriter& operator=(const FileWriter&) = delete;
-  ~FileWriter();
 
   void add_function_library(std::string_view source);
   // `payload` is the reply of DUMP.
@@ -31,14 +28,12 @@ class FileWriter {
   Status finish();
 
  private:
-  FileWriter(std::filesystem::path path, Dialect dialect);
+  FileWriter(io::OutputFile file, Dialect dialect);
 
   Status flush_buffer();
 
-  std::filesystem::path path_;
-  std::filesystem::path temporary_path_;
+  io::OutputFile file_;
   Dialect dialect_;
-  io::FileDescriptor file_;
   std::string buffer_;
   int version_ = kCommonVersion;
 };

@@ -1,0 +1,52 @@
+#include "io/output_file.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace keelkv::io {
+
+OutputFile::OutputFile(std::filesystem::path path)
+    : path_(std::move(path)),
+      temporary_path_(fmt::format("{}.{}.partial", path_.string(), generate_random_hex(8))) {}
+
+Result<OutputFile> OutputFile::create(const std::filesystem::path& path) {
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists already", path.string());
+  }
+  OutputFile output(path);
+  output.file_ = FileDescriptor(
+      open(output.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!output.file_.is_valid()) return make_system_error(errno, "create " + path.string());
+  return output;
+}
+
+OutputFile::~OutputFile() {
+  if (file_.is_valid()) unlink(temporary_path_.c_str());
+}
+
+Status OutputFile::write_at(std::uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_bytes =
+        pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written_bytes < 0) return make_system_error(errno, "write " + temporary_path_.string());
+    bytes.remove_prefix(written_bytes);
+    offset += written_bytes;
+  }
+  size_bytes_ = std::max(size_bytes_, offset);
+  return {};
+}
+
+Status OutputFile::publish() {
+  const FileDescriptor directory(
+      open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (fsync(file_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
+      fsync(directory.get()) != 0) {
+    return make_system_error(errno, "save " + path_.string());
+  }
+  return {};
+}
+
+}  // namespace keelkv::io
