@@ -38,6 +38,12 @@ enum CommandFlag : std::uint32_t {
   kSkipSlowLog = 1U << 13,
   // Its "keys" are shard channels: they select the slot but are not in the keyspace.
   kChannelKeys = 1U << 14,
+  // Clients send it to every node, so a replica executes it without READONLY.
+  kAllowReplica = 1U << 20,
+  // Its last two arguments are a score and a member, whose position is worth prefetching.
+  kSetsScore = 1U << 21,
+  // Its first argument is a cursor over the keyspace.
+  kHasCursor = 1U << 22,
 };
 
 // Bits of CommandSpec::categories. The table adds those that follow from the flags (read, write,

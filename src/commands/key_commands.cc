@@ -241,7 +241,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("randomkey", 1, kReadOnly, kNoKeys, execute_randomkey),
     make_row("rename", 3, kWrite, kTwoKeys, execute_rename, "key newkey"),
     make_row("renamenx", 3, kWrite | kFast, kTwoKeys, execute_renamenx, "key newkey"),
-    make_row("scan", -2, kReadOnly, kNoKeys, execute_scan,
+    make_row("scan", -2, kReadOnly | kHasCursor, kNoKeys, execute_scan,
              "cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     make_dangerous_row("swapdb", 3, kWrite | kFast, kNoKeys, execute_swapdb, "index1 index2"),
     make_row("touch", -2, kReadOnly | kFast, kAllKeys, execute_exists, "key ..."),

@@ -293,7 +293,7 @@ constexpr CommandSpec kCommands[] = {
              "key ... timeout"),
     make_row("bzpopmin", -3, kWrite | kBlocking | kFast, kKeysBeforeTimeout, execute_bzpop<false>,
              "key ... timeout"),
-    make_row("zadd", -4, kWrite | kDenyOom | kFast, kOneKey, execute_zadd,
+    make_row("zadd", -4, kWrite | kDenyOom | kFast | kSetsScore, kOneKey, execute_zadd,
              "key [NX | XX] [GT | LT] [CH] [INCR] score member ..."),
     make_row("zcard", 2, kReadOnly | kFast, kOneKey, execute_zcard, "key"),
     make_row("zincrby", 4, kWrite | kDenyOom | kFast, kOneKey, execute_zincrby,

@@ -15,8 +15,9 @@ void guess_member(const commands::CommandSpec& spec, commands::Arguments argumen
   lookup.member = {};
   if ((spec.categories & kCategories) != kCategories || arguments.size() < 3) return;
   lookup.member = spec.has_flag(commands::kWrite) ? arguments.back() : arguments[2];
-  lookup.new_score =
-      spec.name == "zadd" ? resp::parse_double(arguments[arguments.size() - 2]) : std::nullopt;
+  lookup.new_score = spec.has_flag(commands::kSetsScore)
+                         ? resp::parse_double(arguments[arguments.size() - 2])
+                         : std::nullopt;
 }
 
 }  // namespace

@@ -6,82 +6,55 @@
 namespace keelkv::server {
 
 Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
-    : Environment(port.get_settings().commands),
+    : ClientExecutor(port, id),
       port_(port),
-      id_(id),
-      last_request_time_(MonotonicClock::now()),
-      gate_(*this),
-      reply_(gate_.get_buffer()),
       connection_(port.get_worker().get_exchange(), id, std::move(socket), *this,
-                  {.tls = port.get_node().client_tls}),
-      info_{.created_at = last_request_time_} {
+                  {.tls = port.get_node().client_tls}) {
   reset();
 }
 
 Session::~Session() {
-  stop_blocking();
-  clear_watches();
   port_.unsubscribe_all(*this);
   account_buffers(0);
 }
 
 void Session::reset() {
-  command_queue_.reset();
-  clear_watches();
   port_.unsubscribe_all(*this);
-  reply_.set_protocol(resp::Protocol::kResp2);
-  reply_mode_ = ReplyMode::kOn;
-  is_read_only_ = false;
-  info_.name.clear();
-  const User& default_user = port_.get_users().find(kDefaultUserName)->second;
-  set_user(default_user.is_enabled() && default_user.accepts_any_password() ? &default_user
-                                                                            : nullptr);
-}
-
-void Session::set_user(const User* user) {
-  user_ = user;
-  user_name_ = user == nullptr ? kDefaultUserName : user->get_name();
-  refresh_input_limits();
+  reset_execution_state();
 }
 
 void Session::refresh_user(bool must_authenticate_again) {
-  if (user_ == nullptr) return;
-  const auto entry = port_.get_users().find(user_name_);
-  user_ = entry == port_.get_users().end() || must_authenticate_again ? nullptr : &entry->second;
+  if (get_user() == nullptr) return;
+  reload_user(must_authenticate_again);
   const auto may_stay_subscribed = [this](SubscriptionKind kind) {
     return std::ranges::all_of(get_subscriptions(kind), [&](const std::string& name) {
-      return user_->may_use_channel(name, kind == SubscriptionKind::kPattern);
+      return get_user()->may_use_channel(name, kind == SubscriptionKind::kPattern);
     });
   };
-  if (user_ == nullptr || !std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed)) {
+  if (get_user() == nullptr || !std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed)) {
     close_after_replies();
   }
 }
 
 void Session::refresh_input_limits() {
   const RuntimeSettings& settings = port_.get_settings();
-  input_.set_limits(user_ == nullptr
+  input_.set_limits(get_user() == nullptr
                         ? resp::kUnauthenticatedRequestLimits
                         : resp::RequestLimits{.max_bulk_bytes = settings.commands.max_string_bytes,
                                               .max_request_bytes = settings.max_request_bytes});
 }
 
-void Session::add_watch(std::string_view key, bool key_exists) {
-  const auto [stored_key, is_new] = watched_keys_.emplace(key);
-  if (!is_new) return;
-  // Two tree nodes refer to each key.
-  constexpr std::size_t kOverheadBytes = 160;
-  watched_key_bytes_ += key.size() + kOverheadBytes;
-  port_.get_watches().add_watch(*stored_key, *this, key_exists);
-  port_.update_key_observer();
-}
-
-void Session::clear_watches() {
-  are_watches_invalid_ = false;
-  if (watched_keys_.empty()) return;
-  for (const std::string& key : watched_keys_) port_.get_watches().remove_watch(key, *this);
-  watched_keys_.clear();
-  watched_key_bytes_ = 0;
+Session::Resumer Session::suspend() {
+  suspend_request();
+  // A port lives as long as its worker's loop runs tasks.
+  return [mailbox = port_.get_worker().get_loop().get_mailbox(), port = &port_,
+          id = get_id()](ReplyFunction write_reply) {
+    mailbox->post([port, id, write_reply = std::move(write_reply)]() mutable {
+      if (Session* session = port->find_session(id)) {
+        session->resume_request([&] { write_reply(*session, session->get_reply()); });
+      }
+    });
+  };
 }
 
 std::size_t Session::handle_input(std::string_view input) {
@@ -95,7 +68,7 @@ std::size_t Session::handle_input(std::string_view input) {
   return input.size();
 }
 
-void Session::handle_close(const Error& /*error*/) { port_.destroy_session(id_); }
+void Session::handle_close(const Error& /*error*/) { port_.destroy_session(get_id()); }
 
 bool Session::handle_end_of_input() {
   close_after_input();
@@ -105,10 +78,7 @@ bool Session::handle_end_of_input() {
 void Session::wake() { port_.get_worker().get_scheduler().schedule_wakeup(*this); }
 
 void Session::handle_wakeup() {
-  if (blocked_command_ && blocked_command_->needs_retry) {
-    retry_blocked_command();
-    port_.serve_blocked_sessions();
-  }
+  continue_blocked_command();
   release_replies();
   if (has_waiting_requests_ || has_input_ended_) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
@@ -120,12 +90,12 @@ void Session::finish_turn(bool is_input_exhausted) {
   input_.rewind();
   has_waiting_requests_ = !is_input_exhausted;
   // An element popped for a client that has left would be lost.
-  if (has_input_ended_ && ((is_input_exhausted && !is_suspended_) || is_blocked())) {
+  if (has_input_ended_ && ((is_input_exhausted && !is_suspended()) || is_blocked())) {
     stop_blocking();
     is_closing_ = true;
   }
   release_replies();
-  if (!is_input_exhausted && can_execute() && !is_request_deferred_) {
+  if (!is_input_exhausted && can_execute() && !is_request_deferred()) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
   }
   update_flow_control(is_input_exhausted);
@@ -133,29 +103,29 @@ void Session::finish_turn(bool is_input_exhausted) {
 
 void Session::release_replies() {
   if (is_aborted_) return;
-  if (!gate_.is_empty()) {
+  shard::ReplyGate& gate = get_output().get_gate();
+  if (!gate.is_empty()) {
     port_.get_statistics().output_bytes +=
-        connection_.append_output([this](std::string& output) { gate_.release_replies(output); });
+        connection_.append_output([&gate](std::string& output) { gate.release_replies(output); });
   }
   socket_queued_bytes_ = connection_.get_queued_bytes();
-  if (!gate_.is_empty()) return;
-  held_message_bytes_ = 0;
-  last_dependency_ = {};
-  if (is_closing_ && !is_suspended_) connection_.close_after_flush();
+  if (!gate.is_empty()) return;
+  get_output().forget_released_replies();
+  if (is_closing_ && !is_suspended()) connection_.close_after_flush();
 }
 
 void Session::update_flow_control(bool is_input_exhausted) {
   // The socket then has so much of the output that only its progress lets the session continue.
   const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
   const std::size_t max_input_bytes =
-      is_output_stalled && user_ != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
+      is_output_stalled && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
   connection_.set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }
-  const std::size_t buffer_bytes = input_.get_size() + get_unsent_bytes() + watched_key_bytes_ +
-                                   get_subscription_bytes() +
-                                   (command_queue_ ? command_queue_->memory_bytes : 0);
+  const std::size_t buffer_bytes = input_.get_size() + get_unsent_bytes() +
+                                   get_watches().get_memory_bytes() + get_subscription_bytes() +
+                                   (find_command_queue() ? find_command_queue()->memory_bytes : 0);
   if (buffer_bytes > kLargeBufferBytes || accounted_buffer_bytes_ > 0) [[unlikely]] {
     account_buffers(buffer_bytes > kLargeBufferBytes ? buffer_bytes : 0);
   }
@@ -208,13 +178,13 @@ void Session::account_buffers(std::size_t buffer_bytes) {
 
 void Session::abort_at_limit(std::string_view cause) {
   if (is_aborted_) return;
-  log_warning("disconnecting client {} at {}: {}", id_, info_.address, cause);
+  log_warning("disconnecting client {} at {}: {}", get_id(), get_info().address, cause);
   ++port_.get_statistics().buffer_limit_disconnection_count;
   abort();
 }
 
 void Session::reject_input() {
-  reply_.write_error(input_.get_error());
+  get_reply().write_error(input_.get_error());
   port_.get_statistics().record_error(input_.get_error());
   close_after_replies();
 }
@@ -231,44 +201,46 @@ void Session::close_after_replies() {
 
 void Session::abort() {
   is_closing_ = is_aborted_ = true;
-  port_.schedule_session_destruction(id_);
+  port_.schedule_session_destruction(get_id());
 }
 
 void Session::receive_message(const Message& message, const std::string* pattern) {
   if (is_closing_) return;
-  if (gate_.get_held_bytes() + connection_.get_queued_bytes() > kMaxSubscriberBytes) {
+  if (get_output().get_gate().get_held_bytes() + connection_.get_queued_bytes() >
+      kMaxSubscriberBytes) {
     abort_at_limit(fmt::format("its unsent messages exceed {} bytes", kMaxSubscriberBytes));
     return;
   }
-  write_message(reply_, message, pattern);
+  write_message(get_reply(), message, pattern);
   wake();
 }
 
 std::string Session::describe(MonotonicTime now) const {
+  const ClientInfo& info = get_info();
+  const CommandQueue* const queue = find_command_queue();
   std::string flags;
   const std::pair<bool, char> flag_letters[] = {
-      {has_subscriptions(), 'P'}, {command_queue_ != nullptr, 'x'},
-      {is_blocked(), 'b'},        {are_watches_invalid_, 'd'},
-      {is_closing_, 'c'},         {is_read_only_, 'r'}};
+      {has_subscriptions(), 'P'},        {queue != nullptr, 'x'}, {is_blocked(), 'b'},
+      {get_watches().is_invalid(), 'd'}, {is_closing_, 'c'},      {is_read_only(), 'r'}};
   for (const auto& [is_set, letter] : flag_letters) {
     if (is_set) flags += letter;
   }
-  const std::size_t queued_bytes = command_queue_ ? command_queue_->memory_bytes : 0;
-  const std::size_t output_bytes = gate_.get_held_bytes() + connection_.get_queued_bytes();
+  const std::size_t queued_bytes = queue ? queue->memory_bytes : 0;
+  const std::size_t output_bytes =
+      get_output().get_gate().get_held_bytes() + connection_.get_queued_bytes();
   return fmt::format(
       "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} "
       "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir=-1 resp={} "
       "lib-name={} lib-ver={}",
-      id_, info_.address, port_.get_self().host, port_.get_self().port, info_.name,
-      (now - info_.created_at) / 1s, (now - last_request_time_) / 1s, flags.empty() ? "N" : flags,
-      get_subscriptions(SubscriptionKind::kChannel).size(),
+      get_id(), info.address, port_.get_self().host, port_.get_self().port, info.name,
+      (now - info.created_at) / 1s, (now - get_last_request_time()) / 1s,
+      flags.empty() ? "N" : flags, get_subscriptions(SubscriptionKind::kChannel).size(),
       get_subscriptions(SubscriptionKind::kPattern).size(),
       get_subscriptions(SubscriptionKind::kShardChannel).size(),
-      command_queue_ ? std::ssize(command_queue_->commands) : -1, watched_keys_.size(),
-      input_.get_size(), queued_bytes, output_bytes,
-      sizeof(Session) + input_.get_size() + queued_bytes + output_bytes,
-      last_command_ == nullptr ? "NULL" : last_command_->name, user_name_,
-      std::to_underlying(reply_.get_protocol()), info_.library_name, info_.library_version);
+      queue ? std::ssize(queue->commands) : -1, get_watches().get_keys().size(), input_.get_size(),
+      queued_bytes, output_bytes, sizeof(Session) + input_.get_size() + queued_bytes + output_bytes,
+      get_last_command() == nullptr ? "NULL" : get_last_command()->name, get_user_name(),
+      std::to_underlying(get_reply().get_protocol()), info.library_name, info.library_version);
 }
 
 }  // namespace keelkv::server

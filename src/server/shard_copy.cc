@@ -38,10 +38,7 @@ ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment
   snapshots_.apply_topology(port.get_topology());
 }
 
-ShardCopy::~ShardCopy() {
-  shard_.set_key_observer(nullptr);
-  account_memory(0);
-}
+ShardCopy::~ShardCopy() { account_memory(0); }
 
 void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
   snapshots_.apply_topology(port_.get_topology());
@@ -109,16 +106,13 @@ control::CopyStatus ShardCopy::get_status() {
 }
 
 void ShardCopy::handle_state_change() {
-  const bool was_primary = std::exchange(is_primary_, shard_.get_role() == shard::Role::kPrimary);
-  if (was_primary && !is_primary_) demotion_time_ = MonotonicClock::now();
-  // Keys can change without notice while their slot is in another shard.
-  port_.get_watches().invalidate_all_keys();
+  port_.handle_shard_state_change();
   state_hook_.schedule();
 }
 
 void ShardCopy::handle_rollback() {
   uncommitted_statistics_.reset();
-  port_.get_watches().invalidate_all_keys();
+  port_.handle_shard_state_change();
   state_hook_.schedule();
 }
 
@@ -128,7 +122,7 @@ void ShardCopy::publish_state() {
 }
 
 void ShardCopy::handle_expiry(const shard::Dependency& dependency) {
-  if (port_.get_queued_message_count() > 0) port_.publish_queued_messages(dependency);
+  if (!port_.get_outbox().is_empty()) port_.publish_messages(dependency);
 }
 
 void ShardCopy::send_to_shard(ShardId shard_id, std::string message) {

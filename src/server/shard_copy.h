@@ -35,8 +35,6 @@ class ShardCopy final : private shard::ShardHost {
   // Current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
   control::CopyStatus get_status();
-  // When this copy last stopped being the primary.
-  MonotonicTime get_demotion_time() const { return demotion_time_; }
 
   // Adds the database's growth to NodeContext::data_bytes, once it is large enough to be worth a
   // write to memory that all workers share.
@@ -80,8 +78,6 @@ class ShardCopy final : private shard::ShardHost {
   std::int64_t accounted_bytes_ = 0;
   DataStatistics committed_statistics_;
   std::optional<UncommittedStatistics> uncommitted_statistics_;
-  bool is_primary_ = false;
-  MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};
   shard::Shard shard_;

@@ -33,6 +33,21 @@ struct PortStatistics {
     }
   }
 
+  void record_call(std::uint32_t command_index, std::string_view reply, Duration duration) {
+    CommandStatistics& command = commands[command_index];
+    ++command_count;
+    ++command.call_count;
+    command.total_duration += duration;
+    if (reply.starts_with('-')) [[unlikely]] {
+      record_failure(command_index, reply);
+    }
+  }
+
+  [[gnu::cold]] void record_failure(std::uint32_t command_index, std::string_view reply) {
+    ++commands[command_index].failed_count;
+    record_error(reply.substr(1));
+  }
+
   std::vector<CommandStatistics> commands;  // Indexed by CommandSpec::index.
   std::uint64_t command_count = 0;
   std::uint64_t input_bytes = 0;

@@ -135,14 +135,14 @@ void execute_setinfo(Session& session, Arguments arguments, ReplyWriter& reply) 
 
 void execute_reply(Session& session, Arguments arguments, ReplyWriter& reply) {
   if (is_keyword(arguments[2], "on")) {
-    session.set_reply_mode(Session::ReplyMode::kOn);
+    session.get_output().set_mode(ReplyMode::kOn);
     reply.write_ok();
   } else if (is_keyword(arguments[2], "off")) {
-    session.set_reply_mode(Session::ReplyMode::kOff);
+    session.get_output().set_mode(ReplyMode::kOff);
   } else if (!is_keyword(arguments[2], "skip")) {
     throw_syntax_error();
-  } else if (session.get_reply_mode() != Session::ReplyMode::kOff) {
-    session.set_reply_mode(Session::ReplyMode::kSkipNext);
+  } else if (session.get_output().get_mode() != ReplyMode::kOff) {
+    session.get_output().set_mode(ReplyMode::kSkipNext);
   }
 }
 

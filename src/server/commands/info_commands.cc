@@ -79,10 +79,10 @@ void add_client_fields(ClientPort& port, InfoText& info) {
   info.add_field("connected_clients", port.get_sessions().size());
   info.add_field("maxclients", port.get_node().configuration.server.max_clients);
   info.add_field("blocked_clients",
-                 port.get_blocked_sessions().get_session_count() + port.count_paused_sessions());
-  info.add_field("total_blocking_keys", port.get_blocked_sessions().count_keys());
+                 port.get_blocked_commands().get_command_count() + port.count_paused_clients());
+  info.add_field("total_blocking_keys", port.get_blocked_commands().count_keys());
   info.add_field("total_blocking_keys_on_nokey",
-                 port.get_blocked_sessions().count_keys(BlockingRegistry::Kind::kStreamGroup));
+                 port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
   info.add_field("total_watched_keys", port.get_watches().count_keys());
   info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_lent_count());
   info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());

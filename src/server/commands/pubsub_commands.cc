@@ -35,7 +35,7 @@ void execute_publish(Session& session, Arguments arguments, ReplyWriter& reply) 
     throw_error("ERR message of {} bytes exceeds {} bytes", message_bytes, kMaxMessageBytes);
   }
   ClientPort& port = session.get_port();
-  port.queue_message({kScope, std::string(arguments[1]), std::string(arguments[2])});
+  port.get_outbox().add_message({kScope, std::string(arguments[1]), std::string(arguments[2])});
   reply.write_integer(port.get_subscriptions().count_receivers(kScope, arguments[1]));
 }
 

@@ -8,6 +8,8 @@
 #include "commands/command_spec.h"
 #include "commands/help.h"
 #include "server/client_port.h"
+#include "server/executor/session_row.h"
+#include "server/executor/transaction_commands.h"
 
 namespace keelkv::server {
 
@@ -17,22 +19,6 @@ using commands::CommandSpec;
 using commands::is_keyword;
 using commands::throw_error;
 using resp::ReplyWriter;
-
-// Served whatever the role of the port's copy.
-inline constexpr std::uint32_t kAnyRole = commands::kAllowLoading | commands::kAllowStale;
-// For a handler that calls Session::suspend(), which needs the session to itself.
-inline constexpr std::uint32_t kSuspends = commands::kNoMulti | commands::kNoScript;
-
-template <void (*kHandler)(Session&, Arguments, ReplyWriter&)>
-constexpr CommandSpec make_session_row(std::string_view name, int arity, std::uint32_t flags,
-                                       std::uint32_t categories, std::string_view syntax = {},
-                                       commands::KeySpec keys = commands::kNoKeys) {
-  const auto handler = [](commands::Environment& environment, Arguments arguments,
-                          ReplyWriter& reply) {
-    kHandler(static_cast<Session&>(environment), arguments, reply);
-  };
-  return {name, arity, flags, keys, categories, nullptr, handler, syntax};
-}
 
 inline Session& get_session(const commands::CommandContext& context) {
   return static_cast<Session&>(context.environment);
@@ -66,7 +52,6 @@ std::span<const CommandSpec> get_cluster_commands();
 std::span<const CommandSpec> get_connection_commands();
 std::span<const CommandSpec> get_info_commands();
 std::span<const CommandSpec> get_pubsub_commands();
-std::span<const CommandSpec> get_transaction_commands();
 
 std::vector<CommandSpec> collect_session_commands();
 

@@ -1,0 +1,113 @@
+#include "server/executor/atomic_request.h"
+
+#include <algorithm>
+
+#include "commands/command_error.h"
+
+namespace keelkv::server {
+namespace {
+
+using commands::throw_error;
+
+// The methods throw CommandError only before they have written a reply.
+struct RequestRun {
+  void run_command() const {
+    environment.execute_nested_command(*request.spec, request.arguments, &transaction);
+  }
+
+  void run_command_with_token() const {
+    const IdempotencyToken token(transaction, *request.token,
+                                 extend_fingerprint(0, *request.spec, request.arguments),
+                                 reply.get_protocol());
+    if (const std::optional<std::string_view> first_reply = token.find_reply()) {
+      environment.record_token_replay();
+      reply.write_raw(*first_reply);
+      return;
+    }
+    if (environment.is_memory_limit_reached()) throw_error("{}", kOutOfMemoryError);
+    const std::size_t reply_begin = reply.get_position();
+    const std::size_t effects_bytes = transaction.get_effects_bytes();
+    run_command();
+    // An error that changed nothing leaves the token unused, as for EVAL after NOSCRIPT.
+    const std::string_view reply_bytes = reply.get_bytes_since(reply_begin);
+    if (!reply_bytes.starts_with('-') || transaction.get_effects_bytes() > effects_bytes) {
+      token.store_reply(reply_bytes);
+    }
+  }
+
+  void run_block() const {
+    if (!may_run_block()) return;
+    reply.write_array_header(request.block.size());
+    run_block_commands();
+  }
+
+  // The token is checked before the watches, which the first execution has invalidated.
+  void run_block_with_token() const {
+    std::uint64_t fingerprint = 1;
+    for (const QueuedCommand& command : request.block) {
+      fingerprint = extend_fingerprint(fingerprint, *command.spec, command.arguments.get());
+    }
+    const IdempotencyToken token(transaction, *request.token, fingerprint, reply.get_protocol());
+    if (const std::optional<std::string_view> first_replies = token.find_reply()) {
+      environment.record_token_replay();
+      reply.write_array_header(1 + request.block.size());
+      reply.write_simple_string("DUPLICATE");
+      reply.write_raw(*first_replies);
+    } else if (may_run_block()) {
+      reply.write_array_header(1 + request.block.size());
+      reply.write_ok();
+      const std::size_t replies_begin = reply.get_position();
+      run_block_commands();
+      token.store_reply(reply.get_bytes_since(replies_begin));
+    }
+  }
+
+  // Writes the null reply if a watched key has changed.
+  bool may_run_block() const {
+    if (!environment.check_watches(transaction)) {
+      reply.write_null_array();
+      return false;
+    }
+    const auto can_grow_data = [](const QueuedCommand& command) {
+      return command.spec->has_flag(commands::kDenyOom);
+    };
+    if (environment.is_memory_limit_reached() &&
+        (request.token != nullptr || std::ranges::any_of(request.block, can_grow_data))) {
+      throw_error("{}", describe_discarded_block(kOutOfMemoryError));
+    }
+    return true;
+  }
+
+  void run_block_commands() const {
+    for (const QueuedCommand& command : request.block) {
+      environment.execute_nested_command(*command.spec, command.arguments.get(), &transaction);
+    }
+  }
+
+  const AtomicRequest& request;
+  store::Transaction& transaction;
+  resp::ReplyWriter& reply;
+  RequestEnvironment& environment;
+};
+
+}  // namespace
+
+void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,
+                        resp::ReplyWriter& reply, RequestEnvironment& environment) {
+  const RequestRun run{request, transaction, reply, environment};
+  try {
+    if (request.is_block()) {
+      request.token == nullptr ? run.run_block() : run.run_block_with_token();
+    } else {
+      request.token == nullptr ? run.run_command() : run.run_command_with_token();
+    }
+  } catch (const commands::CommandError& error) {
+    reply.write_error(error.what());
+  }
+}
+
+std::string describe_discarded_block(std::string_view cause) {
+  return fmt::format("EXECABORT Transaction discarded because of: {}", cause);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,52 @@
+// Executes what becomes one log record: a command or a MULTI block, with or without a token. This
+// code needs no client, so it can run on any thread.
+#pragma once
+
+#include <span>
+
+#include "commands/environment.h"
+#include "server/executor/command_queue.h"
+#include "server/executor/idempotency_token.h"
+
+namespace keelkv::server {
+
+inline constexpr std::string_view kOutOfMemoryError =
+    "OOM command not allowed when used memory > 'maxmemory'.";
+
+struct AtomicRequest {
+  bool is_block() const { return spec == nullptr; }
+
+  // The single command, or null for a MULTI block.
+  const commands::CommandSpec* spec = nullptr;
+  commands::Arguments arguments = {};
+  // The commands of a MULTI block, without its IDEMPOTENT.
+  std::span<const QueuedCommand> block = {};
+  const TokenRequest* token = nullptr;
+};
+
+// The services that an AtomicRequest needs beyond those of its handlers.
+class RequestEnvironment : public commands::Environment {
+ public:
+  using Environment::Environment;
+
+  // Executes and counts one command, which cannot block. `transaction` may be null if `spec` has a
+  // session handler.
+  virtual void execute_nested_command(const commands::CommandSpec& spec,
+                                      commands::Arguments arguments,
+                                      store::Transaction* transaction) = 0;
+
+  // Returns false if a watched key has changed. It is called once, before a block's commands.
+  virtual bool check_watches(store::Transaction& transaction) = 0;
+
+  virtual void record_token_replay() = 0;
+};
+
+// Writes exactly one reply to `reply`, which is the writer that `environment` gives to commands.
+// Permissions and admission have been checked.
+void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,
+                        resp::ReplyWriter& reply, RequestEnvironment& environment);
+
+// Returns the error of an EXEC that executed nothing.
+std::string describe_discarded_block(std::string_view cause);
+
+}  // namespace keelkv::server

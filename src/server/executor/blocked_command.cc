@@ -1,0 +1,67 @@
+#include "server/executor/blocked_command.h"
+
+#include "server/executor/client_executor.h"
+
+namespace keelkv::server {
+namespace {
+
+// A longer timeout would overflow the clock, and counts as none.
+constexpr std::int64_t kMaxTimeoutMilliseconds = std::chrono::years(100) / 1ms;
+
+BlockingRegistry::Kind get_blocking_kind(const commands::CommandSpec& spec) {
+  using enum BlockingRegistry::Kind;
+  if ((spec.categories & commands::kListCategory) != 0) return kList;
+  if ((spec.categories & commands::kSortedSetCategory) != 0) return kSortedSet;
+  return spec.has_flag(commands::kWrite) ? kStreamGroup : kStream;
+}
+
+}  // namespace
+
+BlockedCommand::BlockedCommand(ClientExecutor& client, const commands::CommandSpec& spec,
+                               commands::Arguments arguments, std::optional<Slot> slot,
+                               const commands::BlockingRequest& request)
+    : client_(client),
+      spec_(spec),
+      arguments_(request.replacement_arguments.empty()
+                     ? OwnedArguments(arguments)
+                     : OwnedArguments(request.replacement_arguments)),
+      keys_(request.keys),
+      slot_(slot) {
+  PortExecutor& port = client.get_port_executor();
+  const bool has_timeout = request.timeout_ms > 0 && request.timeout_ms < kMaxTimeoutMilliseconds;
+  position_ = port.get_blocked_commands().add_command(
+      *this, get_blocking_kind(spec), keys_.get(),
+      has_timeout ? port.read_clock() + request.timeout_ms * 1ms : MonotonicTime::max());
+  port.schedule_next_timeout();
+  port.update_key_observer();
+}
+
+BlockedCommand::~BlockedCommand() {
+  client_.get_port_executor().get_blocked_commands().remove_command(position_, keys_.get());
+}
+
+// The null reply states that the keys are empty, so it has to pass the gate like any read.
+void BlockedCommand::time_out() {
+  has_timed_out_ = needs_retry_ = true;
+  client_.wake();
+}
+
+BlockedCommand::RetryResult BlockedCommand::retry() {
+  if (client_.is_leaving()) return RetryResult::kNotAttempted;
+  PortExecutor& port = client_.get_port_executor();
+  resp::ReplyWriter& reply = client_.get_reply();
+  const std::size_t reply_begin = reply.get_position();
+  port.refresh_shard_time();
+  const bool must_block = client_.execute_blocked_command(spec_, arguments_.get(), slot_);
+  needs_retry_ = client_.take_deferral();
+  if (needs_retry_) return RetryResult::kNotAttempted;
+  client_.wake();
+  if (must_block && !has_timed_out_) return RetryResult::kStillBlocked;
+  if (reply.get_bytes_since(reply_begin).starts_with('-')) {
+    port.get_statistics().record_failure(spec_.index, reply.get_bytes_since(reply_begin));
+  }
+  client_.finish_blocked_command(reply_begin);
+  return RetryResult::kFinished;
+}
+
+}  // namespace keelkv::server

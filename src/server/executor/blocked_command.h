@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/slot.h"
+#include "commands/environment.h"
+#include "server/executor/blocking_registry.h"
+#include "server/executor/owned_arguments.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+
+// A command such as BLPOP that waits for a key. It is in its port's BlockingRegistry for as long as
+// it exists.
+class BlockedCommand {
+ public:
+  enum class RetryResult : std::uint8_t { kFinished, kStillBlocked, kNotAttempted };
+
+  BlockedCommand(ClientExecutor& client, const commands::CommandSpec& spec,
+                 commands::Arguments arguments, std::optional<Slot> slot,
+                 const commands::BlockingRequest& request);
+  BlockedCommand(const BlockedCommand&) = delete;
+  BlockedCommand& operator=(const BlockedCommand&) = delete;
+  ~BlockedCommand();
+
+  // Executes the command again. After kFinished, this object no longer exists.
+  RetryResult retry();
+  // Returns whether retry() must be called at the client's next wakeup.
+  bool needs_retry() const { return needs_retry_; }
+
+  // Makes the next retry the last.
+  void time_out();
+  bool has_timed_out() const { return has_timed_out_; }
+
+ private:
+  ClientExecutor& client_;
+  const commands::CommandSpec& spec_;
+  const OwnedArguments arguments_;
+  const OwnedArguments keys_;
+  const std::optional<Slot> slot_;
+  BlockingRegistry::Position position_;
+  bool has_timed_out_ = false;
+  bool needs_retry_ = false;
+};
+
+}  // namespace keelkv::server

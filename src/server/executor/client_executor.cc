@@ -1,0 +1,455 @@
+#include "server/executor/client_executor.h"
+
+#include "commands/command_error.h"
+#include "commands/script_engine.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+constexpr std::uint32_t kWriteFlags = commands::kWrite | commands::kMayWrite;
+
+bool has_single_key(const CommandSpec& spec) {
+  return spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys();
+}
+
+}  // namespace
+
+bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional<Slot>& slot) {
+  const auto merge_slot = [&](std::uint32_t index) {
+    const Slot key_slot = get_key_slot(arguments[index]);
+    return std::exchange(slot, key_slot).value_or(key_slot) == key_slot;
+  };
+  if (has_single_key(spec)) return merge_slot(1);
+  return !spec.has_keys() ||
+         std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_slot);
+}
+
+ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id)
+    : RequestEnvironment(port.get_settings().commands),
+      port_(port),
+      id_(id),
+      last_request_time_(port.read_clock()),
+      output_(*this),
+      watches_(port.get_watches(), id),
+      info_{.created_at = last_request_time_} {
+  port_.clients_.emplace_hint(port_.clients_.end(), id, this);
+}
+
+ClientExecutor::~ClientExecutor() { port_.clients_.erase(id_); }
+
+void ClientExecutor::reset_execution_state() {
+  command_queue_.reset();
+  watches_.clear();
+  get_reply().set_protocol(resp::Protocol::kResp2);
+  output_.set_mode(ReplyMode::kOn);
+  is_read_only_ = false;
+  info_.name.clear();
+  const User& default_user = port_.get_users().find(kDefaultUserName)->second;
+  set_user(default_user.is_enabled() && default_user.accepts_any_password() ? &default_user
+                                                                            : nullptr);
+}
+
+void ClientExecutor::set_user(const User* user) {
+  user_ = user;
+  user_name_ = user == nullptr ? kDefaultUserName : user->get_name();
+  handle_user_change();
+}
+
+void ClientExecutor::reload_user(bool must_authenticate_again) {
+  const auto entry = port_.get_users().find(user_name_);
+  user_ = entry == port_.get_users().end() || must_authenticate_again ? nullptr : &entry->second;
+}
+
+bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
+                                     const store::KeyLocation* first_key, MonotonicTime& now) {
+  is_request_deferred_ = false;
+  const std::size_t reply_begin = get_reply().get_position();
+  last_request_time_ = now;
+  last_command_ = spec;
+  const bool was_executed =
+      spec == nullptr ? reject_request(nullptr, get_command_table().describe_rejection(arguments))
+                      : dispatch_request(*spec, arguments, first_key);
+  if (is_request_deferred_) [[unlikely]] {
+    return false;
+  }
+  now = port_.read_clock();
+  if (was_executed) [[likely]] {
+    record_call(*spec, arguments, reply_begin, now - last_request_time_);
+  } else if (get_reply().get_bytes_since(reply_begin).starts_with('-')) {
+    port_.get_statistics().record_error(get_reply().get_bytes_since(reply_begin + 1));
+    if (spec != nullptr) ++port_.get_statistics().commands[spec->index].rejected_count;
+  }
+  finish_request(reply_begin);
+  port_.serve_blocked_clients();
+  return true;
+}
+
+bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments arguments,
+                                      const store::KeyLocation* first_key) {
+  if (user_ == nullptr || !user_->is_unrestricted() || has_subscriptions()) [[unlikely]] {
+    if (const auto error = check_client_state(spec, arguments)) {
+      return reject_request(&spec, *error);
+    }
+  }
+  if (port_.get_pause().is_active()) [[unlikely]] {
+    const bool is_exec = command_queue_ && spec.has_flag(kExecutesQueue);
+    const bool is_write = ((is_exec ? command_queue_->flags : spec.flags) & kWriteFlags) != 0;
+    is_request_deferred_ = port_.get_pause().applies_to(is_write);
+    if (is_request_deferred_) return false;
+  }
+  shard::Request request{.located_key = first_key};
+  std::optional<Slot>& slot = request.slot;
+  if (first_key != nullptr && has_single_key(spec)) [[likely]] {
+    slot = first_key->table;
+  } else if (!merge_key_slots(spec, arguments, slot)) {
+    return reject_request(&spec, kCrossSlotError);
+  }
+  has_used_key_ |= slot.has_value();
+  if (spec.has_flag(commands::kChannelKeys) && slot && !port_.owns_slot(*slot)) [[unlikely]] {
+    return reject_request(&spec, port_.get_router().describe_refusal(slot));
+  }
+  if (command_queue_ && !spec.has_flag(kNotQueued)) return queue_command(spec, arguments, slot);
+  if (spec.handler != nullptr) [[likely]] {
+    return execute_data_command(spec, arguments, request);
+  }
+  commands::execute_session_command(spec, *this, arguments, get_reply());
+  // A message must not overtake the writes that this client sent before it.
+  if (!port_.get_outbox().is_empty()) {
+    output_.add_message_bytes(port_.publish_messages(output_.get_last_dependency()));
+  }
+  return true;
+}
+
+bool ClientExecutor::reject_request(const CommandSpec* spec, std::string_view error) {
+  if (command_queue_ && spec != nullptr && spec->has_flag(kExecutesQueue)) {
+    command_queue_.reset();
+    watches_.clear();
+    get_reply().write_error(describe_discarded_block(error));
+    return false;
+  }
+  if (command_queue_) command_queue_->has_rejected_command = true;
+  get_reply().write_error(error);
+  return false;
+}
+
+std::optional<std::string> ClientExecutor::check_client_state(const CommandSpec& spec,
+                                                              Arguments arguments) {
+  if (auto error = check_permissions(spec, arguments)) return error;
+  if (has_subscriptions() && !get_reply().is_resp3() && !spec.has_flag(kAllowSubscribed)) {
+    return fmt::format(
+        "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
+        "allowed in this context",
+        spec.name);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> ClientExecutor::check_permissions(const CommandSpec& spec,
+                                                             Arguments arguments) {
+  if (spec.has_flag(commands::kNoAuth)) return std::nullopt;
+  if (user_ == nullptr) return "NOAUTH Authentication required.";
+  const std::optional<Denial> denial = user_->check_request(spec, arguments);
+  if (!denial) return std::nullopt;
+  port_.get_acl_log().add_denial(*denial, user_name_, info_.address);
+  return describe_denial(*denial, user_name_);
+}
+
+// Returns false, because the command is counted when EXEC runs it.
+bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
+                                   std::optional<Slot> slot) {
+  CommandQueue& queue = *command_queue_;
+  if (spec.has_flag(commands::kNoMulti)) {
+    return reject_request(
+        &spec, fmt::format("ERR Command '{}' not allowed inside a transaction", spec.name));
+  }
+  if (queue.memory_bytes > port_.get_settings().max_request_bytes) {
+    return reject_request(&spec, fmt::format("ERR transaction exceeds {} bytes",
+                                             port_.get_settings().max_request_bytes));
+  }
+  // Clients expect the redirection in the reply to the first command with a key.
+  if (slot && !spec.has_flag(commands::kChannelKeys) &&
+      !admit(make_shard_request(spec.flags, slot))) {
+    if (!is_request_deferred_) queue.has_rejected_command = true;
+    return false;
+  }
+  queue.add_command(spec, arguments, slot);
+  get_reply().write_raw("+QUEUED\r\n");
+  return false;
+}
+
+// `request` has its slot and its located key. It is completed in place, because a copy would stall
+// on the narrower stores.
+bool ClientExecutor::execute_data_command(const CommandSpec& spec, Arguments arguments,
+                                          shard::Request& request) {
+  const std::optional<Slot>& slot = request.slot;
+  request.access = select_access(spec.flags, slot.has_value());
+  if (spec.has_flag(commands::kAllowReplica) && port_.get_role() == shard::Role::kReplica) {
+    request.access = shard::Access::kReplicaRead;
+  }
+  if (!admit(request)) [[unlikely]] {
+    return false;
+  }
+  if (spec.has_flag(commands::kDenyOom) && is_memory_limit_reached()) [[unlikely]] {
+    return reject_request(&spec, kOutOfMemoryError);
+  }
+  // After WATCH, an older version of a key would hide a write that precedes the watch.
+  request.may_read_committed =
+      (spec.flags & (commands::kReadOnly | commands::kBlocking | kWriteFlags)) ==
+          commands::kReadOnly &&
+      (spec.categories & commands::kScriptingCategory) == 0 && watches_.is_empty() &&
+      port_.get_context().reads_committed_version;
+  execute_atomically(request, {.spec = &spec, .arguments = arguments});
+  if (blocking_request_) [[unlikely]] {
+    blocked_command_ = std::make_unique<BlockedCommand>(*this, spec, arguments, slot,
+                                                        *std::exchange(blocking_request_, nullptr));
+  }
+  return true;
+}
+
+void ClientExecutor::execute_atomically(const shard::Request& shard_request,
+                                        const AtomicRequest& request) {
+  const auto run_request = [&](store::Transaction& transaction) {
+    const std::size_t reply_begin = get_reply().get_position();
+    if (request.is_block() || request.token != nullptr) {
+      run_atomic_request(request, transaction, get_reply(), *this);
+    } else {
+      run_handler(*request.spec, request.arguments, transaction);
+    }
+    if (output_.get_mode() != ReplyMode::kOn) [[unlikely]] {
+      discard_muted_reply(reply_begin);
+    }
+  };
+  finish_transaction(get_shard().execute(output_.get_gate(), shard_request, run_request));
+}
+
+void ClientExecutor::run_handler(const CommandSpec& spec, Arguments arguments,
+                                 store::Transaction& transaction) {
+  if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
+  first_command_message_index_ = port_.get_outbox().get_message_count();
+  commands::CommandContext context{transaction, arguments, get_reply(), *this};
+  commands::execute_command(spec, context);
+}
+
+void ClientExecutor::execute_nested_command(const CommandSpec& spec, Arguments arguments,
+                                            store::Transaction* transaction) {
+  const std::size_t reply_begin = get_reply().get_position();
+  is_in_nested_command_ = true;
+  if (spec.handler != nullptr) {
+    run_handler(spec, arguments, *transaction);
+  } else {
+    commands::execute_session_command(spec, *this, arguments, get_reply());
+  }
+  is_in_nested_command_ = false;
+  // The enclosing command is timed as a whole.
+  port_.get_statistics().record_call(spec.index, get_reply().get_bytes_since(reply_begin),
+                                     Duration::zero());
+}
+
+bool ClientExecutor::check_watches(store::Transaction& transaction) {
+  // Opening a key deletes it if it has expired, and makes the reply depend on its last write.
+  for (const std::string& key : watches_.get_keys()) {
+    if (get_shard().get_slot_ownership().is_served(get_key_slot(key))) {
+      transaction.open(key);
+    } else {
+      watches_.invalidate();
+    }
+  }
+  watches_.set_ignores_writes(true);
+  return !watches_.is_invalid();
+}
+
+shard::Access ClientExecutor::select_access(std::uint32_t flags, bool has_slot) const {
+  if (has_slot) [[likely]] {
+    if ((flags & kWriteFlags) != 0) return shard::Access::kWrite;
+    return is_read_only_ ? shard::Access::kReplicaRead : shard::Access::kRead;
+  }
+  // A command without keys addresses this copy, so a replica answers it. The exception is a client
+  // that connected while the copy was the primary, and may rely on that.
+  const bool is_replica = port_.get_role() == shard::Role::kReplica;
+  if (is_replica && (flags & commands::kWrite) == 0 &&
+      (is_read_only_ || info_.created_at > port_.get_demotion_time())) {
+    return shard::Access::kReplicaRead;
+  }
+  return (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead;
+}
+
+// Returns whether this copy is a replica that answers a command without keys even for a client
+// that connected while it was the primary.
+bool ClientExecutor::may_run_on_replica(const CommandSpec& spec, Arguments arguments) const {
+  if (port_.get_role() != shard::Role::kReplica) return false;
+  // Clients continue a scan on the node that began it, which still has every key that it had then.
+  if (spec.has_flag(commands::kHasCursor)) return arguments[1] != "0";
+  // Some clients send these to every node. The others must first learn that the primary changed.
+  return spec.has_flag(commands::kAllowReplica) &&
+         std::max(info_.created_at, role_refusal_time_) > port_.get_demotion_time();
+}
+
+// No MOVED can answer a command without keys. CLUSTERDOWN makes a client fetch the topology again,
+// whereas redis-py would repeat READONLY for as long as it sends no other command.
+std::string ClientExecutor::describe_refusal(std::optional<Slot> slot) {
+  std::string error = port_.get_router().describe_refusal(slot);
+  if (error != kReadOnlyError) return error;
+  role_refusal_time_ = port_.read_clock();
+  if (is_read_only_ && port_.get_demotion_time() == MonotonicTime::min()) return error;
+  return "CLUSTERDOWN This node is not the primary of its shard; nothing was executed";
+}
+
+bool ClientExecutor::admit(const shard::Request& request) {
+  if (port_.get_router().may_serve_slot(request.slot)) [[likely]] {
+    const shard::Admission admission = get_shard().admit(output_.get_gate(), request);
+    if (admission == shard::Admission::kExecute) [[likely]] {
+      return true;
+    }
+    is_request_deferred_ = admission == shard::Admission::kWait;
+  }
+  if (!is_request_deferred_) get_reply().write_error(describe_refusal(request.slot));
+  return false;
+}
+
+void ClientExecutor::write_refusal(std::string& output, std::optional<Slot> slot) {
+  const std::string error = describe_refusal(slot);
+  port_.get_statistics().record_error(error);
+  resp::ReplyWriter(output).write_error(error);
+}
+
+void ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
+  if (get_shard().has_postponed_request()) [[unlikely]] {
+    port_.get_outbox().discard_messages(0);
+    blocking_request_.reset();
+    admit(*get_shard().take_postponed_request());
+    return;
+  }
+  if (dependency.wrote_record) port_.handle_write();
+  output_.add_dependency(dependency);
+  if (!port_.get_outbox().is_empty()) [[unlikely]] {
+    output_.add_message_bytes(port_.publish_messages(dependency));
+  }
+}
+
+void ClientExecutor::finish_request(std::size_t reply_begin) {
+  if (output_.get_mode() == ReplyMode::kOn) [[likely]] {
+    return;
+  }
+  discard_muted_reply(reply_begin);
+  if (!has_pending_request()) output_.advance_mode();
+}
+
+void ClientExecutor::discard_muted_reply(std::size_t reply_begin) {
+  if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
+    get_reply().truncate(reply_begin);
+  }
+}
+
+void ClientExecutor::record_call(const CommandSpec& spec, Arguments arguments,
+                                 std::size_t reply_begin, Duration duration) {
+  port_.get_statistics().record_call(spec.index, get_reply().get_bytes_since(reply_begin),
+                                     duration);
+  const RuntimeSettings& settings = port_.get_settings();
+  if (duration < settings.slow_log_threshold) [[likely]] {
+    return;
+  }
+  // The arguments of a command flagged kSkipSlowLog can hold a password.
+  const Arguments logged_arguments =
+      spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
+  port_.get_slow_log().add_entry({.time = get_unix_milliseconds(),
+                                  .duration = duration,
+                                  .client_address = info_.address,
+                                  .client_name = info_.name},
+                                 logged_arguments, settings.slow_log_max_entry_count);
+}
+
+bool ClientExecutor::request_blocking(commands::BlockingRequest request) {
+  if (is_in_nested_command_) return false;
+  blocking_request_ = std::make_unique<commands::BlockingRequest>(std::move(request));
+  if (is_blocked() && blocked_command_->has_timed_out()) get_reply().write_null_array();
+  return true;
+}
+
+bool ClientExecutor::execute_blocked_command(const CommandSpec& spec, Arguments arguments,
+                                             std::optional<Slot> slot) {
+  const shard::Request request = make_shard_request(spec.flags, slot);
+  if (const auto error = check_permissions(spec, arguments)) {
+    get_reply().write_error(*error);
+  } else if (admit(request)) {
+    execute_atomically(request, {.spec = &spec, .arguments = arguments});
+  }
+  return std::exchange(blocking_request_, nullptr) != nullptr;
+}
+
+void ClientExecutor::finish_blocked_command(std::size_t reply_begin) {
+  stop_blocking();
+  finish_request(reply_begin);
+}
+
+void ClientExecutor::continue_blocked_command() {
+  if (!is_blocked() || !blocked_command_->needs_retry()) return;
+  blocked_command_->retry();
+  port_.serve_blocked_clients();
+}
+
+void ClientExecutor::unblock(std::string_view error) {
+  if (error.empty()) return blocked_command_->time_out();
+  const std::size_t reply_begin = get_reply().get_position();
+  get_reply().write_error(error);
+  port_.get_statistics().record_error(error);
+  finish_blocked_command(reply_begin);
+  wake();
+}
+
+void ClientExecutor::suspend_request() {
+  if (is_in_nested_command_) commands::throw_error("ERR Command not allowed inside a transaction");
+  is_suspended_ = true;
+}
+
+void ClientExecutor::resume_request(absl::FunctionRef<void()> write_reply) {
+  is_suspended_ = false;
+  const std::size_t reply_begin = get_reply().get_position();
+  try {
+    write_reply();
+  } catch (const commands::CommandError& error) {
+    get_reply().write_error(error.what());
+  }
+  finish_request(reply_begin);
+  wake();
+}
+
+void ClientExecutor::publish_keyspace_event(commands::EventClass /*event_class*/,
+                                            std::string_view event, std::string_view key) {
+  port_.get_outbox().add_keyspace_event(event, key);
+}
+
+std::optional<std::string> ClientExecutor::check_script_command(const CommandSpec& spec,
+                                                                Arguments arguments) {
+  if (const auto error = check_permissions(spec, arguments)) {
+    return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
+  }
+  const auto is_admitted = [&](std::optional<Slot> slot) {
+    const auto access = spec.has_flag(kWriteFlags) ? shard::Access::kWrite : shard::Access::kRead;
+    return get_shard().admit_script_command({access, slot}) == shard::Admission::kExecute;
+  };
+  const auto is_key_admitted = [&](std::uint32_t index) {
+    return is_admitted(get_key_slot(arguments[index]));
+  };
+  // A record is atomic across the slots of its shard, so a script may use undeclared keys of any.
+  if ((spec.handler != nullptr && !spec.has_keys() && !is_admitted(std::nullopt)) ||
+      !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
+    return std::string(commands::kNonLocalKeyError);
+  }
+  port_.get_statistics().record_call(spec.index, {}, Duration::zero());
+  return std::nullopt;
+}
+
+bool ClientExecutor::is_memory_limit_reached() const {
+  return std::cmp_greater_equal(port_.get_context().data_bytes.load(std::memory_order_relaxed),
+                                port_.get_settings().max_memory_bytes);
+}
+
+void ClientExecutor::discard_command_messages() {
+  port_.get_outbox().discard_messages(first_command_message_index_);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,210 @@
+// Checks, routes and executes the requests of one client. It performs no I/O: a subclass feeds it
+// parsed requests and sends the replies that the gate releases. Not thread-safe.
+//
+// A request that cannot finish at once waits in one of three ways.
+//   Deferred:  it has had no effect, and the caller submits it again after wake().
+//   Blocked:   it waits for a key, and is executed again when that key changes.
+//   Suspended: its handler has started other work, whose completion calls resume_request().
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "commands/command_context.h"
+#include "server/executor/atomic_request.h"
+#include "server/executor/blocked_command.h"
+#include "server/executor/client_output.h"
+#include "server/executor/port_executor.h"
+#include "server/executor/session_row.h"
+
+namespace keelkv::server {
+
+// What CLIENT LIST shows beyond the client's execution state.
+struct ClientInfo {
+  std::string address;
+  std::string name = {};
+  std::string library_name = {};
+  std::string library_version = {};
+  MonotonicTime created_at;
+};
+
+class ClientExecutor : public RequestEnvironment,
+                       public Subscriber,
+                       private shard::ReplyGate::Owner {
+ public:
+  // The constructor of a subclass calls reset_execution_state().
+  ClientExecutor(PortExecutor& port, std::uint64_t id);
+  ~ClientExecutor() override;
+
+  // --- Implemented by the subclass ---
+
+  // Schedules continue_blocked_command(), the release of replies, and the next request.
+  virtual void wake() = 0;
+  // Returns whether the connection is closing, so that an element popped for it would be lost.
+  virtual bool is_leaving() const = 0;
+
+  // --- Requests ---
+
+  // Returns false if the request was deferred. `spec` is null for a request that the command table
+  // rejects. `first_key` is null or locates argument 1. Advances `now` to the end of the execution.
+  // Precondition: !has_pending_request().
+  bool execute_request(const commands::CommandSpec* spec, commands::Arguments arguments,
+                       const store::KeyLocation* first_key, MonotonicTime& now);
+
+  bool has_pending_request() const { return is_blocked() || is_suspended_; }
+  bool is_request_deferred() const { return is_request_deferred_; }
+  // The handler must then return without a reply or a side effect.
+  void defer_request() { is_request_deferred_ = true; }
+
+  bool is_blocked() const { return blocked_command_ != nullptr; }
+  void continue_blocked_command();
+  // Ends the blocked command as if it had timed out, or with `error` if that is not empty.
+  void unblock(std::string_view error = {});
+  // Ends the blocked command, if any, without a reply.
+  void stop_blocking() { blocked_command_.reset(); }
+
+  bool is_suspended() const { return is_suspended_; }
+  // Lets the running handler return without a reply. Throws CommandError inside a transaction.
+  void suspend_request();
+  // `write_reply` writes the reply, throws CommandError, or suspends the request again.
+  void resume_request(absl::FunctionRef<void()> write_reply);
+
+  // --- Transactions ---
+
+  // `flags` are those of the command, or the union of a block's.
+  shard::Request make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
+    return {.access = select_access(flags, slot.has_value()), .slot = slot};
+  }
+  // Returns whether execute_atomically() may follow. Otherwise it has written the refusal or has
+  // deferred the request.
+  bool admit(const shard::Request& request);
+  // Executes `request` as one record, and writes its reply.
+  void execute_atomically(const shard::Request& shard_request, const AtomicRequest& request);
+  bool is_in_nested_command() const { return is_in_nested_command_; }
+
+  // The queue is null outside MULTI.
+  const CommandQueue* find_command_queue() const { return command_queue_.get(); }
+  std::unique_ptr<CommandQueue> take_command_queue() { return std::move(command_queue_); }
+  void set_command_queue(std::unique_ptr<CommandQueue> queue) { command_queue_ = std::move(queue); }
+  WatchSet& get_watches() { return watches_; }
+  const WatchSet& get_watches() const { return watches_; }
+
+  // --- State ---
+
+  PortExecutor& get_port_executor() const { return port_; }
+  std::uint64_t get_id() const { return id_; }
+  ClientInfo& get_info() { return info_; }
+  const ClientInfo& get_info() const { return info_; }
+  ClientOutput& get_output() { return output_; }
+  const ClientOutput& get_output() const { return output_; }
+  resp::ReplyWriter& get_reply() { return output_.get_writer(); }
+  const resp::ReplyWriter& get_reply() const { return output_.get_writer(); }
+  MonotonicTime get_last_request_time() const { return last_request_time_; }
+  const commands::CommandSpec* get_last_command() const { return last_command_; }
+  bool has_used_key() const { return has_used_key_; }
+  bool is_read_only() const { return is_read_only_; }
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
+
+  // The user is null until the client has authenticated.
+  const User* get_user() const { return user_; }
+  const std::string& get_user_name() const { return user_name_; }
+  void set_user(const User* user);
+
+  // RequestEnvironment
+  const commands::CommandTable& get_command_table() const final {
+    return port_.get_context().commands;
+  }
+  commands::ScriptEngine& get_script_engine() final { return port_.get_context().script_engine; }
+  void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
+                              std::string_view key) final;
+  bool request_blocking(commands::BlockingRequest request) final;
+  bool is_blocking_retry() const final { return is_blocked(); }
+  std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
+                                                  commands::Arguments arguments) final;
+  std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
+                                               commands::Arguments arguments) final;
+  bool is_memory_limit_reached() const final;
+  void discard_command_messages() final;
+  void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                              store::Transaction* transaction) final;
+  bool check_watches(store::Transaction& transaction) final;
+  void record_token_replay() final { ++port_.get_statistics().replayed_token_count; }
+
+ protected:
+  // Returns to the state of a new connection.
+  void reset_execution_state();
+  // Looks the user up in the port's present table.
+  void reload_user(bool must_authenticate_again);
+
+ private:
+  friend class BlockedCommand;
+
+  virtual void handle_user_change() {}
+
+  // shard::ReplyGate::Owner
+  void handle_gate_wakeup() final { wake(); }
+  void write_refusal(std::string& output, std::optional<Slot> slot) final;
+
+  shard::Shard& get_shard() const { return *port_.find_shard(); }
+  shard::Access select_access(std::uint32_t flags, bool has_slot) const;
+  bool may_run_on_replica(const commands::CommandSpec& spec, commands::Arguments arguments) const;
+  std::string describe_refusal(std::optional<Slot> slot);
+  // These four return false if the request was refused, queued or deferred instead of executed.
+  bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
+                        const store::KeyLocation* first_key);
+  bool reject_request(const commands::CommandSpec* spec, std::string_view error);
+  bool queue_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                     std::optional<Slot> slot);
+  bool execute_data_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                            shard::Request& request);
+  std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
+                                                commands::Arguments arguments);
+  void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
+                   store::Transaction& transaction);
+  void finish_transaction(const shard::Dependency& dependency);
+  void finish_request(std::size_t reply_begin);
+  void discard_muted_reply(std::size_t reply_begin);
+  void record_call(const commands::CommandSpec& spec, commands::Arguments arguments,
+                   std::size_t reply_begin, Duration duration);
+
+  // Returns whether the handler asked to block again.
+  bool execute_blocked_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                               std::optional<Slot> slot);
+  bool take_deferral() { return std::exchange(is_request_deferred_, false); }
+  void finish_blocked_command(std::size_t reply_begin);
+
+  PortExecutor& port_;
+  const std::uint64_t id_;
+  const User* user_ = nullptr;
+  const commands::CommandSpec* last_command_ = nullptr;
+  MonotonicTime last_request_time_;
+  bool is_read_only_ = false;
+  bool has_used_key_ = false;
+  bool is_suspended_ = false;
+  bool is_request_deferred_ = false;
+  bool is_in_nested_command_ = false;
+  std::size_t first_command_message_index_ = 0;
+  std::unique_ptr<CommandQueue> command_queue_;
+  std::unique_ptr<BlockedCommand> blocked_command_;
+  // The running handler sets this if it wants to block.
+  std::unique_ptr<commands::BlockingRequest> blocking_request_;
+  ClientOutput output_;
+  WatchSet watches_;
+  // This is when a command without keys was last refused because the copy is a replica.
+  MonotonicTime role_refusal_time_ = MonotonicTime::min();
+  std::string user_name_;
+  ClientInfo info_;
+};
+
+inline constexpr std::string_view kCrossSlotError =
+    "CROSSSLOT Keys in request don't hash to the same slot";
+
+// Stores the slot of the request's keys in `slot`, unless it has none. Returns false if they are in
+// several slots, or in another one than `slot` already holds.
+bool merge_key_slots(const commands::CommandSpec& spec, commands::Arguments arguments,
+                     std::optional<Slot>& slot);
+
+}  // namespace keelkv::server

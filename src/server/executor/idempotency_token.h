@@ -1,0 +1,47 @@
+// Tokens make a command or a MULTI block safe to send again (docs/formats/tokens.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "commands/command_spec.h"
+#include "store/transaction.h"
+
+namespace keelkv::server {
+
+// The arguments of IDEMPOTENT.
+struct TokenRequest {
+  static constexpr std::int64_t kDefaultLifetimeSeconds = 600;
+
+  std::string_view name;
+  std::int64_t lifetime_seconds = kDefaultLifetimeSeconds;
+  commands::Arguments command;  // Empty inside MULTI.
+};
+
+// Throws CommandError.
+TokenRequest parse_token_request(commands::Arguments arguments);
+
+std::uint64_t extend_fingerprint(std::uint64_t fingerprint, const commands::CommandSpec& spec,
+                                 commands::Arguments arguments);
+
+// A token within one transaction. Its value is a version byte, the RESP version, the fingerprint of
+// the request, and the reply.
+class IdempotencyToken {
+ public:
+  IdempotencyToken(store::Transaction& transaction, const TokenRequest& request,
+                   std::uint64_t fingerprint, resp::Protocol protocol);
+
+  // Returns the reply of the first execution, if there was one. Throws if its request differed.
+  std::optional<std::string_view> find_reply() const;
+  void store_reply(std::string_view reply) const;
+
+ private:
+  store::Key open_key() const;
+
+  store::Transaction& transaction_;
+  const TokenRequest& request_;
+  std::string header_;
+};
+
+}  // namespace keelkv::server

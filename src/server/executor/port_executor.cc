@@ -1,0 +1,116 @@
+#include "server/executor/port_executor.h"
+
+#include "server/executor/client_executor.h"
+
+namespace keelkv::server {
+
+PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint self,
+                           MonotonicTime now)
+    : context_(context),
+      router_(context.state, context.node_name, std::move(self)),
+      outbox_(context.settings, subscriptions_),
+      hot_keys_(now) {
+  statistics_.commands.resize(context.commands.get_commands().size());
+}
+
+void PortExecutor::set_shard(shard::Shard* shard) {
+  if (find_shard() != nullptr) find_shard()->set_key_observer(nullptr);
+  router_.set_shard(shard);
+  is_primary_ = false;
+  demotion_time_ = MonotonicTime::min();
+  watches_.invalidate_all_keys();
+  update_key_observer();
+}
+
+void PortExecutor::handle_shard_state_change() {
+  const bool was_primary = std::exchange(is_primary_, get_role() == shard::Role::kPrimary);
+  if (was_primary && !is_primary_) demotion_time_ = read_clock();
+  // Keys change without notice in a rollback, and while their slot is in another shard.
+  watches_.invalidate_all_keys();
+  schedule_retry_of_blocked_commands();
+}
+
+ClientExecutor* PortExecutor::find_client(std::uint64_t id) const {
+  const auto entry = clients_.find(id);
+  return entry == clients_.end() ? nullptr : entry->second;
+}
+
+void PortExecutor::pause_clients(Duration duration, bool pauses_reads) {
+  pause_.extend(read_clock() + duration, pauses_reads);
+  schedule_next_timeout();
+}
+
+void PortExecutor::resume_clients() {
+  pause_ = {};
+  for (const auto& [id, client] : clients_) {
+    if (client->is_request_deferred()) client->wake();
+  }
+}
+
+std::size_t PortExecutor::count_paused_clients() const {
+  if (!pause_.is_active()) return 0;
+  return std::ranges::count_if(
+      clients_, [](const auto& entry) { return entry.second->is_request_deferred(); });
+}
+
+void PortExecutor::schedule_retry_of_blocked_commands() {
+  must_serve_all_blocked_ = true;
+  schedule_deferred_work();
+}
+
+void PortExecutor::update_key_observer() {
+  if (find_shard() == nullptr) return;
+  const bool needs_expiry_events =
+      get_settings().commands.enabled_event_classes != 0 && !subscriptions_.is_empty();
+  const bool is_needed =
+      needs_expiry_events || !watches_.is_empty() || !blocked_commands_.is_empty();
+  find_shard()->set_key_observer(is_needed ? this : nullptr);
+}
+
+void PortExecutor::schedule_next_timeout() {
+  const MonotonicTime time = std::min(pause_.get_deadline(), blocked_commands_.get_next_deadline());
+  if (time != MonotonicTime::max()) schedule_deferred_work_at(time);
+}
+
+void PortExecutor::run_deferred_work() {
+  const MonotonicTime now = read_clock();
+  if (pause_.get_deadline() <= now) resume_clients();
+  blocked_commands_.expire_commands(now);
+  schedule_next_timeout();
+  if (!ungated_messages_.empty()) send_messages(std::exchange(ungated_messages_, {}));
+  if (std::exchange(must_serve_all_blocked_, false)) blocked_commands_.serve_all_commands();
+  serve_blocked_clients();
+}
+
+// Messages are never sent at once, because a subscriber that publishes must get its reply first.
+std::size_t PortExecutor::publish_messages(const shard::Dependency& dependency) {
+  std::vector<Message> messages = outbox_.take_messages();
+  std::size_t byte_count = 0;
+  for (const Message& message : messages) {
+    byte_count += sizeof(Message) + message.channel.size() + message.payload.size();
+  }
+  if (find_shard() == nullptr) {
+    std::ranges::move(messages, std::back_inserter(ungated_messages_));
+    schedule_deferred_work();
+  } else {
+    find_shard()->run_when_released(dependency, [this, messages = std::move(messages)]() mutable {
+      send_messages(std::move(messages));
+    });
+  }
+  return byte_count;
+}
+
+void PortExecutor::on_key_changed(std::string_view name) {
+  if (!watches_.is_empty()) watches_.invalidate_key(name);
+  if (blocked_commands_.is_empty()) return;
+  blocked_commands_.mark_key_ready(name);
+  // The change may come from the log or from expiry instead of a request.
+  if (blocked_commands_.has_ready_keys()) schedule_deferred_work();
+}
+
+void PortExecutor::on_all_keys_changed() {
+  watches_.invalidate_existing_keys();
+  schedule_retry_of_blocked_commands();
+}
+
+}  // namespace keelkv::server

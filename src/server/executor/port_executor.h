@@ -1,0 +1,146 @@
+// What the clients of one port share while they execute requests: routing, watches, blocked
+// commands, messages and statistics. It performs no I/O: a subclass supplies the clock and the
+// scheduling. Not thread-safe.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <vector>
+
+#include "commands/command_table.h"
+#include "server/acl/acl_log.h"
+#include "server/executor/blocking_registry.h"
+#include "server/executor/client_pause.h"
+#include "server/executor/message_outbox.h"
+#include "server/executor/router.h"
+#include "server/executor/watch_registry.h"
+#include "server/hot_keys.h"
+#include "server/slow_log.h"
+#include "server/statistics.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+
+// The referenced objects outlive the port, and their values may change between requests.
+struct ExecutorContext {
+  const commands::CommandTable& commands;
+  const SharedState& state;
+  const RuntimeSettings& settings;
+  commands::ScriptEngine& script_engine;
+  const std::atomic<std::int64_t>& data_bytes;  // The memory of all copies on the node.
+  std::string_view node_name;
+  bool reads_committed_version = true;
+};
+
+class PortExecutor : private store::KeyObserver {
+ public:
+  PortExecutor(const ExecutorContext& context, control::Endpoint self, MonotonicTime now);
+  PortExecutor(const PortExecutor&) = delete;
+  PortExecutor& operator=(const PortExecutor&) = delete;
+  ~PortExecutor() override = default;
+
+  virtual MonotonicTime read_clock() const = 0;
+
+  const ExecutorContext& get_context() const { return context_; }
+  const control::Topology& get_topology() const { return *context_.state.topology; }
+  const UserTable& get_users() const { return *context_.state.users; }
+  const RuntimeSettings& get_settings() const { return context_.settings; }
+
+  // --- The shard copy ---
+
+  Router& get_router() { return router_; }
+  const control::Endpoint& get_self() const { return router_.get_self(); }
+  bool owns_slot(Slot slot) const { return router_.owns_slot(slot); }
+  shard::Shard* find_shard() const { return router_.find_shard(); }
+  // Call this with null before the shard is destroyed.
+  void set_shard(shard::Shard* shard);
+  // A port without a copy counts as loading.
+  shard::Role get_role() const {
+    return find_shard() == nullptr ? shard::Role::kLoading : find_shard()->get_role();
+  }
+  // Returns when the copy last stopped being the primary.
+  MonotonicTime get_demotion_time() const { return demotion_time_; }
+  void refresh_shard_time() const {
+    if (find_shard() != nullptr) find_shard()->refresh_time();
+  }
+  // The shard's host calls this from handle_state_change() and handle_rollback().
+  void handle_shard_state_change();
+
+  // --- Clients ---
+
+  ClientExecutor* find_client(std::uint64_t id) const;
+
+  const ClientPause& get_pause() const { return pause_; }
+  void pause_clients(Duration duration, bool pauses_reads);
+  void resume_clients();
+  std::size_t count_paused_clients() const;
+
+  WatchRegistry& get_watches() { return watches_; }
+  BlockingRegistry& get_blocked_commands() { return blocked_commands_; }
+  void serve_blocked_clients() {
+    if (blocked_commands_.has_ready_keys()) [[unlikely]] {
+      blocked_commands_.serve_ready_keys();
+    }
+  }
+  void schedule_retry_of_blocked_commands();
+  // Observes key changes only while something needs them, because that slows every write.
+  void update_key_observer();
+  // Schedules run_deferred_work() for the next timeout of a blocked command or of the pause.
+  void schedule_next_timeout();
+  void run_deferred_work();
+
+  // --- Pub/Sub ---
+
+  SubscriptionRegistry& get_subscriptions() { return subscriptions_; }
+  const SubscriptionRegistry& get_subscriptions() const { return subscriptions_; }
+  MessageOutbox& get_outbox() { return outbox_; }
+  // Sends the outbox once a reply with `dependency` could leave. Returns the size of the messages.
+  std::size_t publish_messages(const shard::Dependency& dependency);
+
+  // --- Statistics ---
+
+  PortStatistics& get_statistics() { return statistics_; }
+  SlowLog& get_slow_log() { return slow_log_; }
+  HotKeys& get_hot_keys() { return hot_keys_; }
+  AclLog& get_acl_log() { return acl_log_; }
+
+ private:
+  friend class ClientExecutor;
+
+  // Both ask for a call of run_deferred_work(). The second replaces the time of its previous call.
+  virtual void schedule_deferred_work() = 0;
+  virtual void schedule_deferred_work_at(MonotonicTime time) = 0;
+  // A request has appended a record, so the size of the database may have changed.
+  virtual void handle_write() = 0;
+  // Delivers `messages` to their subscribers on all nodes.
+  virtual void send_messages(std::vector<Message> messages) = 0;
+
+  // store::KeyObserver
+  void on_key_changed(std::string_view name) override;
+  void on_all_keys_changed() override;
+  void on_key_created(std::string_view name) override { outbox_.add_creation_event(name); }
+  void on_key_expired(std::string_view name) override { outbox_.add_expiry_event(name); }
+  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override {
+    outbox_.add_field_expiry_events(name, is_key_deleted);
+  }
+
+  const ExecutorContext context_;
+  Router router_;
+  ClientPause pause_;
+  SubscriptionRegistry subscriptions_;
+  MessageOutbox outbox_;
+  PortStatistics statistics_;
+  HotKeys hot_keys_;
+  BlockingRegistry blocked_commands_;
+  WatchRegistry watches_;
+  SlowLog slow_log_;
+  AclLog acl_log_;
+  std::map<std::uint64_t, ClientExecutor*> clients_;
+  std::vector<Message> ungated_messages_;  // These were published while the port had no copy.
+  bool must_serve_all_blocked_ = false;
+  bool is_primary_ = false;
+  MonotonicTime demotion_time_ = MonotonicTime::min();
+};
+
+}  // namespace keelkv::server

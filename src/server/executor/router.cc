@@ -1,0 +1,54 @@
+#include "server/executor/router.h"
+
+namespace keelkv::server {
+namespace {
+
+// Prefers a reachable copy to a failed primary: it holds the request until the election is over.
+const control::Endpoint* select_reachable_copy(const control::ShardRoute& route) {
+  if (route.get_primary().is_reachable) return &route.get_primary();
+  const auto copy = std::ranges::find_if(route.copies, &control::Endpoint::is_serving);
+  return copy == route.copies.end() ? &route.get_primary() : &*copy;
+}
+
+}  // namespace
+
+const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
+  if (shard_ != nullptr && (!slot || owns_slot(*slot))) {
+    return get_topology().find_shard(shard_->get_id());
+  }
+  if (!slot) return nullptr;
+  const std::optional<ShardId> new_owner =
+      shard_ == nullptr ? std::nullopt : shard_->get_slot_ownership().find_new_owner(*slot);
+  const control::ShardRoute* route = new_owner ? get_topology().find_shard(*new_owner) : nullptr;
+  return route != nullptr ? route : get_topology().find_slot_owner(*slot);
+}
+
+const control::Endpoint* Router::find_redirection_target(std::optional<Slot> slot) const {
+  const control::ShardRoute* const route = find_route(slot);
+  if (route == nullptr) return nullptr;
+  const bool is_own_shard = shard_ != nullptr && route->id == shard_->get_id();
+  // The log knows this shard's primary sooner than the Topology does.
+  const control::Endpoint* target =
+      is_own_shard ? route->find_copy(shard_->get_primary_node()) : nullptr;
+  if (target == nullptr && slot && !route->has_reachable_copy_besides(node_name_)) {
+    target = &route->get_primary();  // This node may be the isolated one, and the client not.
+  } else if (!is_own_shard) {
+    target = select_reachable_copy(*route);
+  }
+  return target != nullptr && target->cluster_node_id != self_.cluster_node_id ? target : nullptr;
+}
+
+std::string Router::describe_refusal(std::optional<Slot> slot) const {
+  if (const control::Endpoint* target = find_redirection_target(slot)) {
+    return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
+                : std::string(kReadOnlyError);
+  }
+  if (!get_topology().is_initialized) return std::string(kUninitializedError);
+  if (find_route(slot) == nullptr) {
+    return slot ? "CLUSTERDOWN Hash slot not served" : "CLUSTERDOWN This port has no shard";
+  }
+  return fmt::format("CLUSTERDOWN Shard {} has no primary that can commit; nothing was executed",
+                     find_route(slot)->id);
+}
+
+}  // namespace keelkv::server

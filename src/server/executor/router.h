@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "server/shared_state.h"
+#include "shard/shard.h"
+
+namespace keelkv::server {
+
+inline constexpr std::string_view kReadOnlyError =
+    "READONLY You can't write against a read only replica.";
+
+inline constexpr std::string_view kUninitializedError =
+    "CLUSTERDOWN This node has not read the cluster map";
+
+// Decides whether a request belongs to the shard of one port, and where to redirect it otherwise.
+class Router {
+ public:
+  // `state` and the bytes of `node_name` must outlive the router.
+  Router(const SharedState& state, std::string_view node_name, control::Endpoint self)
+      : state_(state), node_name_(node_name), self_(std::move(self)) {}
+
+  // The shard is null while the port has no copy.
+  shard::Shard* find_shard() const { return shard_; }
+  void set_shard(shard::Shard* shard) { shard_ = shard; }
+  const control::Endpoint& get_self() const { return self_; }
+  void set_self(const control::Endpoint& self) { self_ = self; }
+
+  bool owns_slot(Slot slot) const {
+    return shard_ != nullptr && shard_->get_slot_ownership().is_owned(slot);
+  }
+  // Returns whether the request is for this port's shard, which then decides on its admission.
+  bool may_serve_slot(const std::optional<Slot>& slot) const {
+    return shard_ != nullptr &&
+           (!slot || owns_slot(*slot) || find_route(slot) == find_route(std::nullopt));
+  }
+  // Returns the shard that owns `slot`, or this port's own shard for no slot. May return null.
+  const control::ShardRoute* find_route(std::optional<Slot> slot) const;
+  // Returns the error for a request that was not executed: MOVED, READONLY or CLUSTERDOWN.
+  std::string describe_refusal(std::optional<Slot> slot) const;
+
+ private:
+  const control::Topology& get_topology() const { return *state_.topology; }
+  const control::Endpoint* find_redirection_target(std::optional<Slot> slot) const;
+
+  shard::Shard* shard_ = nullptr;
+  const SharedState& state_;
+  const std::string_view node_name_;
+  control::Endpoint self_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,154 @@
+#include "server/executor/transaction_commands.h"
+
+#include "commands/command_error.h"
+#include "server/executor/client_executor.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+using resp::ReplyWriter;
+
+bool uses_all_slots(const CommandSpec& spec) { return spec.handler != nullptr && !spec.has_keys(); }
+
+// A command such as FLUSHALL has to wait while any slot is frozen for a move.
+bool admit_transaction(ClientExecutor& client, const shard::Request& request,
+                       bool needs_all_slots) {
+  return client.admit(request) && (!needs_all_slots || client.admit({.access = request.access}));
+}
+
+const CommandSpec& resolve_wrapped_command(ClientExecutor& client, Arguments arguments,
+                                           std::optional<Slot>& slot) {
+  if (arguments.empty()) throw_error("ERR IDEMPOTENT needs a command, except directly after MULTI");
+  const CommandSpec* const spec = client.get_command_table().resolve_command(arguments);
+  if (spec == nullptr) throw_error("{}", client.get_command_table().describe_rejection(arguments));
+  if (spec->handler == nullptr || spec->has_flag(kNotQueued | kNoMulti)) {
+    throw_error("ERR IDEMPOTENT cannot wrap '{}'", spec->name);
+  }
+  if (const auto error = client.check_permissions(*spec, arguments)) throw_error("{}", *error);
+  if (!merge_key_slots(*spec, arguments, slot)) throw_error("{}", kCrossSlotError);
+  return *spec;
+}
+
+void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter& /*reply*/) {
+  const TokenRequest token = parse_token_request(arguments);
+  std::optional<Slot> slot = get_key_slot(token.name);
+  const CommandSpec& spec = resolve_wrapped_command(client, token.command, slot);
+  const shard::Request request = client.make_shard_request(kWrite, slot);
+  if (!admit_transaction(client, request, uses_all_slots(spec))) return;
+  client.execute_atomically(request, {.spec = &spec, .arguments = token.command, .token = &token});
+}
+
+bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHasToken); }
+
+// Removes the leading IDEMPOTENT from `block`, and returns its arguments.
+std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block) {
+  std::optional<TokenRequest> token;
+  if (!block.empty() && is_token(block.front())) {
+    token = parse_token_request(block.front().arguments.get());
+    block = block.subspan(1);
+  }
+  if ((token && !token->command.empty()) || std::ranges::any_of(block, is_token)) {
+    throw_error("{}", describe_discarded_block(
+                          "IDEMPOTENT must directly follow MULTI, and takes no command there"));
+  }
+  return token;
+}
+
+bool needs_keyspace(const ClientExecutor& client, const CommandQueue& queue) {
+  const auto has_handler = [](const QueuedCommand& command) {
+    return command.spec->handler != nullptr;
+  };
+  return (queue.flags & kWrite) != 0 || !client.get_watches().is_empty() ||
+         std::ranges::any_of(queue.commands, has_handler);
+}
+
+void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWriter& reply) {
+  if (queue.has_rejected_command) {
+    throw_error("EXECABORT Transaction discarded because of previous errors.");
+  }
+  if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
+  std::span<const QueuedCommand> block = queue.commands;
+  const std::optional<TokenRequest> token = take_token_request(block);
+  // The user's rules may have changed since the commands were queued.
+  for (const QueuedCommand& command : block) {
+    const auto error = client.check_permissions(*command.spec, command.arguments.get());
+    if (error) throw_error("{}", describe_discarded_block(*error));
+  }
+  if (!needs_keyspace(client, queue)) {
+    reply.write_array_header(block.size());
+    for (const QueuedCommand& command : block) {
+      client.execute_nested_command(*command.spec, command.arguments.get(), nullptr);
+    }
+    return;
+  }
+  const shard::Request request = client.make_shard_request(queue.flags, queue.slot);
+  const bool needs_all_slots = std::ranges::any_of(
+      block, [](const QueuedCommand& command) { return uses_all_slots(*command.spec); });
+  if (!admit_transaction(client, request, needs_all_slots)) return;
+  client.execute_atomically(request, {.block = block, .token = token ? &*token : nullptr});
+}
+
+void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+  std::unique_ptr<CommandQueue> queue = client.take_command_queue();
+  if (!queue) throw_error("ERR EXEC without MULTI");
+  try {
+    execute_queue(client, *queue, reply);
+  } catch (const CommandError& error) {
+    reply.write_error(error.what());
+  }
+  client.get_watches().set_ignores_writes(false);
+  if (client.is_request_deferred()) {
+    client.set_command_queue(std::move(queue));
+  } else {
+    client.get_watches().clear();
+  }
+}
+
+void execute_multi(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+  client.set_command_queue(std::make_unique<CommandQueue>());
+  reply.write_ok();
+}
+
+void execute_discard(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+  if (!client.take_command_queue()) throw_error("ERR DISCARD without MULTI");
+  client.get_watches().clear();
+  reply.write_ok();
+}
+
+// The reply waits for earlier writes of the keys, so later reads of this client see them.
+void execute_watch(CommandContext& context) {
+  auto& client = static_cast<ClientExecutor&>(context.environment);
+  for (const std::string_view key : context.arguments.subspan(1)) {
+    client.get_watches().add_key(key, context.transaction.open(key).exists());
+  }
+  client.get_port_executor().update_key_observer();
+  context.reply.write_ok();
+}
+
+// A block keeps its watches until EXEC ends, because it may be undone and executed again.
+void execute_unwatch(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+  if (!client.is_in_nested_command()) client.get_watches().clear();
+  reply.write_ok();
+}
+
+constexpr std::uint32_t kControl = kAnyRole | kNoScript;
+constexpr std::uint32_t kCategory = kTransactionCategory;
+constexpr RowFactory make_row{kTransactionCategory};
+
+constexpr std::array kCommands{
+    make_session_row<execute_multi>("multi", 1, kControl | kFast | kNoMulti, kCategory),
+    make_session_row<execute_exec>("exec", 1, kControl | kNotQueued | kExecutesQueue, kCategory),
+    make_session_row<execute_discard>("discard", 1, kControl | kFast | kNotQueued, kCategory),
+    make_row("watch", -2, kControl | kFast | kNoMulti, kAllKeys, execute_watch, "key [key ...]"),
+    make_session_row<execute_unwatch>("unwatch", 1, kControl | kFast, kCategory),
+    make_session_row<execute_idempotent>("idempotent", -2,
+                                         kWrite | kDenyOom | kNoScript | kHasToken, kCategory,
+                                         "token [EX seconds] [command [arg ...]]", kOneKey),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_transaction_commands() { return kCommands; }
+
+}  // namespace keelkv::server
