@@ -29,7 +29,7 @@ void execute_fcall(CommandContext& context) {
   parse_integer(context.arguments[2], "ERR Bad number of keys provided");
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   ScriptEngine& engine = context.environment.get_script_engine();
-  const FunctionLibrary* library = engine.find_library(stored->library_sha);
+  FunctionLibrary* library = engine.find_library(stored->library_sha);
   if (library == nullptr) {
     library = &engine.compile_library(
         scripting::find_stored_library(context.transaction, stored->library_name).value_or(""));
@@ -39,7 +39,7 @@ void execute_fcall(CommandContext& context) {
     throw_error("ERR Library '{}' did not register function {} when it was loaded again",
                 stored->library_name, name);
   }
-  engine.run_function(context, function->second, invocation);
+  engine.run_function(context, *library, function->second, invocation);
 }
 
 // Returns the library's name.

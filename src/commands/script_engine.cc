@@ -60,6 +60,23 @@ void compile_source(lua_State* lua, std::string_view source, const char* chunk_n
   }
 }
 
+// Runs the top-level code of `library`, whose functions replace those of an earlier run.
+void register_functions(lua_State* lua, FunctionLibrary& library) {
+  for (const auto& [name, function] : std::exchange(library.functions, {})) {
+    luaL_unref(lua, LUA_REGISTRYINDEX, function.reference);
+    function.captured_state.release(lua);
+  }
+  Sandbox& sandbox = Sandbox::get_instance(lua);
+  sandbox.loading_library = &library;
+  const absl::Cleanup finish_loading = [&] { sandbox.loading_library = nullptr; };
+  // This also removes the previous script's KEYS and ARGV.
+  call_code(lua, library.reference, /*is_function=*/true, {});
+  for (auto& [name, function] : library.functions) {
+    lua_rawgeti(lua, LUA_REGISTRYINDEX, function.reference);
+    function.captured_state = scripting::CapturedState(lua);
+  }
+}
+
 }  // namespace
 
 ScriptEngine::Invocation ScriptEngine::parse_invocation(Arguments arguments, bool is_read_only) {
@@ -100,27 +117,36 @@ CompiledScript* ScriptEngine::find_script(std::string_view sha) const {
   return found == scripts_by_sha_.end() ? nullptr : found->second.get();
 }
 
-const FunctionLibrary& ScriptEngine::compile_library(std::string_view source) {
+FunctionLibrary& ScriptEngine::compile_library(std::string_view source) {
   auto library = std::make_unique<FunctionLibrary>();
   library->sha = scripting::compute_sha1_hex(source);
-  if (const FunctionLibrary* cached = find_library(library->sha)) return *cached;
+  if (FunctionLibrary* cached = find_library(library->sha)) return *cached;
   prepare_for_source(source);
-  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
-    compile_source(lua, source, "@user_function", "Error compiling function");
-    sandbox_->loading_library = library.get();
-    const absl::Cleanup finish_loading = [&] { sandbox_->loading_library = nullptr; };
-    lua_call(lua, 0, 0);
-  });
-  if (sandbox_->is_aborted()) reset_interpreter();
-  if (error) throw_error("ERR Error registering functions: {}", error->message);
-  if (library->functions.empty()) throw_error("ERR No functions registered");
+  initialize_library(*library, source);
   const std::string_view sha = library->sha;
   return *(libraries_by_sha_[sha] = std::move(library));
 }
 
-const FunctionLibrary* ScriptEngine::find_library(std::string_view sha) const {
+FunctionLibrary* ScriptEngine::find_library(std::string_view sha) {
   const auto found = libraries_by_sha_.find(sha);
-  return found == libraries_by_sha_.end() ? nullptr : found->second.get();
+  if (found == libraries_by_sha_.end()) return nullptr;
+  if (!found->second->has_initial_state) initialize_library(*found->second, std::nullopt);
+  return found->second.get();
+}
+
+void ScriptEngine::initialize_library(FunctionLibrary& library,
+                                      std::optional<std::string_view> source) {
+  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+    if (source) {
+      compile_source(lua, *source, "@user_function", "Error compiling function");
+      library.reference = luaL_ref(lua, LUA_REGISTRYINDEX);
+    }
+    register_functions(lua, library);
+  });
+  if (sandbox_->is_aborted()) reset_interpreter();
+  if (error) throw_error("ERR Error registering functions: {}", error->message);
+  if (library.functions.empty()) throw_error("ERR No functions registered");
+  library.has_initial_state = true;
 }
 
 void ScriptEngine::run_script(CommandContext& context, const CompiledScript& script,
@@ -128,10 +154,16 @@ void ScriptEngine::run_script(CommandContext& context, const CompiledScript& scr
   run_code(context, script.reference, script.flags, false, invocation);
 }
 
-void ScriptEngine::run_function(CommandContext& context,
+void ScriptEngine::run_function(CommandContext& context, FunctionLibrary& library,
                                 const scripting::CompiledFunction& function,
                                 const Invocation& invocation) {
+  // This stays false if the function raises an error.
+  library.has_initial_state = function.captured_state.get_value_count() == 0;
   run_code(context, function.reference, function.flags, true, invocation);
+  if (!sandbox_ || library.has_initial_state || sandbox_->has_changed_json_settings) return;
+  sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+    library.has_initial_state = !function.captured_state.has_changed(lua);
+  });
 }
 
 void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_t flags,

@@ -42,15 +42,16 @@ class ScriptEngine {
   // The find methods return null if the code is not cached. `sha` is lowercase.
   scripting::CompiledScript& compile_script(std::string_view source);
   scripting::CompiledScript* find_script(std::string_view sha) const;
-  const scripting::FunctionLibrary& compile_library(std::string_view source);
-  const scripting::FunctionLibrary* find_library(std::string_view sha) const;
+  // Both run the top-level code again if a call has changed the library's variables.
+  scripting::FunctionLibrary& compile_library(std::string_view source);
+  scripting::FunctionLibrary* find_library(std::string_view sha);
 
   // Write the reply. A script that exceeds a limit is stopped and undone. One that raises an error
   // keeps its writes, as in Valkey.
   void run_script(CommandContext& context, const scripting::CompiledScript& script,
                   const Invocation& invocation);
-  void run_function(CommandContext& context, const scripting::CompiledFunction& function,
-                    const Invocation& invocation);
+  void run_function(CommandContext& context, scripting::FunctionLibrary& library,
+                    const scripting::CompiledFunction& function, const Invocation& invocation);
 
   // Empties the cache and frees the interpreter.
   void reset_interpreter();
@@ -62,6 +63,9 @@ class ScriptEngine {
  private:
   // Starts a new interpreter if there is none, or if the cache has no room for `source`.
   void prepare_for_source(std::string_view source);
+  // Runs the top-level code, after compiling it if `source` is given.
+  void initialize_library(scripting::FunctionLibrary& library,
+                          std::optional<std::string_view> source);
   void run_code(CommandContext& context, int reference, std::uint32_t flags, bool is_function,
                 const Invocation& invocation);
 

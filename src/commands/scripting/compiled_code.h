@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "commands/scripting/captured_state.h"
+
 namespace keelkv::commands::scripting {
 
 struct CompiledScript {
@@ -25,11 +27,16 @@ struct CompiledFunction {
   // A mask of ScriptFlag.
   std::uint32_t flags = 0;
   int reference = 0;
+  CapturedState captured_state = {};
 };
 
 struct FunctionLibrary {
-  // Of the source.
+  // The SHA-1 of the source.
   std::string sha;
+  // The top-level code, which registers the functions.
+  int reference = 0;
+  // No call has changed a variable of the library since its top-level code ran.
+  bool has_initial_state = false;
   // By lowercase name.
   absl::btree_map<std::string, CompiledFunction> functions;
 };

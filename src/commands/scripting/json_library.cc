@@ -60,9 +60,17 @@ void check_setting(lua_State* lua, int index, int maximum) {
   luaL_argerror(lua, index, lua_pushfstring(lua, "expected integer between 1 and %d", maximum));
 }
 
-void check_depth_setting(lua_State* lua) { check_setting(lua, 1, kMaxNestingDepth); }
+void record_setting_change(lua_State* lua) {
+  Sandbox::get_instance(lua).has_changed_json_settings = true;
+}
+
+void check_depth_setting(lua_State* lua) {
+  record_setting_change(lua);
+  check_setting(lua, 1, kMaxNestingDepth);
+}
 
 void check_sparseness_settings(lua_State* lua) {
+  record_setting_change(lua);
   check_setting(lua, 2, kMaxSparseness);
   if (lua_tonumber(lua, 3) != 0) check_setting(lua, 3, kMaxSparseness);
 }
@@ -82,6 +90,10 @@ void push_json_library(lua_State* lua) {
   add_guard<check_depth_setting>(lua, "encode_max_depth");
   add_guard<check_depth_setting>(lua, "decode_max_depth");
   add_guard<check_sparseness_settings>(lua, "encode_sparse_array");
+  for (const char* name :
+       {"encode_number_precision", "encode_invalid_numbers", "decode_invalid_numbers"}) {
+    add_guard<record_setting_change>(lua, name);
+  }
   add_guard<disable_buffer_reuse>(lua, "encode_keep_buffer");
   lua_getfield(lua, -1, "encode_keep_buffer");
   lua_call(lua, 0, 0);
@@ -90,6 +102,22 @@ void push_json_library(lua_State* lua) {
                          push_json_library(state);
                          return 1;
                        }}});
+}
+
+// Without arguments, each of these functions returns its setting, here that of a new module.
+void restore_json_settings(lua_State* lua) {
+  lua_getglobal(lua, "cjson");
+  const int module_index = lua_gettop(lua);
+  push_json_library(lua);
+  for (const char* name :
+       {"encode_sparse_array", "encode_max_depth", "decode_max_depth", "encode_number_precision",
+        "encode_invalid_numbers", "decode_invalid_numbers"}) {
+    lua_getfield(lua, module_index, name);
+    lua_getfield(lua, module_index + 1, name);
+    lua_call(lua, 0, LUA_MULTRET);
+    lua_call(lua, lua_gettop(lua) - (module_index + 2), 0);
+  }
+  lua_pop(lua, 2);
 }
 
 }  // namespace keelkv::commands::scripting

@@ -17,6 +17,9 @@ void push_json_library(lua_State* lua);
 void push_message_pack_library(lua_State* lua);
 void push_struct_library(lua_State* lua);
 
+// Gives the global `cjson` its default settings.
+void restore_json_settings(lua_State* lua);
+
 // Wraps the C function `name` of the table on top of the stack, which has at most one upvalue, so
 // that kGuard checks or corrects its arguments first.
 template <void (*kGuard)(lua_State*)>

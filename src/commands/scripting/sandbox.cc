@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/random.h"
 #include "commands/scripting/libraries.h"
 
 namespace keelkv::commands::scripting {
@@ -67,9 +66,6 @@ void protect_string_metatable(lua_State* lua, int globals_index) {
 
 Sandbox::Sandbox() : lua_(lua_newstate(allocate_memory, this)) {
   KEELKV_CHECK(lua_ != nullptr);
-  for (unsigned short& word : random_state) {
-    word = static_cast<unsigned short>(generate_random_integer());
-  }
   KEELKV_CHECK(lua_cpcall(lua_, initialize_state, nullptr) == 0, "{}", get_string(lua_, -1));
   lua_pushcfunction(lua_, describe_error);
   lua_pushcfunction(lua_, run_operation);
@@ -113,6 +109,8 @@ std::optional<Sandbox::ScriptError> Sandbox::run_protected(
   operation_ = &operation;
   timeout_ = timeout;
   deadline_.reset();
+  random_state.reset();
+  min_heap_bytes_ = heap_bytes_;
   lua_pushvalue(lua_, kOperationRunnerIndex);
   const int status = lua_pcall(lua_, 0, 0, kErrorHandlerIndex);
   operation_ = nullptr;
@@ -133,6 +131,10 @@ std::optional<Sandbox::ScriptError> Sandbox::run_protected(
 
 int Sandbox::run_operation(lua_State* lua) {
   Sandbox& sandbox = get_instance(lua);
+  if (sandbox.has_changed_json_settings) [[unlikely]] {
+    restore_json_settings(lua);
+    sandbox.has_changed_json_settings = false;
+  }
   try {
     (*sandbox.operation_)(lua);
   } catch (const std::exception&) {

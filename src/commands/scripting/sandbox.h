@@ -78,8 +78,16 @@ class Sandbox {
 
   std::size_t get_heap_bytes() const { return heap_bytes_; }
 
-  // The state of math.random().
-  std::array<unsigned short, 3> random_state{};
+  // Returns the growth of the heap in this run, which reveals nothing about earlier runs.
+  std::size_t measure_heap_growth() {
+    min_heap_bytes_ = std::min(min_heap_bytes_, heap_bytes_);
+    return heap_bytes_ - min_heap_bytes_;
+  }
+
+  // The state of math.random(). It is empty at the start of each run.
+  std::optional<std::array<unsigned short, 3>> random_state;
+  // The present or the last run has changed a setting of cjson. The next run restores them.
+  bool has_changed_json_settings = false;
   // Null unless a script or function is running.
   ScriptCall* current_call = nullptr;
   // Null unless a library is registering its functions.
@@ -97,6 +105,7 @@ class Sandbox {
   void check_deadline();
 
   std::size_t heap_bytes_ = 0;
+  std::size_t min_heap_bytes_ = 0;
   std::size_t step_count_ = 0;
   std::chrono::milliseconds timeout_{0};
   // Set by the first clock read of a run, so that a short script reads no clock.

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <limits>
 
+#include "base/random.h"
 #include "commands/scripting/libraries.h"
 
 extern "C" int luaopen_bit(lua_State* lua);
@@ -37,14 +38,24 @@ void check_unpack_range(lua_State* lua) {
   if (last - first >= LUAI_MAXCSTACK) raise_error(lua, "too many results to unpack");
 }
 
-// Options that would stop or retune the collector, which all scripts share, become "count".
-void restrict_collector_option(lua_State* lua) {
-  const std::string_view option = luaL_optstring(lua, 1, "collect");
-  Sandbox::get_instance(lua).raise_if_aborted(lua);
-  if (option == "stop" || option == "setpause" || option == "setstepmul") {
-    lua_pushliteral(lua, "count");
-    lua_replace(lua, 1);
+int report_heap_kibibytes(lua_State* lua) {
+  lua_pushnumber(lua, static_cast<double>(Sandbox::get_instance(lua).measure_heap_growth()) / 1024);
+  return 1;
+}
+
+// All scripts share the collector, so the options that would stop or retune it have no effect.
+int collect_garbage(lua_State* lua) {
+  static constexpr const char* kOptions[] = {"collect", "count",    "step",       "stop",
+                                             "restart", "setpause", "setstepmul", nullptr};
+  const std::string_view option = kOptions[luaL_checkoption(lua, 1, "collect", kOptions)];
+  if (option == "count") return report_heap_kibibytes(lua);
+  if (option == "collect" || option == "step") Sandbox::get_instance(lua).raise_if_aborted(lua);
+  if (option == "step") {
+    lua_pushboolean(lua, lua_gc(lua, LUA_GCSTEP, luaL_optint(lua, 2, 0)));
+  } else {
+    lua_pushinteger(lua, option == "collect" ? lua_gc(lua, LUA_GCCOLLECT, 0) : 0);
   }
+  return 1;
 }
 
 // Lua calls a message handler for the hook's error with hooks disabled, so an aborted script must
@@ -143,10 +154,17 @@ void clamp_digit_count(lua_State* lua) {
   lua_replace(lua, 2);
 }
 
+std::array<unsigned short, 3> split_random_state(std::uint64_t bits) {
+  return {static_cast<unsigned short>(bits), static_cast<unsigned short>(bits >> 16),
+          static_cast<unsigned short>(bits >> 32)};
+}
+
 // Uses the 48-bit generator of POSIX, as Valkey does, so that a seed gives the same sequence.
 int generate_random(lua_State* lua) {
   constexpr long kModulus = std::numeric_limits<std::int32_t>::max();
-  const long integer = nrand48(Sandbox::get_instance(lua).random_state.data()) % kModulus;
+  auto& state = Sandbox::get_instance(lua).random_state;
+  if (!state) state = split_random_state(generate_random_integer());
+  const long integer = nrand48(state->data()) % kModulus;
   const double fraction = static_cast<double>(integer) / kModulus;
   const int argument_count = lua_gettop(lua);
   if (argument_count > 2) raise_error(lua, "wrong number of arguments");
@@ -163,8 +181,7 @@ int generate_random(lua_State* lua) {
 
 int set_random_seed(lua_State* lua) {
   const auto seed = static_cast<std::uint32_t>(luaL_checkint(lua, 1));
-  Sandbox::get_instance(lua).random_state = {0x330E, static_cast<unsigned short>(seed),
-                                             static_cast<unsigned short>(seed >> 16)};
+  Sandbox::get_instance(lua).random_state = split_random_state(std::uint64_t{seed} << 16 | 0x330E);
   return 0;
 }
 
@@ -182,9 +199,11 @@ void push_opened_library(lua_State* lua, lua_CFunction open_library, const char*
 
 void add_base_functions(lua_State* lua, int globals_index) {
   push_opened_library(lua, luaopen_base, "_G");
-  add_functions(
-      lua, {{"load", load_from_reader}, {"loadstring", load_string}, {"pcall", call_protected}});
-  add_guard<restrict_collector_option>(lua, "collectgarbage");
+  add_functions(lua, {{"collectgarbage", collect_garbage},
+                      {"gcinfo", report_heap_kibibytes},
+                      {"load", load_from_reader},
+                      {"loadstring", load_string},
+                      {"pcall", call_protected}});
   add_guard<unwrap_read_only_table>(lua, "next");
   add_guard<unwrap_read_only_table>(lua, "rawget");
   add_guard<refuse_read_only_table>(lua, "rawset");
