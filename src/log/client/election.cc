@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
 #include "base/injection.h"
 
 namespace keelkv::log {
 namespace {
-
-// A forced recovery cannot know the epochs that the missing member has seen, so it skips many.
-constexpr Epoch kForcedEpochGap = 1000;
 
 bool is_leased_to_other(const LogStatus& status, ProposerId proposer) {
   return status.is_leased && status.state.promised_proposer != proposer;
@@ -89,6 +87,16 @@ bool has_election_quorum(const Membership& membership, const MemberReports& repo
   return count(MemberHealth::kUnreachable) == 0 && count(MemberHealth::kDamaged) <= 1;
 }
 
+Position find_latest_end(const Membership& membership, const MemberReports& reports) {
+  Position end;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (reports[index] == nullptr || has_obsolete_data(membership[index], *reports[index]))
+      continue;
+    end = std::max(end, reports[index]->end);
+  }
+  return end;
+}
+
 std::optional<Election> Election::plan(const ElectionInput& input) {
   Membership proposed = input.membership;
   MemberReports reports = input.reports;
@@ -100,19 +108,25 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       reports[index] = input.replacement_status;
     }
     if (reports[index] == nullptr) continue;
-    highest_epoch = std::max(highest_epoch, reports[index]->state.promised_epoch);
+    highest_epoch = std::max(
+        {highest_epoch, reports[index]->state.promised_epoch, reports[index]->latest_commit.epoch});
     if (is_leased_to_other(*reports[index], input.proposer)) reports[index] = nullptr;
   }
 
   Election election;
-  if (!has_election_quorum(proposed, reports)) {
+  if (!has_election_quorum(proposed, reports) ||
+      find_latest_end(proposed, reports) < input.missing_commit) {
     // A forced recovery waits for the leases to expire, so as to use every reachable member.
     if (!input.may_force || reports != input.reports || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
-    highest_epoch += kForcedEpochGap;
+    highest_epoch += kMinEpochGap;
   }
+  // A missing member may have followed epochs that a reverted member has forgotten. If one of them
+  // were used again, equal positions would no longer mean equal records.
+  if (highest_epoch > 0) highest_epoch += input.epoch_gap;
   const Epoch epoch = highest_epoch + 1;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (input.is_required[index] && reports[index] == nullptr) return std::nullopt;
     election.is_expected_[index] = reports[index] != nullptr;
     Member& member = proposed[index];
     const Incarnation unknown_incarnation = election.is_forced_ ? 0 : member.incarnation;
@@ -128,6 +142,9 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     }
   }
   election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
+  election.is_required_ = input.is_required;
+  election.own_commit_ = input.own_commit;
+  election.is_by_leader_ = input.is_by_leader;
   election.may_count_damaged_member_ =
       depends_on_damaged_member(election.prepare_.proposed_membership, reports);
   if (election.may_count_damaged_member_ && !input.may_force) {
@@ -141,6 +158,7 @@ void Election::record_result(std::size_t index, const PrepareResult& result) {
   if (result.is_promised &&
       result.status.incarnation == prepare_.proposed_membership[index].incarnation) {
     promises_[index] = result.status;
+    histories_[index] = result.history;
   } else {
     has_refused_[index] = true;
   }
@@ -161,7 +179,8 @@ void Election::record_witness_result(std::size_t witness_index, const PrepareRes
 Election::Outcome Election::get_outcome() const {
   if (objecting_witness_) return Outcome::kLost;
   const Membership& membership = prepare_.proposed_membership;
-  if (!is_forced_ && has_election_quorum(membership, get_promises())) {
+  if (!is_forced_ && has_election_quorum(membership, get_promises()) && has_required_promises() &&
+      !find_missing_commit()) {
     if (!depends_on_damaged_member(membership, get_promises())) return Outcome::kWon;
     if (!may_count_damaged_member_) return Outcome::kLost;
     return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
@@ -175,7 +194,20 @@ Election::Outcome Election::get_outcome() const {
   return is_forced_ && has_all_promises ? Outcome::kWon : Outcome::kLost;
 }
 
+std::optional<Position> Election::find_missing_commit() const {
+  if (is_forced_ || !has_election_quorum(prepare_.proposed_membership, get_promises()) ||
+      reach_injection_point("bug_ignore_commit_evidence")) {
+    return std::nullopt;
+  }
+  Position commit = own_commit_;
+  for (const LogStatus* status : get_usable_logs()) {
+    if (status != nullptr && !is_by_leader_) commit = std::max(commit, status->latest_commit);
+  }
+  return commit > get_adopted_end() ? std::optional(commit) : std::nullopt;
+}
+
 Membership Election::get_elected_membership() const {
+  KEELKV_CHECK(get_outcome() == Outcome::kWon, "epoch {} has not been won", prepare_.epoch);
   Membership membership = prepare_.proposed_membership;
   for (std::size_t index = 0; is_forced_ && index < kMemberCount; ++index) {
     if (!promises_[index]) membership[index].discard_epoch = prepare_.epoch;
@@ -199,6 +231,22 @@ Position Election::get_adopted_end() const {
 bool Election::adopts_snapshot() const {
   const LogStatus* donor = get_usable_logs()[get_donor_index()];
   return donor != nullptr && get_usable_end(*donor) != donor->end;
+}
+
+EpochHistory Election::get_adopted_history() const {
+  const Position end = get_adopted_end();
+  EpochHistory history{{{end.epoch, end.lsn}}};
+  // A log that was reset to a snapshot has a short history, which another promiser may complete.
+  history.extend_backwards(histories_[get_donor_index()]);
+  for (const EpochHistory& other : histories_) history.extend_backwards(other);
+  return history;
+}
+
+bool Election::has_required_promises() const {
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_required_[index] && !promises_[index]) return false;
+  }
+  return true;
 }
 
 void Election::select_witnesses(std::span<const NodeAddress> log_nodes,

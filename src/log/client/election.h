@@ -11,6 +11,9 @@
 
 namespace keelkv::log {
 
+// An election that cannot know the epochs of a missing member skips at least this many.
+inline constexpr Epoch kMinEpochGap = 1000;
+
 // By member index. Null for a member that has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
 
@@ -31,6 +34,9 @@ bool has_obsolete_data(const Member& member, const LogStatus& status);
 // Two voting members, or all three with at most one damaged.
 bool has_election_quorum(const Membership& membership, const MemberReports& reports);
 
+// Returns the end of the most recent log in `reports` that is not obsolete.
+Position find_latest_end(const Membership& membership, const MemberReports& reports);
+
 struct ElectionInput {
   ProposerId proposer = 0;
   Epoch last_used_epoch = 0;
@@ -41,6 +47,14 @@ struct ElectionInput {
   const LogStatus* replacement_status = nullptr;
   bool may_force = false;
   std::span<const NodeAddress> log_nodes;  // Of the whole cluster.
+  // The adopted log must reach this committed position, and those that the promisers know of.
+  Position own_commit;
+  // A serving leader keeps its own log, so only `own_commit` concerns it.
+  bool is_by_leader = false;
+  Position missing_commit;  // An earlier election was lost for lack of it.
+  // These members have to promise even if the others form a quorum.
+  std::array<bool, kMemberCount> is_required{};
+  Epoch epoch_gap = 0;  // The number of epochs to skip.
 };
 
 class Election {
@@ -68,6 +82,9 @@ class Election {
   // The witness that knows later members, if the election was lost to one.
   const std::optional<NodeAddress>& get_objecting_witness() const { return objecting_witness_; }
 
+  // Returns a committed position that no promiser has, if that alone keeps a quorum from winning.
+  std::optional<Position> find_missing_commit() const;
+
   // The following require the outcome kWon.
   Membership get_elected_membership() const;
   // The promiser with the most recent log, which the winner adopts, and that log's end.
@@ -76,10 +93,12 @@ class Election {
   // The adopted end is a snapshot, and the entries before it cannot be read.
   bool adopts_snapshot() const;
   Lsn get_known_commit_lsn() const;
+  EpochHistory get_adopted_history() const;
 
  private:
   void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
   bool has_witness_quorum() const;
+  bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
   MemberReports get_promises() const;
   // Like get_promises(), without the members whose data is obsolete.
@@ -90,6 +109,10 @@ class Election {
   std::array<bool, kMemberCount> is_expected_{};  // It was reachable when the election was planned.
   std::array<bool, kMemberCount> has_refused_{};
   std::array<std::optional<LogStatus>, kMemberCount> promises_;
+  std::array<EpochHistory, kMemberCount> histories_;
+  std::array<bool, kMemberCount> is_required_{};
+  Position own_commit_;
+  bool is_by_leader_ = false;
   bool may_count_damaged_member_ = false;
   std::vector<Witness> witnesses_;
   Epoch followed_epoch_ = 0;  // The highest among the members.

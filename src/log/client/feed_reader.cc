@@ -85,7 +85,9 @@ void FeedReader::consume_data(const FeedData& data, std::size_t payload_bytes, M
 }
 
 Watch FeedReader::make_watch(ConnectionId connection, Position applied) const {
-  return connection == source_ ? Watch{feed_id_, applied, byte_limit_} : Watch{};
+  Watch watch = connection == source_ ? Watch{feed_id_, applied, byte_limit_} : Watch{};
+  watch.commit = applied;
+  return watch;
 }
 
 // Prefers a member that hears from the leader, then the own site, then the current source.

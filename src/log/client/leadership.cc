@@ -26,8 +26,7 @@ Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& 
       members_(members),
       proposer_(won_election.get_prepare().proposer),
       membership_(won_election.get_elected_membership()),
-      won_epochs_{won_election.get_epoch()},
-      last_used_epoch_(won_epochs_.back()),
+      last_used_epoch_(won_election.get_epoch()),
       connected_time_(now) {
   const LogClientOptions& options = context.get_options();
   lease_ =
@@ -46,7 +45,7 @@ Leadership::~Leadership() {
 
 void Leadership::start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now) {
   replicator_ = std::move(replicator);
-  replicator_->start_epoch(won_epochs_.back(), membership_, now);
+  replicator_->start_epoch(last_used_epoch_, membership_, now);
   request_confirmation();
 }
 
@@ -77,6 +76,9 @@ void Leadership::handle_prepare_result(ConnectionId connection, const PrepareRes
   if (outcome == Election::Outcome::kPending) return;
   if (outcome == Election::Outcome::kWon) finish_raise(now);
   if (raise_->get_election().get_objecting_witness()) failure_ = "its log has moved";
+  if (outcome == Election::Outcome::kLost && raise_->get_election().find_missing_commit()) {
+    failure_ = "the log nodes have lost committed records";
+  }
   raise_.reset();
   next_raise_time_ = now + kMinRaiseInterval;
   next_check_time_ = next_raise_time_;
@@ -135,7 +137,9 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
       connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
   if (connected_count >= std::ptrdiff_t{kQuorumSize}) connected_time_ = now;
   const Duration timeout = kIsolationTimeoutInLeases * context_.get_options().lease_duration;
-  if (now - lease_->get_majority_contact_time() > timeout) {
+  if (replicator_ && replicator_->has_lost_records()) {
+    failure_ = "its machine was reverted";
+  } else if (now - lease_->get_majority_contact_time() > timeout) {
     failure_ = "no majority of the log nodes has renewed its lease";
   } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
     failure_ = "it is not connected to a majority of the log nodes";
@@ -164,8 +168,8 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
       failure_ = "another copy has been elected";
       return;
     }
-    needs_raise |=
-        status->incarnation != member.incarnation || status->state.promised_epoch > epoch;
+    needs_raise |= status->incarnation != member.incarnation ||
+                   status->state.promised_epoch > epoch || status->latest_commit.epoch > epoch;
   }
   if (is_serving) {
     const bool is_move_ready = update_move();
@@ -186,6 +190,8 @@ void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime
                       .last_used_epoch = last_used_epoch_,
                       .membership = *members_.get_membership(),
                       .log_nodes = context_.get_log_nodes()};
+  input.own_commit = replicator_->get_buffer().get_base();
+  input.is_by_leader = true;
   merge_membership(input.membership, membership_);
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     input.reports[index] = members_.find_status(input.membership[index].node.name);
@@ -238,7 +244,7 @@ bool Leadership::delete_former_copy(const NodeAddress& node) {
   if (get_member_health(*member, members_.find_status(member->node.name)) ==
       MemberHealth::kVoting) {
     context_.send(peer->connection.get_id(), shard_id_,
-                  DeleteLog{replicator_->get_epoch(), membership_});
+                  DeleteLog{replicator_->get_epoch(), membership_, replicator_->get_history()});
   }
   return false;
 }
@@ -265,7 +271,6 @@ void Leadership::finish_raise(MonotonicTime now) {
     if (incoming_node_ && incoming_node_->name == node.name) incoming_node_.reset();
   }
   connections_ = std::move(connections);
-  won_epochs_.push_back(election.get_epoch());
   lease_->set_membership(election.get_epoch(), membership_);
   replicator_->start_epoch(election.get_epoch(), membership_, now);
   request_confirmation();

@@ -26,7 +26,6 @@ class Leadership {
   Replicator* get_replicator() const { return replicator_.get(); }
 
   const Lease& get_lease() const { return *lease_; }
-  const std::vector<Epoch>& get_won_epochs() const { return won_epochs_; }
   Epoch get_last_used_epoch() const { return last_used_epoch_; }
 
   void request_confirmation() { is_confirmation_requested_ = true; }
@@ -68,7 +67,6 @@ class Leadership {
   std::shared_ptr<Lease> lease_;
   Membership membership_;
   std::vector<ConnectionHandle> connections_;  // By member index.
-  std::vector<Epoch> won_epochs_;
   Epoch last_used_epoch_;
   std::unique_ptr<Replicator> replicator_;
   std::string_view failure_;

@@ -41,8 +41,8 @@ class SessionListener {
   virtual void handle_leadership_ended() = 0;
 
   // The feed cannot continue from this copy's state, and stops until restart_from(). The copy loads
-  // the newest snapshot, or starts empty if get_status().snapshot.lsn is 0. If `has_diverged`, a
-  // forced recovery has discarded records that the copy applied, and its LSN may move backwards.
+  // the newest snapshot, or starts empty if get_status().snapshot.lsn is 0. If `has_diverged`,
+  // the log has lost records that the copy applied, and its LSN may move backwards.
   virtual void handle_snapshot_required(bool has_diverged) = 0;
 
   // get_status() has changed.
@@ -65,6 +65,14 @@ struct MemberStatus {
   bool operator==(const MemberStatus&) const = default;
 };
 
+// Committed positions that the members have lost. Each is {0, 0} if there is none.
+struct CommitLoss {
+  Position missing;    // No reachable member has it, so no copy can be elected.
+  Position discarded;  // The copy had applied it, and then found that the log continued without it.
+
+  bool operator==(const CommitLoss&) const = default;
+};
+
 // For routing, scheduling and monitoring. Sizes and positions are up to a second old.
 struct SessionStatus {
   Epoch leader_epoch = 0;   // The highest epoch known to have been won.
@@ -77,6 +85,7 @@ struct SessionStatus {
   Lsn trim_lsn = 0;                   // The lowest among the reachable voting members.
   Lsn known_commit_lsn = 0;           // The highest that a member has reported.
   std::uint64_t log_bytes = 0;        // The largest among the reachable members.
+  CommitLoss commit_loss;
 
   bool operator==(const SessionStatus&) const = default;
 };

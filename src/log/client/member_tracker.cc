@@ -35,6 +35,11 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
                            peer->status->sequence >= status.sequence;
   if (is_outdated) return;
   peer->status = status;
+  // The status of a reverted node must not replace the evidence against it.
+  SyncMark& mark = peer->sync_mark;
+  if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence) {
+    mark = {status.incarnation, status.synced_sequence, context_.generate_id()};
+  }
   has_changed_ = true;
 }
 
@@ -82,6 +87,12 @@ const MemberTracker::Peer* MemberTracker::find_peer(std::string_view node_name) 
 const LogStatus* MemberTracker::find_status(std::string_view node_name) const {
   const Peer* peer = find_peer(node_name);
   return peer != nullptr && peer->status ? &*peer->status : nullptr;
+}
+
+bool MemberTracker::has_heard_from(ConnectionId connection) const {
+  return std::ranges::any_of(peers_, [connection](const Peer& peer) {
+    return peer.connection.get_id() == connection && peer.sync_mark.incarnation != 0;
+  });
 }
 
 SessionStatus MemberTracker::summarize() const {

@@ -16,6 +16,7 @@ class MemberTracker {
     ConnectionHandle connection;
     std::optional<LogStatus> status;  // Empty while the node is unreachable.
     bool is_watch_due = true;
+    SyncMark sync_mark;  // From the latest status. It outlasts the connection.
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -45,7 +46,9 @@ class MemberTracker {
     for (Peer& peer : peers_) {
       const ConnectionId connection = peer.connection.get_id();
       if (!std::exchange(peer.is_watch_due, false) || !context_.is_connected(connection)) continue;
-      context_.send(connection, shard_id_, make_watch(connection));
+      Watch watch = make_watch(connection);
+      watch.sync_mark = peer.sync_mark;
+      context_.send(connection, shard_id_, watch);
     }
   }
 
@@ -54,6 +57,9 @@ class MemberTracker {
   MemberReports get_reports() const;
   const Peer* find_peer(std::string_view node_name) const;
   const LogStatus* find_status(std::string_view node_name) const;
+
+  // Returns true if `connection` has ever delivered a status.
+  bool has_heard_from(ConnectionId connection) const;
 
   SessionStatus summarize() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/check.h"
 #include "base/injection.h"
 
 namespace keelkv::log {
@@ -30,10 +31,13 @@ Replicator::Replicator(ClientContext& context, ShardId shard_id, ProposerId prop
       commit_(commit) {}
 
 void Replicator::start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now) {
+  KEELKV_CHECK(epoch > epoch_, "shard {} would start epoch {} after epoch {}", shard_id_, epoch,
+               epoch_);
   seal_entry();
   epoch_ = epoch;
   membership_ = membership;
   epoch_record_lsn_ = append({});
+  history_.append_epoch({epoch, epoch_record_lsn_});
   seal_entry();
   progress_time_ = now;
 
@@ -55,6 +59,18 @@ void Replicator::seal_entry() {
   buffer_.seal_entry(epoch_, context_.get_environment().get_unix_time());
 }
 
+std::vector<std::uint64_t> Replicator::list_uncommitted_checksums() const {
+  std::vector<std::uint64_t> checksums;
+  if (commit_.lsn == buffer_.get_sealed_end().lsn) return checksums;
+  std::string_view entries = buffer_.read_after(commit_.lsn, std::string_view::npos).bytes;
+  while (const std::optional<EntryView> entry = parse_entry(entries)) {
+    entries.remove_prefix(entry->bytes.size());
+    checksums.push_back(entry->header.checksum);
+  }
+  std::ranges::reverse(checksums);
+  return checksums;
+}
+
 void Replicator::set_learner(const NodeAddress& node, Incarnation incarnation) {
   if (streams_.size() > kMemberCount) {
     if (streams_.back().incarnation == incarnation) return;
@@ -70,7 +86,9 @@ bool Replicator::is_learner_current() const {
 
 bool Replicator::handle_append_result(ConnectionId connection, const AppendResult& result,
                                       MonotonicTime now) {
-  if (result.epoch != epoch_ || result.matched_lsn > buffer_.get_sealed_end().lsn) return false;
+  if (result.epoch != epoch_) return false;
+  has_lost_records_ |= result.matched_lsn > buffer_.get_sealed_end().lsn;
+  if (has_lost_records_) return false;
   const auto stream = std::ranges::find_if(streams_, [connection](const Stream& other) {
     return other.connection.get_id() == connection;
   });
@@ -189,7 +207,8 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
                      .membership = membership_,
                      .learner = is_learner(stream) ? stream.incarnation : 0,
                      .base = buffer_.get_base(),
-                     .commit = std::max(commit_, snapshot_)});
+                     .commit = std::max(commit_, snapshot_),
+                     .history = history_});
   stream.catch_up_lsn = buffer_.get_base().lsn;
   stream.deadline = now + kLeadInterval;
 }

@@ -18,6 +18,7 @@ class Replicator {
   const EntryBuffer& get_buffer() const { return buffer_; }
   Epoch get_epoch() const { return epoch_; }
   const Membership& get_membership() const { return membership_; }
+  const EpochHistory& get_history() const { return history_; }
   Position get_commit_position() const { return commit_; }
   std::uint64_t get_backlog_bytes() const { return buffer_.get_size_bytes() - retained_bytes_; }
   // When a member last gained on another, or the log was last found fully committed.
@@ -31,6 +32,15 @@ class Replicator {
 
   // Adds an uncommitted entry of an earlier leader. Precondition: no epoch has started.
   void adopt_entry(const EntryView& entry) { buffer_.append_entry(entry); }
+
+  // Sets the history of the adopted log. Precondition: no epoch has started.
+  void adopt_history(EpochHistory history) { history_ = std::move(history); }
+
+  // Returns the checksums of the uncommitted entries that may have been sent, the last one first.
+  std::vector<std::uint64_t> list_uncommitted_checksums() const;
+  // Returns true if a member holds records of this epoch that this leader has not written, which
+  // shows that the leader's machine was reverted.
+  bool has_lost_records() const { return has_lost_records_; }
 
   // Appends the record of a won epoch, and restarts the streams to the members.
   void start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now);
@@ -110,6 +120,8 @@ class Replicator {
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Membership membership_;
+  EpochHistory history_;
+  bool has_lost_records_ = false;
   std::vector<Stream> streams_;  // By member index, followed by the learner.
   MonotonicTime announcement_time_ = MonotonicTime::max();
   MonotonicTime progress_time_;

@@ -52,6 +52,7 @@ void Session::handle_message(ConnectionId connection, const Message& message) {
 
 void Session::handle_connection_change(ConnectionId connection) {
   members_.invalidate_status(connection);
+  guard_.handle_connection_change(connection);
   if (feed_.is_source(connection)) feed_.stop();
   if (replicator_ != nullptr) replicator_->handle_connection_change(connection);
   request_poll();
@@ -181,6 +182,8 @@ void Session::discard_former_member(NodeAddress node) {
 
 void Session::force_recover() {
   force_end_ = context_.get_environment().get_time() + kForceDuration;
+  // A candidacy that waits for witnesses could outlast that time.
+  if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
   request_review();
 }
 
@@ -205,6 +208,8 @@ void Session::update_status() {
     }
     if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
   }
+  if (status.has_live_leader) guard_.handle_live_leader();
+  status.commit_loss = guard_.get_commit_loss();
   is_caught_up_ |= has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn;
   status.is_caught_up = is_caught_up_;
   if (status == status_) return;

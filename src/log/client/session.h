@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "log/client/candidacy.h"
+#include "log/client/election_guard.h"
 #include "log/client/feed_reader.h"
 #include "log/client/leadership.h"
 #include "log/client/log_session.h"
@@ -102,6 +103,7 @@ class Session final : public LogSession {
   const ProposerId proposer_;
   MemberTracker members_;
   FeedReader feed_;
+  ElectionGuard guard_{context_, shard_id_, members_};
   SessionStatus status_;
   Role role_ = Role::kFollower;
   Position applied_;
@@ -126,7 +128,9 @@ class Session final : public LogSession {
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;
   Epoch last_used_epoch_ = 0;
-  std::vector<Epoch> own_epochs_;  // Of the last leadership that served.
+  // The entries that were uncommitted when this copy last stepped down, the last one first. Their
+  // positions would not identify them if the copy's machine was reverted.
+  std::vector<std::uint64_t> own_checksums_;
 
   std::optional<Candidacy> candidacy_;  // In kCandidate and kAdopting.
   MonotonicTime candidacy_deadline_;

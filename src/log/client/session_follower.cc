@@ -34,7 +34,8 @@ MonotonicTime Session::poll_follower(MonotonicTime now) {
     return next_review_time_;
   }
   if (applied_.lsn < status_.known_commit_lsn) next_review_time_ = now + kLagReviewInterval;
-  next_review_time_ = std::min(next_review_time_, consider_election(now));
+  next_review_time_ =
+      std::min({next_review_time_, consider_election(now), guard_.get_next_change_time(now)});
   return next_review_time_;
 }
 
@@ -70,12 +71,15 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
 // Returns false if the listener has paused or restarted the feed.
 bool Session::apply_entry(const EntryView& entry) {
   applied_ = entry.get_end();
-  listener_.apply_entry(entry, std::ranges::binary_search(own_epochs_, entry.header.epoch));
+  const bool is_own = !own_checksums_.empty() && own_checksums_.back() == entry.header.checksum;
+  is_own ? own_checksums_.pop_back() : own_checksums_.clear();
+  listener_.apply_entry(entry, is_own);
   return !is_interrupted_;
 }
 
 void Session::require_snapshot(bool has_diverged) {
   reach_injection_point(has_diverged ? "log_copy_diverged" : "log_snapshot_required");
+  if (has_diverged) guard_.record_discarded_commit(applied_);
   feed_.stop();
   is_waiting_for_snapshot_ = true;
   is_caught_up_ = has_reached_feed_end_ = false;
@@ -90,12 +94,15 @@ void Session::require_snapshot(bool has_diverged) {
 MonotonicTime Session::consider_election(MonotonicTime now) {
   std::optional<Election> election;
   if (can_stand() && members_.get_membership()) {
-    election = Election::plan({.proposer = proposer_,
-                               .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
-                               .membership = *members_.get_membership(),
-                               .reports = members_.get_reports(),
-                               .may_force = now < force_end_,
-                               .log_nodes = context_.get_log_nodes()});
+    ElectionInput input{.proposer = proposer_,
+                        .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
+                        .membership = *members_.get_membership(),
+                        .reports = members_.get_reports(),
+                        .may_force = now < force_end_,
+                        .log_nodes = context_.get_log_nodes()};
+    input.own_commit = applied_;
+    guard_.restrict_election(input, now);
+    election = Election::plan(input);
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;

@@ -56,7 +56,12 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
   candidacy_->handle_prepare_result(connection, result);
   const Election& election = candidacy_->get_election();
   if (const auto& witness = election.get_objecting_witness()) members_.consult_node(*witness);
-  if (election.get_outcome() == Election::Outcome::kLost) return become_follower("it was refused");
+  if (election.get_outcome() == Election::Outcome::kLost) {
+    const std::optional<Position> missing_commit = election.find_missing_commit();
+    if (missing_commit) guard_.record_missing_commit(*missing_commit);
+    return become_follower(missing_commit ? "the promisers lack committed records"
+                                          : "it was refused");
+  }
   if (election.get_outcome() == Election::Outcome::kPending) return;
 
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
@@ -81,15 +86,13 @@ void Session::continue_adoption(MonotonicTime now) {
     return;
   }
   if (end != adopted_end) {
-    // Either a later leader has committed what this copy applied, or a forced recovery lost it.
-    const bool has_diverged = applied_.epoch < election.get_epoch() && election.is_forced();
     become_follower("its state is not a prefix of the adopted log");
-    if (has_diverged) require_snapshot(true);
-    return;
+    return require_snapshot(true);
   }
   if (!adopted_entries_) {
     adopted_entries_ = std::make_unique<Replicator>(context_, shard_id_, proposer_, applied_);
   }
+  adopted_entries_->adopt_history(election.get_adopted_history());
   leadership_->start_epoch(std::move(adopted_entries_), now);
   replicator_ = leadership_->get_replicator();
   candidacy_.reset();
@@ -156,7 +159,6 @@ void Session::start_serving() {
   log_info("shard {} is led by this node in epoch {} from lsn {}", shard_id_,
            replicator_->get_epoch(), applied_.lsn);
   role_ = Role::kLeader;
-  own_epochs_.clear();
   failed_election_count_ = election_timeout_count_ = 0;
   force_end_ = {};
   is_caught_up_ = true;
@@ -171,7 +173,7 @@ void Session::become_follower(std::string_view reason, const std::string& succes
   if (was_leader) {
     log_info("shard {} is no longer led by this node after epoch {}: {}", shard_id_,
              replicator_->get_epoch(), reason);
-    own_epochs_ = leadership_->get_won_epochs();
+    own_checksums_ = replicator_->list_uncommitted_checksums();
     backoff_end_ = now + kFormerLeaderDelay;
   } else {
     log_debug("shard {} gave up epoch {}: {}", shard_id_, last_used_epoch_, reason);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/injection.h"
+#include "log/protocol/log_conflict.h"
 
 namespace keelkv::log {
 namespace {
@@ -39,12 +41,8 @@ Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, Duration leas
 Status Acceptor::load(MonotonicTime now) {
   log_ = storage_.find_log(shard_id_);
   KEELKV_ASSIGN_OR_RETURN(state_, decode_state(shard_id_, log_->get_state()));
-  if (storage_.is_damaged()) {
-    AcceptorState state = state_;
-    state.is_damaged = true;
-    write_state(state);
-  }
-  commit_lsn_ = std::clamp(log_->get_commit_hint(), log_->get_start().lsn, log_->get_end().lsn);
+  if (storage_.is_damaged()) mark_damaged();
+  commit_lsn_ = log_->get_commit_position().lsn;
   tenure_start_epoch_ = state_.promised_epoch;
   // The previous process may have granted a lease just before it stopped.
   if (state_.promised_proposer != 0) extend_lease(now);
@@ -54,6 +52,7 @@ Status Acceptor::load(MonotonicTime now) {
 LogStatus Acceptor::get_status(MonotonicTime now) const {
   LogStatus status;
   status.incarnation = storage_.get_incarnation();
+  status.synced_sequence = storage_.get_synced_sequence();
   if (log_ == nullptr) return status;
   status.exists = true;
   status.state = state_;
@@ -61,6 +60,8 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.end = log_->get_end();
   status.snapshot = log_->get_snapshot_position();
   status.commit_lsn = commit_lsn_;
+  status.latest_commit =
+      std::max({log_->get_commit_position(), status.snapshot, state_.reported_commit});
   status.size_bytes = log_->get_size_bytes();
   status.is_leased = now < lease_expiry_;
   status.leader_epoch = leader_epoch_;
@@ -91,12 +92,29 @@ void Acceptor::delete_log(const DeleteLog& request) {
   const Epoch epoch = request.leader_epoch;
   if (log_ == nullptr || (epoch != 0 && epoch < state_.promised_epoch)) return;
   // Both mutations go into one journal frame, so a crash keeps both or neither.
-  discard_log();
+  discard_log(request.membership, request.history);
   if (epoch == 0) return;
   write_state({.promised_epoch = epoch,
                .membership = request.membership,
                .followed_epoch = epoch,
                .is_damaged = true});
+}
+
+void Acceptor::mark_damaged() {
+  if (log_ == nullptr) return;
+  AcceptorState state = state_;
+  state.is_damaged = true;
+  write_state(state);
+}
+
+void Acceptor::record_reported_commit(Position position) {
+  if (log_ == nullptr || state_.is_tombstone() ||
+      position <= std::max(log_->get_end(), state_.reported_commit) || !storage_.can_append(0)) {
+    return;
+  }
+  AcceptorState state = state_;
+  state.reported_commit = position;
+  write_state(state);
 }
 
 bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
@@ -130,10 +148,7 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
     // A learner's data may stem from an earlier membership, and has no known relation to this log.
     const bool must_discard = member == nullptr ? lead.epoch != state_.followed_epoch
                                                 : member->discard_epoch > state_.followed_epoch;
-    if (must_discard && log_ != nullptr) {
-      reach_injection_point("log_discarded_by_leader");
-      discard_log();
-    }
+    if (log_ != nullptr && !reconcile_with_leader(lead, must_discard)) return false;
     record_promise(lead.epoch, lead.proposer, lead.membership, lead.epoch);
     leader_epoch_ = lead.epoch;
     leader_name_ = lead.leader_name;
@@ -144,6 +159,7 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
   }
   leader_commit_lsn_ = std::max(leader_commit_lsn_, lead.commit.lsn);
   catch_up_lsn_ = std::max(catch_up_lsn_, lead.base.lsn);
+  record_reported_commit(lead.commit);
   match_position(lead.base);
   match_position(lead.commit);
   apply_match_progress();
@@ -232,8 +248,34 @@ void Acceptor::write_state(const AcceptorState& state) {
   state_ = state;
 }
 
-void Acceptor::discard_log() {
-  storage_.delete_log(shard_id_);
+// Discards the log if the leader's log does not continue it. Returns false if the leader has to be
+// refused instead: this member must not help it to commit over records that are committed here.
+bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
+  if (!is_obsolete) {
+    const std::optional<Position> conflict = find_conflicting_commit(*log_, lead.history);
+    if (!conflict) return true;
+    if (lead.commit < *conflict && !was_forced_after(lead.membership, conflict->epoch)) {
+      reach_injection_point("log_lead_refused_by_conflict");
+      return false;
+    }
+  }
+  reach_injection_point("log_discarded_by_leader");
+  discard_log(lead.membership, lead.history);
+  return true;
+}
+
+void Acceptor::discard_log(const Membership& leader_membership,
+                           const EpochHistory& leader_history) {
+  const std::optional<std::size_t> index = find_member_index(state_.membership, node_name_);
+  const bool has_missed_forced_recovery =
+      index && leader_membership[*index].discard_epoch > state_.followed_epoch;
+  if (must_quarantine(*log_, leader_history, has_missed_forced_recovery)) {
+    reach_injection_point("log_quarantined");
+    storage_.quarantine_log(
+        shard_id_, leader_history.find_common_lsn(log_->get_epoch_history(), log_->get_end().lsn));
+  } else {
+    storage_.delete_log(shard_id_);
+  }
   log_ = nullptr;
   ++deletion_count_;
   state_ = {};
@@ -245,6 +287,9 @@ void Acceptor::discard_log() {
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                               Epoch followed_epoch) {
+  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch >= state_.followed_epoch,
+               "shard {} would promise epoch {} and follow epoch {} after epochs {} and {}",
+               shard_id_, epoch, followed_epoch, state_.promised_epoch, state_.followed_epoch);
   if (proposer != state_.promised_proposer) {
     tenure_start_epoch_ = epoch;
     released_epoch_ = 0;
@@ -288,6 +333,9 @@ bool Acceptor::store_entries(std::string_view entries, Lsn max_lsn) {
 }
 
 void Acceptor::apply_match_progress() {
+  KEELKV_CHECK(commit_lsn_ <= matched_lsn_ && matched_lsn_ <= log_->get_end().lsn,
+               "shard {} has commit lsn {}, matched lsn {} and last lsn {}", shard_id_, commit_lsn_,
+               matched_lsn_, log_->get_end().lsn);
   const Lsn commit_lsn = std::min(leader_commit_lsn_, matched_lsn_);
   if (commit_lsn > commit_lsn_) {
     commit_lsn_ = commit_lsn;

@@ -41,6 +41,9 @@ class Acceptor {
 
   void create_log(const Membership& membership);
   void delete_log(const DeleteLog& request);
+  void mark_damaged();
+  // Remembers that `position` is committed, so that no election adopts a log that ends before it.
+  void record_reported_commit(Position position);
 
   // Returns whether it has promised. The promise may be reported only after a sync.
   bool promise(const Prepare& prepare, MonotonicTime now);
@@ -64,7 +67,9 @@ class Acceptor {
  private:
   const Member* find_own_member(const Membership& membership) const;
   void write_state(const AcceptorState& state);
-  void discard_log();
+  bool reconcile_with_leader(const Lead& lead, bool is_obsolete);
+  // Deletes the log, or quarantines it if the leader's log may lack an acknowledged write.
+  void discard_log(const Membership& leader_membership, const EpochHistory& leader_history);
   void record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                       Epoch followed_epoch);
   void extend_lease(MonotonicTime now);

@@ -63,7 +63,11 @@ bool FeedSender::verify_position() {
   const bool has_diverged = is_verified_
                                 ? !acceptor_.contains(position_)
                                 : acceptor_.get_log()->get_epoch_at(commit_lsn) > position_.epoch;
-  if (has_diverged) end_feed(FeedState::kDiverged);
+  if (has_diverged) {
+    // Of two conflicting logs, the one with the later commit continues.
+    const bool is_member_outdated = acceptor_.get_log()->get_commit_position() < position_;
+    end_feed(is_member_outdated ? FeedState::kUnreadable : FeedState::kDiverged);
+  }
   return !has_diverged;
 }
 

@@ -88,7 +88,9 @@ void HostedLog::send_synced_replies() {
   if (unsynced_promise_ && unsynced_promise_->write_sequence <= synced_sequence) {
     const auto [sequence, connection, epoch] = *std::exchange(unsynced_promise_, std::nullopt);
     const bool is_promised = acceptor_.get_state().promised_epoch == epoch;
-    context_.sender.send(connection, shard_id_, PrepareResult{epoch, is_promised, make_status()});
+    PrepareResult result{epoch, is_promised, make_status()};
+    if (is_promised) result.history = acceptor_.get_log()->get_epoch_history();
+    context_.sender.send(connection, shard_id_, std::move(result));
   }
   const Lsn previous_durable_lsn = durable_lsn_;
   while (!unsynced_matches_.empty() &&
@@ -175,6 +177,7 @@ void HostedLog::handle_prepare(ConnectionId connection, const Prepare& prepare) 
 }
 
 void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
+  acceptor_.record_reported_commit(watch.commit);
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   watcher->watch_time = context_.environment.get_time();

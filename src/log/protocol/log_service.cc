@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/injection.h"
+#include "base/logging.h"
 #include "log/protocol/catch_up.h"
 #include "log/protocol/hosted_log.h"
 
@@ -46,6 +48,7 @@ class LogServiceImplementation final : public LogService {
       activate_log(message->shard_id);
       catch_up_.handle_read_result(message->shard_id, *result, message->payload);
     } else {
+      if (const auto* watch = std::get_if<Watch>(&message->body)) check_sync_mark(watch->sync_mark);
       const std::shared_ptr<HostedLog>& log = activate_log(message->shard_id).log;
       log->handle_message(connection, *message);
       if (log->is_behind()) catch_up_.add_log(log);
@@ -157,6 +160,27 @@ class LogServiceImplementation final : public LogService {
     if (!slot.log) slot.log = std::make_shared<HostedLog>(context_, shard_id);
     activate_slot(slot);
     return slot;
+  }
+
+  void check_sync_mark(const SyncMark& mark) {
+    LogStorage& storage = context_.storage;
+    if (mark.incarnation != storage.get_incarnation() ||
+        mark.synced_sequence <= storage.get_synced_sequence() ||
+        reach_injection_point("bug_ignore_sync_mark")) {
+      return;
+    }
+    reach_injection_point("log_revert_detected");
+    log_warning(
+        "this machine was reverted, and will be repaired from the other sites: the journal ends at "
+        "record {}, but record {} was synced",
+        storage.get_synced_sequence(), mark.synced_sequence);
+    ++context_.counters.revert_count;
+    for (const ShardId shard_id : storage.list_logs()) {
+      HostedLog& log = *activate_log(shard_id).log;
+      log.get_acceptor().mark_damaged();
+      log.schedule_status();
+    }
+    storage.replace_incarnation(mark.nonce);
   }
 
   void activate_slot(Slot& slot) {

@@ -41,6 +41,7 @@ struct LogServiceCounters {
   std::uint64_t feed_bytes = 0;
   std::uint64_t catch_up_bytes = 0;
   std::uint64_t malformed_message_count = 0;
+  std::uint64_t revert_count = 0;
 };
 
 // poll() notices that the storage's synced sequence has advanced, so it must also run after a sync

@@ -4,6 +4,7 @@
 // durable once the synced sequence has reached that value. A crash keeps a prefix of all mutations.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -13,6 +14,7 @@
 
 #include "base/result.h"
 #include "log/protocol/entry.h"
+#include "log/protocol/epoch_history.h"
 #include "log/protocol/membership.h"
 
 namespace keelkv::log {
@@ -36,6 +38,14 @@ class StoredLog {
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual std::string_view get_state() const = 0;
   virtual Lsn get_commit_hint() const = 0;
+  // Includes recent epochs whose entries have been trimmed.
+  virtual EpochHistory get_epoch_history() const = 0;
+
+  // Returns the last stored position that is known to be committed.
+  Position get_commit_position() const {
+    const Lsn lsn = std::clamp(get_commit_hint(), get_start().lsn, get_end().lsn);
+    return {get_epoch_at(lsn), lsn};
+  }
 
   virtual void write_state(std::string_view state) = 0;
   // Precondition: `entry` is verified and starts at get_end().lsn + 1.
@@ -44,7 +54,7 @@ class StoredLog {
   virtual void truncate_after(Lsn lsn) = 0;
   // Discards all entries, and continues the log at `start`, the position of a stored snapshot.
   virtual void reset(Position start) = 0;
-  // Records that entries up to `lsn` are committed. Persisted lazily, without a sync of its own.
+  // Records that entries up to `lsn` are committed. Persisted with the next append or tick.
   virtual void set_commit_hint(Lsn lsn) = 0;
 
   // Both return consecutive encoded entries from `first_lsn`, none beyond `last_lsn`: at least one
@@ -66,6 +76,9 @@ class LogStorage {
   // True if the disk is known to have lost synced data. Persists until clear_damaged().
   virtual bool is_damaged() const = 0;
   virtual void clear_damaged() = 0;
+  // Continues as a new incarnation, because the current one has lost synced data. A reverted
+  // process repeats its random numbers, so `entropy` has to come from another machine.
+  virtual void replace_incarnation(std::uint64_t entropy) = 0;
 
   virtual std::vector<ShardId> list_logs() const = 0;
   // Returns nullptr if the log does not exist. The pointer is valid until delete_log.
@@ -74,6 +87,8 @@ class LogStorage {
   virtual StoredLog& create_log(ShardId shard_id, std::string_view state) = 0;
   // Deletes the log's entries, state and snapshots.
   virtual void delete_log(ShardId shard_id) = 0;
+  // Like delete_log, but keeps all data after `common_lsn` until an operator discards it.
+  virtual void quarantine_log(ShardId shard_id, Lsn common_lsn) = 0;
 
   // False while the write backlog or the disk is full. Advisory: an election ignores it for the
   // previous primary's uncommitted entries and the epoch record.

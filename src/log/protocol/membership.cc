@@ -32,6 +32,11 @@ void merge_membership(Membership& membership, const Membership& other) {
   }
 }
 
+bool was_forced_after(const Membership& membership, Epoch epoch) {
+  return std::ranges::all_of(membership,
+                             [epoch](const Member& member) { return member.move_epoch > epoch; });
+}
+
 std::optional<std::size_t> find_member_index(const Membership& membership,
                                              std::string_view node_name) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {

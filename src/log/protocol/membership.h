@@ -55,6 +55,9 @@ bool has_newer_member(const Membership& membership, const Membership& other);
 // higher discard_epoch of the two.
 void merge_membership(Membership& membership, const Membership& other);
 
+// Returns true if a forced recovery has followed `epoch`, or all members have moved since.
+bool was_forced_after(const Membership& membership, Epoch epoch);
+
 std::optional<std::size_t> find_member_index(const Membership& membership,
                                              std::string_view node_name);
 

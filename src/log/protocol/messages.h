@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/environment.h"
+#include "log/protocol/epoch_history.h"
 #include "log/protocol/membership.h"
 
 namespace keelkv::log {
@@ -22,6 +23,7 @@ inline constexpr std::string_view kLogServiceName = "log";
 
 // What an acceptor persists about a log, besides its entries.
 struct AcceptorState {
+  static constexpr std::size_t kReleasedFieldCount = 7;
   Epoch promised_epoch = 0;
   ProposerId promised_proposer = 0;
   Membership membership = Membership();  // g++ 12 crashes in Boost.PFR without this initializer.
@@ -34,6 +36,8 @@ struct AcceptorState {
   // A former member keeps an empty log with the epoch and the members that replaced it. If it
   // forgot them, it could form a quorum of an old membership with another former member.
   bool is_tombstone() const { return promised_epoch > 0 && promised_proposer == 0; }
+  // The latest position beyond its own log that a leader or a copy has reported as committed.
+  Position reported_commit;
 
   bool operator==(const AcceptorState&) const = default;
 };
@@ -54,6 +58,8 @@ struct LogStatus {
   Epoch leader_epoch = 0;  // Of the last elected leader that it heard from since it started.
   std::string leader_name;
   std::string successor_name;  // Named by the leader when it released its lease.
+  Position latest_commit;      // The latest committed position that it has stored or heard of.
+  std::uint64_t synced_sequence = 0;
 };
 
 // Asks for the status once.
@@ -68,6 +74,13 @@ struct StatusResult {
   LogStatus status;
 };
 
+// The last journal record that a log node has reported as synced.
+struct SyncMark {
+  Incarnation incarnation = 0;
+  std::uint64_t synced_sequence = 0;
+  std::uint64_t nonce = 0;  // Random. It seeds the next incarnation of a reverted node.
+};
+
 // Asks for a LogStatus now and after every important change. Repeated periodically.
 struct Watch {
   static constexpr std::string_view kSchema = "keelkv.schema.Watch";
@@ -76,6 +89,9 @@ struct Watch {
   Position position;
   // The node stops sending once the feed's payloads add up to this.
   std::uint64_t byte_limit = 0;
+  Position commit;  // The last position that the copy has applied.
+  // A node that is behind this mark has been reverted together with its restart proof.
+  SyncMark sync_mark;
 };
 
 struct Unwatch {
@@ -114,7 +130,8 @@ struct PrepareResult {
   static constexpr std::string_view kSchema = "keelkv.schema.PrepareResult";
   Epoch epoch = 0;
   bool is_promised = false;
-  LogStatus status;  // A promise and the log that it describes are durable.
+  LogStatus status;      // A promise and the log that it describes are durable.
+  EpochHistory history;  // Of that log. Empty in a refusal.
 };
 
 // Announces an elected leader, and starts or restarts its stream of appends.
@@ -127,6 +144,7 @@ struct Lead {
   Incarnation learner = 0;  // A future member, which copies the log and does not vote.
   Position base;            // The leader can send what follows. The rest comes from a peer.
   Position commit;
+  EpochHistory history;
 };
 
 // The conditional append. Without a payload it only announces `commit_lsn`.
@@ -215,6 +233,7 @@ struct DeleteLog {
   // later epoch, it then replaces the log with a tombstone.
   Epoch leader_epoch = 0;
   Membership membership = Membership();
+  EpochHistory history;  // Of the leader's log.
 };
 
 // New alternatives go at the end.

@@ -32,6 +32,23 @@ Position DiskLog::get_snapshot_position() const {
   return contents_.get_snapshot() ? contents_.get_snapshot()->position : Position();
 }
 
+EpochHistory DiskLog::get_epoch_history() const {
+  EpochHistory history{contents_.get_manifest().epoch_starts};
+  std::vector<EpochStart>& starts = history.starts;
+  if (starts.empty() || starts.front().first_lsn > get_start().lsn) {
+    starts.insert(starts.begin(), {get_start().epoch, get_start().lsn});
+  }
+  starts.erase(starts.begin(),
+               std::ranges::prev(starts.end(), kMaxHistoryEpochCount, starts.begin()));
+  return history;
+}
+
+void DiskLog::persist_idle_commit_hint() {
+  if (std::exchange(has_appended_, false) || get_commit_hint() <= written_commit_hint_) return;
+  written_commit_hint_ = get_commit_hint();
+  write_mutation(RaiseCommitHint{written_commit_hint_});
+}
+
 void DiskLog::write_mutation(const decltype(Mutation::change)& change, std::string_view body) {
   storage_.write_mutation({contents_.get_manifest().shard, change}, body);
 }
@@ -39,7 +56,9 @@ void DiskLog::write_mutation(const decltype(Mutation::change)& change, std::stri
 void DiskLog::write_state(std::string_view state) { write_mutation(WriteState{}, state); }
 
 void DiskLog::append(const EntryView& entry) {
-  write_mutation(AppendEntry{get_commit_hint()}, entry.bytes);
+  has_appended_ = true;
+  written_commit_hint_ = get_commit_hint();
+  write_mutation(AppendEntry{written_commit_hint_}, entry.bytes);
 }
 
 void DiskLog::truncate_after(Lsn lsn) {

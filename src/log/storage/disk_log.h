@@ -20,6 +20,7 @@ class DiskLog final : public StoredLog {
   std::uint64_t get_size_bytes() const override { return contents_.get_size_bytes(); }
   std::string_view get_state() const override { return contents_.get_manifest().state; }
   Lsn get_commit_hint() const override { return contents_.get_manifest().commit_hint; }
+  EpochHistory get_epoch_history() const override;
 
   void write_state(std::string_view state) override;
   void append(const EntryView& entry) override;
@@ -31,6 +32,9 @@ class DiskLog final : public StoredLog {
 
   // Fails with kCancelled if the entries are truncated, trimmed or deleted meanwhile.
   void read(Lsn first_lsn, Lsn last_lsn, std::size_t max_bytes, ReadCallback callback) override;
+
+  // Call once per tick. Writes the commit hint of a log that has had no append since the last call.
+  void persist_idle_commit_hint();
 
   const LogContents& get_contents() const { return contents_; }
 
@@ -66,6 +70,8 @@ class DiskLog final : public StoredLog {
   DiskStorage& storage_;
   LogContents& contents_;
   std::uint64_t corrupt_snapshot_file_id_ = 0;
+  Lsn written_commit_hint_ = contents_.get_manifest().commit_hint;
+  bool has_appended_ = false;  // Since the last tick.
   // Replaced when entries are discarded, which cancels the reads that are in progress.
   std::shared_ptr<std::monostate> history_token_ = std::make_shared<std::monostate>();
 };

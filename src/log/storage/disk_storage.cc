@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/logging.h"
 
 namespace keelkv::log {
 
@@ -49,7 +50,19 @@ void DiskStorage::flush() {
 }
 
 void DiskStorage::tick() {
-  if (!has_failed_) writeback_.tick();
+  if (has_failed_) return;
+  for (const auto& [shard, log] : logs_) log->persist_idle_commit_hint();
+  journal_.flush();
+  writeback_.tick();
+}
+
+void DiskStorage::replace_incarnation(std::uint64_t entropy) {
+  // A restart is unproven until a checkpoint has stored the new incarnation.
+  proof_.incarnation = 0;
+  state_->get_identity().incarnation = (state_->generate_identifier() ^ entropy) | 1;
+  state_->get_identity().proof_incarnation = 0;
+  clear_damaged();  // A checkpoint request needs a new journal record.
+  request_checkpoint();
 }
 
 std::vector<ShardId> DiskStorage::list_logs() const {
@@ -72,6 +85,18 @@ DiskLog& DiskStorage::create_log(ShardId shard_id, std::string_view state) {
 
 void DiskStorage::delete_log(ShardId shard_id) {
   if (logs_.erase(shard_id) != 0) write_mutation({shard_id, RemoveLog{}});
+}
+
+void DiskStorage::quarantine_log(ShardId shard_id, Lsn common_lsn) {
+  KEELKV_CHECK(logs_.erase(shard_id) != 0, "shard {} has no log", shard_id);
+  log_warning("shard {} has continued without this node's records after lsn {}; quarantining them",
+              shard_id, common_lsn);
+  write_mutation({shard_id, QuarantineLog{get_write_sequence() + 1, common_lsn}});
+  request_checkpoint();
+}
+
+void DiskStorage::discard_quarantined_log(QuarantineId id) {
+  if (get_quarantined_logs().contains(id)) write_mutation({.change = RemoveQuarantinedLog{id}});
 }
 
 bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
@@ -116,6 +141,7 @@ void DiskStorage::handle_disk_result(const Status& status) {
     return options_->handle_failure(status.error());
   }
   flush();
+  if (proof_.incarnation == 0 && !is_checkpoint_requested()) proof_.incarnation = get_incarnation();
   if (journal_.get_synced_sequence() == synced_sequence_) return;
   proof_.synced_sequence.store(journal_.get_synced_sequence(), std::memory_order_release);
   synced_sequence_ = journal_.get_synced_sequence();

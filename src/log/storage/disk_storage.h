@@ -40,17 +40,26 @@ class DiskStorage final : public LogStorage {
   // Starts writing the mutations so far. Call it at the end of every event loop iteration.
   void flush();
 
-  // Deletes obsolete files and notices free space. Call it every kTickInterval.
+  // Persists commit hints, deletes obsolete files and notices free space. Call it every
+  // kTickInterval.
   void tick();
 
   Incarnation get_incarnation() const override { return state_->get_identity().incarnation; }
   bool is_damaged() const override { return state_->get_identity().is_damaged; }
   void clear_damaged() override { write_mutation({.change = ClearDamage{}}); }
+  void replace_incarnation(std::uint64_t entropy) override;
 
   std::vector<ShardId> list_logs() const override;
   DiskLog* find_log(ShardId shard_id) override;
   DiskLog& create_log(ShardId shard_id, std::string_view state) override;
   void delete_log(ShardId shard_id) override;
+  void quarantine_log(ShardId shard_id, Lsn common_lsn) override;
+
+  const StorageState::QuarantineMap& get_quarantined_logs() const {
+    return state_->get_quarantined_logs();
+  }
+  // Does nothing if `id` is unknown.
+  void discard_quarantined_log(QuarantineId id);
 
   bool can_append(std::size_t byte_count) const override;
 

@@ -109,8 +109,10 @@ void LogContents::truncate_after(Lsn lsn) {
 void LogContents::trim(Position start) {
   manifest_.start = start;
   raise_commit_hint(start.lsn);
-  std::erase_if(manifest_.epoch_starts,
-                [start](const EpochStart& other) { return other.first_lsn <= start.lsn; });
+  std::vector<EpochStart>& epochs = manifest_.epoch_starts;
+  const auto untrimmed = std::ranges::upper_bound(epochs, start.lsn, {}, &EpochStart::first_lsn);
+  const auto recent = std::ranges::prev(epochs.end(), kMaxHistoryEpochCount, epochs.begin());
+  epochs.erase(epochs.begin(), std::min(untrimmed, recent));
   remove_segments_through(start.lsn);
   // Lets the next trim delete the segment that this one trims in part.
   seal_last_segment();
@@ -123,6 +125,18 @@ void LogContents::reset(Position start) {
   manifest_.end = start;
   manifest_.commit_hint = start.lsn;
   seal_last_segment();
+}
+
+void LogContents::discard_through(Lsn lsn) {
+  // The snapshot is the only copy of the records that were trimmed or never stored.
+  if (lsn < manifest_.start.lsn) return;
+  if (snapshot_ && contains(snapshot_->position)) replace_snapshot(std::nullopt);
+  trim({get_epoch_at(lsn), lsn});
+}
+
+void LogContents::discard_all() {
+  reset({});
+  replace_snapshot(std::nullopt);
 }
 
 void LogContents::replace_snapshot(const std::optional<SnapshotDescriptor>& snapshot) {

@@ -67,6 +67,9 @@ class LogContents {
   void truncate_after(Lsn lsn);
   void trim(Position start);
   void reset(Position start);
+  // Discards the entries up to `lsn`, and the snapshot unless it holds later records alone.
+  void discard_through(Lsn lsn);
+  void discard_all();
   void replace_snapshot(const std::optional<SnapshotDescriptor>& snapshot);
 
   // Makes later appends go to a new block.

@@ -2,12 +2,13 @@
 // the later changes. See docs/formats/log-node.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
-#include "log/protocol/entry.h"
+#include "log/protocol/epoch_history.h"
 #include "log/storage/file_system.h"
 #include "log/storage/journal_file.h"
 
@@ -35,18 +36,14 @@ struct SnapshotDescriptor {
   std::uint64_t index_checksum = 0;
 };
 
-struct EpochStart {
-  Epoch epoch = 0;
-  Lsn first_lsn = 0;
-};
-
 struct LogManifest {
   ShardId shard = 0;
   std::string state;
   Position start;
   Position end;
   Lsn commit_hint = 0;
-  std::vector<EpochStart> epoch_starts;  // Of the epochs after start.epoch.
+  // All epochs after start.epoch, preceded by some of those that have been trimmed.
+  std::vector<EpochStart> epoch_starts;
   std::vector<SegmentDescriptor> segments;
   std::optional<SnapshotDescriptor> snapshot;
 
@@ -64,13 +61,18 @@ struct NodeIdentity {
   bool is_damaged = false;
 };
 
+// Identifies a quarantined log on its node: the sequence number of the record that quarantined it.
+using QuarantineId = std::uint64_t;
+
 struct Manifest {
+  static constexpr std::size_t kReleasedFieldCount = 6;
   NodeIdentity identity;
   std::uint64_t checkpoint_number = 0;  // Within the run.
   std::uint64_t sequence = 0;           // Of the last journal record that it reflects.
   JournalLayout journal_layout;
   std::uint64_t journal_offset = 0;  // Where replay starts.
   std::vector<LogManifest> logs;
+  std::map<QuarantineId, LogManifest> quarantined_logs;
 };
 
 // Keeps two copies of the manifest and rewrites one after the other, so that one is always intact

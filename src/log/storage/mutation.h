@@ -42,10 +42,26 @@ struct AppendSegment {
   std::vector<EpochStart> epoch_starts;
 };
 
+// Persists a commit LSN that no later append has carried.
+struct RaiseCommitHint {
+  Lsn commit_hint = 0;
+};
+
+// Removes the log, and keeps its data after `common_lsn` under `id`.
+struct QuarantineLog {
+  QuarantineId id = 0;
+  Lsn common_lsn = 0;
+};
+
+struct RemoveQuarantinedLog {
+  QuarantineId id = 0;
+};
+
 struct Mutation {
   ShardId shard = 0;
   std::variant<AppendEntry, WriteState, TruncateEntries, TrimEntries, ResetEntries, ReplaceSnapshot,
-               RemoveLog, ClearDamage, AppendSegment>
+               RemoveLog, ClearDamage, AppendSegment, RaiseCommitHint, QuarantineLog,
+               RemoveQuarantinedLog>
       change;
 };
 

@@ -134,7 +134,8 @@ class Recovery {
     for (const ObsoleteFile& file : result_.state->get_obsolete_files()) {
       referenced_names.insert(file.name);
     }
-    for (const auto& [shard, log] : result_.state->get_logs()) {
+    for (const LogContents* log : result_.state->list_all_logs()) {
+      const ShardId shard = log->get_manifest().shard;
       for (const SegmentDescriptor& segment : log->get_manifest().segments) {
         referenced_names.insert(get_segment_file_name(shard, segment.file_id));
       }
@@ -157,7 +158,8 @@ class Recovery {
                      .manifest = Manifest{.identity = get_identity(),
                                           .sequence = result_.sequence,
                                           .journal_layout = result_.journal_layout,
-                                          .logs = state.begin_checkpoint()}};
+                                          .logs = state.begin_checkpoint(),
+                                          .quarantined_logs = state.copy_quarantined_manifests()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
                                                        options_.journal_bytes);
     KEELKV_RETURN_IF_ERROR(result_.journal_file->extend(options_.journal_bytes));

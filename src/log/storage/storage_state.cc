@@ -14,6 +14,17 @@ StorageState::StorageState(const StorageOptions& options, Manifest manifest)
     const ShardId shard = log.shard;
     logs_[shard] = std::make_unique<LogContents>(context_, std::move(log));
   }
+  for (auto& [id, log] : manifest.quarantined_logs) {
+    quarantined_logs_[id] = std::make_unique<LogContents>(context_, std::move(log));
+  }
+}
+
+std::vector<const LogContents*> StorageState::list_all_logs() const {
+  std::vector<const LogContents*> logs;
+  logs.reserve(logs_.size() + quarantined_logs_.size());
+  for (const auto& [shard, log] : logs_) logs.push_back(log.get());
+  for (const auto& [id, log] : quarantined_logs_) logs.push_back(log.get());
+  return logs;
 }
 
 void StorageState::apply_mutation(const Mutation& mutation, std::string_view body) {
@@ -41,9 +52,17 @@ void StorageState::apply_mutation(const Mutation& mutation, std::string_view bod
           [&](const ResetEntries& change) { get_log().reset(change.start); },
           [&](const ReplaceSnapshot& change) { get_log().replace_snapshot(change.snapshot); },
           [&](const RemoveLog&) {
-            get_log().reset({});
-            get_log().replace_snapshot(std::nullopt);
+            get_log().discard_all();
             logs_.erase(mutation.shard);
+          },
+          [&](const RaiseCommitHint& change) { get_log().raise_commit_hint(change.commit_hint); },
+          [&](const QuarantineLog& change) {
+            get_log().discard_through(change.common_lsn);
+            quarantined_logs_[change.id] = std::move(logs_.extract(mutation.shard).mapped());
+          },
+          [&](const RemoveQuarantinedLog& change) {
+            quarantined_logs_.at(change.id)->discard_all();
+            quarantined_logs_.erase(change.id);
           },
           [&](const AppendSegment& change) { get_log().append_segment(change); },
           [&](const ClearDamage&) { identity_.is_damaged = false; },
@@ -53,7 +72,8 @@ void StorageState::apply_mutation(const Mutation& mutation, std::string_view bod
 
 std::vector<SegmentWrite> StorageState::list_segment_writes(bool is_checkpoint) const {
   std::vector<SegmentWrite> writes;
-  for (const auto& [shard, log] : logs_) {
+  for (const LogContents* log : list_all_logs()) {
+    const ShardId shard = log->get_manifest().shard;
     for (const std::shared_ptr<Chunk>& chunk : log->get_tail().list_unwritten_chunks()) {
       if (!is_checkpoint && !chunk->is_sealed) continue;
       const std::string_view bytes(chunk->data.get(), chunk->size);
@@ -76,8 +96,17 @@ std::vector<LogManifest> StorageState::begin_checkpoint() {
   return manifests;
 }
 
+std::map<QuarantineId, LogManifest> StorageState::copy_quarantined_manifests() const {
+  std::map<QuarantineId, LogManifest> manifests;
+  for (const auto& [id, log] : quarantined_logs_) manifests[id] = log->get_manifest();
+  return manifests;
+}
+
 void StorageState::complete_segment_writes(const std::vector<SegmentWrite>& writes) {
   for (const SegmentWrite& write : writes) write.chunk->written_bytes += write.bytes.size();
+  for (const auto& [id, log] : quarantined_logs_) {
+    while (log->get_tail().can_evict()) log->get_tail().evict_oldest_chunk();
+  }
 
   // Evicting from the largest cache keeps one busy log from displacing the others' tails.
   std::uint64_t cached_bytes = get_cached_bytes();

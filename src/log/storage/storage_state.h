@@ -15,6 +15,7 @@ namespace keelkv::log {
 class StorageState {
  public:
   using LogMap = absl::btree_map<ShardId, std::unique_ptr<LogContents>>;
+  using QuarantineMap = absl::btree_map<QuarantineId, std::unique_ptr<LogContents>>;
 
   // `options` must outlive the state.
   StorageState(const StorageOptions& options, Manifest manifest);
@@ -23,6 +24,9 @@ class StorageState {
   NodeIdentity& get_identity() { return identity_; }
   const NodeIdentity& get_identity() const { return identity_; }
   const LogMap& get_logs() const { return logs_; }
+  const QuarantineMap& get_quarantined_logs() const { return quarantined_logs_; }
+  // Returns the logs of both maps.
+  std::vector<const LogContents*> list_all_logs() const;
   std::vector<ObsoleteFile>& get_obsolete_files() { return context_.obsolete_files; }
   std::vector<std::shared_ptr<Chunk>> take_obsolete_chunks() {
     return std::exchange(context_.obsolete_chunks, {});
@@ -38,6 +42,7 @@ class StorageState {
   std::vector<SegmentWrite> list_segment_writes(bool is_checkpoint) const;
   // Returns the manifests of all logs, and makes their later entries start in new blocks.
   std::vector<LogManifest> begin_checkpoint();
+  std::map<QuarantineId, LogManifest> copy_quarantined_manifests() const;
 
   // Marks `writes` as done, and evicts written chunks until the tail cache is within its limit.
   void complete_segment_writes(const std::vector<SegmentWrite>& writes);
@@ -51,6 +56,7 @@ class StorageState {
   LogContext context_;
   NodeIdentity identity_;
   LogMap logs_;
+  QuarantineMap quarantined_logs_;
 };
 
 }  // namespace keelkv::log

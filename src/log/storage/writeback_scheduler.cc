@@ -63,7 +63,8 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .sequence = position.sequence,
                             .journal_layout = journal_layout_,
                             .journal_offset = position.offset,
-                            .logs = state_.begin_checkpoint()};
+                            .logs = state_.begin_checkpoint(),
+                            .quarantined_logs = state_.copy_quarantined_manifests()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
   }
   last_job_offset_ = position.offset;

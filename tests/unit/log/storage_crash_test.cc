@@ -45,10 +45,17 @@ class CrashSimulation {
     if (choice < 600) return node_.storage->flush();
     if (choice < 800) return run_job();
     if (choice < 950) return run_completion();
-    if (choice < 970) return node_.storage->tick();
+    if (choice < 970) return tick();
     if (choice < 992) return check_random_read();
     if (choice < 996) return node_.disk.fail_after(draw(12));
     crash_and_recover();
+  }
+
+  // A tick may write commit hints, which the model does not track.
+  void tick() {
+    std::uint64_t sequence = node_.storage->get_write_sequence();
+    node_.storage->tick();
+    while (sequence < node_.storage->get_write_sequence()) history_[++sequence] = model_;
   }
 
   void run_job() {

@@ -1,0 +1,62 @@
+#include "log/client/election_guard.h"
+
+#include "base/injection.h"
+#include "base/logging.h"
+
+namespace keelkv::log {
+namespace {
+
+// A third member that is connected and does not answer for this long counts as a further fault.
+constexpr Duration kSuspicionDuration = 1s;
+constexpr Epoch kRandomEpochRange = 100'000;
+
+}  // namespace
+
+void ElectionGuard::handle_connection_change(ConnectionId connection) {
+  if (!context_.is_connected(connection) || !members_.has_heard_from(connection)) return;
+  suspicion_end_ = context_.get_environment().get_time() + kSuspicionDuration;
+  knows_latest_epoch_ = false;
+}
+
+void ElectionGuard::handle_live_leader() {
+  knows_latest_epoch_ = context_.get_environment().get_time() >= suspicion_end_;
+}
+
+void ElectionGuard::record_missing_commit(Position commit) {
+  reach_injection_point("log_election_blocked_by_commit");
+  loss_.missing = std::max(loss_.missing, commit);
+}
+
+void ElectionGuard::record_discarded_commit(Position commit) {
+  // The operator has accepted the loss that a forced recovery causes.
+  if (was_forced_after(*members_.get_membership(), commit.epoch)) return;
+  log_warning("shard {}: the log has lost lsn {} of epoch {}, which this copy had applied",
+              shard_id_, commit.lsn, commit.epoch);
+  loss_.discarded = commit;
+}
+
+void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) const {
+  input.missing_commit = loss_.missing;
+  std::array<bool, kMemberCount> is_connected{};
+  std::ranges::transform(input.membership, is_connected.begin(), [this](const Member& member) {
+    const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
+    return peer != nullptr && context_.is_connected(peer->connection.get_id());
+  });
+  if (now < suspicion_end_ && !reach_injection_point("bug_trust_reconnected_member")) {
+    input.is_required = is_connected;
+  }
+  if (!knows_latest_epoch_ && std::ranges::count(is_connected, false) > 0 &&
+      !reach_injection_point("bug_reuse_forgotten_epoch")) {
+    input.epoch_gap = kMinEpochGap + (input.proposer + input.last_used_epoch) % kRandomEpochRange;
+  }
+}
+
+CommitLoss ElectionGuard::get_commit_loss() const {
+  const std::optional<Membership>& membership = members_.get_membership();
+  const MemberReports reports = members_.get_reports();
+  const bool is_blocked = membership && has_election_quorum(*membership, reports) &&
+                          find_latest_end(*membership, reports) < loss_.missing;
+  return {is_blocked ? loss_.missing : Position{}, loss_.discarded};
+}
+
+}  // namespace keelkv::log

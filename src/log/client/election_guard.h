@@ -1,0 +1,43 @@
+// What one copy knows that the quorum rules do not: which members may have been reverted together
+// with their memory, and which committed records the members lack.
+#pragma once
+
+#include "log/client/client_context.h"
+#include "log/client/member_tracker.h"
+
+namespace keelkv::log {
+
+class ElectionGuard {
+ public:
+  ElectionGuard(ClientContext& context, ShardId shard_id, const MemberTracker& members)
+      : context_(context), shard_id_(shard_id), members_(members) {}
+
+  // Reverting a virtual machine breaks its connections, so a member is suspect after a reconnect.
+  void handle_connection_change(ConnectionId connection);
+  void handle_live_leader();
+
+  // An election was lost because no promiser had the committed position `commit`.
+  void record_missing_commit(Position commit);
+  // The copy has to discard its state, because the log has continued without `commit`.
+  void record_discarded_commit(Position commit);
+
+  // Sets the fields of `input` that restrict an election beyond the quorum rules.
+  void restrict_election(ElectionInput& input, MonotonicTime now) const;
+  // Returns when the restrictions next change by themselves, or MonotonicTime::max().
+  MonotonicTime get_next_change_time(MonotonicTime now) const {
+    return now < suspicion_end_ ? suspicion_end_ : MonotonicTime::max();
+  }
+
+  CommitLoss get_commit_loss() const;
+
+ private:
+  ClientContext& context_;
+  const ShardId shard_id_;
+  const MemberTracker& members_;
+  MonotonicTime suspicion_end_ = MonotonicTime::min();
+  // The copy has seen a live leader over its current connections, so it knows the latest epoch.
+  bool knows_latest_epoch_ = false;
+  CommitLoss loss_;
+};
+
+}  // namespace keelkv::log
