@@ -29,7 +29,7 @@ endif()
 foreach(module IN LISTS keelkv_modules)
   add_test_executable(${module}_test tests/unit/${module} keelkv_${module})
 endforeach()
-add_test_executable(simulation_test tests/simulation keelkv_shard)
+add_test_executable(simulation_test tests/simulation keelkv_server)
 
 file(GLOB tool_directories LIST_DIRECTORIES true CONFIGURE_DEPENDS tests/tools/*)
 foreach(directory IN LISTS tool_directories)

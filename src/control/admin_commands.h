@@ -10,8 +10,13 @@ namespace keelkv::control {
 
 class ControlNode;
 
-// `arguments` begins with the subcommand. Calls `callback` once, with JSON or an error.
-void execute_admin_command(ControlNode& node, const std::vector<std::string>& arguments,
-                           const ControlPlane::ReplyCallback& callback);
+struct AdminCall {
+  Requester requester;                 // Its command selects the subcommand, as in "keelkv|status".
+  std::vector<std::string> arguments;  // The command table has checked their number.
+  ControlPlane::ReplyCallback reply;
+};
+
+// Calls `call.reply` once, with JSON or an error.
+void execute_admin_command(ControlNode& node, const AdminCall& call);
 
 }  // namespace keelkv::control

@@ -22,14 +22,6 @@ inline constexpr std::uint32_t kMaxShardCount = 4096;
 using SharedTable = std::map<std::string, std::string, std::less<>>;
 enum class SharedTableId : std::uint8_t { kUsers, kSettings };
 
-// A compare-and-set. std::nullopt stands for an absent entry.
-struct SharedEntryWrite {
-  SharedTableId table = SharedTableId::kUsers;
-  std::string key;
-  std::optional<std::string> expected_value;
-  std::optional<std::string> new_value;
-};
-
 struct NodeRecord {
   std::string name;
   config::NodeRole role = config::NodeRole::kData;

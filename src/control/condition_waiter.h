@@ -3,21 +3,25 @@
 #include <functional>
 #include <list>
 
-#include "io/event_loop.h"
+#include "base/clock.h"
 
 namespace keelkv::control {
 
-// Runs callbacks on an event loop once their conditions hold.
+// Runs callbacks once their conditions hold. Its owner polls it whenever one may have changed.
 class ConditionWaiter {
  public:
-  explicit ConditionWaiter(io::EventLoop& loop) : timer_(loop, [this] { run_callbacks(); }) {}
+  // `request_poll` must cause a later call of poll().
+  explicit ConditionWaiter(std::function<void()> request_poll)
+      : request_poll_(std::move(request_poll)) {}
 
-  // Calls `callback` later, with false if `deadline` passes before `condition` holds.
+  // Calls `callback` from poll(), with false if `deadline` passes before `condition` holds.
   void wait_until(std::function<bool()> condition, MonotonicTime deadline,
                   std::function<void(bool holds)> callback);
 
-  // Evaluates the conditions soon. Call it when one may have changed.
-  void notify();
+  bool is_empty() const { return waits_.empty(); }
+
+  // Runs the callbacks that are due, and returns the earliest remaining deadline.
+  MonotonicTime poll(MonotonicTime now);
 
  private:
   struct Wait {
@@ -26,10 +30,8 @@ class ConditionWaiter {
     std::function<void(bool)> callback;
   };
 
-  void run_callbacks();
-
+  const std::function<void()> request_poll_;
   std::list<Wait> waits_;
-  io::Timer timer_;
 };
 
 }  // namespace keelkv::control

@@ -17,8 +17,6 @@ constexpr Duration kTickInterval = 250ms;
 constexpr Duration kMinUpdateInterval = 3ms;
 constexpr std::uint64_t kMaxSystemLogBytes = 4 * kMiB;
 constexpr Duration kRefreshTimeout = 250ms;
-constexpr Duration kRequestTimeout = 10s;
-constexpr Duration kRequestRetryDelay = 50ms;
 
 log::LogClientOptions make_client_options(const config::LogSettings& settings,
                                           const NodeRecord& self) {
@@ -120,24 +118,29 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
       local_status_(view_.nodes[node.name]),
       update_timer_(loop, [this] { run_update(); }),
       tick_timer_(loop, [this] { run_tick(); }),
-      waiter_(loop),
+      poll_timer_(loop, [this] { poll_system_shard(); }),
+      poll_hook_(loop, [this] { poll_system_shard(); }),
+      waiter_([this] { request_poll(); }),
       service_(local_status_,
-               {.handle_request = std::bind_front(&ControlNode::handle_request, this),
+               {.handle_request = std::bind_front(&SystemShard::handle_request, &system_shard_),
                 .handle_command = std::bind_front(&ControlNode::execute_command, this),
                 .handle_broadcast = std::bind_front(&DataNodeHost::deliver_broadcast, &host)}),
       peers_(loop, context, view_, [this] { schedule_update(); }),
       log_client_(loop, context, make_client_options(configuration_.log, self_), lease_table),
       snapshots_(loop, context),
-      system_log_(log_client_.get_client(), snapshots_,
-                  {make_session_options(configuration_, self_),
-                   std::min(configuration_.snapshots.min_log_bytes, kMaxSystemLogBytes),
-                   [this] { handle_system_log_change(); }}) {
+      system_shard_(
+          {.node_name = self_.name,
+           .log = {make_session_options(configuration_, self_),
+                   std::min(configuration_.snapshots.min_log_bytes, kMaxSystemLogBytes)},
+           .controller = configuration_.controller},
+          {*this, log_client_.get_client(), snapshots_, view_, host.get_shared_state_policy()}) {
   NodeView& self = view_.nodes[self_.name];
   self.set_reachable(true, MonotonicClock::now());
   self.version = KEELKV_VERSION;
   self.capacity_bytes = config::resolve_max_memory_bytes(node);
   log_client_.get_client().set_log_nodes(list_known_log_nodes(get_map(), configuration_));
   tick_timer_.start_periodic(kTickInterval);
+  request_poll();
   schedule_update();
 }
 
@@ -184,25 +187,16 @@ void ControlNode::send_to_shard(ShardId shard_id, std::string message) {
 void ControlNode::refresh_view(std::function<void()> callback) {
   const std::vector<NodeRecord> nodes = list_nodes();
   const auto pending_count = std::make_shared<std::size_t>(nodes.size());
-  const auto count_reply = [this, pending_count](const Result<Lsn>&) {
-    --*pending_count;
-    waiter_.notify();
+  const auto count_reply = [pending_count, callback = std::move(callback)](const auto&) {
+    if (--*pending_count == 0) callback();
   };
-  waiter_.wait_until([pending_count] { return *pending_count == 0; },
-                     MonotonicClock::now() + kRefreshTimeout,
-                     [callback = std::move(callback)](bool) { callback(); });
   for (const NodeRecord& node : nodes) {
-    if (node.name == self_.name) {
-      handle_request(std::nullopt, count_reply);
-    } else {
-      peers_.send_request(node.name, std::nullopt, kRefreshTimeout, count_reply);
-    }
+    send_request(node.name, PublishMap{}, kRefreshTimeout, count_reply);
   }
 }
 
-void ControlNode::submit_request(const MapRequest& request, const StatusCallback& callback) {
-  const MonotonicTime deadline = MonotonicClock::now() + kRequestTimeout;
-  send_to_controller(request, deadline, callback);
+bool ControlNode::is_map_confirmed() const {
+  return MonotonicClock::now() < confirmed_time_ + kUserLeaseDuration;
 }
 
 void ControlNode::create_system_log(StatusCallback callback) {
@@ -215,6 +209,45 @@ void ControlNode::create_system_log(StatusCallback callback) {
   log_client_.get_client().create_log(kSystemShardId, *nodes, std::move(callback));
 }
 
+void ControlNode::send_request(const std::string& node, PeerRequest request, Duration timeout,
+                               RequestCallback callback) {
+  if (node != self_.name) {
+    return peers_.send_request(node, std::move(request), timeout, std::move(callback));
+  }
+  const auto result = std::make_shared<std::optional<Result<RequestResult>>>();
+  waiter_.wait_until([result] { return result->has_value(); }, MonotonicClock::now() + timeout,
+                     [result, callback = std::move(callback)](bool is_answered) {
+                       callback(is_answered ? **result : make_request_timeout_error());
+                     });
+  system_shard_.handle_request(std::move(request), [this, result](const auto& answer) {
+    *result = answer;
+    request_poll();
+  });
+}
+
+void ControlNode::publish_map(std::function<void()> callback) {
+  if (has_unpublished_map()) run_update();
+  report_system_log();
+  host_.request_reports(
+      [mailbox = loop_.get_mailbox(), callback = std::move(callback)] { mailbox->post(callback); });
+}
+
+void ControlNode::publish_confirmation(MonotonicTime time) {
+  if (has_unpublished_map()) run_update();
+  confirmed_time_ = time;
+  host_.apply_confirmation(time);
+}
+
+void ControlNode::poll_system_shard() {
+  const MonotonicTime waiter_deadline = waiter_.poll(MonotonicClock::now());
+  poll_timer_.start_at(std::min(waiter_deadline, system_shard_.poll()));
+}
+
+bool ControlNode::has_unpublished_map() const {
+  return published_lsn_ != system_log_.get_map_lsn() ||
+         was_loaded_when_published_ != system_log_.is_loaded();
+}
+
 void ControlNode::schedule_update() {
   if (!update_timer_.is_running()) update_timer_.start_at(last_update_time_ + kMinUpdateInterval);
 }
@@ -224,7 +257,7 @@ void ControlNode::run_update() {
   const ClusterMap& map = get_map();
   const std::vector<NodeRecord> nodes = list_nodes();
   peers_.set_nodes(nodes);
-  if (published_lsn_ != system_log_.get_map_lsn() && map.is_initialized()) {
+  if (has_unpublished_map() && map.is_initialized()) {
     system_log_.get_session().set_seeds(list_log_nodes(nodes));
   }
   const bool is_member = !map.is_initialized() || map.find_node(self_.name) != nullptr;
@@ -232,12 +265,10 @@ void ControlNode::run_update() {
 
   publish_topology();
   service_.publish_status();
-  waiter_.notify();
-  if (controller_) controller_->schedule_step();
+  system_shard_.schedule_planning();
 }
 
 void ControlNode::run_tick() {
-  system_log_.tick(MonotonicClock::now());
   report_system_log();
   local_status_.mark_stalled_copies(MonotonicClock::now());
   lag_monitor_.update_view(view_, MonotonicClock::now());
@@ -245,47 +276,27 @@ void ControlNode::run_tick() {
 }
 
 void ControlNode::handle_system_log_change() {
-  const bool is_leader = system_log_.get_session().is_leader();
-  if (is_leader != controller_.has_value()) {
-    log_info("this node is {} the controller", is_leader ? "now" : "no longer");
-    controller_.reset();
-  }
-  if (is_leader && !controller_) {
-    controller_.emplace(Controller::Dependencies{
-        loop_, log_client_.get_client(), system_log_, view_, configuration_.controller,
-        [this](const CopyCommand& command) { send_command(command); }});
-  }
   report_system_log();
-  if (published_lsn_ != system_log_.get_map_lsn()) schedule_update();
+  if (has_unpublished_map()) schedule_update();
 }
 
 void ControlNode::report_system_log() { report_copies({system_log_.make_status()}); }
 
 void ControlNode::publish_topology() {
+  published_lsn_ = system_log_.get_map_lsn();
+  was_loaded_when_published_ = system_log_.is_loaded();
   // While a forced recovery replays the system log, the copies keep running.
   if (!system_log_.is_loaded() && topology_->is_initialized) return;
-  if (system_log_.is_loaded()) published_lsn_ = system_log_.get_map_lsn();
   Topology topology =
       build_topology(configuration_.cluster.name, get_map(), view_, self_, *topology_);
   topology.log_nodes = list_known_log_nodes(get_map(), configuration_);
+  // A stored password replaces that of the configuration file as soon as this node has read it.
+  if (!system_log_.is_loaded()) topology.users = system_log_.get_map().users;
   if (topology == *topology_) return;
   log_client_.get_client().set_log_nodes(topology.log_nodes);
   local_status_.set_assignments(topology.local_copies);
   topology_ = std::make_shared<Topology>(std::move(topology));
   host_.apply_topology(topology_);
-}
-
-void ControlNode::handle_request(std::optional<MapRequest> request, CommitCallback callback) {
-  if (!request) {
-    report_system_log();
-    host_.request_reports([mailbox = loop_.get_mailbox(), callback = std::move(callback)] {
-      mailbox->post([callback] { callback(Lsn{0}); });
-    });
-  } else if (controller_) {
-    controller_->submit_request(std::move(*request), std::move(callback));
-  } else {
-    callback(make_error(ErrorCode::kCancelled, "node {} is not the controller", self_.name));
-  }
 }
 
 void ControlNode::execute_command(CopyCommand command) {
@@ -299,34 +310,6 @@ void ControlNode::execute_command(CopyCommand command) {
                     [operation = std::move(command.operation)](shard::Shard* copy) {
                       if (copy != nullptr) operate_on_copy(*copy, operation);
                     });
-}
-
-void ControlNode::send_to_controller(const MapRequest& request, MonotonicTime deadline,
-                                     const StatusCallback& callback) {
-  const auto handle_reply = [=, this](const Result<Lsn>& lsn) {
-    if (lsn) return wait_until_published(*lsn, callback);
-    if (lsn.error().code != ErrorCode::kCancelled) return callback(std::unexpected(lsn.error()));
-    const MonotonicTime retry_time = MonotonicClock::now() + kRequestRetryDelay;
-    if (retry_time >= deadline) {
-      return callback(make_error(ErrorCode::kUnavailable,
-                                 "no controller is reachable; see `keelkv cluster status`"));
-    }
-    waiter_.wait_until([] { return false; }, retry_time,
-                       [=, this](bool) { send_to_controller(request, deadline, callback); });
-  };
-  const std::optional<LocatedCopy> leader = view_.find_primary(kSystemShardId);
-  if (!leader || leader->node == self_.name) return handle_request(request, handle_reply);
-  peers_.send_request(leader->node, request, kRequestTimeout, handle_reply);
-}
-
-void ControlNode::wait_until_published(Lsn lsn, StatusCallback callback) {
-  waiter_.wait_until(
-      [this, lsn] { return published_lsn_ >= lsn; }, MonotonicClock::now() + kRequestTimeout,
-      [callback = std::move(callback)](bool is_published) {
-        if (is_published) return callback({});
-        callback(make_error(ErrorCode::kTimeout,
-                            "the change is committed, but has not reached this node"));
-      });
 }
 
 }  // namespace keelkv::control

@@ -4,17 +4,16 @@
 #include <memory>
 #include <optional>
 
-#include "control/condition_waiter.h"
 #include "control/control_plane.h"
 #include "control/control_service.h"
-#include "control/controller.h"
 #include "control/member_lag_monitor.h"
 #include "control/peer_connections.h"
+#include "control/system_shard.h"
 #include "log/client/network_log_client.h"
 
 namespace keelkv::control {
 
-class ControlNode {
+class ControlNode final : private SystemShardHost {
  public:
   using StatusCallback = ControlPlane::StatusCallback;
 
@@ -36,32 +35,43 @@ class ControlNode {
   void report_copies(std::vector<CopyStatus> copies);
   void begin_shutdown();
   void broadcast(std::string payload) { peers_.broadcast(std::move(payload)); }
-  void send_command(CopyCommand command);
+  void send_command(CopyCommand command) override;
   void send_to_shard(ShardId shard_id, std::string message);
 
   // Calls `callback` once every reachable node has sent fresh status, or a short timeout passes.
   void refresh_view(std::function<void()> callback);
 
-  // Has the controller execute `request`, wherever it runs. Succeeds once this node has published
-  // a Topology that contains the result.
-  void submit_request(const MapRequest& request, const StatusCallback& callback);
+  // See SystemShard.
+  void submit_request(const ControllerRequest& request, const RequestCallback& callback) {
+    system_shard_.submit_request(request, callback);
+  }
+  void confirm_map(Duration timeout, std::function<void(bool is_confirmed)> callback) {
+    system_shard_.confirm_map(timeout, std::move(callback));
+  }
+  // Returns whether the map was confirmed to be current within the last few seconds.
+  bool is_map_confirmed() const;
 
   // Creates the system log on the configured log nodes, unless it is in use already. Refuses if
   // they store other logs, or if one cannot be asked.
   void create_system_log(StatusCallback callback);
 
  private:
+  MonotonicTime get_time() const override { return MonotonicClock::now(); }
+  void request_poll() override { poll_hook_.schedule(); }
+  void send_request(const std::string& node, PeerRequest request, Duration timeout,
+                    RequestCallback callback) override;
+  void handle_system_log_change() override;
+  void publish_map(std::function<void()> callback) override;
+  void publish_confirmation(MonotonicTime time) override;
+
+  void poll_system_shard();
+  bool has_unpublished_map() const;
   void schedule_update();
   void run_update();
   void run_tick();
-  void handle_system_log_change();
   void report_system_log();
   void publish_topology();
-  void handle_request(std::optional<MapRequest> request, CommitCallback callback);
   void execute_command(CopyCommand command);
-  void send_to_controller(const MapRequest& request, MonotonicTime deadline,
-                          const StatusCallback& callback);
-  void wait_until_published(Lsn lsn, StatusCallback callback);
 
   io::EventLoop& loop_;
   const config::Configuration configuration_;
@@ -71,18 +81,23 @@ class ControlNode {
   LocalStatus local_status_;
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
+  // The state of the system log when the Topology was last built.
   Lsn published_lsn_ = 0;
+  bool was_loaded_when_published_ = false;
+  MonotonicTime confirmed_time_ = MonotonicTime::min();
   std::uint64_t tick_count_ = 0;
   MonotonicTime last_update_time_;
   io::Timer update_timer_;
   io::Timer tick_timer_;
+  io::Timer poll_timer_;
+  io::IterationHook poll_hook_;
   ConditionWaiter waiter_;
   ControlService service_;
   PeerConnections peers_;
   log::NetworkLogClient log_client_;
   MapSnapshots snapshots_;
-  SystemLog system_log_;
-  std::optional<Controller> controller_;
+  SystemShard system_shard_;
+  SystemLog& system_log_ = system_shard_.get_log();
 };
 
 }  // namespace keelkv::control

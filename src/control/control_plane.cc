@@ -35,12 +35,18 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::report_copies, std::move(copies));
   }
 
-  void execute_command(std::vector<std::string> arguments, ReplyCallback callback) override {
-    post(execute_admin_command, std::move(arguments), std::move(callback));
+  void execute_command(Requester requester, std::vector<std::string> arguments,
+                       ReplyCallback callback) override {
+    post(execute_admin_command,
+         AdminCall{std::move(requester), std::move(arguments), std::move(callback)});
   }
 
-  void write_shared_entry(SharedEntryWrite write, StatusCallback callback) override {
-    post(&ControlNode::submit_request, std::move(write), std::move(callback));
+  void submit_request(ControllerRequest request, RequestCallback callback) override {
+    post(&ControlNode::submit_request, std::move(request), std::move(callback));
+  }
+
+  void confirm_topology(Duration timeout, std::function<void(bool)> callback) override {
+    post(&ControlNode::confirm_map, timeout, std::move(callback));
   }
 
   void broadcast(std::string payload) override {

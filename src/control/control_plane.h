@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "config/configuration.h"
 #include "control/copy_status.h"
+#include "control/shared_state_policy.h"
 #include "control/topology.h"
 #include "io/peer_channel.h"
 
@@ -34,6 +35,11 @@ class DataNodeHost {
   virtual ~DataNodeHost() = default;
 
   virtual void apply_topology(std::shared_ptr<const Topology> topology) = 0;
+
+  // The last Topology has every change of users and settings that was acknowledged before `time`.
+  virtual void apply_confirmation(MonotonicTime time) = 0;
+
+  virtual const SharedStatePolicy& get_shared_state_policy() const = 0;
 
   // Runs `task` exactly once: on the worker that owns the copy, or with nullptr if there is none.
   virtual void run_on_copy(ShardId shard_id, CopyTask task) = 0;
@@ -69,15 +75,16 @@ class ControlPlane {
   // single copy at once when its role, epoch or owned slots change.
   virtual void report_copies(std::vector<CopyStatus> copies) = 0;
 
-  // Executes `KEELKV <subcommand> ...`. `arguments` begins with the subcommand. The server sends
-  // the JSON as a bulk string, or the error as "-ERR <message>".
-  virtual void execute_command(std::vector<std::string> arguments, ReplyCallback callback) = 0;
+  // Executes the subcommand of KEELKV that `requester` names. `arguments` follow the subcommand.
+  virtual void execute_command(Requester requester, std::vector<std::string> arguments,
+                               ReplyCallback callback) = 0;
 
-  // Changes an entry of Topology::users or Topology::settings on every node. Succeeds once the
-  // change is committed and this node has published a Topology that contains it. Fails with
-  // kAlreadyExists if the entry differs from `write.expected_value`. After kTimeout the change may
-  // still apply.
-  virtual void write_shared_entry(SharedEntryWrite write, StatusCallback callback) = 0;
+  // See SystemShard::submit_request.
+  virtual void submit_request(ControllerRequest request, RequestCallback callback) = 0;
+
+  // Calls `callback` with true after a DataNodeHost::apply_confirmation for a time after this call,
+  // or with false if that takes longer than `timeout`.
+  virtual void confirm_topology(Duration timeout, std::function<void(bool)> callback) = 0;
 
   // Sends `payload` to every other connected data node, in order and at most once.
   virtual void broadcast(std::string payload) = 0;

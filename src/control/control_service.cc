@@ -52,10 +52,10 @@ void ControlService::handle_frame(ChannelId id, std::string_view frame) {
     return;
   }
   const auto handle_request = [this, id](Request& request) {
-    callbacks_.handle_request(std::move(request.map_request),
-                              [this, id, request_id = request.id](const Result<Lsn>& result) {
-                                send_reply(id, request_id, result);
-                              });
+    callbacks_.handle_request(std::move(request.body), [this, id, request_id = request.id](
+                                                           const Result<RequestResult>& result) {
+      send_reply(id, request_id, result);
+    });
   };
   std::visit(
       Overloaded{handle_request,
@@ -64,11 +64,12 @@ void ControlService::handle_frame(ChannelId id, std::string_view frame) {
       *message);
 }
 
-void ControlService::send_reply(ChannelId id, std::uint64_t request_id, const Result<Lsn>& result) {
+void ControlService::send_reply(ChannelId id, std::uint64_t request_id,
+                                const Result<RequestResult>& result) {
   publish_status();
   const auto peer = peers_.find(id);
   if (peer == peers_.end()) return;
-  Reply reply{.request_id = request_id, .map_lsn = result.value_or(0)};
+  Reply reply{.request_id = request_id, .result = result.value_or(RequestResult())};
   if (!result) reply.error = result.error();
   peer->second.channel->send_message(ServerMessage(std::move(reply)));
 }

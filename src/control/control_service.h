@@ -7,7 +7,6 @@
 #include <memory>
 
 #include "control/local_status.h"
-#include "control/system_log.h"
 #include "io/peer_listener.h"
 
 namespace keelkv::control {
@@ -15,7 +14,7 @@ namespace keelkv::control {
 class ControlService {
  public:
   struct Callbacks {
-    std::function<void(std::optional<MapRequest>, CommitCallback)> handle_request;
+    std::function<void(PeerRequest, RequestCallback)> handle_request;
     std::function<void(CopyCommand)> handle_command;
     std::function<void(std::string)> handle_broadcast;
   };
@@ -38,7 +37,7 @@ class ControlService {
 
   void accept_channel(const std::string& node, std::unique_ptr<io::PeerChannel> channel);
   void handle_frame(ChannelId id, std::string_view frame);
-  void send_reply(ChannelId id, std::uint64_t request_id, const Result<Lsn>& result);
+  void send_reply(ChannelId id, std::uint64_t request_id, const Result<RequestResult>& result);
 
   LocalStatus& status_;
   const Callbacks callbacks_;

@@ -48,19 +48,17 @@ void log_planned_change(const ClusterMap& map, const MapChange& change) {
 
 }  // namespace
 
-Controller::Controller(Dependencies dependencies)
-    : dependencies_(std::move(dependencies)),
-      step_timer_(dependencies_.loop, [this] { run_step(); }) {
+Controller::Controller(Dependencies dependencies) : dependencies_(std::move(dependencies)) {
   schedule_step();
 }
 
-Controller::~Controller() {
-  for (const auto& [request, callback] : requests_) {
+void Controller::cancel_requests() {
+  for (const auto& [request, callback] : std::exchange(requests_, {})) {
     callback(make_error(ErrorCode::kCancelled, "the controller changed"));
   }
 }
 
-void Controller::submit_request(MapRequest request, CommitCallback callback) {
+void Controller::submit_request(ControllerRequest request, RequestCallback callback) {
   if (requests_.size() >= kMaxQueuedRequests) {
     return callback(make_error(ErrorCode::kUnavailable, "the controller has {} requests queued",
                                requests_.size()));
@@ -70,20 +68,26 @@ void Controller::submit_request(MapRequest request, CommitCallback callback) {
 }
 
 void Controller::schedule_step() {
-  const MonotonicTime deadline = MonotonicClock::now() + kStepDelay;
-  if (!step_timer_.is_running() || step_timer_.get_deadline() > deadline) {
-    step_timer_.start_at(deadline);
-  }
+  next_step_time_ = std::min(next_step_time_, dependencies_.host.get_time() + kStepDelay);
+  dependencies_.host.request_poll();
 }
 
-void Controller::run_step() {
-  step_timer_.start_after(kStepInterval);
-  if (!dependencies_.system_log.can_propose() || propose_next_request()) return;
+MonotonicTime Controller::poll(MonotonicTime now) {
+  if (now >= next_step_time_) {
+    next_step_time_ = now + kStepInterval;
+    run_step(now);
+  }
+  return next_step_time_;
+}
+
+void Controller::run_step(MonotonicTime now) {
+  if (!dependencies_.system_log.can_propose()) return;
+  if (!requests_.empty()) return propose_next_request();
   const ClusterMap& map = dependencies_.system_log.get_map();
   if (!map.is_initialized()) return;
 
-  const PlanningInput input{dependencies_.view, dependencies_.settings, MonotonicClock::now(),
-                            start_time_, last_change_time_};
+  const PlanningInput input{dependencies_.view, dependencies_.settings, now, start_time_,
+                            last_change_time_};
   send_commands(input);
   create_logs();
   delete_orphaned_logs();
@@ -96,19 +100,37 @@ void Controller::run_step() {
   dependencies_.system_log.propose(changes, [](const Result<Lsn>&) {});
 }
 
-bool Controller::propose_next_request() {
-  while (!requests_.empty()) {
-    auto [request, callback] = std::move(requests_.front());
-    requests_.pop_front();
-    MapEditor editor(dependencies_.system_log.get_map());
-    if (const Status status = apply_map_request(editor, dependencies_.view, request); !status) {
-      callback(std::unexpected(status.error()));
-      continue;
-    }
-    dependencies_.system_log.propose(editor.get_changes(), std::move(callback));
-    return true;
+void Controller::propose_next_request() {
+  auto [request, callback] = std::move(requests_.front());
+  requests_.pop_front();
+  const Result<std::vector<MapChange>> changes = decide_request(request);
+  if (changes && changes->empty() && reach_injection_point("bug_answer_request_without_commit")) {
+    return callback(RequestResult{.lsn = dependencies_.system_log.get_map_lsn()});
   }
-  return false;
+  const auto answer = [this, changes, callback = std::move(callback)](const Result<Lsn>& lsn) {
+    // A refusal has changed nothing, so the next controller may decide the request again.
+    if (!lsn && !changes)
+      return callback(make_error(ErrorCode::kCancelled, "the controller changed"));
+    if (!lsn) return callback(std::unexpected(lsn.error()));
+    schedule_step();
+    if (!changes) return callback(std::unexpected(changes.error()));
+    callback(RequestResult{.lsn = *lsn, .change_count = changes->size()});
+  };
+  dependencies_.system_log.propose(changes.value_or(std::vector<MapChange>()), answer);
+}
+
+Result<std::vector<MapChange>> Controller::decide_request(const ControllerRequest& request) const {
+  const SystemLog& system_log = dependencies_.system_log;
+  const SharedStatePolicy& policy = dependencies_.policy;
+  if (!reach_injection_point("bug_skip_authorization_on_controller")) {
+    KEELKV_RETURN_IF_ERROR(policy.authorize_request(system_log.get_map(), request.requester));
+  }
+  MapEditor editor(system_log.get_map());
+  const auto plan_edit = [&](const EditSharedState& edit) {
+    return policy.plan_edit(system_log.get_map(), system_log.get_map_lsn(), edit);
+  };
+  KEELKV_RETURN_IF_ERROR(apply_map_request(editor, dependencies_.view, request.change, plan_edit));
+  return editor.get_changes();
 }
 
 std::vector<MapChange> Controller::activate_created_shards() {
@@ -186,7 +208,7 @@ void Controller::send_commands(const PlanningInput& input) {
       log_info("controller: handing shard {} over from {} to {}", command.shard_id, command.node,
                handover->successor_node);
     }
-    dependencies_.send_command(command);
+    dependencies_.host.send_command(command);
   }
 }
 

@@ -92,6 +92,10 @@ class Diagnosis {
 
   void check_reporting_node() {
     const std::string& name = state_.reporting_node;
+    if (!state_.is_map_confirmed) {
+      add_node_problem(name, "it cannot confirm that its users are current, and serves no data",
+                       "reconnect it to the log nodes of the system shard");
+    }
     const NodeRecord* recorded = state_.map.find_node(name);
     if (recorded == nullptr) {
       return add_problem(fmt::format("node {} is not in the cluster map", name),

@@ -18,6 +18,7 @@ struct ClusterState {
   const ClusterView& view;
   MonotonicTime now;
   UnixMilliseconds unix_time = 0;
+  bool is_map_confirmed = true;  // The reporting node holds its lease on the users.
 };
 
 struct Problem {

@@ -23,17 +23,29 @@ Result<MapSnapshot> read_map_snapshot(log::SnapshotDownload& download);
 Result<MapSnapshot> download_map_snapshot(const io::PeerContext& context,
                                           const std::vector<io::PeerAddress>& members, Lsn min_lsn);
 
-// Runs one transfer at a time on a background thread. Failures are logged, and the caller retries.
-class MapSnapshots {
+// Runs one transfer at a time. Failures are logged, and the caller retries.
+class MapSnapshotStore {
+ public:
+  virtual ~MapSnapshotStore() = default;
+
+  virtual bool is_busy() const = 0;
+
+  // Precondition of both: !is_busy(). `callback` runs later, and only after a success.
+  virtual void upload(const log::SessionStatus& status, MapSnapshot snapshot) = 0;
+  virtual void download(const log::SessionStatus& status,
+                        std::function<void(MapSnapshot)> callback) = 0;
+};
+
+// Transfers the snapshots on a background thread, and runs the callbacks on `loop`.
+class MapSnapshots final : public MapSnapshotStore {
  public:
   MapSnapshots(io::EventLoop& loop, io::PeerContext context)
       : loop_(loop), context_(std::move(context)) {}
 
-  bool is_busy() const { return is_busy_; }
-
-  // Precondition of both: !is_busy(). `callback` runs on the loop, and only after a success.
-  void upload(const log::SessionStatus& status, MapSnapshot snapshot);
-  void download(const log::SessionStatus& status, std::function<void(MapSnapshot)> callback);
+  bool is_busy() const override { return is_busy_; }
+  void upload(const log::SessionStatus& status, MapSnapshot snapshot) override;
+  void download(const log::SessionStatus& status,
+                std::function<void(MapSnapshot)> callback) override;
 
  private:
   // `transfer` returns what remains to be done on the loop.

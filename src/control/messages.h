@@ -2,6 +2,7 @@
 // variant alternatives go at the end.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -40,8 +41,48 @@ struct SetPreferredNodes {
 
 struct StartRebalancing {};
 
+enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
+
+// A change of users or settings, whose arguments only the SharedStatePolicy interprets.
+struct EditSharedState {
+  SharedEditKind kind = SharedEditKind::kSetUser;
+  std::vector<std::string> arguments;
+};
+
 using MapRequest = std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount,
-                                SetPreferredNodes, StartRebalancing, SharedEntryWrite>;
+                                SetPreferredNodes, StartRebalancing, EditSharedState>;
+
+// The client on whose behalf a node makes a request.
+struct Requester {
+  std::string user_name;
+  std::uint64_t user_id = 0;
+  std::string command;  // Its name in the command table, such as "acl|setuser".
+};
+
+struct ControllerRequest {
+  Requester requester;
+  MapRequest change;
+};
+
+// Answered once the receiver's workers use a map with record `min_lsn`, and it has sent their
+// fresh status.
+struct PublishMap {
+  Lsn min_lsn = 0;
+};
+
+// Asks how far the receiver has applied the system log.
+struct MapPositionQuery {};
+
+using PeerRequest = std::variant<PublishMap, MapPositionQuery, ControllerRequest>;
+
+struct RequestResult {
+  // A MapPositionQuery gets both. A ControllerRequest gets the LSN of the record that it committed.
+  Epoch epoch = 0;
+  Lsn lsn = 0;
+  std::uint64_t change_count = 0;  // The number of changes in that record.
+};
+
+using RequestCallback = std::function<void(const Result<RequestResult>& result)>;
 
 // Commands to one shard copy. Each is idempotent, unacknowledged and safe at any time, so the
 // sender repeats it until the copy's status shows the effect.
@@ -87,8 +128,7 @@ struct CopyCommand {
 struct Request {
   static constexpr std::string_view kSchema = "keelkv.schema.Request";
   std::uint64_t id = 0;
-  // Without one, the peer sends fresh status and then replies.
-  std::optional<MapRequest> map_request;
+  PeerRequest body;
 };
 
 struct Broadcast {
@@ -112,7 +152,7 @@ struct Reply {
   static constexpr std::string_view kSchema = "keelkv.schema.Reply";
   std::uint64_t request_id = 0;
   std::optional<Error> error;
-  Lsn map_lsn = 0;  // Of the record that a map request committed.
+  RequestResult result;
 };
 
 using ServerMessage = std::variant<NodeStatus, Reply>;

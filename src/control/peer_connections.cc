@@ -25,6 +25,11 @@ std::string describe_log_node_problem(const log::LogNodeStatus& status) {
 
 }  // namespace
 
+std::unexpected<Error> make_request_timeout_error() {
+  return make_error(ErrorCode::kTimeout,
+                    "the request timed out, and may or may not have been applied");
+}
+
 PeerConnections::PeerConnections(io::EventLoop& loop, io::PeerContext context, ClusterView& view,
                                  std::function<void()> handle_view_change)
     : loop_(loop),
@@ -58,10 +63,10 @@ void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
   }
 }
 
-void PeerConnections::send_request(const std::string& node, std::optional<MapRequest> map_request,
-                                   Duration timeout, CommitCallback callback) {
+void PeerConnections::send_request(const std::string& node, PeerRequest body, Duration timeout,
+                                   RequestCallback callback) {
   io::PeerChannel* channel = find_channel(node, NodeRole::kData);
-  const bool asks_log_node = !map_request && find_channel(node, NodeRole::kLog) != nullptr;
+  const bool asks_log_node = find_channel(node, NodeRole::kLog) != nullptr;
   if (channel == nullptr && !asks_log_node) {
     return callback(make_error(ErrorCode::kCancelled, "node {} is unreachable", node));
   }
@@ -69,13 +74,10 @@ void PeerConnections::send_request(const std::string& node, std::optional<MapReq
   PendingRequest& request = requests_[id];
   request.node = node;
   request.callback = std::move(callback);
-  request.timeout.emplace(loop_, [this, id] {
-    finish_request(id, make_error(ErrorCode::kTimeout,
-                                  "the request timed out, and may or may not have been applied"));
-  });
+  request.timeout.emplace(loop_, [this, id] { finish_request(id, make_request_timeout_error()); });
   request.timeout->start_after(timeout);
   if (asks_log_node) return poll_log_node(node);
-  channel->send_message(ClientMessage(Request{id, std::move(map_request)}));
+  channel->send_message(ClientMessage(Request{id, std::move(body)}));
 }
 
 void PeerConnections::send_command(CopyCommand command) {
@@ -121,7 +123,7 @@ void PeerConnections::handle_data_node_frame(const std::string& node, std::strin
   if (!message) return log_warning("control message from {}: {}", node, message.error().message);
   if (const Reply* reply = std::get_if<Reply>(&*message)) {
     return finish_request(reply->request_id, reply->error ? std::unexpected(*reply->error)
-                                                          : Result<Lsn>(reply->map_lsn));
+                                                          : Result<RequestResult>(reply->result));
   }
   NodeView& view = view_.nodes[node];
   if (!view.is_reachable) view.copies.clear();
@@ -138,7 +140,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.problem = describe_log_node_problem(*status);
   view.stored_logs = std::move(status->shards);
   set_reachable(node, true);
-  finish_requests_to(node, Lsn{0});
+  finish_requests_to(node, RequestResult());
 }
 
 void PeerConnections::handle_close(const std::string& node) {
@@ -156,13 +158,15 @@ void PeerConnections::set_reachable(const std::string& node, bool is_reachable) 
   handle_view_change_();
 }
 
-void PeerConnections::finish_request(std::uint64_t request_id, Result<Lsn> result) {
+void PeerConnections::finish_request(std::uint64_t request_id,
+                                     const Result<RequestResult>& result) {
   if (const auto request = requests_.extract(request_id)) {
-    request.mapped().callback(std::move(result));
+    request.mapped().callback(result);
   }
 }
 
-void PeerConnections::finish_requests_to(const std::string& node, const Result<Lsn>& result) {
+void PeerConnections::finish_requests_to(const std::string& node,
+                                         const Result<RequestResult>& result) {
   std::vector<std::uint64_t> ids;
   for (const auto& [id, request] : requests_) {
     if (request.node == node) ids.push_back(id);

@@ -8,10 +8,11 @@
 
 #include "control/cluster_view.h"
 #include "control/messages.h"
-#include "control/system_log.h"
 #include "io/peer_link.h"
 
 namespace keelkv::control {
+
+std::unexpected<Error> make_request_timeout_error();
 
 class PeerConnections {
  public:
@@ -26,10 +27,9 @@ class PeerConnections {
   // size of the cluster. It is 1 up to 32 nodes.
   int get_interval_factor() const { return interval_factor_; }
 
-  // Sends `map_request`, or without one asks any node for fresh status. Calls `callback` once. It
-  // gets kCancelled if nothing was sent, and kTimeout if the outcome is unknown.
-  void send_request(const std::string& node, std::optional<MapRequest> map_request,
-                    Duration timeout, CommitCallback callback);
+  // See SystemShardHost::send_request. A log node answers any request with its fresh status.
+  void send_request(const std::string& node, PeerRequest body, Duration timeout,
+                    RequestCallback callback);
 
   // These drop the message for a data node that is unreachable or too far behind.
   void send_command(CopyCommand command);
@@ -43,7 +43,7 @@ class PeerConnections {
 
   struct PendingRequest {
     std::string node;
-    CommitCallback callback;
+    RequestCallback callback;
     std::optional<io::Timer> timeout;
   };
 
@@ -53,8 +53,8 @@ class PeerConnections {
   void handle_log_node_frame(const std::string& node, std::string_view frame);
   void handle_close(const std::string& node);
   void set_reachable(const std::string& node, bool is_reachable);
-  void finish_request(std::uint64_t request_id, Result<Lsn> result);
-  void finish_requests_to(const std::string& node, const Result<Lsn>& result);
+  void finish_request(std::uint64_t request_id, const Result<RequestResult>& result);
+  void finish_requests_to(const std::string& node, const Result<RequestResult>& result);
   void poll_log_node(const std::string& node);
 
   io::EventLoop& loop_;

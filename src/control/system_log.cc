@@ -9,28 +9,56 @@ namespace {
 // A copy that has caught up with a member, but not with a leader, may hold an outdated map. It acts
 // on that only after this long, so that data nodes can start while the system log has no majority.
 constexpr Duration kLeaderTimeout = 2s;
+constexpr Duration kTransferCheckInterval = 250ms;
 
 }  // namespace
 
-SystemLog::SystemLog(log::LogClient& client, MapSnapshots& snapshots, Options options)
-    : snapshots_(snapshots),
+SystemLog::SystemLog(log::LogClient& client, MapSnapshotStore& snapshots, Options options,
+                     std::function<void()> handle_change)
+    : client_(client),
+      snapshots_(snapshots),
       options_(std::move(options)),
+      handle_change_(std::move(handle_change)),
       session_(client.open_session(options_.session, *this)) {}
 
-void SystemLog::tick(MonotonicTime now) {
+MonotonicTime SystemLog::poll(MonotonicTime now) {
+  if (now < next_transfer_time_) return next_transfer_time_;
+  next_transfer_time_ = now + kTransferCheckInterval;
   const log::SessionStatus& status = session_->get_status();
   if (!is_loaded_ && status.is_caught_up && !needs_snapshot_) {
     if (!caught_up_time_) caught_up_time_ = now;
     is_loaded_ = now - *caught_up_time_ >= kLeaderTimeout;
-    if (is_loaded_) options_.handle_change();
+    if (is_loaded_) handle_change_();
   }
-  if (snapshots_.is_busy()) return;
+  if (snapshots_.is_busy()) return next_transfer_time_;
   if (needs_snapshot_) {
     snapshots_.download(status, std::bind_front(&SystemLog::install_snapshot, this));
   } else if (session_->is_leader() && bytes_since_snapshot_ >= options_.snapshot_after_bytes) {
     bytes_since_snapshot_ = 0;
     snapshots_.upload(status, {session_->get_commit_position(), map_});
   }
+  return next_transfer_time_;
+}
+
+void SystemLog::mark_loaded() {
+  if (!std::exchange(is_loaded_, true)) handle_change_();
+}
+
+bool SystemLog::has_applied(log::Position position) const {
+  return !needs_snapshot_ && session_->get_commit_position() >= position;
+}
+
+log::Position SystemLog::get_highest_position() const {
+  return std::max(position_before_reload_, session_->get_commit_position());
+}
+
+void SystemLog::query_end(log::LogClient::PositionCallback callback) {
+  std::vector<log::NodeAddress> nodes;
+  for (const log::MemberStatus& member : session_->get_status().members) {
+    nodes.push_back(member.node);
+  }
+  client_.query_log_end(options_.session.shard_id, nodes.empty() ? options_.session.seeds : nodes,
+                        std::move(callback));
 }
 
 void SystemLog::propose(const std::vector<MapChange>& changes, CommitCallback callback) {
@@ -42,7 +70,7 @@ void SystemLog::propose(const std::vector<MapChange>& changes, CommitCallback ca
 
 void SystemLog::set_eligible(bool is_eligible) {
   session_->set_eligible(is_eligible);
-  if (!is_eligible && session_->is_leader() && !std::exchange(is_resigning_, true)) {
+  if (!is_eligible && session_->is_leader() && !std::exchange(is_stepping_down_, true)) {
     session_->release_leadership({});
   }
 }
@@ -67,25 +95,25 @@ void SystemLog::apply_entry(const log::EntryView& entry, bool /*is_own*/) {
 
 void SystemLog::handle_leadership_started() {
   is_loaded_ = true;
-  options_.handle_change();
+  handle_change_();
 }
 
 void SystemLog::handle_commit(Lsn commit_lsn) {
   if (!proposal_ || proposal_->lsn > commit_lsn) return;
   const Proposal proposal = *std::exchange(proposal_, std::nullopt);
   apply_record(proposal.lsn, proposal.record);
-  options_.handle_change();
+  handle_change_();
   proposal.callback(proposal.lsn);
 }
 
 void SystemLog::handle_leadership_ended() {
-  is_resigning_ = false;
+  is_stepping_down_ = false;
   if (const std::optional<Proposal> proposal = std::exchange(proposal_, std::nullopt)) {
     proposal->callback(
         make_error(ErrorCode::kTimeout,
                    "the controller changed; the request may or may not have been applied"));
   }
-  options_.handle_change();
+  handle_change_();
 }
 
 void SystemLog::handle_snapshot_required(bool has_diverged) {
@@ -95,14 +123,15 @@ void SystemLog::handle_snapshot_required(bool has_diverged) {
   }
   needs_snapshot_ = true;
   if (session_->get_status().snapshot.lsn == 0) return install_snapshot({});
-  tick(MonotonicClock::now());
+  next_transfer_time_ = MonotonicTime::min();
+  handle_change_();
 }
 
 void SystemLog::handle_status_changed() {
   const log::SessionStatus& status = session_->get_status();
   is_loaded_ |= !needs_snapshot_ && status.is_caught_up && status.has_live_leader &&
                 session_->get_commit_position().epoch >= status.leader_epoch;
-  options_.handle_change();
+  handle_change_();
 }
 
 void SystemLog::apply_record(Lsn lsn, std::string_view record) {
@@ -121,8 +150,9 @@ void SystemLog::install_snapshot(MapSnapshot snapshot) {
   map_ = std::move(snapshot.map);
   map_lsn_ = snapshot.position.lsn;
   bytes_since_snapshot_ = 0;
+  position_before_reload_ = get_highest_position();
   session_->restart_from(snapshot.position);
-  options_.handle_change();
+  handle_change_();
 }
 
 }  // namespace keelkv::control

@@ -19,30 +19,38 @@ class SystemLog final : private log::SessionListener {
   struct Options {
     log::SessionOptions session;
     std::uint64_t snapshot_after_bytes = 0;  // Of records since the last snapshot.
-    // Follows every change of the map, the role or the session's status.
-    std::function<void()> handle_change;
   };
 
-  // `client` and `snapshots` must outlive this object.
-  SystemLog(log::LogClient& client, MapSnapshots& snapshots, Options options);
+  // `client` and `snapshots` must outlive this object. `handle_change` follows every change of the
+  // map, the role or the session's status.
+  SystemLog(log::LogClient& client, MapSnapshotStore& snapshots, Options options,
+            std::function<void()> handle_change);
 
-  // Starts a snapshot transfer that is due. Call it periodically.
-  void tick(MonotonicTime now);
+  // Starts a snapshot transfer that is due. Returns when to call it again.
+  MonotonicTime poll(MonotonicTime now);
 
   const ClusterMap& get_map() const { return map_; }
   Lsn get_map_lsn() const { return map_lsn_; }
 
   // False while the map replays history, which must not be acted on.
   bool is_loaded() const { return is_loaded_; }
+  void mark_loaded();
+
+  // Returns whether the map has every committed record of a log that ends at `position`.
+  bool has_applied(log::Position position) const;
+  // Unlike the session's position, this one does not move backwards when the map is reloaded.
+  log::Position get_highest_position() const;
+  // See LogClient::query_log_end.
+  void query_end(log::LogClient::PositionCallback callback);
 
   // Whether this copy is the leader and has no proposal in flight, so that get_map() is current.
-  bool can_propose() const { return session_->is_leader() && !is_resigning_ && !proposal_; }
+  bool can_propose() const { return session_->is_leader() && !is_stepping_down_ && !proposal_; }
 
   // Commits `changes` atomically. Fails with kTimeout if leadership ends first; the changes may
   // then still commit. Precondition: can_propose().
   void propose(const std::vector<MapChange>& changes, CommitCallback callback);
 
-  // An ineligible copy gives up its leadership and never stands.
+  // An ineligible copy gives up its leadership and never campaigns.
   void set_eligible(bool is_eligible);
 
   log::LogSession& get_session() { return *session_; }
@@ -66,15 +74,19 @@ class SystemLog final : private log::SessionListener {
   void apply_record(Lsn lsn, std::string_view record);
   void install_snapshot(MapSnapshot snapshot);
 
-  MapSnapshots& snapshots_;
+  log::LogClient& client_;
+  MapSnapshotStore& snapshots_;
   const Options options_;
+  const std::function<void()> handle_change_;
+  MonotonicTime next_transfer_time_ = MonotonicTime::min();
+  log::Position position_before_reload_;
   ClusterMap map_;
   Lsn map_lsn_ = 0;
   bool is_loaded_ = false;
   std::optional<MonotonicTime> caught_up_time_;
   bool needs_snapshot_ = false;
   std::uint64_t bytes_since_snapshot_ = 0;
-  bool is_resigning_ = false;
+  bool is_stepping_down_ = false;
   std::optional<Proposal> proposal_;
   std::unique_ptr<log::LogSession> session_;
 };

@@ -17,6 +17,10 @@
 
 namespace keelkv::control {
 
+// A node authorizes access to data for this long after it last confirmed that its users are
+// current. It spans many rounds of confirmation, and many elections of a controller.
+inline constexpr Duration kUserLeaseDuration = 10s;
+
 // One shard copy, which Redis Cluster clients see as a node.
 struct Endpoint {
   std::string node_name;
@@ -65,9 +69,10 @@ struct CopyAssignment {
 struct Topology {
   static constexpr std::uint16_t kNoShard = 0xFFFF;
 
-  // False until this node has read the cluster map. All members below except `idle_endpoint` are
-  // then empty. In particular the users are unknown.
+  // False until this node has read the cluster map. There are no shards and no settings then, and
+  // `users` are those of the part of the system log that this node has read.
   bool is_initialized = false;
+  bool is_member = false;  // The cluster map lists this node.
   std::string cluster_id;
   std::vector<ShardRoute> shards;  // Sorted by id.
   // Index in `shards` of the owner of each slot.

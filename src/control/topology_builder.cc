@@ -82,6 +82,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.idle_endpoint.is_reachable = true;
   if (!map.is_initialized()) return topology;
   topology.is_initialized = true;
+  topology.is_member = map.find_node(self.name) != nullptr;
   topology.cluster_id = map.cluster.id;
   topology.users = map.users;
   topology.settings = map.settings;

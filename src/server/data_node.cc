@@ -18,6 +18,7 @@
 #include "server/commands/session_commands.h"
 #include "server/monitoring.h"
 #include "server/port_placement.h"
+#include "server/shared_state_editor.h"
 #include "store/heap.h"
 #include "store/types/key_hash.h"
 
@@ -92,7 +93,7 @@ class DataNode final : public control::DataNodeHost {
  public:
   explicit DataNode(NodeContext& node)
       : node_(node),
-        state_(make_shared_state(node, {}, std::make_shared<control::Topology>())),
+        state_(make_shared_state(node, user_codec_, {}, std::make_shared<control::Topology>())),
         placement_(node.self.worker_count),
         lease_thread_(node.peer_context, node.configuration.log.lease_duration),
         workers_created_(node.self.worker_count),
@@ -150,7 +151,7 @@ class DataNode final : public control::DataNodeHost {
   }
 
   void apply_topology(std::shared_ptr<const control::Topology> topology) override {
-    state_ = make_shared_state(node_, state_, std::move(topology));
+    state_ = make_shared_state(node_, user_codec_, state_, std::move(topology));
     const auto assignments = placement_.assign_copies(state_.topology->local_copies);
     for (Worker* worker : node_.workers) {
       worker->post([worker, state = state_, copies = assignments[worker->get_index()]] {
@@ -158,6 +159,14 @@ class DataNode final : public control::DataNodeHost {
       });
     }
   }
+
+  void apply_confirmation(MonotonicTime time) override {
+    for (Worker* worker : node_.workers) {
+      worker->post([worker, time] { worker->record_confirmation(time); });
+    }
+  }
+
+  const control::SharedStatePolicy& get_shared_state_policy() const override { return editor_; }
 
   void run_on_copy(ShardId shard_id, CopyTask task) override {
     run_on_port(shard_id, [task = std::move(task)](ClientPort* port) {
@@ -191,6 +200,8 @@ class DataNode final : public control::DataNodeHost {
   }
 
   NodeContext& node_;
+  const UserCodec user_codec_{node_.commands, node_.password};
+  const SharedStateEditor editor_{user_codec_};
   SharedState state_;        // Belongs to the control thread.
   PortPlacement placement_;  // Belongs to the control thread.
   log::LeaseThread lease_thread_;

@@ -11,6 +11,7 @@
 #include "control/control_plane.h"
 #include "io/event_loop.h"
 #include "log/client/network_log_client.h"
+#include "server/acl/user_directory.h"
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
 #include "server/shared_state.h"
@@ -38,6 +39,8 @@ class Worker {
   Status open_port(std::uint16_t port_index);
   // Runs the copies `assignments`, and stops all others.
   void apply_state(SharedState state, const std::vector<control::CopyAssignment>& assignments);
+  // The state has every change of users that was acknowledged before `time`.
+  void record_confirmation(MonotonicTime time) { user_directory_.record_confirmation(time); }
 
   // Sends the status of all copies to the control thread.
   void report_copies();
@@ -59,6 +62,7 @@ class Worker {
   RequestScheduler& get_scheduler() { return scheduler_; }
   commands::ScriptEngine& get_script_engine() { return script_engine_; }
   const SharedState& get_state() const { return state_; }
+  const UserDirectory& get_user_directory() const { return user_directory_; }
   // The address is stable, and the value follows get_state().
   const RuntimeSettings& get_settings() const { return settings_; }
   const PortMap& get_ports() const { return ports_; }
@@ -78,6 +82,7 @@ class Worker {
   NodeContext& node_;
   const std::size_t index_;
   SharedState state_;
+  UserDirectory user_directory_{state_.users, control::kUserLeaseDuration};
   RuntimeSettings settings_;
   io::EventLoop loop_;
   log::NetworkLogClient log_client_;

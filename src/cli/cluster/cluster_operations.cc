@@ -163,6 +163,15 @@ Status ClusterOperations::print_status(bool as_json, std::optional<Duration> wat
   }
 }
 
+Status ClusterOperations::check_status(bool as_json) {
+  KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
+  print_text(as_json ? status.dump(2) + "\n" : format_cluster_status(status));
+  const std::size_t problem_count = status.at("problems").size();
+  if (problem_count == 0) return {};
+  return make_error(ErrorCode::kUnavailable, "the cluster has {} problem{}", problem_count,
+                    problem_count == 1 ? "" : "s");
+}
+
 Status ClusterOperations::initialize(std::uint32_t shard_count) {
   KEELKV_RETURN_IF_ERROR(start_change({"INIT", std::to_string(shard_count)}));
   KEELKV_RETURN_IF_ERROR(wait_until_done(describe_missing_primaries));
@@ -211,6 +220,8 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
     return make_error(ErrorCode::kCancelled,
                       "nothing was changed; repeat with --accept-data-loss to proceed");
   }
+  // The other shards follow once the nodes can confirm their users again.
+  if (recovers_system) shard_names = {kSystemShardName};
   KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.

@@ -18,6 +18,8 @@ class ClusterOperations {
   ClusterOperations(AdminClient client, std::optional<Duration> timeout);
 
   Status print_status(bool as_json, std::optional<Duration> watch_interval);
+  // Prints the status, and fails if it lists a problem.
+  Status check_status(bool as_json);
   Status initialize(std::uint32_t shard_count);
   // Each selects every shard if `shard_id` is empty.
   Status take_snapshots(std::optional<ShardId> shard_id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/overloaded.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
 
@@ -145,14 +146,11 @@ Status apply_request(MapEditor& editor, const ClusterView&, const StartRebalanci
   return {};
 }
 
-Status apply_request(MapEditor& editor, const ClusterView&, const SharedEntryWrite& write) {
-  const SharedTable& table = editor.get_map().get_table(write.table);
-  const auto entry = table.find(write.key);
-  if (write.expected_value !=
-      (entry == table.end() ? std::nullopt : std::optional(entry->second))) {
-    return make_error(ErrorCode::kAlreadyExists, "entry {:?} was changed concurrently", write.key);
-  }
-  editor.apply_change(SharedEntry{write.table, write.key, write.new_value});
+// All of `entries` belong to one table.
+Status write_shared_entries(MapEditor& editor, const std::vector<SharedEntry>& entries) {
+  if (entries.empty()) return {};
+  for (const SharedEntry& entry : entries) editor.apply_change(entry);
+  const SharedTable& table = editor.get_map().get_table(entries.front().table);
   std::size_t size_bytes = 0;
   for (const auto& [key, value] : table) size_bytes += key.size() + value.size();
   if (size_bytes > kMaxSharedTableBytes) {
@@ -164,12 +162,18 @@ Status apply_request(MapEditor& editor, const ClusterView&, const SharedEntryWri
 
 }  // namespace
 
-Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRequest& request) {
+Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRequest& request,
+                         const EditPlanner& plan_edit) {
   if (!editor.get_map().is_initialized() && !std::holds_alternative<InitializeCluster>(request)) {
     return make_error(ErrorCode::kUnavailable,
                       "the cluster is not initialized; run `keelkv cluster init`");
   }
-  return std::visit([&](const auto& body) { return apply_request(editor, view, body); }, request);
+  const auto apply_edit = [&](const EditSharedState& edit) -> Status {
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<SharedEntry> entries, plan_edit(edit));
+    return write_shared_entries(editor, entries);
+  };
+  const auto apply_other = [&](const auto& body) { return apply_request(editor, view, body); };
+  return std::visit(Overloaded{apply_edit, apply_other}, request);
 }
 
 }  // namespace keelkv::control

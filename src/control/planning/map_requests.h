@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "control/messages.h"
 #include "control/planning/map_editor.h"
 
@@ -8,7 +10,11 @@ namespace keelkv::control {
 // Bounds each of the users and settings tables, keys included.
 inline constexpr std::size_t kMaxSharedTableBytes = 16 * kMiB;
 
-// Validates `request` and makes its changes. After an error the caller discards `editor`.
-Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRequest& request);
+using EditPlanner = std::function<Result<std::vector<SharedEntry>>(const EditSharedState& edit)>;
+
+// Validates `request` and makes its changes. After an error the caller discards `editor`. Only an
+// EditSharedState needs `plan_edit`.
+Status apply_map_request(MapEditor& editor, const ClusterView& view, const MapRequest& request,
+                         const EditPlanner& plan_edit = {});
 
 }  // namespace keelkv::control

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "log/client/log_administration.h"
+#include "log/client/log_end_query.h"
 #include "log/client/session.h"
 
 namespace keelkv::log {
@@ -45,6 +46,12 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     context_.get_environment().request_poll();
   }
 
+  void query_log_end(ShardId shard_id, const std::vector<NodeAddress>& nodes,
+                     PositionCallback callback) override {
+    queries_.emplace_back(context_, shard_id, nodes, std::move(callback));
+    context_.get_environment().request_poll();
+  }
+
   void handle_connected(ConnectionId connection) override { update_connection(connection, true); }
   void handle_disconnected(ConnectionId connection) override {
     update_connection(connection, false);
@@ -60,6 +67,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
       }
     } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {
       for (AdministrationTask& task : tasks_) task.handle_status_result(connection, *result);
+      for (LogEndQuery& query : queries_) query.handle_status_result(connection, *result);
     } else if (Session* session = find_session(message->shard_id)) {
       session->handle_message(connection, *message);
     }
@@ -69,7 +77,8 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     const MonotonicTime now = context_.get_environment().get_time();
     is_polling_ = true;
     if (now >= next_deadline_) schedule_due_sessions(now);
-    const MonotonicTime task_deadline = poll_tasks(now);
+    const MonotonicTime task_deadline =
+        std::min({poll_tasks(tasks_, now), poll_tasks(queries_, now)});
     // A session that is scheduled meanwhile is polled in the same pass.
     for (std::size_t index = 0; index < scheduled_shards_.size(); ++index) {
       const auto slot = slots_.find(scheduled_shards_[index]);
@@ -117,13 +126,14 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     }
   }
 
-  MonotonicTime poll_tasks(MonotonicTime now) {
+  template <typename Task>
+  static MonotonicTime poll_tasks(std::list<Task>& tasks, MonotonicTime now) {
     MonotonicTime deadline = MonotonicTime::max();
-    for (auto task = tasks_.begin(); task != tasks_.end();) {
+    for (auto task = tasks.begin(); task != tasks.end();) {
       const MonotonicTime task_deadline = task->poll(now);
       if (task->is_finished()) {
         task->run_callback();
-        task = tasks_.erase(task);
+        task = tasks.erase(task);
       } else {
         deadline = std::min(deadline, task_deadline);
         ++task;
@@ -136,6 +146,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   std::map<ShardId, Slot> slots_;
   std::vector<ShardId> scheduled_shards_;
   std::list<AdministrationTask> tasks_;
+  std::list<LogEndQuery> queries_;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.
   bool is_polling_ = false;
 };

@@ -39,6 +39,7 @@ struct LogClientOptions {
 class LogClient : public Endpoint {
  public:
   using StatusCallback = std::function<void(Status status)>;
+  using PositionCallback = std::function<void(const Result<Position>& position)>;
 
   // `random_seed` must differ among all clients that ever exist. `environment` and `lease_table`
   // must outlive the result, and the result must outlive its sessions.
@@ -61,6 +62,12 @@ class LogClient : public Endpoint {
 
   // Deletes the log of a removed shard from `node`. `shard_id` must never be used again.
   virtual void delete_log(ShardId shard_id, NodeAddress node, StatusCallback callback) = 0;
+
+  // Finds a position at or after every record that was committed before this call. Fails with
+  // kNotFound if all `nodes` deny having the log, and with kUnavailable unless two voting members
+  // are among them, connected and answer.
+  virtual void query_log_end(ShardId shard_id, const std::vector<NodeAddress>& nodes,
+                             PositionCallback callback) = 0;
 };
 
 }  // namespace keelkv::log

@@ -21,12 +21,6 @@ using commands::is_keyword;
 
 constexpr std::size_t kPasswordHashDigitCount = 2 * SHA256_DIGEST_LENGTH;
 
-std::string hash_password(std::string_view password) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(password.data()), password.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
-
 std::string to_lowercase(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 std::unexpected<Error> make_rule_error(std::string_view cause) {
@@ -94,7 +88,7 @@ bool User::apply_keyword_rule(std::string_view keyword) {
   } else if (keyword == "nocommands" || keyword == "-@all") {
     set_all_commands(false);
   } else if (keyword == "reset") {
-    *this = User(name_, *table_);
+    id_ = std::exchange(*this, User(name_, *table_)).id_;
   } else {
     // RESTORE always validates its payload, and there is one database.
     return keyword == "sanitize-payload" || keyword == "alldbs";
@@ -207,17 +201,17 @@ std::string User::describe_channel_rules() const {
   });
 }
 
-bool User::accepts_password(std::string_view password) const {
-  const std::string hash = hash_password(password);
+bool User::accepts_password_hash(std::string_view hash) const {
   const auto equals_hash = [&hash](const std::string& stored_hash) {
-    return CRYPTO_memcmp(stored_hash.data(), hash.data(), hash.size()) == 0;
+    return hash.size() == stored_hash.size() &&
+           CRYPTO_memcmp(stored_hash.data(), hash.data(), hash.size()) == 0;
   };
   return accepts_any_password_ || std::ranges::any_of(password_hashes_, equals_hash);
 }
 
 std::optional<Denial> User::check_request(const CommandSpec& spec, Arguments arguments) const {
   if (is_unrestricted_ || spec.has_flag(commands::kNoAuth)) return std::nullopt;
-  if (!allowed_commands_[spec.index]) {
+  if (!may_run(spec)) {
     return Denial{Denial::Reason::kCommand, std::string(spec.name)};
   }
   return spec.has_flag(commands::kPubSub) ? check_channels(spec, arguments)
@@ -266,6 +260,12 @@ bool User::may_use_channel(std::string_view channel, bool is_pattern) const {
   return std::ranges::any_of(channel_patterns_, [&](const std::string& pattern) {
     return pattern == "*" || (is_pattern ? pattern == channel : match_glob(pattern, channel));
   });
+}
+
+std::string hash_password(std::string_view password) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(password.data()), password.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 std::optional<std::uint32_t> find_acl_category(std::string_view name) {

@@ -40,13 +40,19 @@ class User {
   std::string describe_channel_rules() const;
 
   const std::string& get_name() const { return name_; }
+  // Tells this user apart from a deleted one that had the same name.
+  std::uint64_t get_id() const { return id_; }
+  void set_id(std::uint64_t id) { id_ = id; }
   const std::set<std::string>& get_password_hashes() const { return password_hashes_; }
   bool is_enabled() const { return is_enabled_; }
   bool accepts_any_password() const { return accepts_any_password_; }
-  bool accepts_password(std::string_view password) const;
+  // `hash` is a result of hash_password(), or empty for a client that gave no password.
+  bool accepts_password_hash(std::string_view hash) const;
 
   // If true, check_request() allows every request.
   bool is_unrestricted() const { return is_unrestricted_; }
+
+  bool may_run(const commands::CommandSpec& spec) const { return allowed_commands_[spec.index]; }
 
   // `arguments` satisfy the arity of `spec`.
   std::optional<Denial> check_request(const commands::CommandSpec& spec,
@@ -77,6 +83,7 @@ class User {
                                        commands::Arguments arguments) const;
 
   std::string name_;
+  std::uint64_t id_ = 0;
   const commands::CommandTable* table_;
   bool is_enabled_ = false;
   bool accepts_any_password_ = false;
@@ -87,6 +94,9 @@ class User {
   std::vector<std::string> command_rules_;  // The first is "+@all" or "-@all".
   std::vector<bool> allowed_commands_;      // Indexed by CommandSpec::index.
 };
+
+// Returns the SHA-256 hash in lowercase hexadecimal.
+std::string hash_password(std::string_view password);
 
 // Returns the bit of CommandSpec::categories that `name` stands for, in any letter case.
 std::optional<std::uint32_t> find_acl_category(std::string_view name);

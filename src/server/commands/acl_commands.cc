@@ -1,77 +1,24 @@
+#include "server/commands/control_requests.h"
 #include "server/commands/session_commands.h"
-#include "server/commands/shared_entry_update.h"
+#include "server/shared_state_editor.h"
 
 namespace keelkv::server {
 namespace {
 
 using namespace commands;
 
-constexpr std::size_t kMaxUserNameBytes = 256;
-constexpr std::size_t kMaxUserRuleBytes = 64 * kKiB;
-
 const User* find_user(const ClientPort& port, std::string_view name) {
   const auto entry = port.get_users().find(name);
   return entry == port.get_users().end() ? nullptr : &entry->second;
 }
 
-std::string compute_user_rules(const ClientPort& port, const std::string& name,
-                               const std::vector<std::string>& rules) {
-  const User* const existing_user = find_user(port, name);
-  User user = existing_user == nullptr ? User(name, port.get_node().commands) : *existing_user;
-  for (const std::string& rule : rules) {
-    const Status status = user.apply_rule(rule);
-    if (status) continue;
-    const bool is_password = rule.starts_with('<');
-    throw_error("ERR Error in ACL SETUSER modifier '{:.128}': {}", is_password ? "<" : rule,
-                status.error().message);
-  }
-  std::string description = user.describe_rules();
-  if (description.size() > kMaxUserRuleBytes) {
-    throw_error("ERR the user's rules of {} bytes exceed {} bytes", description.size(),
-                kMaxUserRuleBytes);
-  }
-  return description;
-}
-
 void execute_setuser(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
-  const std::string name(arguments[2]);
-  const auto is_separator = [](unsigned char byte) { return byte <= ' '; };
-  if (name.empty() || name.size() > kMaxUserNameBytes || std::ranges::any_of(name, is_separator)) {
-    throw_error("ERR Usernames have 1 to {} bytes and can't contain spaces or control characters",
-                kMaxUserNameBytes);
-  }
-  const std::vector<std::string> rules(arguments.begin() + 3, arguments.end());
-  update_shared_entry(
-      session, {.table = control::SharedTableId::kUsers,
-                .key = name,
-                .compute_value =
-                    [=](const ClientPort& port) { return compute_user_rules(port, name, rules); },
-                .finish = [](Session& resumed) { resumed.get_reply().write_ok(); }});
-}
-
-// Deletes the users one after another, because each is its own entry.
-void delete_users(Session& session, std::vector<std::string> names, std::size_t deleted_count) {
-  std::erase_if(names,
-                [&](const std::string& name) { return !find_user(session.get_port(), name); });
-  if (names.empty()) {
-    session.get_reply().write_integer(deleted_count);
-    return;
-  }
-  update_shared_entry(
-      session,
-      {.table = control::SharedTableId::kUsers,
-       .key = names.front(),
-       .compute_value = [](const ClientPort&) { return std::nullopt; },
-       .finish = [=](Session& resumed) { delete_users(resumed, names, deleted_count + 1); }});
+  submit_shared_edit(session, arguments, make_set_user_edit(arguments.subspan(2)), EditReply::kOk);
 }
 
 void execute_deluser(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
-  std::vector<std::string> names(arguments.begin() + 2, arguments.end());
-  if (std::ranges::count(names, kDefaultUserName) > 0) {
-    throw_error("ERR The 'default' user cannot be removed");
-  }
-  if (!session.get_port().get_topology().is_initialized) throw_error("{}", kUninitializedError);
-  delete_users(session, std::move(names), 0);
+  submit_shared_edit(session, arguments, make_delete_users_edit(arguments.subspan(2)),
+                     EditReply::kChangeCount);
 }
 
 void execute_getuser(Session& session, Arguments arguments, ReplyWriter& reply) {
@@ -169,16 +116,17 @@ void execute_log(Session& session, Arguments arguments, ReplyWriter& reply) {
 
 constexpr std::uint32_t kOpen = kAnyRole | kNoScript;
 constexpr std::uint32_t kRestricted = kOpen | kAdmin;
+constexpr std::uint32_t kClusterWide = kRestricted | kNeedsConfirmation;
 
 constexpr std::array kCommands{
-    make_session_row<execute_setuser>("acl|setuser", -3, kRestricted | kSuspends | kSkipSlowLog, 0,
+    make_session_row<execute_setuser>("acl|setuser", -3, kClusterWide | kSuspends | kSkipSlowLog, 0,
                                       "username [rule ...]"),
-    make_session_row<execute_deluser>("acl|deluser", -3, kRestricted | kSuspends, 0,
+    make_session_row<execute_deluser>("acl|deluser", -3, kClusterWide | kSuspends, 0,
                                       "username [username ...]"),
-    make_session_row<execute_getuser>("acl|getuser", 3, kRestricted, 0, "username"),
-    make_session_row<execute_list<true>>("acl|list", 2, kRestricted, 0),
-    make_session_row<execute_list<false>>("acl|users", 2, kRestricted, 0),
-    make_session_row<execute_dryrun>("acl|dryrun", -4, kRestricted | kSkipSlowLog, 0,
+    make_session_row<execute_getuser>("acl|getuser", 3, kClusterWide, 0, "username"),
+    make_session_row<execute_list<true>>("acl|list", 2, kClusterWide, 0),
+    make_session_row<execute_list<false>>("acl|users", 2, kClusterWide, 0),
+    make_session_row<execute_dryrun>("acl|dryrun", -4, kClusterWide | kSkipSlowLog, 0,
                                      "username command [arg ...]"),
     make_session_row<execute_log>("acl|log", -2, kRestricted, 0, "[count | RESET]"),
     make_session_row<reply_ok>("acl|save", 2, kRestricted, 0),

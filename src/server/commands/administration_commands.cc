@@ -1,8 +1,8 @@
 // CONFIG, SLOWLOG, LATENCY, HOTKEYS and KEELKV.
-#include "base/codec.h"
 #include "base/glob.h"
+#include "server/commands/control_requests.h"
 #include "server/commands/session_commands.h"
-#include "server/commands/shared_entry_update.h"
+#include "server/shared_state_editor.h"
 
 namespace keelkv::server {
 namespace {
@@ -25,34 +25,9 @@ void execute_config_get(Session& session, Arguments arguments, ReplyWriter& repl
   reply.insert_map_header(reply_begin, match_count);
 }
 
-ParameterValues parse_parameter_changes(Arguments pairs) {
-  if (pairs.size() % 2 != 0) throw_arity_error("config|set");
-  ParameterValues changes;
-  for (std::size_t index = 0; index < pairs.size(); index += 2) {
-    const Status status = set_parameter(changes, pairs[index], pairs[index + 1]);
-    if (status) continue;
-    if (status.error().code == ErrorCode::kNotFound) {
-      throw_error("ERR Unknown option or number of arguments for CONFIG SET - '{:.128}'",
-                  pairs[index]);
-    }
-    throw_error("ERR CONFIG SET failed (possibly related to argument '{}') - {}", pairs[index],
-                status.error().message);
-  }
-  return changes;
-}
-
 void execute_config_set(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
-  const auto compute_value =
-      [changes = parse_parameter_changes(arguments.subspan(2))](const ClientPort& port) {
-        ParameterValues overrides = port.get_settings().overrides;
-        for (const auto& [name, value] : changes) overrides[name] = value;
-        return encode(overrides);
-      };
-  update_shared_entry(session,
-                      {.table = control::SharedTableId::kSettings,
-                       .key = std::string(kParameterOverridesKey),
-                       .compute_value = compute_value,
-                       .finish = [](Session& resumed) { resumed.get_reply().write_ok(); }});
+  submit_shared_edit(session, arguments, make_set_parameters_edit(arguments.subspan(2)),
+                     EditReply::kOk);
 }
 
 void execute_config_resetstat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
@@ -108,16 +83,6 @@ void execute_hotkeys(Session& session, Arguments arguments, ReplyWriter& reply) 
   }
 }
 
-void execute_keelkv(Session& session, Arguments arguments, ReplyWriter& /*reply*/) {
-  session.get_port().get_node().control_plane->execute_command(
-      std::vector<std::string>(arguments.begin() + 1, arguments.end()),
-      [resume = session.suspend()](Result<std::string> json) {
-        resume([json = std::move(json)](Session&, ReplyWriter& reply) {
-          json ? reply.write_bulk_string(*json) : reply.write_error("ERR " + json.error().message);
-        });
-      });
-}
-
 void reject_save(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& /*reply*/) {
   throw_error("ERR every write is durable already; `keelkv cluster snapshot` trims the log");
 }
@@ -127,10 +92,19 @@ void reject_shutdown(Session& /*session*/, Arguments /*arguments*/, ReplyWriter&
 }
 
 constexpr std::uint32_t kFlags = kAnyRole | kAdmin | kNoScript;
+constexpr std::uint32_t kClusterWide = kFlags | kNeedsConfirmation;
+
+// control/admin_commands.cc has a handler for each of these rows.
+constexpr CommandSpec make_keelkv_row(std::string_view name, int arity, std::string_view syntax,
+                                      std::uint32_t flags = 0) {
+  return make_session_row<submit_admin_command>(name, arity, kClusterWide | kSuspends | flags, 0,
+                                                syntax);
+}
 
 constexpr std::array kCommands{
-    make_session_row<execute_config_get>("config|get", -3, kFlags, 0, "pattern [pattern ...]"),
-    make_session_row<execute_config_set>("config|set", -4, kFlags | kSkipSlowLog, 0,
+    make_session_row<execute_config_get>("config|get", -3, kClusterWide, 0,
+                                         "pattern [pattern ...]"),
+    make_session_row<execute_config_set>("config|set", -4, kClusterWide | kSkipSlowLog, 0,
                                          "parameter value [parameter value ...]"),
     make_session_row<execute_config_resetstat>("config|resetstat", 2, kFlags, 0),
     make_session_row<reply_ok>("config|rewrite", 2, kFlags, 0),
@@ -148,7 +122,17 @@ constexpr std::array kCommands{
     make_session_row<reject_save>("bgrewriteaof", 1, kFlags, 0),
     make_session_row<reject_shutdown>("shutdown", -1, kFlags | kNoMulti, 0),
     make_session_row<execute_hotkeys>("hotkeys", -1, kFlags, 0, "[count]"),
-    make_session_row<execute_keelkv>("keelkv", -2, kFlags | kSuspends, 0, "subcommand [arg ...]"),
+    make_keelkv_row("keelkv|status", 2, {}, kAllowUnconfirmed),
+    make_keelkv_row("keelkv|init", 3, "shard-count", kAllowUnconfirmed),
+    make_keelkv_row("keelkv|reshard", 3, "shard-count"),
+    make_keelkv_row("keelkv|rebalance", 2, {}),
+    make_keelkv_row("keelkv|add-node", 4, "name configuration-text"),
+    make_keelkv_row("keelkv|remove-node", 3, "name"),
+    make_keelkv_row("keelkv|failover-shard", -3, "shard [successor-node]"),
+    make_keelkv_row("keelkv|failover-node", 3, "name"),
+    make_keelkv_row("keelkv|snapshot", 3, "shard"),
+    make_keelkv_row("keelkv|force-recover", 3, "shard | SYSTEM", kAllowUnconfirmed),
+    make_help_command("keelkv|help", 0),
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "base/logging.h"
+#include "server/acl/client_authorization.h"
 #include "server/commands/info_commands.h"
 #include "server/commands/session_commands.h"
 
@@ -11,7 +12,7 @@ const User& authenticate(Session& session, std::string_view name, std::string_vi
   ClientPort& port = session.get_port();
   const auto entry = port.get_users().find(name);
   if (entry != port.get_users().end() && entry->second.is_enabled() &&
-      entry->second.accepts_password(password)) {
+      entry->second.accepts_password_hash(hash_password(password))) {
     return entry->second;
   }
   if (!port.get_topology().is_initialized && name != kDefaultUserName) {
@@ -34,6 +35,11 @@ void execute_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
   session.set_user(
       &authenticate(session, has_name ? arguments[1] : kDefaultUserName, arguments.back()));
   reply.write_ok();
+}
+
+// Unlike AUTH, it accepts the last known users on a node that cannot confirm them.
+void execute_keelkv_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
+  execute_auth(session, arguments.subspan(1), reply);
 }
 
 void write_hello_reply(const Session& session, ReplyWriter& reply) {
@@ -157,15 +163,18 @@ void execute_waitaof(CommandContext& context) {
 }
 
 constexpr std::uint32_t kHandshake = kAnyRole | kFast | kNoAuth | kNoScript;
+constexpr std::uint32_t kAuthenticates = kHandshake | kSkipSlowLog | kNeedsConfirmation;
 constexpr std::uint32_t kAlwaysAllowed = kHandshake | kNotQueued | kAllowSubscribed;
 constexpr std::uint32_t kCategory = kConnectionCategory;
 constexpr RowFactory make_row{kConnectionCategory | kBlockingCategory};
 
 constexpr std::array kCommands{
-    make_session_row<execute_auth>("auth", -2, kHandshake | kSkipSlowLog, kCategory,
-                                   "[username] password"),
-    make_session_row<execute_hello>("hello", -1, kHandshake | kSkipSlowLog, kCategory,
+    make_session_row<execute_auth>("auth", -2, kAuthenticates, kCategory, "[username] password"),
+    make_session_row<execute_hello>("hello", -1, kAuthenticates, kCategory,
                                     "[protover [AUTH username password] [SETNAME name]]"),
+    make_session_row<execute_keelkv_auth>("keelkv|auth", 4,
+                                          kAuthenticates | kAllowUnconfirmed | kNoMulti, kCategory,
+                                          "username password"),
     make_session_row<execute_ping>("ping", -1, kFast | kAllowSubscribed, kCategory, "[message]"),
     make_session_row<execute_echo>("echo", 2, kAnyRole | kFast, kCategory, "message"),
     make_session_row<execute_select>("select", 2, kAnyRole | kFast, kCategory, "0"),

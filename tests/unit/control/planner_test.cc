@@ -271,8 +271,6 @@ TEST(Planner, InvalidRequestsChangeNothing) {
   EXPECT_THAT(get_error(cluster, AddNode{ModelCluster::make_node("log-d1")}),
               HasSubstr("site \"d\""));
   EXPECT_THAT(get_error(cluster, SetPreferredNodes{{{0, "log-a1"}}}), HasSubstr("no copy"));
-  EXPECT_THAT(get_error(cluster, SharedEntryWrite{SharedTableId::kUsers, "user", "old", "new"}),
-              HasSubstr("changed concurrently"));
   cluster.set_reachable("log-c1", false);
   EXPECT_THAT(get_error(cluster, SetShardCount{3}), HasSubstr("site c has none"));
 }

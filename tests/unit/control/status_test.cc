@@ -191,8 +191,8 @@ TEST(LocalStatus, ChangesReproduceTheNodeOnAPeer) {
 
 TEST(ClusterMap, ItsRecordsRebuildIt) {
   ModelCluster cluster(2, 1);
-  ASSERT_TRUE(cluster.submit_request(SharedEntryWrite{SharedTableId::kUsers, "a", {}, "b"}));
-  ASSERT_TRUE(cluster.submit_request(SharedEntryWrite{SharedTableId::kSettings, "c", {}, "d"}));
+  cluster.map.apply_change(SharedEntry{SharedTableId::kUsers, "a", "b"});
+  cluster.map.apply_change(SharedEntry{SharedTableId::kSettings, "c", "d"});
   cluster.map.apply_change(SlotMove{1, 0, 1, {{5, 9}}});
   const auto records = decode_map_record(encode_map_record(cluster.map.list_records()));
   ClusterMap rebuilt;

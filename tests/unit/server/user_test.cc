@@ -23,7 +23,7 @@ class UserTest : public testing::Test {
 TEST_F(UserTest, NewUserMayOnlyAuthenticate) {
   const User user = parse_user("");
   EXPECT_FALSE(user.is_enabled());
-  EXPECT_FALSE(user.accepts_password(""));
+  EXPECT_FALSE(user.accepts_password_hash(hash_password("")));
   EXPECT_FALSE(is_allowed(user, {"ping"}));
   EXPECT_TRUE(is_allowed(user, {"auth", "password"}));
 }
@@ -56,8 +56,8 @@ TEST_F(UserTest, DescriptionRebuildsTheUserWithoutItsPasswords) {
   EXPECT_THAT(user.describe_rules(), testing::Not(testing::HasSubstr("second")));
   const User rebuilt = parse_user(user.describe_rules());
   EXPECT_EQ(rebuilt.describe_rules(), user.describe_rules());
-  EXPECT_TRUE(rebuilt.accepts_password("second"));
-  EXPECT_FALSE(rebuilt.accepts_password("first"));
+  EXPECT_TRUE(rebuilt.accepts_password_hash(hash_password("second")));
+  EXPECT_FALSE(rebuilt.accepts_password_hash(hash_password("first")));
   EXPECT_FALSE(is_allowed(rebuilt, {"set", "a", "value"}));
 }
 

@@ -1,0 +1,157 @@
+#include "control/map_confirmer.h"
+
+#include "base/injection.h"
+
+namespace keelkv::control {
+namespace {
+
+// These bound the messages that a storm of AUTH commands causes.
+constexpr Duration kMinRoundInterval = 2ms;
+constexpr Duration kMinRoundIntervalPerDataNode = 5ms;
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kDataNodeTimeout = 1s;
+constexpr std::size_t kMaxTargetCount = 64;
+
+}  // namespace
+
+NodeNames list_data_nodes(const ClusterMap& map) {
+  NodeNames names;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role == config::NodeRole::kData) names.insert(name);
+  }
+  return names;
+}
+
+bool is_data_node_majority(const ClusterMap& map, const NodeNames& names) {
+  std::size_t count = 0;
+  std::set<std::string_view> sites;
+  for (const std::string& name : names) {
+    const NodeRecord* node = map.find_node(name);
+    if (node == nullptr) continue;
+    ++count;
+    sites.insert(node->site);
+  }
+  return 2 * count > list_data_nodes(map).size() && sites.size() >= log::kQuorumSize;
+}
+
+MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, Duration round_interval)
+    : system_log_(system_log),
+      host_(host),
+      round_interval_(round_interval),
+      waiter_([&host] { host.request_poll(); }) {}
+
+void MapConfirmer::confirm_map(Duration timeout, std::function<void(bool)> callback) {
+  // A round that is running may have missed a change that was acknowledged since it started.
+  const std::uint64_t number = last_round_.number + 1;
+  requested_round_number_ = number;
+  const auto is_decided = [this, number, timeout] {
+    return confirmed_round_number_ >= number ||
+           (first_failed_round_ && last_failed_round_.number >= number &&
+            last_failed_round_.start_time - first_failed_round_->start_time >= timeout);
+  };
+  waiter_.wait_until(is_decided, host_.get_time() + timeout,
+                     [this, number, callback = std::move(callback)](bool) {
+                       callback(confirmed_round_number_ >= number);
+                     });
+}
+
+std::optional<log::Position> MapConfirmer::find_reportable_position() const {
+  if (!last_log_end_ && !reach_injection_point("bug_count_restarted_data_node")) {
+    return std::nullopt;
+  }
+  return std::max(last_log_end_.value_or(log::Position()), system_log_.get_highest_position());
+}
+
+MonotonicTime MapConfirmer::poll(MonotonicTime now) {
+  confirm_reached_targets();
+  const MonotonicTime waiter_deadline = waiter_.poll(now);
+  if (now >= get_next_round_time()) {
+    last_round_ = {last_round_.number + 1, now};
+    is_query_running_ = true;
+    system_log_.query_end(std::bind_front(&MapConfirmer::handle_log_end, this));
+  }
+  return std::min(waiter_deadline, get_next_round_time());
+}
+
+MonotonicTime MapConfirmer::get_next_round_time() const {
+  if (is_query_running_) return MonotonicTime::max();
+  const bool is_requested =
+      requested_round_number_ > last_round_.number || (first_failed_round_ && !waiter_.is_empty());
+  Duration interval =
+      first_failed_round_ ? std::min(round_interval_, kRetryInterval) : round_interval_;
+  if (is_requested) interval = kMinRoundInterval;
+  if (!has_log_quorum_) {
+    const auto node_count = 1 + std::ssize(list_data_nodes(system_log_.get_map()));
+    interval = std::max<Duration>(interval, node_count * kMinRoundIntervalPerDataNode);
+  }
+  return last_round_.start_time + interval;
+}
+
+void MapConfirmer::handle_log_end(const Result<log::Position>& end) {
+  has_log_quorum_ = end.has_value();
+  if (end) {
+    last_log_end_ = *end;
+    return finish_query(*end);
+  }
+  // A cluster that is not initialized has no stored user, so the empty map is current.
+  if (end.error().code == ErrorCode::kNotFound &&
+      system_log_.get_session().get_status().members.empty()) {
+    return finish_query(log::Position());
+  }
+  system_log_.get_map().is_initialized() ? query_data_nodes() : finish_query(std::nullopt);
+}
+
+void MapConfirmer::query_data_nodes() {
+  struct Query {
+    std::size_t pending_count = 0;
+    NodeNames answered_nodes;
+    log::Position highest_position;
+    bool is_finished = false;
+  };
+  const NodeNames nodes = list_data_nodes(system_log_.get_map());
+  const auto query = std::make_shared<Query>(nodes.size());
+  for (const std::string& node : nodes) {
+    const auto record_answer = [this, query, node](const Result<RequestResult>& result) {
+      if (query->is_finished) return;
+      if (result) {
+        query->answered_nodes.insert(node);
+        query->highest_position = std::max(query->highest_position, {result->epoch, result->lsn});
+      }
+      const bool has_majority = is_data_node_majority(system_log_.get_map(), query->answered_nodes);
+      query->is_finished = has_majority || --query->pending_count == 0;
+      if (!query->is_finished) return;
+      finish_query(has_majority ? std::optional(query->highest_position) : std::nullopt);
+    };
+    host_.send_request(node, MapPositionQuery{}, kDataNodeTimeout, record_answer);
+  }
+}
+
+void MapConfirmer::finish_query(std::optional<log::Position> target) {
+  is_query_running_ = false;
+  host_.request_poll();
+  if (!target) {
+    last_failed_round_ = last_round_;
+    if (!first_failed_round_) first_failed_round_ = last_round_;
+    return;
+  }
+  if (!has_log_quorum_) reach_injection_point("control_map_target_without_log_quorum");
+  first_failed_round_.reset();
+  if (targets_.size() == kMaxTargetCount) targets_.erase(std::prev(targets_.end()));
+  targets_[*target] = last_round_;
+}
+
+void MapConfirmer::confirm_reached_targets() {
+  Round newest_round;
+  while (!targets_.empty() && (system_log_.has_applied(targets_.begin()->first) ||
+                               reach_injection_point("bug_confirm_before_applying"))) {
+    const auto [position, round] = *targets_.begin();
+    targets_.erase(targets_.begin());
+    if (position.lsn > 0) system_log_.mark_loaded();
+    if (round.number > newest_round.number) newest_round = round;
+  }
+  if (newest_round.number <= confirmed_round_number_) return;
+  confirmed_round_number_ = newest_round.number;
+  host_.publish_confirmation(newest_round.start_time);
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,71 @@
+// Proves that this node's map has every change that was acknowledged before a given moment.
+//
+// A round asks the members of the system log for their ends, and succeeds once this node has
+// applied the most recent end of a quorum. It needs no controller and no clock. If no quorum
+// answers, the round asks the data nodes, a majority of which has applied every acknowledged change
+// of users or settings. journal/cluster-wide-state.md has the alternatives.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/condition_waiter.h"
+#include "control/system_log.h"
+#include "control/system_shard_host.h"
+
+namespace keelkv::control {
+
+using NodeNames = std::set<std::string>;
+
+NodeNames list_data_nodes(const ClusterMap& map);
+
+// Returns whether `names` has more than half of the data nodes of `map`, and spans two sites.
+bool is_data_node_majority(const ClusterMap& map, const NodeNames& names);
+
+class MapConfirmer {
+ public:
+  // Without a request, a round starts every `round_interval`.
+  MapConfirmer(SystemLog& system_log, SystemShardHost& host, Duration round_interval);
+
+  // Calls `callback` with true once a round that starts after this call has succeeded. It gets
+  // false after `timeout`, or at the next failure if rounds have already failed for that long.
+  void confirm_map(Duration timeout, std::function<void(bool is_confirmed)> callback);
+
+  // Answers another node's MapPositionQuery. A process that has never reached a quorum of the log
+  // may have forgotten a change that its predecessor applied, and has no answer.
+  std::optional<log::Position> find_reportable_position() const;
+
+  // Returns when to call it again.
+  MonotonicTime poll(MonotonicTime now);
+
+ private:
+  struct Round {
+    std::uint64_t number = 0;
+    MonotonicTime start_time = MonotonicTime::min();
+  };
+
+  MonotonicTime get_next_round_time() const;
+  void handle_log_end(const Result<log::Position>& end);
+  void query_data_nodes();
+  // Ends the query of `last_round_`, with the position that this node must apply.
+  void finish_query(std::optional<log::Position> target);
+  void confirm_reached_targets();
+
+  SystemLog& system_log_;
+  SystemShardHost& host_;
+  const Duration round_interval_;
+  ConditionWaiter waiter_;
+  Round last_round_;
+  bool is_query_running_ = false;
+  bool has_log_quorum_ = false;
+  std::optional<log::Position> last_log_end_;
+  // The newest round that waits for each position.
+  std::map<log::Position, Round> targets_;
+  std::uint64_t requested_round_number_ = 0;
+  std::uint64_t confirmed_round_number_ = 0;
+  // The first and the last of the rounds that have failed since one found a target.
+  std::optional<Round> first_failed_round_;
+  Round last_failed_round_;
+};
+
+}  // namespace keelkv::control

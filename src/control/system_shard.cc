@@ -1,0 +1,148 @@
+#include "control/system_shard.h"
+
+#include <fmt/ranges.h>
+
+#include "base/injection.h"
+#include "base/logging.h"
+#include "base/overloaded.h"
+
+namespace keelkv::control {
+namespace {
+
+constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kRequestRetryDelay = 50ms;
+// A data node that has not applied a committed change after this long counts as unreachable.
+constexpr Duration kPropagationTimeout = 3s;
+
+}  // namespace
+
+SystemShard::SystemShard(Options options, const Dependencies& dependencies)
+    : options_(std::move(options)),
+      dependencies_(dependencies),
+      host_(dependencies.host),
+      waiter_([this] { host_.request_poll(); }),
+      log_(dependencies.log_client, dependencies.snapshots, options_.log,
+           [this] { handle_log_change(); }),
+      confirmer_(log_, host_, options_.confirmation_interval) {}
+
+void SystemShard::submit_request(const ControllerRequest& request,
+                                 const RequestCallback& callback) {
+  const bool concerns_all_nodes = std::holds_alternative<EditSharedState>(request.change);
+  const auto handle_commit = [=, this](const Result<RequestResult>& result) {
+    if (!result) return callback(result);
+    if (concerns_all_nodes) return wait_for_data_nodes(*result, callback);
+    wait_until_published(result->lsn, [=](const Result<RequestResult>& publication) {
+      callback(publication ? result : publication);
+    });
+  };
+  send_to_controller(request, host_.get_time() + kRequestTimeout, handle_commit);
+}
+
+void SystemShard::handle_request(PeerRequest request, RequestCallback callback) {
+  const auto publish = [&](const PublishMap& body) {
+    wait_until_published(body.min_lsn, std::move(callback));
+  };
+  const auto report_position = [&](const MapPositionQuery&) {
+    if (const std::optional<log::Position> position = confirmer_.find_reportable_position()) {
+      return callback(RequestResult{.epoch = position->epoch, .lsn = position->lsn});
+    }
+    callback(make_error(ErrorCode::kUnavailable, "node {} has not reached the system log",
+                        options_.node_name));
+  };
+  const auto execute = [&](ControllerRequest& body) {
+    if (controller_) return controller_->submit_request(std::move(body), std::move(callback));
+    callback(
+        make_error(ErrorCode::kCancelled, "node {} is not the controller", options_.node_name));
+  };
+  std::visit(Overloaded{publish, report_position, execute}, request);
+}
+
+void SystemShard::schedule_planning() {
+  if (controller_) controller_->schedule_step();
+}
+
+MonotonicTime SystemShard::poll() {
+  const MonotonicTime now = host_.get_time();
+  MonotonicTime deadline = log_.poll(now);
+  deadline = std::min(deadline, confirmer_.poll(now));
+  deadline = std::min(deadline, waiter_.poll(now));
+  return controller_ ? std::min(deadline, controller_->poll(now)) : deadline;
+}
+
+void SystemShard::handle_log_change() {
+  const bool is_leader = log_.get_session().is_leader();
+  if (is_leader && !controller_) {
+    log_info("this node is now the controller");
+    controller_.emplace(Controller::Dependencies{host_, dependencies_.log_client, log_,
+                                                 dependencies_.view, options_.controller,
+                                                 dependencies_.policy});
+  } else if (!is_leader && controller_) {
+    log_info("this node is no longer the controller");
+    controller_->cancel_requests();
+    controller_.reset();
+  }
+  host_.request_poll();
+  host_.handle_system_log_change();
+}
+
+void SystemShard::send_to_controller(const ControllerRequest& request, MonotonicTime deadline,
+                                     const RequestCallback& callback) {
+  const auto handle_reply = [=, this](const Result<RequestResult>& result) {
+    // Only kCancelled proves that no controller has proposed the request.
+    const bool may_resend = !result && (result.error().code == ErrorCode::kCancelled ||
+                                        (result.error().code == ErrorCode::kTimeout &&
+                                         reach_injection_point("bug_resend_uncertain_request")));
+    if (!may_resend) return callback(result);
+    const MonotonicTime retry_time = host_.get_time() + kRequestRetryDelay;
+    if (retry_time >= deadline) {
+      return callback(make_error(ErrorCode::kUnavailable,
+                                 "no controller is reachable; see `keelkv cluster status`"));
+    }
+    waiter_.wait_until([] { return false; }, retry_time,
+                       [=, this](bool) { send_to_controller(request, deadline, callback); });
+  };
+  const std::optional<LocatedCopy> leader = dependencies_.view.find_primary(kSystemShardId);
+  host_.send_request(leader ? leader->node : options_.node_name, request, kRequestTimeout,
+                     handle_reply);
+}
+
+void SystemShard::wait_until_published(Lsn lsn, RequestCallback callback) {
+  const auto has_record = [this, lsn] {
+    return lsn == 0 || (log_.is_loaded() && log_.get_map_lsn() >= lsn);
+  };
+  waiter_.wait_until(
+      has_record, host_.get_time() + kRequestTimeout,
+      [this, callback = std::move(callback)](bool is_applied) {
+        if (is_applied) return host_.publish_map([callback] { callback(RequestResult{}); });
+        callback(make_error(ErrorCode::kTimeout,
+                            "the change is committed, but has not reached this node"));
+      });
+}
+
+void SystemShard::wait_for_data_nodes(const RequestResult& result,
+                                      const RequestCallback& callback) {
+  const NodeNames nodes = list_data_nodes(log_.get_map());
+  if (nodes.empty()) {
+    return callback(
+        make_error(ErrorCode::kTimeout, "the change is committed, but has not reached this node"));
+  }
+  const auto pending_count = std::make_shared<std::size_t>(nodes.size());
+  const auto missing_nodes = std::make_shared<NodeNames>(nodes);
+  for (const std::string& node : nodes) {
+    const auto record_answer = [=, this](const Result<RequestResult>& answer) {
+      if (answer) missing_nodes->erase(node);
+      if (--*pending_count > 0) return;
+      // Such a majority could go on confirming its outdated map; see MapConfirmer.
+      if (!is_data_node_majority(log_.get_map(), *missing_nodes) ||
+          reach_injection_point("bug_acknowledge_edit_on_minority")) {
+        return callback(result);
+      }
+      callback(make_error(ErrorCode::kTimeout,
+                          "the change is committed, but most data nodes have not applied it: {}",
+                          fmt::join(*missing_nodes, ", ")));
+    };
+    host_.send_request(node, PublishMap{result.lsn}, kPropagationTimeout, record_answer);
+  }
+}
+
+}  // namespace keelkv::control

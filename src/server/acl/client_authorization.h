@@ -1,0 +1,75 @@
+// Who one client is, and whether this node's users are recent enough to decide its next request.
+// Performs no I/O and reads no clock, so the simulator runs it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "server/acl/user_directory.h"
+
+namespace keelkv::server {
+
+// Bits of CommandSpec::flags.
+//
+// The command waits until this node has every change of users, settings and placement that was
+// acknowledged before it arrived.
+inline constexpr std::uint32_t kNeedsConfirmation = 1U << 29;
+// If that fails, the command runs with the last known users, because it repairs such a failure.
+inline constexpr std::uint32_t kAllowUnconfirmed = 1U << 30;
+
+class ClientAuthorization {
+ public:
+  enum class Decision : std::uint8_t {
+    kProceed,  // Check the permissions of get_user(), and execute.
+    kConfirm,  // Confirm the users, call record_confirmation() and decide the same request again.
+    kRefuse,
+  };
+
+  // `directory` must outlive this object. The client is unauthenticated until reset().
+  explicit ClientAuthorization(const UserDirectory& directory) : directory_(directory) {}
+
+  // Null until the client has authenticated.
+  const User* get_user() const { return user_; }
+  const std::string& get_user_name() const { return user_name_; }
+
+  // Makes the client the default user if that needs no password, and otherwise unauthenticated.
+  void reset(MonotonicTime now);
+  // Returns false, and changes nothing, unless the user is enabled and accepts `password`.
+  bool authenticate(std::string_view name, std::string_view password, MonotonicTime now);
+  // Follows UserDirectory::set_users(). Returns false if the client's user was deleted. A client
+  // whose credential turns out to have been revoked before it was used becomes unauthenticated.
+  bool refresh_user();
+
+  // If true, decide_request() would return kProceed.
+  bool may_proceed(std::uint32_t flags, MonotonicTime now) const {
+    return (flags & kNeedsConfirmation) == 0 && directory_.has_lease(now);
+  }
+  // `transaction_flags` is set for EXEC, to the union of the flags of the queued commands.
+  Decision decide_request(const commands::CommandSpec& spec, commands::Arguments arguments,
+                          std::optional<std::uint32_t> transaction_flags, MonotonicTime now);
+  // After kConfirm, returns how long the request may wait.
+  Duration get_confirmation_timeout() const { return confirmation_timeout_; }
+  void record_confirmation(bool is_confirmed, MonotonicTime now);
+
+ private:
+  // A password that was checked against users that may have been outdated at `time`.
+  struct UnconfirmedCredential {
+    std::string password_hash;
+    MonotonicTime time;
+  };
+
+  void set_user(const User* user);
+
+  const UserDirectory& directory_;
+  const User* user_ = nullptr;
+  std::string user_name_{kDefaultUserName};
+  std::uint64_t user_id_ = 0;
+  std::optional<UnconfirmedCredential> unconfirmed_credential_;
+  Duration confirmation_timeout_{};
+  // The waiting request needs the outcome of its own confirmation, and not only a lease.
+  bool needs_outcome_ = false;
+  bool was_confirmed_ = false;  // The outcome of the last confirmation.
+  MonotonicTime next_renewal_time_ = MonotonicTime::min();
+};
+
+}  // namespace keelkv::server

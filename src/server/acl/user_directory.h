@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/clock.h"
+#include "server/acl/user_table.h"
+
+namespace keelkv::server {
+
+// One worker's copy of the users, with the lease during which it may authorize access to data.
+class UserDirectory {
+ public:
+  UserDirectory(std::shared_ptr<const UserTable> users, Duration lease_duration)
+      : users_(std::move(users)), lease_duration_(lease_duration) {}
+
+  const UserTable& get_users() const { return *users_; }
+  const User* find_user(std::string_view name) const {
+    const auto entry = users_->find(name);
+    return entry == users_->end() ? nullptr : &entry->second;
+  }
+
+  // The caller then calls ClientAuthorization::refresh_user() for each client.
+  void set_users(std::shared_ptr<const UserTable> users) { users_ = std::move(users); }
+
+  // The users have every change that was acknowledged before `time`.
+  void record_confirmation(MonotonicTime time) {
+    confirmed_time_ = time;
+    lease_end_ = time + lease_duration_;
+  }
+  MonotonicTime get_confirmed_time() const { return confirmed_time_; }
+  bool has_lease(MonotonicTime now) const { return now < lease_end_; }
+
+ private:
+  MonotonicTime lease_end_ = MonotonicTime::min();
+  MonotonicTime confirmed_time_ = MonotonicTime::min();
+  std::shared_ptr<const UserTable> users_;
+  const Duration lease_duration_;
+};
+
+}  // namespace keelkv::server

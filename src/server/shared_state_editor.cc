@@ -1,0 +1,152 @@
+#include "server/shared_state_editor.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/codec.h"
+#include "server/shared_state.h"
+
+namespace keelkv::server {
+namespace {
+
+using commands::Arguments;
+using control::EditSharedState;
+using control::SharedEditKind;
+using control::SharedTableId;
+using Entries = std::vector<control::SharedEntry>;
+
+constexpr std::size_t kMaxUserNameBytes = 256;
+constexpr std::size_t kMaxUserRuleBytes = 64 * kKiB;
+// Bounds the time that one edit takes on the control thread.
+constexpr std::size_t kMaxEditBytes = 128 * kKiB;
+
+Status check_edit_size(Arguments arguments) {
+  std::size_t size_bytes = 0;
+  for (const std::string_view argument : arguments) size_bytes += argument.size() + 1;
+  if (size_bytes <= kMaxEditBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the arguments of {} bytes exceed {} bytes",
+                    size_bytes, kMaxEditBytes);
+}
+
+Result<Entries> set_user(const UserCodec& codec, const control::ClusterMap& map, Lsn map_lsn,
+                         std::span<const std::string> arguments) {
+  const std::string& name = arguments.front();
+  std::optional<User> user = codec.find_user(map.users, name);
+  if (!user) {
+    user.emplace(name, codec.get_commands());
+    // Any earlier user of this name was created at a lower LSN.
+    user->set_id(map_lsn);
+  }
+  for (const std::string& rule : arguments.subspan(1)) {
+    const Status status = user->apply_rule(rule);
+    if (status) continue;
+    return make_error(ErrorCode::kInvalidArgument, "Error in ACL SETUSER modifier '{:.128}': {}",
+                      rule.starts_with('!') ? "<" : rule, status.error().message);
+  }
+  if (const std::size_t size = user->describe_rules().size(); size > kMaxUserRuleBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the user's rules of {} bytes exceed {} bytes",
+                      size, kMaxUserRuleBytes);
+  }
+  return Entries{{SharedTableId::kUsers, name, UserCodec::encode_user(*user)}};
+}
+
+Entries delete_users(const control::ClusterMap& map, std::span<const std::string> names) {
+  Entries entries;
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    if (map.users.contains(name)) entries.push_back({SharedTableId::kUsers, name, std::nullopt});
+  }
+  return entries;
+}
+
+Entries set_parameters(const control::ClusterMap& map, std::span<const std::string> pairs) {
+  ParameterValues overrides = decode_parameter_overrides(map.settings);
+  for (std::size_t index = 0; index + 1 < pairs.size(); index += 2) {
+    overrides[pairs[index]] = pairs[index + 1];
+  }
+  return {{SharedTableId::kSettings, std::string(kParameterOverridesKey), encode(overrides)}};
+}
+
+}  // namespace
+
+control::Requester make_requester(const User& user, const commands::CommandSpec& spec) {
+  return {
+      .user_name = user.get_name(), .user_id = user.get_id(), .command = std::string(spec.name)};
+}
+
+Result<EditSharedState> make_set_user_edit(Arguments arguments) {
+  const std::string_view name = arguments.front();
+  const auto is_separator = [](unsigned char byte) { return byte <= ' '; };
+  if (name.empty() || name.size() > kMaxUserNameBytes || std::ranges::any_of(name, is_separator)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "Usernames have 1 to {} bytes and can't contain spaces or control characters",
+                      kMaxUserNameBytes);
+  }
+  KEELKV_RETURN_IF_ERROR(check_edit_size(arguments));
+  EditSharedState edit{SharedEditKind::kSetUser, {arguments.begin(), arguments.end()}};
+  for (std::string& rule : std::span(edit.arguments).subspan(1)) {
+    if (!rule.starts_with('>') && !rule.starts_with('<')) continue;
+    rule = (rule.front() == '>' ? '#' : '!') + hash_password(std::string_view(rule).substr(1));
+  }
+  return edit;
+}
+
+Result<EditSharedState> make_delete_users_edit(Arguments arguments) {
+  if (std::ranges::count(arguments, kDefaultUserName) > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "The 'default' user cannot be removed");
+  }
+  KEELKV_RETURN_IF_ERROR(check_edit_size(arguments));
+  return EditSharedState{SharedEditKind::kDeleteUsers, {arguments.begin(), arguments.end()}};
+}
+
+Result<EditSharedState> make_set_parameters_edit(Arguments arguments) {
+  if (arguments.size() % 2 != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "wrong number of arguments for 'config|set' command");
+  }
+  ParameterValues changes;
+  for (std::size_t index = 0; index < arguments.size(); index += 2) {
+    const Status status = set_parameter(changes, arguments[index], arguments[index + 1]);
+    if (status) continue;
+    if (status.error().code == ErrorCode::kNotFound) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "Unknown option or number of arguments for CONFIG SET - '{:.128}'",
+                        arguments[index]);
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "CONFIG SET failed (possibly related to argument '{}') - {}",
+                      arguments[index], status.error().message);
+  }
+  EditSharedState edit{.kind = SharedEditKind::kSetParameters};
+  for (const auto& [name, value] : changes)
+    edit.arguments.insert(edit.arguments.end(), {name, value});
+  return edit;
+}
+
+Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
+                                            const control::Requester& requester) const {
+  const std::optional<User> user = codec_.find_user(map.users, requester.user_name);
+  const commands::CommandSpec* const spec = codec_.get_commands().find_command(requester.command);
+  if (user && user->get_id() == requester.user_id && spec != nullptr && user->may_run(*spec)) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "User {} has no permissions to run the '{}' command", requester.user_name,
+                    requester.command);
+}
+
+Result<Entries> SharedStateEditor::plan_edit(const control::ClusterMap& map, Lsn map_lsn,
+                                             const EditSharedState& edit) const {
+  if (edit.arguments.empty()) return Entries();
+  switch (edit.kind) {
+    case SharedEditKind::kSetUser:
+      return set_user(codec_, map, map_lsn, edit.arguments);
+    case SharedEditKind::kDeleteUsers:
+      return delete_users(map, edit.arguments);
+    case SharedEditKind::kSetParameters:
+      return set_parameters(map, edit.arguments);
+  }
+  return make_error(ErrorCode::kUnsupportedVersion, "the controller does not know edit kind {}",
+                    std::to_underlying(edit.kind));
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,32 @@
+// What ACL SETUSER, ACL DELUSER and CONFIG SET mean. The node that receives such a command makes an
+// edit from its arguments alone, and the controller applies that to the committed map.
+#pragma once
+
+#include "control/shared_state_policy.h"
+#include "server/acl/user_table.h"
+
+namespace keelkv::server {
+
+control::Requester make_requester(const User& user, const commands::CommandSpec& spec);
+
+// `arguments` follow the subcommand. Passwords leave this node only as hashes.
+Result<control::EditSharedState> make_set_user_edit(commands::Arguments arguments);
+Result<control::EditSharedState> make_delete_users_edit(commands::Arguments arguments);
+Result<control::EditSharedState> make_set_parameters_edit(commands::Arguments arguments);
+
+class SharedStateEditor final : public control::SharedStatePolicy {
+ public:
+  // `codec` must outlive this object.
+  explicit SharedStateEditor(const UserCodec& codec) : codec_(codec) {}
+
+  Status authorize_request(const control::ClusterMap& map,
+                           const control::Requester& requester) const override;
+  Result<std::vector<control::SharedEntry>> plan_edit(
+      const control::ClusterMap& map, Lsn map_lsn,
+      const control::EditSharedState& edit) const override;
+
+ private:
+  const UserCodec& codec_;
+};
+
+}  // namespace keelkv::server
