@@ -19,9 +19,9 @@ int parse_header(std::string_view contents) {
               .ptr != contents.data() + kHeaderBytes) {
     throw_format_error("not an RDB file: it starts with {:?}", contents.substr(0, kHeaderBytes));
   }
-  if (!is_supported_version(version) || is_valkey != (version == kValkeyVersion)) {
-    throw_format_error("RDB version {} is not supported, only Redis 1 to {} and Valkey {}", version,
-                       kMaxRedisVersion, kValkeyVersion);
+  if (!is_supported_version(version) || is_valkey != is_valkey_version(version)) {
+    throw_format_error("RDB version {} is not supported, only Redis 1 to {} and Valkey {} to {}",
+                       version, kMaxRedisVersion, kValkeyVersion, kMaxValkeyVersion);
   }
   return version;
 }
@@ -70,6 +70,11 @@ class FileReader {
         decoder_.read_string();
         decoder_.read_string();
         break;
+      case Opcode::kRedisHashTemplate:
+        if (is_valkey_version(version_))
+          throw_format_error("the file contains replicated commands");
+        read_hash_template(decoder_, hash_templates_);
+        break;
       case Opcode::kRedisNoEviction:
         break;
       case Opcode::kFrequency:
@@ -85,7 +90,8 @@ class FileReader {
         skip_lengths(3);
         break;
       case Opcode::kSlotImportOrModuleMetadata:
-        if (version_ != kValkeyVersion) throw_format_error("module key metadata is not supported");
+        if (!is_valkey_version(version_))
+          throw_format_error("module key metadata is not supported");
         // The keys of those slots may be incomplete, or older than the owner's.
         throw_format_error("the file was saved while the server was importing slots");
       case Opcode::kModuleData:
@@ -99,7 +105,7 @@ class FileReader {
 
   Status read_key(Type type) {
     key_name_ = decoder_.read_string();
-    Value value = read_value(decoder_, type, version_);
+    Value value = read_value(decoder_, type, version_, hash_templates_);
     const FileKey key{database_, *std::exchange(key_name_, {}), std::move(value),
                       std::exchange(deadline_, {})};
     return is_empty_collection(key.value) ? Status() : visitor_.visit_key(key);
@@ -124,7 +130,8 @@ class FileReader {
   FileVisitor& visitor_;
   int version_ = 0;
   std::uint64_t database_ = 0;
-  // Of the key being read.
+  HashTemplates hash_templates_;
+  // These describe the key that is being read.
   std::optional<UnixMilliseconds> deadline_;
   std::optional<std::string> key_name_;
 };

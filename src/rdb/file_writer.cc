@@ -43,7 +43,7 @@ void FileWriter::add_function_library(std::string_view source) {
 }
 
 Status FileWriter::add_key(std::string_view name, std::string_view payload,
-                           std::optional<UnixMilliseconds> deadline) {
+                           std::optional<UnixMilliseconds> deadline) try {
   KEELKV_ASSIGN_OR_RETURN(PayloadContents contents, open_payload(payload));
   std::string converted;
   if (contents.data.empty() ||
@@ -66,6 +66,8 @@ Status FileWriter::add_key(std::string_view name, std::string_view payload,
   encoder.write_string(name);
   encoder.write_bytes(contents.data.substr(1));
   return buffer_.size() >= kBufferBytes ? flush_buffer() : Status();
+} catch (const FormatError& error) {
+  return make_error(ErrorCode::kInvalidArgument, "key {:?}: {}", name.substr(0, 200), error.what());
 }
 
 Status FileWriter::finish() {

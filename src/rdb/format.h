@@ -14,11 +14,17 @@ namespace keelkv::rdb {
 // The two formats are the same up to kCommonVersion. Later type numbers differ in meaning.
 inline constexpr int kCommonVersion = 11;
 inline constexpr int kRedisFieldExpiryVersion = 12;
+inline constexpr int kRedisShortTrailerVersion = 14;
 inline constexpr int kMaxRedisVersion = 17;
 inline constexpr int kValkeyVersion = 80;
+inline constexpr int kMaxValkeyVersion = 81;
+
+constexpr bool is_valkey_version(int version) {
+  return version >= kValkeyVersion && version <= kMaxValkeyVersion;
+}
 
 constexpr bool is_supported_version(int version) {
-  return (version >= 1 && version <= kMaxRedisVersion) || version == kValkeyVersion;
+  return (version >= 1 && version <= kMaxRedisVersion) || is_valkey_version(version);
 }
 
 enum class Type : std::uint8_t {
@@ -48,10 +54,15 @@ enum class Type : std::uint8_t {
   kRedisHashListpackWithDeadlines = 25,
   kRedisStream4 = 26,
   kRedisStream5 = 27,
+  kRedisTemplateHashListpack = 29,
+  kRedisTemplateReferenceListpack = 30,
+  kRedisTemplateHash = 31,
+  kRedisTemplateReference = 32,
 };
 
 enum class Opcode : std::uint8_t {
   kRedisNoEviction = 241,
+  kRedisHashTemplate = 242,
   kSlotImportOrModuleMetadata = 243,
   kSlotSizes = 244,
   kFunctionLibrary = 245,
@@ -69,7 +80,8 @@ enum class Opcode : std::uint8_t {
 // CRC-64/Jones.
 std::uint64_t compute_crc64(std::string_view bytes);
 
-// The decoders throw this. The functions that other modules call return it as an Error.
+// The decoders and encoders throw this. The functions that other modules call return it as an
+// Error.
 class FormatError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

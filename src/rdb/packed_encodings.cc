@@ -16,10 +16,19 @@ constexpr std::uint16_t kUnknownCount = 0xFFFF;
 
 // Each listpack element ends with its own size, in 7-bit groups, for reading backward.
 std::size_t get_trailer_bytes(std::size_t element_bytes) {
-  if (element_bytes <= 127) return 1;
-  std::size_t count = 2;
-  while (count < 5 && element_bytes >= (std::size_t{1} << (7 * count)) - 1) ++count;
-  return count;
+  return (std::bit_width(element_bytes) + 6) / 7;
+}
+
+// At these sizes, most releases of Redis and Valkey begin the trailer with an additional zero byte.
+bool is_ambiguous_size(std::size_t element_bytes) {
+  return element_bytes > 127 &&
+         get_trailer_bytes(element_bytes + 1) > get_trailer_bytes(element_bytes);
+}
+
+void skip_trailer(Decoder& input, std::size_t element_bytes) {
+  if (is_ambiguous_size(element_bytes) && input.get_remaining().starts_with('\0'))
+    input.read_byte();
+  input.read_bytes(get_trailer_bytes(element_bytes));
 }
 
 std::string read_listpack_element(Decoder& input, std::uint8_t first) {
@@ -67,7 +76,7 @@ void decode_listpack_or_ziplist(Decoder& input, bool is_ziplist, Sink add) {
     } else {
       const std::size_t size_before = input.get_remaining().size() + 1;
       add(read_listpack_element(input, first));
-      input.read_bytes(get_trailer_bytes(size_before - input.get_remaining().size()));
+      skip_trailer(input, size_before - input.get_remaining().size());
     }
   }
   if (declared_count != kUnknownCount && declared_count != count) {
@@ -127,6 +136,7 @@ void ListpackBuilder::finish_element(std::size_t start_offset) {
     const std::size_t group = (size >> (7 * (trailer_bytes - 1 - index))) & 0x7F;
     elements_.push_back(static_cast<char>(index > 0 ? group | 0x80 : group));
   }
+  has_ambiguous_size_ |= is_ambiguous_size(size);
   ++count_;
 }
 
@@ -161,6 +171,7 @@ void ListpackBuilder::add_string(std::string_view bytes) {
 void ListpackBuilder::add_elements(const ListpackBuilder& other) {
   elements_ += other.elements_;
   count_ += other.count_;
+  has_ambiguous_size_ |= other.has_ambiguous_size_;
 }
 
 std::string ListpackBuilder::finish() const {

@@ -205,6 +205,8 @@ class NodeWriter {
     encoder.write_bytes(nodes_);
   }
 
+  bool has_ambiguous_size() const { return has_ambiguous_size_; }
+
  private:
   void finish_node() {
     ListpackBuilder node;
@@ -217,11 +219,13 @@ class NodeWriter {
     Encoder encoder(nodes_);
     encoder.write_string(base_id_.encode());
     encoder.write_string(node.finish());
+    has_ambiguous_size_ |= node.has_ambiguous_size();
     ++node_count_;
   }
 
   std::string nodes_;
   std::size_t node_count_ = 0;
+  bool has_ambiguous_size_ = false;
   // The node being built.
   StreamId base_id_;
   std::vector<std::string_view> shared_names_;
@@ -229,7 +233,7 @@ class NodeWriter {
   std::size_t entry_count_ = 0;
 };
 
-void write_entries_and_metadata(Encoder& encoder, const store::StreamReader& stream) {
+bool write_entries_and_metadata(Encoder& encoder, const store::StreamReader& stream) {
   NodeWriter nodes;
   stream.visit_entries({}, false, [&](const store::StreamEntry& entry) {
     nodes.add_entry(entry);
@@ -242,6 +246,7 @@ void write_entries_and_metadata(Encoder& encoder, const store::StreamReader& str
   write_id(encoder, stream.find_entry({}).value_or(store::StreamEntry()).id);
   write_id(encoder, metadata.max_deleted_id);
   encoder.write_length(metadata.added_count);
+  return nodes.has_ambiguous_size();
 }
 
 void write_pending(Encoder& encoder, const store::StreamReader& stream,
@@ -290,9 +295,10 @@ store::SortedSet read_stream(Decoder& decoder, Type type) {
   return records;
 }
 
-void write_stream(Encoder& encoder, const store::StreamReader& stream) {
-  write_entries_and_metadata(encoder, stream);
+bool write_stream(Encoder& encoder, const store::StreamReader& stream) {
+  const bool has_ambiguous_size = write_entries_and_metadata(encoder, stream);
   write_groups(encoder, stream);
+  return has_ambiguous_size;
 }
 
 void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream) {

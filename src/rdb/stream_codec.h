@@ -10,7 +10,8 @@ namespace keelkv::rdb {
 store::SortedSet read_stream(Decoder& decoder, Type type);
 
 // These write Type::kStream3, without the type.
-void write_stream(Encoder& encoder, const store::StreamReader& stream);
+// write_stream() returns ListpackBuilder::has_ambiguous_size() of any of its nodes.
+bool write_stream(Encoder& encoder, const store::StreamReader& stream);
 // Writes a stream that never had an entry, with the groups of `stream`.
 void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream);
 

@@ -1,9 +1,11 @@
 // The value of one key, and its RDB encoding.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/result.h"
 #include "rdb/primitives.h"
@@ -32,13 +34,20 @@ ValueView make_view(const store::Key& key);
 // Returns whether `value` is a list, set, sorted set or hash without elements, which no key holds.
 bool is_empty_collection(const Value& value);
 
+// The lists of field names that the hashes of a Redis file share, by their identifiers.
+using HashTemplates = std::map<std::uint64_t, std::vector<std::string>>;
+
+// Reads what follows Opcode::kRedisHashTemplate into `templates`. Throws FormatError.
+void read_hash_template(Decoder& decoder, HashTemplates& templates);
+
 // Reads a value of any encoding that RDB `version` has. Throws FormatError.
-Value read_value(Decoder& decoder, Type type, int version);
+Value read_value(Decoder& decoder, Type type, int version, const HashTemplates& templates = {});
 
 // Chooses the encoding of hash field deadlines, which Redis and Valkey do not share.
 enum class Dialect : std::uint8_t { kValkey, kRedis };
 
-// Writes the type and the value. Returns the lowest RDB version that can hold them.
+// Writes the type and the value. Returns the lowest RDB version that can hold them. Throws
+// FormatError if Dialect::kRedis cannot represent the value.
 int write_value(Encoder& encoder, const ValueView& value, Dialect dialect = Dialect::kValkey);
 
 }  // namespace keelkv::rdb

@@ -166,6 +166,66 @@ store::Hash read_packed_hash(Decoder& decoder, PackedEncoding encoding, bool has
   return hash;
 }
 
+std::vector<std::string> read_strings(Decoder& decoder, std::size_t count) {
+  decoder.charge_bytes(count * sizeof(std::string));
+  std::vector<std::string> strings;
+  for (; count > 0; --count) strings.push_back(decoder.read_string());
+  return strings;
+}
+
+store::Hash make_hash(Decoder& decoder, std::span<const std::string> names,
+                      std::span<const std::string> values) {
+  if (names.size() != values.size()) {
+    throw_format_error("a hash has {} field names and {} values", names.size(), values.size());
+  }
+  store::Hash hash;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    decoder.charge_bytes(names[index].size());
+    add_field(hash, {names[index], values[index]});
+  }
+  return hash;
+}
+
+// Returns the identifier of a template, followed by the values of a hash.
+std::vector<std::string> read_template_elements(Decoder& decoder) {
+  std::vector<std::string> elements = read_packed_elements(decoder, kListpack);
+  if (elements.empty() || !resp::parse_int64(elements.front())) {
+    throw_format_error("a hash does not begin with the identifier of its template");
+  }
+  return elements;
+}
+
+// Reads a hash that has its own template, as in a DUMP payload.
+store::Hash read_template_hash(Decoder& decoder, bool has_packed_values) {
+  constexpr std::uint64_t kPackedNames = 0;
+  constexpr std::uint64_t kPlainNames = 1;
+  const std::uint64_t name_format = decoder.read_length();
+  if (name_format > kPlainNames) throw_format_error("hash template format is {}", name_format);
+  const std::vector<std::string> names = name_format == kPackedNames
+                                             ? read_packed_elements(decoder, kListpack)
+                                             : read_strings(decoder, decoder.read_count());
+  if (!has_packed_values) return make_hash(decoder, names, read_strings(decoder, names.size()));
+  const std::vector<std::string> elements = read_template_elements(decoder);
+  return make_hash(decoder, names, std::span(elements).subspan(1));
+}
+
+const std::vector<std::string>& get_template(const HashTemplates& templates, std::uint64_t id) {
+  const auto found = templates.find(id);
+  if (found == templates.end()) throw_format_error("hash template {} is not defined", id);
+  return found->second;
+}
+
+store::Hash read_template_reference(Decoder& decoder, bool has_packed_values,
+                                    const HashTemplates& templates) {
+  if (!has_packed_values) {
+    const std::vector<std::string>& names = get_template(templates, decoder.read_length());
+    return make_hash(decoder, names, read_strings(decoder, names.size()));
+  }
+  const std::vector<std::string> elements = read_template_elements(decoder);
+  return make_hash(decoder, get_template(templates, *resp::parse_int64(elements.front())),
+                   std::span(elements).subspan(1));
+}
+
 // A module type's identifier holds its name in nine groups of six bits.
 [[noreturn]] void throw_module_error(Decoder& decoder) {
   constexpr std::string_view kAlphabet =
@@ -179,13 +239,22 @@ store::Hash read_packed_hash(Decoder& decoder, PackedEncoding encoding, bool has
 
 bool is_type_of_version(Type type, int version) {
   if (type <= Type::kStream3) return true;
-  if (type == Type::kValkeyHashWithDeadlines) return version == kValkeyVersion;
+  if (type == Type::kValkeyHashWithDeadlines) return is_valkey_version(version);
   return version > kCommonVersion && version <= kMaxRedisVersion;
 }
 
 }  // namespace
 
-Value read_value(Decoder& decoder, Type type, int version) {
+void read_hash_template(Decoder& decoder, HashTemplates& templates) {
+  const std::uint64_t id = decoder.read_length();
+  const std::size_t field_count = decoder.read_count();
+  if (field_count == 0) throw_format_error("hash template {} has no fields", id);
+  if (!templates.emplace(id, read_strings(decoder, field_count)).second) {
+    throw_format_error("hash template {} is defined twice", id);
+  }
+}
+
+Value read_value(Decoder& decoder, Type type, int version, const HashTemplates& templates) {
   if (is_type_of_version(type, version)) {
     switch (type) {
       case Type::kString:
@@ -215,6 +284,12 @@ Value read_value(Decoder& decoder, Type type, int version) {
       case Type::kHashListpack:
       case Type::kRedisHashListpackWithDeadlines:
         return read_packed_hash(decoder, kListpack, type != Type::kHashListpack);
+      case Type::kRedisTemplateHash:
+      case Type::kRedisTemplateHashListpack:
+        return read_template_hash(decoder, type != Type::kRedisTemplateHash);
+      case Type::kRedisTemplateReference:
+      case Type::kRedisTemplateReferenceListpack:
+        return read_template_reference(decoder, type != Type::kRedisTemplateReference, templates);
       case Type::kStream1:
       case Type::kStream2:
       case Type::kStream3:

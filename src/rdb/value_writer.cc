@@ -5,6 +5,8 @@
 namespace keelkv::rdb {
 namespace {
 
+constexpr std::int64_t kMaxRedisFieldDeadline = (std::int64_t{1} << 48) - 1;
+
 void write_contents(Encoder& encoder, std::string_view string) {
   encoder.write_type(Type::kString);
   encoder.write_string(string);
@@ -36,9 +38,12 @@ void write_contents(Encoder& encoder, const store::SortedSet* sorted_set) {
   });
 }
 
-void write_contents(Encoder& encoder, const store::StreamReader& stream) {
+// A server that reads an element of ambiguous size in the other form would crash, so the returned
+// version makes it refuse the value instead.
+int write_typed_stream(Encoder& encoder, const store::StreamReader& stream, Dialect dialect) {
   encoder.write_type(Type::kStream3);
-  write_stream(encoder, stream);
+  if (!write_stream(encoder, stream)) return kCommonVersion;
+  return dialect == Dialect::kValkey ? kValkeyVersion : kRedisShortTrailerVersion;
 }
 
 int write_hash(Encoder& encoder, const store::Hash& hash, Dialect dialect) {
@@ -54,6 +59,10 @@ int write_hash(Encoder& encoder, const store::Hash& hash, Dialect dialect) {
   encoder.write_length(hash.size());
   hash.for_each([&](const store::HashField& field) {
     const bool has_deadline = field.deadline_ms != 0;
+    if (is_redis && field.deadline_ms > kMaxRedisFieldDeadline) {
+      throw_format_error("field {:?} has the deadline {}, and Redis allows at most {}",
+                         field.name.substr(0, 200), field.deadline_ms, kMaxRedisFieldDeadline);
+    }
     if (is_redis)
       encoder.write_length(has_deadline ? field.deadline_ms - earliest->deadline_ms + 1 : 0);
     encoder.write_string(field.name);
@@ -88,6 +97,9 @@ ValueView make_view(const store::Key& key) {
 int write_value(Encoder& encoder, const ValueView& value, Dialect dialect) {
   return std::visit(
       Overloaded{[&](const store::Hash* hash) { return write_hash(encoder, *hash, dialect); },
+                 [&](const store::StreamReader& stream) {
+                   return write_typed_stream(encoder, stream, dialect);
+                 },
                  [&](const auto& contents) {
                    write_contents(encoder, contents);
                    return kCommonVersion;

@@ -188,13 +188,48 @@ def test_payloads_work_in_both_directions(
             assert_same_data(read_dataset(target), expected)
 
 
-def encode_file(body: bytes) -> bytes:
+def encode_file(body: bytes, header: bytes = b"REDIS0011") -> bytes:
     """A checksum of 0 means that there is none."""
-    return b"REDIS0011" + body + b"\xff" + bytes(8)
+    return header + body + b"\xff" + bytes(8)
 
 
 def encode_string_key(name: bytes) -> bytes:
     return b"\0" + bytes([len(name)]) + name + b"\1v"
+
+
+def test_stream_elements_of_ambiguous_size(cluster, tmp_path, require_conda_tools):
+    executable = find_tool("valkey-server")
+    with start_server(executable, tmp_path / "source") as source:
+        for index, size in enumerate([16_377, 16_378, 16_379, 2_097_146], start=1):
+            source.execute("XADD", "values", f"{index}-1", "field", "v" * size)
+            source.execute("XADD", "names", f"{index}-1", "f" * size, "value")
+        source.execute("SAVE")
+        expected = read_dataset(source)
+    run_keelkv("import", "--address", cluster.address, tmp_path / "source/dump.rdb")
+    assert_same_data(read_cluster(cluster), expected)
+
+    (tmp_path / "target").mkdir()
+    run_keelkv("export", "--address", cluster.address, tmp_path / "target/dump.rdb")
+    with start_server(executable, tmp_path / "target") as target:
+        assert_same_data(read_dataset(target), expected)
+    run_keelkv("export", "--address", cluster.address, "--format", "redis", tmp_path / "redis.rdb")
+    assert (tmp_path / "redis.rdb").read_bytes().startswith(b"REDIS0014")
+
+
+def test_export_refuses_a_field_deadline_that_redis_cannot_load(cluster, tmp_path):
+    with cluster.connect_to_primary() as primary:
+        primary.execute("HSETEX", "buffs", "PXAT", 2**48, "FIELDS", 1, "haste", 1)
+    path = tmp_path / "dump.rdb"
+    result = run_keelkv("export", "--address", cluster.address, "--format=redis", path, check=False)
+    assert 'key "buffs": field "haste" has the deadline' in result.stderr
+    assert result.returncode == 1 and not path.exists()
+
+
+def test_hash_templates_are_imported(cluster, tmp_path):
+    path = tmp_path / "input.rdb"
+    path.write_bytes(encode_file(b"\xf2\7\2\4gold\4rank\x20\3ada\7\xc0\x32\1A", b"REDIS0015"))
+    run_keelkv("import", "--address", cluster.address, path)
+    assert read_cluster(cluster) == {b"ada": ({b"gold": b"50", b"rank": b"A"}, -1)}
 
 
 def test_refused_import_changes_nothing(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -116,6 +116,47 @@ TEST(RdbCodecTest, ListpackTrailerSizesAgreeAtTheirBoundaries) {
   EXPECT_EQ(decode_packed(builder.finish(), PackedEncoding::kListpack), expected);
 }
 
+TEST(RdbCodecTest, ReadsBothTrailersOfAnAmbiguousSize) {
+  for (const auto& [size, trailer] : {std::pair(16'378, "\x7F\xFF"s),
+                                      {16'378, "\0\xFF\xFF"s},
+                                      {2'097'146, "\x7F\xFF\xFF"s},
+                                      {2'097'146, "\0\xFF\xFF\xFF"s}}) {
+    std::string listpack;
+    ByteWriter writer(listpack);
+    writer.write_fixed<std::uint32_t>(14 + size + trailer.size());
+    writer.write_bytes("\2\0\xF0"s);
+    writer.write_fixed<std::uint32_t>(size);
+    listpack += std::string(size, 'x') + trailer + "\0\1\xFF"s;
+    EXPECT_THAT(decode_packed(listpack, PackedEncoding::kListpack),
+                ElementsAre(std::string(size, 'x'), "0"));
+  }
+}
+
+std::string encode_listpack(std::initializer_list<std::string_view> elements) {
+  ListpackBuilder builder;
+  for (const std::string_view element : elements) builder.add_string(element);
+  return encode_string(builder.finish());
+}
+
+TEST(RdbCodecTest, ReadsEveryFormOfTemplateHash) {
+  store::Hash expected;
+  expected.set({"x", "1"});
+  expected.set({"y", "2"});
+  const HashTemplates templates = {{7, {"x", "y"}}};
+  for (const std::string& data :
+       {"\x1D\0"s + encode_listpack({"x", "y"}) + encode_listpack({"7", "1", "2"}),
+        "\x1E" + encode_listpack({"7", "1", "2"}), "\x1F\1\2\1x\1y\xC0\1\xC0\2"s,
+        "\x20\7\xC0\1\xC0\2"s}) {
+    Decoder decoder(data);
+    const Type type{decoder.read_byte()};
+    EXPECT_EQ(dump_value(make_view(read_value(decoder, type, 15, templates))),
+              dump_value(&expected));
+  }
+  EXPECT_THAT(get_error("\x20\7\1v", 15), HasSubstr("template 7 is not defined"));
+  EXPECT_THAT(get_error("\x1D\1\1\1x" + encode_listpack({"7", "1", "2"}), 15),
+              HasSubstr("1 field names and 2 values"));
+}
+
 TEST(RdbCodecTest, DecompressesOverlappingReferences) {
   const Result<Value> value = restore_value({"\0\xC3\6\x0E\1ab\xE0\3\1"s, 11}, kMaxDecodedBytes);
   EXPECT_EQ(std::get<std::string>(value.value()), "ababababababab");
