@@ -26,6 +26,9 @@ LEADERBOARD_KEY = "leaderboard"
 # A score is rating * TIME_RANGE + (TIME_RANGE - 1 - time): of two equal ratings, the earlier ranks
 # higher. A double holds it exactly for ratings below 2^21.
 TIME_RANGE = 2**32
+MAX_RATING = 2**21 - 1
+# Lua adds doubles, which is exact up to twice this.
+MAX_QUANTITY = 2**52
 
 # KEYS: record, pending set. ARGV: work ID, record. The first record of an ID wins.
 BEGIN_WORK_SCRIPT = """
@@ -33,20 +36,28 @@ if redis.call('SET', KEYS[1], ARGV[2], 'NX') then redis.call('SADD', KEYS[2], AR
 return redis.call('GET', KEYS[1])
 """
 
-# KEYS: inventory, receipt. ARGV: receipt TTL, then pairs of field and change.
-# Applies all changes, or none if a quantity would become negative. A repeat gets the same answer.
-CHANGE_INVENTORY_SCRIPT = """
+# KEYS: inventory, receipt. ARGV: receipt TTL, "refuse" or "clamp", then pairs of field and change.
+# If a quantity would leave its range, "refuse" changes nothing, and "clamp" stops at the limit. A
+# repeat gets the same answer. A script that fails keeps its earlier writes, so this one computes
+# every quantity before its first write.
+CHANGE_INVENTORY_SCRIPT = f"""
 local receipt = redis.call('GET', KEYS[2])
 if receipt then return receipt end
 receipt = 'applied'
-for index = 2, #ARGV, 2 do
-  local quantity = tonumber(redis.call('HGET', KEYS[1], ARGV[index]) or 0)
-  if quantity + tonumber(ARGV[index + 1]) < 0 then receipt = 'refused' end
-end
-if receipt == 'applied' then
-  for index = 2, #ARGV, 2 do redis.call('HINCRBY', KEYS[1], ARGV[index], ARGV[index + 1]) end
+local quantities = {{}}
+for index = 3, #ARGV, 2 do
+  local field = ARGV[index]
+  local sum = (redis.call('HGET', KEYS[1], field) or 0) + ARGV[index + 1]
+  local limit = field == 'rating' and {MAX_RATING} or {MAX_QUANTITY}
+  quantities[field] = math.max(0, math.min(sum, limit))
+  if quantities[field] ~= sum and ARGV[2] == 'refuse' then receipt = 'refused' end
 end
 redis.call('SET', KEYS[2], receipt, 'EX', ARGV[1])
+if receipt == 'applied' then
+  for field, quantity in pairs(quantities) do
+    redis.call('HSET', KEYS[1], field, string.format('%d', quantity))
+  end
+end
 return receipt
 """
 
@@ -72,6 +83,16 @@ class Standing:
     rating: int
     # Equal ratings share a rank, as in 1, 2, 2, 4.
     rank: int
+
+
+def check_integer(name: str, value: object, minimum: int, maximum: int) -> None:
+    if type(value) is not int or not minimum <= value <= maximum:
+        raise ValueError(f"{name} is {value!r}, not an integer from {minimum} to {maximum}")
+
+
+def check_changes(changes: dict[str, int]) -> None:
+    for field, change in changes.items():
+        check_integer(field, change, -MAX_QUANTITY, MAX_QUANTITY)
 
 
 def get_bucket_tag(work_id: str) -> str:
@@ -104,19 +125,32 @@ class GameBackend:
 
     def change_inventory(self, player: str, receipt_id: str, changes: dict[str, int]) -> bool:
         """Applies `changes` once per `receipt_id`. Returns False if the player has too little."""
-        keys = [f"inventory:{{{player}}}", f"receipt:{{{player}}}:{receipt_id}"]
-        pairs = [part for pair in changes.items() for part in pair]
-        receipt = self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, RECEIPT_TTL_S, *pairs)
-        return bool(receipt == "applied")
+        return self._run_inventory_script(player, receipt_id, "refuse", changes) == "applied"
 
-    # Work that spans players.
+    def reward_player(self, player: str, receipt_id: str, changes: dict[str, int]) -> None:
+        """Applies `changes` once per `receipt_id`. A loss stops at zero, so this cannot fail."""
+        self._run_inventory_script(player, receipt_id, "clamp", changes)
+
+    def _run_inventory_script(
+        self, player: str, receipt_id: str, mode: str, changes: dict[str, int]
+    ) -> str:
+        check_changes(changes)
+        keys = [f"inventory:{{{player}}}", f"receipt:{{{player}}}:{receipt_id}"]
+        arguments = [RECEIPT_TTL_S, mode, *(part for pair in changes.items() for part in pair)]
+        return str(self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, *arguments))
+
+    # Work that spans players. It is checked before it is committed, because it must then finish.
 
     def settle_match(self, match_id: str, match: Match) -> None:
+        check_integer("end_unix_s", match.end_unix_s, 0, TIME_RANGE - 1)
+        for reward in match.rewards.values():
+            check_changes(reward)
         work_id = f"match:{match_id}"
         self._run_work(work_id, self._begin_work(work_id, match))
 
     def execute_trade(self, trade_id: str, trade: Trade) -> bool:
         """Returns False, with both inventories as before, if either side cannot pay."""
+        check_integer("price", trade.price, 0, MAX_QUANTITY)
         work_id = f"trade:{trade_id}"
         return self._run_work(work_id, self._begin_work(work_id, trade))
 
@@ -144,7 +178,7 @@ class GameBackend:
 
     def _apply_match(self, work_id: str, match: Match) -> None:
         for player, reward in match.rewards.items():
-            self.change_inventory(player, work_id, reward)
+            self.reward_player(player, work_id, reward)
             self._publish_rating(player, match.end_unix_s)
 
     def _apply_trade(self, work_id: str, trade: Trade) -> bool:
@@ -152,10 +186,10 @@ class GameBackend:
         if not self.change_inventory(trade.seller, f"{work_id}:offer", {trade.item: -1}):
             return False
         if not self.change_inventory(trade.buyer, f"{work_id}:pay", {"gold": -trade.price}):
-            self.change_inventory(trade.seller, f"{work_id}:return", {trade.item: 1})
+            self.reward_player(trade.seller, f"{work_id}:return", {trade.item: 1})
             return False
-        self.change_inventory(trade.buyer, f"{work_id}:receive", {trade.item: 1})
-        self.change_inventory(trade.seller, f"{work_id}:collect", {"gold": trade.price})
+        self.reward_player(trade.buyer, f"{work_id}:receive", {trade.item: 1})
+        self.reward_player(trade.seller, f"{work_id}:collect", {"gold": trade.price})
         return True
 
     # The leaderboard.

@@ -13,7 +13,13 @@ const REPLACEMENT_INTERVAL_MS = 2000;
 const POLL_INTERVAL_MS = 20;
 const REPORT_INTERVAL_MS = 50;
 
-// Each connects, and returns functions that send a command for a key, run a transaction, and close.
+// Every counter's key begins with this. With tokens, the clients that can do so add it themselves.
+const KEY_PREFIX = 'counter';
+
+const removePrefix = (key) => key.slice(KEY_PREFIX.length);
+
+// Each connects, and returns functions that increment a key with an optional token, run a
+// transaction, and close.
 const connectors = {
   async ioredis(nodes, mode) {
     const options = {redisOptions: {}};
@@ -23,9 +29,16 @@ const connectors = {
       options.redisOptions.autoResendUnfulfilledCommands = false;
       options.redisOptions.commandTimeout = TIMEOUT_MS;
     }
+    if (mode === 'tokens') options.keyPrefix = KEY_PREFIX;
     const cluster = new Redis.Cluster(nodes, options).on('error', () => {});
     return {
-      send: (key, command) => cluster.call(...command),
+      async increment(key, token) {
+        if (!token) return cluster.incr(key);
+        const [, [error, value]] =
+            await cluster.multi().call('IDEMPOTENT', token).incr(removePrefix(key)).exec();
+        if (error) throw error;
+        return value;
+      },
       runTransaction: async () =>
           (await cluster.multi().set('a', 1).incr('a').exec()).map(([, reply]) => reply),
     };
@@ -34,9 +47,14 @@ const connectors = {
   async 'node-redis'(nodes, mode) {
     const options = {rootNodes: nodes.map((node) => ({socket: node}))};
     if (mode !== 'default') options.defaults = {socket: {socketTimeout: TIMEOUT_MS}};
+    if (mode === 'tokens') options.keyPrefix = KEY_PREFIX;
     const cluster = await createCluster(options).on('error', () => {}).connect();
     return {
-      send: (key, command) => cluster.sendCommand(key, false, command),
+      async increment(key, token) {
+        if (!token) return cluster.incr(key);
+        const transaction = cluster.multi().addCommand(token, false, ['IDEMPOTENT', token]);
+        return (await transaction.incr(removePrefix(key)).exec())[1];
+      },
       runTransaction: () => cluster.multi().set('a', '1').incr('a').exec(),
       close: () => cluster.destroy(),
     };
@@ -47,7 +65,8 @@ const connectors = {
     const cluster = await GlideClusterClient.createClient({addresses: nodes, ...options});
     const batch = new ClusterBatch(true).set('a', '1').incr('a');
     return {
-      send: (key, command) => cluster.customCommand(command),
+      increment: (key, token) =>
+          token ? cluster.customCommand(['IDEMPOTENT', token, 'INCR', key]) : cluster.incr(key),
       runTransaction: () => cluster.exec(batch, true, {timeout: 30000}),
       close: () => cluster.close(),
     };
@@ -58,7 +77,7 @@ const connectors = {
 // on a frozen node. The application recovers by replacing the client after errors.
 function replaceAfterErrors(client, connect) {
   let replacementTime = Date.now();
-  return (key, command) => client.send(key, command).catch((error) => {
+  return (key, token) => client.increment(key, token).catch((error) => {
     if (Date.now() > replacementTime + REPLACEMENT_INTERVAL_MS) {
       replacementTime = Date.now();
       connect()
@@ -73,15 +92,15 @@ function replaceAfterErrors(client, connect) {
   });
 }
 
-async function runCounter(send, counter, usesTokens, state) {
+async function runCounter(increment, counter, usesTokens, state) {
   for (;;) {
     if (counter.acknowledged >= state.limit) {
       await sleep(POLL_INTERVAL_MS);
       continue;
     }
-    const prefix = usesTokens ? ['IDEMPOTENT', `{${counter.key}}:${counter.acknowledged}`] : [];
+    const token = usesTokens ? `{${counter.key}}:${counter.acknowledged}` : undefined;
     try {
-      counter.value = Number(await send(counter.key, [...prefix, 'INCR', counter.key]));
+      counter.value = Number(await increment(counter.key, token));
       counter.acknowledged += 1;
     } catch (error) {
       counter.failed += 1;
@@ -101,12 +120,12 @@ const connect = () => connectors[client](nodes, mode);
 const firstClient = await connect();
 assert.deepEqual(await firstClient.runTransaction(), ['OK', 2]);
 const needsReplacing = mode !== 'default' && client !== 'ioredis';
-const send = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.send;
+const increment = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.increment;
 const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0}));
 const state = {
   limit: 0
 };
-for (const counter of counters) runCounter(send, counter, mode === 'tokens', state);
+for (const counter of counters) runCounter(increment, counter, mode === 'tokens', state);
 setInterval(() => console.log(JSON.stringify(counters)), REPORT_INTERVAL_MS);
 for await (const line of createInterface({input: process.stdin})) state.limit = Number(line);
 process.exit(0);

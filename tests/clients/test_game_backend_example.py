@@ -74,3 +74,40 @@ def test_work_completes_once_after_crash_at_each_step(shared_cluster, example):
         assert cluster.zscore(example.LEADERBOARD_KEY, buyer) // example.TIME_RANGE == 5
         if crash_count == 0:
             break
+
+
+@pytest.fixture
+def backend(shared_cluster, example):
+    return example.GameBackend(
+        redis.RedisCluster("127.0.0.1", shared_cluster.base_port, decode_responses=True)
+    )
+
+
+@pytest.mark.parametrize("rating", [12.5, "12", True, 2**63])
+def test_invalid_reward_changes_nothing(backend, example, rating):
+    first, second = f"first{rating}", f"second{rating}"
+    match = example.Match(0, {first: {"gold": 1}, second: {"gold": 50, "rating": rating}})
+    with pytest.raises(ValueError, match="rating"):
+        backend.settle_match(f"invalid{rating}", match)
+    backend.resume_pending_work()
+    assert backend.get_inventory(first) == backend.get_inventory(second) == {}
+
+
+def test_negative_price_creates_no_gold(backend, example):
+    backend.change_inventory("forger", "start", {"sword": 1})
+    with pytest.raises(ValueError, match="price"):
+        backend.execute_trade("negative", example.Trade("forger", "partner", "sword", -10))
+    assert backend.get_inventory("partner") == {}
+
+
+def test_rating_loss_below_zero_still_pays_the_reward(backend, example):
+    backend.settle_match("loss", example.Match(0, {"novice": {"gold": 5, "rating": -20}}))
+    assert backend.get_inventory("novice") == {"gold": 5, "rating": 0}
+
+
+def test_script_that_meets_a_malformed_quantity_writes_nothing(backend, shared_cluster):
+    with shared_cluster.create_client() as client:
+        client.execute("HSET", "inventory:{malformed}", "rating", "high")
+        with pytest.raises(redis.ResponseError):
+            backend.change_inventory("malformed", "receipt", {"gold": 50, "rating": 1})
+        assert client.execute("HGETALL", "inventory:{malformed}") == ["rating", "high"]

@@ -131,7 +131,7 @@ def test_documented_settings_apply_at_most_once(start_cluster, start_client, cli
         assert 0 <= counter["value"] - counter["acknowledged"] <= counter["failed"], counter
 
 
-@pytest.mark.parametrize("client_name", ["redis-py", "ioredis"])
+@pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
 def test_tokens_count_100000_increments_exactly(start_cluster, start_client, client_name):
     round_count = 10
     increments_per_round = 100_000 // round_count // len(COUNTER_KEYS)
