@@ -1,4 +1,5 @@
-# Alert rules for a scrape job named "keelkv" that lists every node's metrics_port.
+# Alert rules for a scrape job named "keelkv" that lists every node's metrics_port, and the
+# backup's --metrics-address.
 # With several clusters in one Prometheus, add the cluster label to each `by` clause.
 groups:
   - name: keelkv-availability
@@ -15,6 +16,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} serves no writes. `keelkv cluster status` names the cause."
+      - alert: KeelKVShardsMissing
+        # A shard whose copies are all down has no series, and neither has a cluster that is down.
+        expr: count(max by (shard) (keelkv_shard_primary)) < max(keelkv_cluster_shards) or absent(keelkv_shard_primary)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some or all shards have no running copy."
+      - alert: KeelKVCertificateExpires
+        expr: keelkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 14 days. Replace it and send SIGHUP."
       - alert: KeelKVShardLacksReplicas
         expr: sum by (shard) (1 - keelkv_shard_loading) < 3
         for: 15m
@@ -116,3 +129,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The backup on {{ $labels.instance }} fails or lags. See its output."
+      - alert: KeelKVBackupAbsent
+        expr: absent(keelkv_backup_lag_seconds)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup is running."
+      - alert: KeelKVBackupDamaged
+        expr: keelkv_backup_damaged_shards > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks objects that a restore needs."
+      - alert: KeelKVBackupGap
+        expr: time() - keelkv_backup_gap_end_timestamp_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} cannot restore a recent time range."

@@ -8,9 +8,9 @@
 
 #include "base/clock.h"
 #include "base/slot.h"
+#include "io/credentials.h"
 #include "io/endpoint.h"
 #include "io/event_loop.h"
-#include "io/tls.h"
 
 namespace keelkv::bench {
 
@@ -31,16 +31,10 @@ struct DatasetOptions {
   bool operator==(const DatasetOptions&) const = default;
 };
 
-struct ConnectionOptions {
-  std::string user = "default";
-  std::string password;
-  std::shared_ptr<io::TlsContext> tls;
-};
-
 struct Options {
   std::vector<io::Endpoint> seed_endpoints;
   DatasetOptions dataset;
-  ConnectionOptions connection;
+  io::Credentials connection;
   io::EventLoopOptions event_loop;
 
   double write_fraction = 1.0 / 6;

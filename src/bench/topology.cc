@@ -36,7 +36,7 @@ Result<Topology> parse_topology(const resp::Reply& reply, const io::Endpoint& se
 
 bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
                  const io::Endpoint& endpoint, io::StreamHandler& handler,
-                 const ConnectionOptions& options) {
+                 const io::Credentials& options) {
   stream.emplace(loop, endpoint, handler, io::StreamOptions{.tls = options.tls});
   if (options.password.empty()) return false;
   resp::ReplyWriter(stream->get_output())
@@ -46,7 +46,7 @@ bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
 }
 
 TopologyQuery::TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint,
-                             const ConnectionOptions& options, Callback callback)
+                             const io::Credentials& options, Callback callback)
     : endpoint_(endpoint),
       callback_(std::move(callback)),
       expects_authentication_reply_(open_stream(stream_, loop, endpoint, *this, options)) {

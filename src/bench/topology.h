@@ -21,7 +21,7 @@ using Topology = std::vector<SlotOwners>;
 // Opens a connection and sends AUTH if `options` has a password. Returns whether it did.
 bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
                  const io::Endpoint& endpoint, io::StreamHandler& handler,
-                 const ConnectionOptions& options);
+                 const io::Credentials& options);
 
 // Asks one server for CLUSTER SLOTS. A server without cluster support owns every slot.
 class TopologyQuery final : private io::StreamHandler {
@@ -29,7 +29,7 @@ class TopologyQuery final : private io::StreamHandler {
   using Callback = std::function<void(const Result<Topology>& topology)>;
 
   // Calls `callback` at most once. It has no timeout: destroy the query to give up.
-  TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint, const ConnectionOptions& options,
+  TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint, const io::Credentials& options,
                 Callback callback);
 
  private:

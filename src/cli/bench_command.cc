@@ -5,6 +5,7 @@
 #include "base/types.h"
 #include "bench/benchmark.h"
 #include "bench/report.h"
+#include "cli/connection_options.h"
 #include "cli/subcommands.h"
 
 namespace keelkv::cli {
@@ -24,8 +25,8 @@ struct BenchArguments {
   std::optional<std::uint32_t> seed;
   std::optional<std::uint32_t> leaderboard_count;
   std::pair<Slot, Slot> slots{0, kSlotCount - 1};
-  bool uses_tls = false;
-  io::TlsOptions tls;
+  CredentialOptions credentials;
+  std::string password;
   bool prints_json = false;
 };
 
@@ -55,9 +56,8 @@ Result<bench::Options> make_options(const BenchArguments& arguments) {
   // Each thread needs a connection, and at least one match's players.
   options.thread_count = std::min({options.thread_count, options.connection_count,
                                    options.dataset.item_count / Dataset::kPlayersPerMatch});
-  if (arguments.uses_tls) {
-    KEELKV_ASSIGN_OR_RETURN(options.connection.tls, io::TlsContext::load(arguments.tls));
-  }
+  KEELKV_ASSIGN_OR_RETURN(options.connection, arguments.credentials.load());
+  if (!arguments.password.empty()) options.connection.password = arguments.password;
   return options;
 }
 
@@ -178,16 +178,6 @@ void add_client_options(CLI::App& group, BenchArguments& arguments) {
       ->capture_default_str();
   add_duration_option(group, "--timeout", options.request_timeout,
                       "How long a request is awaited and retried", 0.001);
-  group.add_option("--user", options.connection.user, "ACL user")->capture_default_str();
-  group.add_option("--password", options.connection.password, "Password of the user")
-      ->envname("KEELKV_PASSWORD");
-  CLI::Option* tls = group.add_flag("--tls", arguments.uses_tls, "Connect with TLS");
-  group.add_option("--tls-ca", arguments.tls.ca_file, "PEM file of trusted certificates")
-      ->needs(tls);
-  group.add_option("--tls-certificate", arguments.tls.certificate_file, "PEM client certificate")
-      ->needs(tls);
-  group.add_option("--tls-key", arguments.tls.key_file, "PEM key of the client certificate")
-      ->needs(tls);
   group.add_flag("--wait-aof", options.waits_for_aof,
                  "Follow each write with WAITAOF 1 1 0, to measure a durable Valkey");
 }
@@ -212,6 +202,9 @@ void add_bench_command(CLI::App& application) {
   add_data_options(*command.add_option_group("Data"), *arguments);
   add_load_options(*command.add_option_group("Load"), arguments->options);
   add_client_options(*command.add_option_group("Clients"), *arguments);
+  arguments->credentials.add_to(command)
+      .add_option("--password", arguments->password, "Overrides --password-file")
+      ->envname("KEELKV_PASSWORD");
   add_output_options(*command.add_option_group("Output"), *arguments);
   set_action(command, [arguments] { return run_bench(*arguments); });
 }

@@ -1,17 +1,13 @@
 #include "cli/cluster/cluster_operations.h"
+#include "cli/connection_options.h"
 #include "cli/subcommands.h"
-#include "config/configuration.h"
 #include "control/cluster_map.h"
 
 namespace keelkv::cli {
 namespace {
 
 struct ClusterArguments {
-  std::vector<std::string> addresses;
-  std::string user = "default";
-  std::string password_file;
-  bool use_tls = false;
-  io::TlsOptions tls;
+  ConnectionOptions connection;
   std::optional<double> timeout_seconds;
 
   bool as_json = false;
@@ -30,24 +26,13 @@ constexpr Duration kWatchInterval = 1s;
 constexpr double kMaxTimeoutSeconds = 1e7;
 
 Status run_operation(const ClusterArguments& arguments, Operation operation) {
-  std::vector<io::Endpoint> endpoints;
-  for (const std::string& address : arguments.addresses) {
-    KEELKV_ASSIGN_OR_RETURN(endpoints.emplace_back(), io::parse_endpoint(address));
-  }
-  AdminCredentials credentials{.user = arguments.user};
-  if (!arguments.password_file.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(credentials.password,
-                            config::read_password_file(arguments.password_file));
-  }
-  if (arguments.use_tls || !arguments.tls.ca_file.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(credentials.tls, io::TlsContext::load(arguments.tls));
-  }
+  KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions options, arguments.connection.load());
   std::optional<Duration> timeout;
   if (arguments.timeout_seconds) {
     timeout =
         std::chrono::ceil<Duration>(std::chrono::duration<double>(*arguments.timeout_seconds));
   }
-  ClusterOperations operations({std::move(endpoints), std::move(credentials)}, timeout);
+  ClusterOperations operations({options.seed_endpoints, options.credentials}, timeout);
   return operation(operations, arguments);
 }
 
@@ -68,24 +53,10 @@ class ClusterCommandBuilder {
                         Operation operation) {
     CLI::App& command = *parent_.add_subcommand(name, description);
     ClusterArguments& arguments = *arguments_;
-    command
-        .add_option("--address", arguments.addresses,
-                    "HOST:PORT of any client port; separate several with commas")
-        ->required()
-        ->delimiter(',');
+    arguments.connection.add_to(command)->required()->allow_extra_args();
     command
         .add_option("--timeout", arguments.timeout_seconds, "Stop waiting after this many seconds")
         ->check(CLI::Range(0.0, kMaxTimeoutSeconds));
-    CLI::App& group = *command.add_option_group("Credentials");
-    group.add_option("--user", arguments.user, "ACL user")->capture_default_str();
-    group.add_option("--password-file", arguments.password_file, "File that holds the password")
-        ->envname("KEELKV_PASSWORD_FILE");
-    group.add_flag("--tls", arguments.use_tls, "Connect with TLS");
-    group.add_option("--tls-ca-file", arguments.tls.ca_file,
-                     "Certificate authority; implies --tls");
-    group.add_option("--tls-certificate-file", arguments.tls.certificate_file,
-                     "Client certificate");
-    group.add_option("--tls-key-file", arguments.tls.key_file, "Its private key");
     set_action(command,
                [shared = arguments_, operation] { return run_operation(*shared, operation); });
     return command;

@@ -4,15 +4,40 @@
 
 namespace keelkv::cli {
 
-CLI::Option* ConnectionOptions::add_to(CLI::App& command) {
+CLI::App& CredentialOptions::add_to(CLI::App& command) {
   CLI::App& group = *command.add_option_group("Credentials");
   group.add_option("--user", user_, "ACL user")->capture_default_str();
   group.add_option("--password-file", password_file_, "File that holds the password")
       ->envname("KEELKV_PASSWORD_FILE");
-  group.add_flag("--tls", uses_tls_, "Connect with TLS");
-  group.add_option("--tls-ca-file", tls_.ca_file, "Certificate authority; implies --tls");
-  group.add_option("--tls-certificate-file", tls_.certificate_file, "Client certificate");
-  group.add_option("--tls-key-file", tls_.key_file, "Its private key");
+  group.add_flag_callback(
+      "--tls", [this] { uses_tls_ = true; }, "Connect with TLS; the next options imply it");
+  // An empty value, as from an unset shell variable, selects TLS too.
+  const auto add_tls_file = [&](const char* names, std::string& path, const char* description) {
+    return group.add_option(names, path, description)->each([this](const std::string&) {
+      uses_tls_ = true;
+    });
+  };
+  add_tls_file("--tls-ca-file,--tls-ca", tls_.ca_file, "Certificate authority");
+  CLI::Option* certificate = add_tls_file("--tls-certificate-file,--tls-certificate",
+                                          tls_.certificate_file, "Client certificate");
+  certificate->needs(add_tls_file("--tls-key-file,--tls-key", tls_.key_file, "Its private key")
+                         ->needs(certificate));
+  return group;
+}
+
+Result<io::Credentials> CredentialOptions::load() const {
+  io::Credentials credentials{.user = user_};
+  if (!password_file_.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(credentials.password, config::read_password_file(password_file_));
+  }
+  if (uses_tls_) {
+    KEELKV_ASSIGN_OR_RETURN(credentials.tls, io::TlsContext::load(tls_));
+  }
+  return credentials;
+}
+
+CLI::Option* ConnectionOptions::add_to(CLI::App& command) {
+  credentials_.add_to(command);
   return command
       .add_option("--address", addresses_,
                   "HOST:PORT of any client port; separate several with commas")
@@ -21,16 +46,11 @@ CLI::Option* ConnectionOptions::add_to(CLI::App& command) {
 }
 
 Result<rdb::ClusterOptions> ConnectionOptions::load() const {
-  rdb::ClusterOptions options{.user = user_};
+  rdb::ClusterOptions options;
   for (const std::string& address : addresses_) {
     KEELKV_ASSIGN_OR_RETURN(options.seed_endpoints.emplace_back(), io::parse_endpoint(address));
   }
-  if (!password_file_.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(options.password, config::read_password_file(password_file_));
-  }
-  if (uses_tls_ || !tls_.ca_file.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(options.tls, io::TlsContext::load(tls_));
-  }
+  KEELKV_ASSIGN_OR_RETURN(options.credentials, credentials_.load());
   return options;
 }
 

@@ -6,10 +6,25 @@
 #include <vector>
 
 #include "base/result.h"
-#include "io/tls.h"
+#include "io/credentials.h"
 #include "rdb/cluster_client.h"
 
 namespace keelkv::cli {
+
+class CredentialOptions {
+ public:
+  // Adds the options in a group, which it returns. This object must stay at its address.
+  CLI::App& add_to(CLI::App& command);
+
+  // Reads the files that the options name. Any TLS option selects TLS.
+  Result<io::Credentials> load() const;
+
+ private:
+  std::string user_ = "default";
+  std::string password_file_;
+  bool uses_tls_ = false;
+  io::TlsOptions tls_;
+};
 
 class ConnectionOptions {
  public:
@@ -22,10 +37,7 @@ class ConnectionOptions {
 
  private:
   std::vector<std::string> addresses_;
-  std::string user_ = "default";
-  std::string password_file_;
-  bool uses_tls_ = false;
-  io::TlsOptions tls_;
+  CredentialOptions credentials_;
 };
 
 }  // namespace keelkv::cli

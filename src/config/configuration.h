@@ -133,6 +133,10 @@ struct SecuritySettings {
   std::optional<TlsSettings> peer_tls;
   // Allows listening beyond loopback without password_file and peer_tls.
   bool allow_unauthenticated = false;
+  // Allows client ports beyond loopback without client_tls, which saves TLS's CPU time. It is off
+  // because passwords then cross the network in plaintext. Turn it on where the network encrypts
+  // by itself. See journal/secrets-and-certificates.md.
+  bool allow_plaintext_clients = false;
 };
 
 struct Configuration {

@@ -84,6 +84,7 @@ void read_tls(TableReader& reader, TlsSettings& settings) {
 void read_security(TableReader& reader, SecuritySettings& settings) {
   reader.read_path("password_file", settings.password_file);
   reader.read_boolean("allow_unauthenticated", settings.allow_unauthenticated);
+  reader.read_boolean("allow_plaintext_clients", settings.allow_plaintext_clients);
   reader.read_table("client_tls", "[security.client_tls]",
                     [&](TableReader& table) { read_tls(table, settings.client_tls.emplace()); });
   reader.read_table("peer_tls", "[security.peer_tls]", [&](TableReader& table) {
@@ -143,13 +144,18 @@ void check_node_exposure(TableReader& reader, const NodeConfiguration& node,
                   "must be an address that other nodes can connect to; set bind_host to "
                   "listen on every interface");
   }
-  const bool is_authenticated = !security.password_file.empty() && security.peer_tls;
-  if (is_authenticated || security.allow_unauthenticated || io::is_loopback_host(node.bind_host))
-    return;
-  reader.reject(node.bind_host == node.host ? "host" : "bind_host",
-                fmt::format("{} is not a loopback address, so [security] needs password_file and "
-                            "[security.peer_tls], or allow_unauthenticated = true",
-                            node.bind_host));
+  if (security.allow_unauthenticated || io::is_loopback_host(node.bind_host)) return;
+  const auto reject = [&](std::string_view requirement) {
+    reader.reject(node.bind_host == node.host ? "host" : "bind_host",
+                  fmt::format("{} is not a loopback address, so [security] needs {}",
+                              node.bind_host, requirement));
+  };
+  if (security.password_file.empty() || !security.peer_tls) {
+    reject("password_file and [security.peer_tls], or allow_unauthenticated = true");
+  } else if (node.role == NodeRole::kData && !security.client_tls &&
+             !security.allow_plaintext_clients) {
+    reject("[security.client_tls] to protect passwords, or allow_plaintext_clients = true");
+  }
 }
 
 struct PortRange {

@@ -15,7 +15,8 @@ Result<io::PeerContext> make_peer_context(const Configuration& configuration,
     const io::TlsOptions options{.certificate_file = tls->certificate_file,
                                  .key_file = tls->key_file,
                                  .ca_file = tls->ca_file,
-                                 .require_client_certificate = true};
+                                 .require_client_certificate = true,
+                                 .own_host = node.host};
     KEELKV_ASSIGN_OR_RETURN(context.tls, io::TlsContext::load(options));
   }
   return context;

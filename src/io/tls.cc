@@ -4,9 +4,12 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
+#include <ctime>
 
 #include "base/types.h"
+#include "io/prometheus.h"
 
 namespace keelkv::io {
 namespace {
@@ -25,6 +28,56 @@ Status check_file_loaded(int result, std::string_view kind, const std::string& p
   if (result == 1) return {};
   return make_openssl_error(ErrorCode::kInvalidArgument,
                             fmt::format("cannot load TLS {} file {:?}", kind, path));
+}
+
+void set_expected_host(X509_VERIFY_PARAM* parameters, const std::string& host) {
+  if (is_numeric_host(host)) {
+    X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str());
+  } else {
+    X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size());
+  }
+}
+
+// Returns the time at which `certificate` expires, if it is valid now.
+Result<UnixMilliseconds> check_validity_period(const X509* certificate, const std::string& path) {
+  const bool has_expired = X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0;
+  if (has_expired || X509_cmp_current_time(X509_get0_notBefore(certificate)) >= 0) {
+    return make_error(ErrorCode::kInvalidArgument, "a certificate in {:?} {}", path,
+                      has_expired ? "has expired" : "is not valid yet");
+  }
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
+  return UnixMilliseconds{timegm(&expiry)} * 1000;
+}
+
+// Checks the certificate that `context` presents. Returns the earliest expiry in its chain.
+Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOptions& options) {
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  if (certificate == nullptr) return TlsContext::kNoExpiry;
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
+      X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (!options.own_host.empty()) {
+    X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context), certificate, chain);
+    set_expected_host(X509_STORE_CTX_get0_param(verification.get()), options.own_host);
+    if (X509_verify_cert(verification.get()) != 1) {
+      return make_error(
+          ErrorCode::kInvalidArgument, "other nodes would refuse {:?} for host {}: {}",
+          options.certificate_file, options.own_host,
+          X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
+    }
+    chain = X509_STORE_CTX_get0_chain(verification.get());  // It includes the authority.
+  }
+  KEELKV_ASSIGN_OR_RETURN(UnixMilliseconds earliest_expiry,
+                          check_validity_period(certificate, options.certificate_file));
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    KEELKV_ASSIGN_OR_RETURN(
+        const UnixMilliseconds expiry,
+        check_validity_period(sk_X509_value(chain, index), options.certificate_file));
+    earliest_expiry = std::min(earliest_expiry, expiry);
+  }
+  return earliest_expiry;
 }
 
 void move_ciphertext(SSL* ssl, std::string& ciphertext) {
@@ -54,7 +107,8 @@ Status TlsContext::reload() {
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  const auto& [certificate_file, key_file, ca_file, require_client_certificate] = options_;
+  const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host] =
+      options_;
   if (!certificate_file.empty()) {
     KEELKV_RETURN_IF_ERROR(
         check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
@@ -70,8 +124,23 @@ Status TlsContext::reload() {
                                                ? SSL_CTX_set_default_verify_paths(context)
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
+  KEELKV_ASSIGN_OR_RETURN(expiry_time_, check_own_certificate(context, options_));
   context_ = owner;
   return {};
+}
+
+UnixMilliseconds get_earliest_expiry_time(std::initializer_list<const TlsContext*> contexts) {
+  UnixMilliseconds expiry_time = TlsContext::kNoExpiry;
+  for (const TlsContext* context : contexts) {
+    if (context != nullptr) expiry_time = std::min(expiry_time, context->get_expiry_time());
+  }
+  return expiry_time;
+}
+
+void add_certificate_metric(MetricSet& metrics, UnixMilliseconds expiry_time) {
+  if (expiry_time == TlsContext::kNoExpiry) return;
+  metrics.add_gauge("keelkv_certificate_expiry_timestamp_seconds",
+                    "When the first of this node's certificates expires.", expiry_time / 1000.0);
 }
 
 TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
@@ -87,12 +156,8 @@ TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
   }
   SSL_set_connect_state(ssl);
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
-  if (is_numeric_host(server->host)) {
-    X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), server->host.c_str());
-  } else {
-    SSL_set1_host(ssl, server->host.c_str());
-    SSL_set_tlsext_host_name(ssl, server->host.c_str());
-  }
+  set_expected_host(SSL_get0_param(ssl), server->host);
+  if (!is_numeric_host(server->host)) SSL_set_tlsext_host_name(ssl, server->host.c_str());
 }
 
 Status TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <limits>
 #include <memory>
 #include <string>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "io/endpoint.h"
 
@@ -12,12 +14,17 @@ struct ssl_st;
 
 namespace keelkv::io {
 
+class MetricSet;
+
 // Paths of PEM files.
 struct TlsOptions {
   std::string certificate_file;  // Empty for a client that presents no certificate.
   std::string key_file;
   std::string ca_file;                      // Empty for the system's certificate authorities.
   bool require_client_certificate = false;  // Mutual TLS.
+  // If not empty, peers verify the certificate against `ca_file` and this host, so loading does
+  // too.
+  std::string own_host;
 };
 
 // Certificates for both directions, TLS 1.2 or newer. A connecting side verifies that the server's
@@ -26,15 +33,27 @@ class TlsContext {
  public:
   static Result<std::shared_ptr<TlsContext>> load(const TlsOptions& options);
 
-  // Reads the files again, for connections opened from now on. Changes nothing on failure.
+  // Reads the files again, for connections opened from now on. Changes nothing on failure, which
+  // includes a certificate that has expired or is not valid yet.
   Status reload();
+
+  static constexpr UnixMilliseconds kNoExpiry = std::numeric_limits<UnixMilliseconds>::max();
+  // Returns when the first certificate of the loaded chain expires.
+  UnixMilliseconds get_expiry_time() const { return expiry_time_; }
 
  private:
   friend class TlsSession;
 
   TlsOptions options_;
   std::atomic<std::shared_ptr<ssl_ctx_st>> context_;
+  std::atomic<UnixMilliseconds> expiry_time_ = kNoExpiry;
 };
+
+// Returns TlsContext::kNoExpiry if every context is null.
+UnixMilliseconds get_earliest_expiry_time(std::initializer_list<const TlsContext*> contexts);
+
+// Adds no series for TlsContext::kNoExpiry.
+void add_certificate_metric(MetricSet& metrics, UnixMilliseconds expiry_time);
 
 // Internal to src/io: the TLS state of one connection. Performs no I/O.
 class TlsSession {

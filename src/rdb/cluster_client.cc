@@ -36,9 +36,10 @@ Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& e
 class ClusterClient::Connection final : private io::StreamHandler {
  public:
   Connection(io::EventLoop& loop, const io::Endpoint& endpoint, const ClusterOptions& options)
-      : endpoint_(endpoint), stream_(loop, endpoint, *this, {.tls = options.tls}) {
-    if (!options.password.empty()) {
-      send_command({"AUTH", options.user, options.password}, authentication_reply_);
+      : endpoint_(endpoint), stream_(loop, endpoint, *this, {.tls = options.credentials.tls}) {
+    if (!options.credentials.password.empty()) {
+      send_command({"AUTH", options.credentials.user, options.credentials.password},
+                   authentication_reply_);
     }
   }
 

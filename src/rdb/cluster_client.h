@@ -10,18 +10,16 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/slot.h"
+#include "io/credentials.h"
 #include "io/endpoint.h"
 #include "io/event_loop.h"
-#include "io/tls.h"
 #include "resp/reply_parser.h"
 
 namespace keelkv::rdb {
 
 struct ClusterOptions {
   std::vector<io::Endpoint> seed_endpoints;
-  std::string user = "default";
-  std::string password;  // Empty sends no AUTH.
-  std::shared_ptr<io::TlsContext> tls;
+  io::Credentials credentials;
   // How long an operation may make no progress, as during a failover.
   Duration timeout = 60s;
 };

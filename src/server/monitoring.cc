@@ -4,6 +4,7 @@
 
 #include "control/cluster_view.h"
 #include "io/prometheus.h"
+#include "io/tls.h"
 #include "server/client_port.h"
 #include "server/commands/info_commands.h"
 
@@ -116,6 +117,8 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
   if (worker.get_index() == 0) {
     scrape.metrics.add_gauge("keelkv_memory_limit_bytes", "Writes are refused at this size.",
                              worker.get_settings().max_memory_bytes);
+    scrape.metrics.add_gauge("keelkv_cluster_shards", "Shards in this node's cluster map.",
+                             worker.get_state().topology->shards.size());
   }
 }
 
@@ -136,6 +139,12 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
                       scrape.dropped_message_count);
   for (const PortCounter& counter : kPortCounters) {
     metrics.add_counter(counter.name, counter.help, scrape.totals.*counter.member);
+  }
+  io::add_certificate_metric(
+      metrics, io::get_earliest_expiry_time({node.client_tls.get(), node.peer_context.tls.get()}));
+  // Prometheus sees no increase in a series that begins with its first errors.
+  for (const char* code : {"CLUSTERDOWN", "ERR", "MOVED", "NOAUTH", "NOPERM", "OOM", "UNCERTAIN"}) {
+    scrape.error_counts.try_emplace(code);
   }
   for (const auto& [code, count] : scrape.error_counts) {
     metrics.add_counter("keelkv_errors_total", "Error replies.", count, {{"code", code}});

@@ -4,6 +4,8 @@ import ssl
 import subprocess
 from pathlib import Path
 
+DAY_COUNT = 365
+
 
 class CertificateAuthority:
     """A self-signed authority whose files are in `directory`."""
@@ -11,16 +13,27 @@ class CertificateAuthority:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
-        self.certificate_file, self._key_file = self._create_certificate("authority")
+        self.certificate_file, self._key_file = self._create_certificate(
+            "authority", "-days", DAY_COUNT
+        )
 
-    def issue_certificate(self, name: str) -> tuple[Path, Path]:
-        """Writes or replaces NAME.crt and NAME.key, valid for 127.0.0.1, and returns both paths."""
+    def issue_certificate(
+        self, name: str, day_count: int = DAY_COUNT, address: str = "127.0.0.1"
+    ) -> tuple[Path, Path]:
+        """Writes or replaces NAME.crt and NAME.key, and returns both paths."""
         return self._create_certificate(
             name,
-            *("-CA", self.certificate_file, "-CAkey", self._key_file),
-            *("-addext", "subjectAltName=IP:127.0.0.1"),
+            *("-days", day_count, "-CA", self.certificate_file, "-CAkey", self._key_file),
+            *("-addext", f"subjectAltName=IP:{address}"),
             *("-addext", "basicConstraints=CA:FALSE"),
         )
+
+    def expire_certificate(self, name: str) -> None:
+        """Signs NAME.crt again, with a validity period that ended yesterday."""
+        path = self._directory / f"{name}.crt"
+        authority = ["-CA", self.certificate_file, "-CAkey", self._key_file]
+        command = ["openssl", "x509", "-days", "-1", "-in", path, *authority]
+        path.write_bytes(subprocess.check_output(command))
 
     def create_client_context(self) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=self.certificate_file)
@@ -29,7 +42,7 @@ class CertificateAuthority:
         certificate_file = self._directory / f"{name}.crt"
         key_file = self._directory / f"{name}.key"
         arguments = [
-            *("openssl", "req", "-x509", "-nodes", "-days", 2, "-subj", f"/CN={name}"),
+            *("openssl", "req", "-x509", "-nodes", "-subj", f"/CN={name}"),
             *("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
             *("-out", certificate_file, "-keyout", key_file, *options),
         ]

@@ -66,7 +66,7 @@ Result<Json> parse_admin_reply(const resp::Reply& reply) {
 
 }  // namespace
 
-Result<Json> execute_on_node(const io::Endpoint& endpoint, const AdminCredentials& credentials,
+Result<Json> execute_on_node(const io::Endpoint& endpoint, const io::Credentials& credentials,
                              const std::vector<std::string>& arguments, Duration timeout) {
   const bool should_authenticate = !credentials.password.empty();
   io::EventLoop loop;

@@ -7,28 +7,22 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "io/credentials.h"
 #include "io/endpoint.h"
-#include "io/tls.h"
 
 namespace keelkv::cli {
 
 using Json = nlohmann::ordered_json;
 
-struct AdminCredentials {
-  std::string user = "default";
-  std::string password;  // Empty sends no AUTH.
-  std::shared_ptr<io::TlsContext> tls;
-};
-
 // Executes `KEELKV arguments...` on a new connection. An error reply gives kInvalidArgument, or
 // kPermissionDenied if it concerns credentials; other codes mean that no reply arrived.
-Result<Json> execute_on_node(const io::Endpoint& endpoint, const AdminCredentials& credentials,
+Result<Json> execute_on_node(const io::Endpoint& endpoint, const io::Credentials& credentials,
                              const std::vector<std::string>& arguments, Duration timeout);
 
 // Learns the other data nodes from each status, so that a long operation outlives the first node.
 class AdminClient {
  public:
-  AdminClient(std::vector<io::Endpoint> endpoints, AdminCredentials credentials)
+  AdminClient(std::vector<io::Endpoint> endpoints, io::Credentials credentials)
       : endpoints_(std::move(endpoints)), credentials_(std::move(credentials)) {}
 
   // Returns the status from the first node that answers.
@@ -44,7 +38,7 @@ class AdminClient {
   void learn_endpoints(const Json& status);
 
   std::vector<io::Endpoint> endpoints_;  // Never empty. The first is tried first.
-  AdminCredentials credentials_;
+  io::Credentials credentials_;
 };
 
 }  // namespace keelkv::cli

@@ -196,7 +196,7 @@ Status LocalCluster::heal_network() const {
 }
 
 Result<Json> LocalCluster::collect_status() const {
-  KEELKV_ASSIGN_OR_RETURN(const AdminCredentials credentials, load_credentials());
+  KEELKV_ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials());
   std::vector<ProcessStatus> processes;
   std::vector<std::future<Result<Json>>> queries;
   for (const NodeConfiguration& node : directory_.get_configuration().nodes) {
@@ -234,9 +234,9 @@ LocalCluster::Nodes LocalCluster::list_nodes(NodeRole role) const {
   return nodes;
 }
 
-Result<AdminCredentials> LocalCluster::load_credentials() const {
+Result<io::Credentials> LocalCluster::load_credentials() const {
   const config::SecuritySettings& security = directory_.get_configuration().security;
-  AdminCredentials credentials;
+  io::Credentials credentials;
   if (!security.password_file.empty()) {
     KEELKV_ASSIGN_OR_RETURN(credentials.password,
                             config::read_password_file(security.password_file));
@@ -297,7 +297,7 @@ Status LocalCluster::check_processes() const {
 }
 
 Status LocalCluster::initialize_cluster() {
-  KEELKV_ASSIGN_OR_RETURN(const AdminCredentials credentials, load_credentials());
+  KEELKV_ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials());
   const NodeConfiguration node = list_nodes(NodeRole::kData).front();
   AdminClient client({{node.host, node.client_port}}, credentials);
   const std::string shard_count = std::to_string(directory_.get_state().layout.shard_count);

@@ -47,7 +47,7 @@ class LocalCluster {
   ManagedProcess get_process(const std::string& name) const;
   io::Endpoint get_relay_endpoint(std::uint16_t port_offset) const;
   Nodes list_nodes(config::NodeRole role) const;
-  Result<AdminCredentials> load_credentials() const;
+  Result<io::Credentials> load_credentials() const;
   Status check_ports(const config::NodeConfiguration& node) const;
   Status start_relay() const;
   Status wait_until_listening(const std::string& name, const io::Endpoint& endpoint) const;

@@ -227,7 +227,8 @@ class LogNode final : private Endpoint {
         .disk_capacity_bytes = statistics.space.total_bytes,
         .is_disk_full = statistics.is_disk_full,
         .damaged_file_count = repairer_->get_damaged_count(),
-        .shards = service_->list_logs()};
+        .shards = service_->list_logs(),
+        .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();

@@ -1,6 +1,7 @@
 #include "log/node/node_metrics.h"
 
 #include "io/prometheus.h"
+#include "io/tls.h"
 
 namespace keelkv::log {
 namespace {
@@ -82,6 +83,7 @@ std::string render_metrics(const MetricSources& sources) {
   add_storage_metrics(metrics, sources);
   add_protocol_metrics(metrics, sources.service.get_counters());
   add_background_metrics(metrics, sources.counters);
+  io::add_certificate_metric(metrics, sources.status.certificate_expiry_time);
   for (const ShardId shard : sources.status.shards) {
     add_log_metrics(metrics, shard, *sources.storage.find_log(shard),
                     sources.service.is_voting(shard));

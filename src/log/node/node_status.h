@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/types.h"
 
 namespace keelkv::log {
@@ -24,6 +25,7 @@ struct LogNodeStatus {
   bool is_disk_full = false;
   std::uint64_t damaged_file_count = 0;  // Segments and snapshots that wait for repair.
   std::vector<ShardId> shards;
+  UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
 };
 
 }  // namespace keelkv::log

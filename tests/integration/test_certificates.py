@@ -1,0 +1,103 @@
+"""No tool or node exposes a password, and a bad certificate is refused or reported."""
+
+import os
+import re
+import signal
+import socket
+import ssl
+import subprocess
+
+import pytest
+
+from harness import KEELKV, REPOSITORY_ROOT, Connection, run_keelkv, wait_until
+from harness.certificates import CertificateAuthority
+from harness.metrics import get_metrics_address, read_metrics
+
+TLS_HANDSHAKE_RECORD = b"\x16"
+EXPIRY_METRIC = "keelkv_certificate_expiry_timestamp_seconds"
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return CertificateAuthority(tmp_path / "certificates")
+
+
+def make_tls_settings(section, certificate_file, key_file):
+    return {
+        f"security.{section}.certificate_file": certificate_file,
+        f"security.{section}.key_file": key_file,
+    }
+
+
+@pytest.mark.parametrize("command", ["cluster status", "export unused.rdb", "bench"])
+def test_client_certificate_option_selects_tls(command, authority, tmp_path):
+    certificate_file, key_file = authority.issue_certificate("client")
+    (tmp_path / "password").write_text("secret\n")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(30)
+        arguments = [
+            *("--address", f"127.0.0.1:{listener.getsockname()[1]}", "--password-file", "password"),
+            *("--tls-certificate-file", certificate_file, "--tls-key-file", key_file),
+        ]
+        with subprocess.Popen([KEELKV, *command.split(), *arguments], cwd=tmp_path) as process:
+            try:
+                with listener.accept()[0] as connection:
+                    assert connection.recv(1) == TLS_HANDSHAKE_RECORD
+            finally:
+                process.kill()
+
+
+def test_client_port_beyond_loopback_needs_tls_or_permission(tmp_path):
+    example = (REPOSITORY_ROOT / "deploy" / "keelkv.example.toml").read_text()
+    plaintext = re.sub(r"(?m)^\[security.client_tls\]\n(.+\n)+", "", example)
+    allowed = plaintext.replace("[security]\n", "[security]\nallow_plaintext_clients = true\n")
+    path = tmp_path / "keelkv.toml"
+    for text, is_refused in [(example, False), (plaintext, True), (allowed, False)]:
+        path.write_text(text)
+        # The unknown name stops the node after it has accepted the file.
+        error = run_keelkv("data-node", "--config", path, "--name", "unknown", check=False).stderr
+        assert ("allow_plaintext_clients" if is_refused else "its data nodes are") in error
+
+
+@pytest.mark.parametrize("node_name", ["data-a1", "log-a1"])
+def test_bad_certificate_is_refused_and_expiry_is_reported(node_name, start_cluster, authority):
+    settings = make_tls_settings("peer_tls", *authority.issue_certificate("node"))
+    settings["security.peer_tls.ca_file"] = authority.certificate_file
+    cluster = start_cluster(settings=settings)
+    pid = cluster.get_node(node_name)["pid"]
+    log_path = next(cluster.directory.rglob(f"{node_name}.log"))
+    metrics_address = get_metrics_address(cluster, node_name)
+    first_expiry_s = read_metrics(metrics_address)[EXPIRY_METRIC]
+
+    for cause, replace_certificate in {
+        "has expired": lambda: authority.expire_certificate("node"),
+        "mismatch": lambda: authority.issue_certificate("node", address="127.0.0.2"),
+    }.items():
+        replace_certificate()
+        os.kill(pid, signal.SIGHUP)
+        wait_until(lambda: cause in log_path.read_text(), f"the node logs {cause!r}")
+        assert read_metrics(metrics_address)[EXPIRY_METRIC] == first_expiry_s
+    cluster.run_cluster("snapshot")
+    cluster.wait_until_healthy()
+
+    authority.issue_certificate("node", day_count=3)
+    os.kill(pid, signal.SIGHUP)
+    wait_until(lambda: read_metrics(metrics_address)[EXPIRY_METRIC] < first_expiry_s, "it reloads")
+
+
+def test_documented_certificates_and_user_work(start_cluster, tmp_path):
+    manual = next(REPOSITORY_ROOT.glob("docs/**/security.md")).read_text()
+    commands = re.search(r"```sh\n(openssl .*?)```", manual, re.DOTALL)[1]
+    commands = commands.replace("DNS:data-a1.example.net", "IP:127.0.0.1")
+    subprocess.run(["sh", "-ec", commands], cwd=tmp_path, check=True, capture_output=True)
+    settings = {"security.peer_tls.ca_file": tmp_path / "ca.crt"}
+    for section in ("client_tls", "peer_tls"):
+        settings |= make_tls_settings(section, tmp_path / "node.crt", tmp_path / "node.key")
+    cluster = start_cluster(settings=settings)
+    context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+    context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13.
+    with Connection(cluster.wait_for_primary()["address"], tls_context=context) as client:
+        client.execute(*re.search(r"(?m)^ACL SETUSER game .*", manual)[0].split())
+        client.execute("AUTH", "game", "PASSWORD")
+        request = "IDEMPOTENT {player:7}:match-91 HINCRBY {player:7}:items gold 50"
+        assert client.execute(*request.split()) == 50
