@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run package build-tests test soak verify lint format sanitize sanitize-threads fuzz clean
+.PHONY: all configure run package portable build-tests test soak verify lint format sanitize sanitize-threads fuzz clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -18,6 +18,11 @@ run: all
 
 package: all
 	cpack --config build/CPackConfig.cmake -B build/package
+
+portable: configure
+	cmake --build build -j $(JOBS) --target keelkv_portable
+	rm -rf build/portable
+	cmake --install build --component portable --prefix $(CURDIR)/build/portable --strip
 
 build-tests: configure
 	scripts/install-test-packages

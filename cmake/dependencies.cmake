@@ -1,6 +1,9 @@
-# Third-party libraries, linked statically so that the executable runs on a bare Debian 12 machine.
+# Third-party libraries. OpenSSL and libcurl are linked dynamically, so that the system's security
+# updates reach them. The others are linked statically.
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+find_package(CURL 7.88 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
 
 add_library(keelkv_dependencies INTERFACE)
 target_include_directories(keelkv_dependencies INTERFACE src)
@@ -8,7 +11,7 @@ target_include_directories(keelkv_dependencies SYSTEM INTERFACE /usr/include/lua
 target_compile_definitions(keelkv_dependencies INTERFACE
   KEELKV_VERSION="${PROJECT_VERSION}" SPDLOG_FMT_EXTERNAL TOML_HEADER_ONLY=1)
 
-set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd lz4 ssl crypto uring)
+set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd uring)
 if(KEELKV_SANITIZERS)
   # The sanitizers replace malloc.
   target_compile_definitions(keelkv_dependencies INTERFACE KEELKV_USE_JEMALLOC=0)
@@ -27,4 +30,5 @@ cmake_path(GET abseil_base_archive PARENT_PATH abseil_directory)
 file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
 
 target_link_libraries(keelkv_dependencies INTERFACE
-  ${archives} ${abseil_archives} Boost::headers Threads::Threads ${CMAKE_DL_LIBS})
+  ${archives} ${abseil_archives} Boost::headers CURL::libcurl OpenSSL::SSL OpenSSL::Crypto
+  Threads::Threads ${CMAKE_DL_LIBS})

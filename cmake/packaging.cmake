@@ -6,6 +6,19 @@ install(DIRECTORY docs DESTINATION share/doc/keelkv)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/keelkv OPTIONAL)
 install(FILES LICENSE DESTINATION share/doc/keelkv RENAME copyright)
 
+# `make portable`: the executable, with every shared library except glibc's in lib/ beside it.
+# Unlike DT_RUNPATH, DT_RPATH also applies to the dependencies of those libraries.
+add_executable(keelkv_portable EXCLUDE_FROM_ALL src/main.cc)
+target_link_libraries(keelkv_portable PRIVATE keelkv_cli)
+target_link_options(keelkv_portable PRIVATE -Wl,--disable-new-dtags)
+set_target_properties(keelkv_portable PROPERTIES
+  OUTPUT_NAME keelkv RUNTIME_OUTPUT_DIRECTORY portable-link
+  BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN/lib)
+install(TARGETS keelkv_portable
+        RUNTIME_DEPENDENCIES PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|resolv)[.]so"
+        RUNTIME DESTINATION . COMPONENT portable EXCLUDE_FROM_ALL
+        LIBRARY DESTINATION lib COMPONENT portable EXCLUDE_FROM_ALL)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The KeelKV authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Durable in-memory database that speaks Redis Cluster")
@@ -13,7 +26,8 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "KeelKV acknowledges a write only once it is on disk in two of three sites.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libc6 (>= 2.36)")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libc6 (>= 2.36), libcurl4 (>= 7.88), libssl3 (>= 3.0)")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ca-certificates)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <mutex>
 
+#include "backup/version1_catalog.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/injection.h"
 #include "base/parallel.h"
 
 namespace keelkv::backup {
@@ -14,10 +17,28 @@ namespace {
 
 constexpr std::string_view kMagic = "KEELBKUP";
 constexpr const char* kCatalogName = "catalog";
-constexpr std::size_t kLsnDigitCount = 20;
-constexpr std::size_t kConcurrentSectionCount = 8;
+constexpr std::size_t kFieldDigitCount = 20;
+constexpr std::size_t kSnapshotObjectBytes = 16 * kMiB;
+constexpr std::size_t kConcurrentUploadCount = 4;
 
 enum class Compression : std::uint8_t { kNone, kZstd };
+
+struct Object {
+  std::uint32_t format_version = 0;
+  std::string payload;
+};
+
+struct SectionLocation {
+  std::uint64_t object_index = 0;
+  std::uint64_t offset = 0;
+};
+
+struct ArchivedSnapshotIndex {
+  static constexpr std::string_view kSchema = "keelkv.schema.ArchivedSnapshotIndex";
+
+  log::SnapshotIndex index;
+  std::vector<SectionLocation> locations;  // One for each section.
+};
 
 Status write_object(ObjectStore& store, const std::string& name, std::string_view payload,
                     Compression compression) {
@@ -48,7 +69,7 @@ Result<std::string> decompress(const std::string& name, std::string_view bytes) 
   return payload;
 }
 
-Result<std::string> read_object(ObjectStore& store, const std::string& name) {
+Result<Object> read_object(ObjectStore& store, const std::string& name) {
   KEELKV_ASSIGN_OR_RETURN(const std::string bytes, store.get_object(name));
   ByteReader outer(bytes);
   const std::string_view contents = outer.read_bytes(bytes.size() - sizeof(std::uint64_t));
@@ -57,14 +78,22 @@ Result<std::string> read_object(ObjectStore& store, const std::string& name) {
       reader.read_bytes(kMagic.size()) != kMagic) {
     return make_error(ErrorCode::kCorruption, "checksum mismatch in archive object {}", name);
   }
-  if (const auto version = reader.read_fixed<std::uint32_t>(); version != kArchiveFormatVersion) {
+  const auto version = reader.read_fixed<std::uint32_t>();
+  if (version == 0 || version > kArchiveFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "archive object {} has format version {}, and this build reads version {}",
-                      name, version, kArchiveFormatVersion);
+                      "archive object {} has format version {}, and this build reads 1 to {}", name,
+                      version, kArchiveFormatVersion);
   }
-  const bool is_compressed = reader.read_byte() == std::to_underlying(Compression::kZstd);
-  if (is_compressed) return decompress(name, reader.get_remaining());
-  return std::string(reader.get_remaining());
+  if (reader.read_byte() != std::to_underlying(Compression::kZstd)) {
+    return Object{version, std::string(reader.get_remaining())};
+  }
+  KEELKV_ASSIGN_OR_RETURN(std::string payload, decompress(name, reader.get_remaining()));
+  return Object{version, std::move(payload)};
+}
+
+Result<std::string> read_payload(ObjectStore& store, const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(Object object, read_object(store, name));
+  return std::move(object.payload);
 }
 
 std::string get_directory(ShardId shard, std::string_view kind) {
@@ -72,112 +101,193 @@ std::string get_directory(ShardId shard, std::string_view kind) {
   return fmt::format("shard-{}/{}/", shard, kind);
 }
 
-std::string get_log_name(ShardId shard, LogObject object) {
-  return fmt::format("{}{:020}-{:020}", get_directory(shard, "log"), object.first_lsn,
-                     object.last_lsn);
-}
-
-std::string get_snapshot_name(ShardId shard, const ArchivedSnapshot& snapshot,
-                              std::string_view part) {
+// `part` is "index" or the index of an object.
+std::string get_snapshot_name(ShardId shard, const ArchivedSnapshot& snapshot, const auto& part) {
   return fmt::format("{}{:020}-{:016x}-{}", get_directory(shard, "snapshots"), snapshot.lsn,
                      snapshot.index_checksum, part);
 }
 
-// Returns the LSN in field `field_index` of the last component of `name`.
-std::optional<Lsn> parse_lsn_field(std::string_view name, std::size_t field_index) {
-  const std::size_t offset = name.rfind('/') + 1 + field_index * (kLsnDigitCount + 1);
-  if (offset + kLsnDigitCount > name.size()) return std::nullopt;
-  const char* end = name.data() + offset + kLsnDigitCount;
-  Lsn lsn = 0;
-  if (std::from_chars(name.data() + offset, end, lsn).ptr != end) return std::nullopt;
-  return lsn;
+// Returns the number in field `field_index` of the last component of `name`.
+template <typename Integer>
+std::optional<Integer> parse_name_field(std::string_view name, std::size_t field_index) {
+  const std::size_t offset = name.rfind('/') + 1 + field_index * (kFieldDigitCount + 1);
+  if (offset + kFieldDigitCount > name.size()) return std::nullopt;
+  const char* end = name.data() + offset + kFieldDigitCount;
+  Integer value = 0;
+  if (std::from_chars(name.data() + offset, end, value).ptr != end) return std::nullopt;
+  return value;
 }
 
+// Fills `archived.locations`, and returns the section indexes of each object. An object has the
+// sections of one tag, because a loader thread reads those in order.
+std::vector<std::vector<std::size_t>> assign_sections_to_objects(ArchivedSnapshotIndex& archived) {
+  std::vector<std::vector<std::size_t>> objects;
+  std::map<std::uint64_t, SectionLocation> next_locations;
+  for (const log::SnapshotSection& section : archived.index.sections) {
+    const auto [entry, is_new_tag] = next_locations.try_emplace(section.tag);
+    SectionLocation& location = entry->second;
+    if (is_new_tag || location.offset + section.size_bytes > kSnapshotObjectBytes) {
+      location = {.object_index = objects.size()};
+      objects.emplace_back();
+    }
+    objects[location.object_index].push_back(archived.locations.size());
+    archived.locations.push_back(location);
+    location.offset += section.size_bytes;
+  }
+  return objects;
+}
+
+Result<ArchivedSnapshotIndex> decode_snapshot_index(const Object& object) {
+  if (object.format_version > 1) return decode<ArchivedSnapshotIndex>(object.payload);
+  ArchivedSnapshotIndex archived;
+  KEELKV_ASSIGN_OR_RETURN(archived.index, decode<log::SnapshotIndex>(object.payload));
+  for (std::size_t index = 0; index < archived.index.sections.size(); ++index) {
+    archived.locations.push_back({.object_index = index});
+  }
+  return archived;
+}
+
+// Keeps the most recently read object of each tag.
 class ArchiveDownload final : public log::SnapshotDownload {
  public:
   ArchiveDownload(ObjectStore& store, ShardId shard, const ArchivedSnapshot& snapshot,
-                  log::SnapshotIndex index)
-      : store_(store), shard_(shard), snapshot_(snapshot), index_(std::move(index)) {}
+                  ArchivedSnapshotIndex archived)
+      : store_(store), shard_(shard), snapshot_(snapshot), archived_(std::move(archived)) {
+    for (const auto& section : archived_.index.sections) cache_.try_emplace(section.tag);
+  }
 
-  const log::SnapshotIndex& get_index() const override { return index_; }
+  const log::SnapshotIndex& get_index() const override { return archived_.index; }
 
   Result<std::string> read_section(std::size_t section_index) override {
-    return read_object(store_, get_snapshot_name(shard_, snapshot_, std::to_string(section_index)));
+    const log::SnapshotSection& section = archived_.index.sections.at(section_index);
+    const SectionLocation& location = archived_.locations.at(section_index);
+    const std::string name = get_snapshot_name(shard_, snapshot_, location.object_index);
+    CachedObject& cached = cache_.at(section.tag);
+    const std::lock_guard lock(cached.mutex);
+    if (cached.name != name) {
+      KEELKV_ASSIGN_OR_RETURN(cached.payload, read_payload(store_, name));
+      cached.name = name;
+    }
+    if (location.offset + section.size_bytes > cached.payload.size()) {
+      return make_error(ErrorCode::kCorruption, "archive object {} ends before section {}", name,
+                        section_index);
+    }
+    return cached.payload.substr(location.offset, section.size_bytes);
   }
 
  private:
+  struct CachedObject {
+    std::mutex mutex;
+    std::string name;
+    std::string payload;
+  };
+
   ObjectStore& store_;
-  ShardId shard_;
-  ArchivedSnapshot snapshot_;
-  log::SnapshotIndex index_;
+  const ShardId shard_;
+  const ArchivedSnapshot snapshot_;
+  const ArchivedSnapshotIndex archived_;
+  std::map<std::uint64_t, CachedObject> cache_;
 };
 
 }  // namespace
 
-std::optional<UnixMilliseconds> ShardArchive::find_gapless_since() const {
-  if (gapless_after_lsn == 0) return 0;
-  const auto snapshot =
-      std::ranges::lower_bound(snapshots, gapless_after_lsn, {}, &ArchivedSnapshot::lsn);
-  if (snapshot == snapshots.end()) return std::nullopt;
-  return snapshot->timestamp + 1;
+LogCoverage find_coverage(std::span<const LogObject> objects, Lsn base_lsn, Lsn last_lsn) {
+  LogCoverage coverage;
+  Lsn covered_lsn = base_lsn;
+  UnixMilliseconds not_before = 0;
+  for (const LogObject& object : objects) {
+    if (covered_lsn >= last_lsn || object.first_lsn > last_lsn) break;
+    if (object.last_lsn <= covered_lsn) continue;
+    if (object.first_lsn > covered_lsn + 1) {
+      coverage.lost_entries.push_back({covered_lsn + 1, object.first_lsn - 1, not_before});
+    }
+    coverage.objects.push_back(object);
+    covered_lsn = object.last_lsn;
+    if (object.window) not_before = object.window->earliest;
+  }
+  if (covered_lsn < last_lsn) {
+    coverage.lost_entries.push_back({covered_lsn + 1, last_lsn, not_before});
+  }
+  return coverage;
 }
 
-std::optional<TimeRange> find_restorable_range(const Catalog& catalog) {
-  TimeRange range{catalog.creation_time + 1, std::numeric_limits<UnixMilliseconds>::max()};
-  for (const auto& [id, shard] : catalog.shards) {
-    const std::optional<UnixMilliseconds> since = shard.find_gapless_since();
-    if (!shard.is_removed) range.latest = std::min(range.latest, shard.complete_until);
-    if (!since && !shard.is_removed) return std::nullopt;
-    range.earliest = std::max(range.earliest, since.value_or(shard.complete_until));
+std::string get_object_name(ShardId shard, const LogObject& object) {
+  std::string name = fmt::format("{}{:020}-{:020}", get_directory(shard, "log"), object.first_lsn,
+                                 object.last_lsn);
+  if (object.window) {
+    name += fmt::format("-{:020}-{:020}", object.window->earliest, object.window->latest);
   }
-  if (catalog.shards.empty() || range.earliest > range.latest) return std::nullopt;
-  return range;
+  return name;
+}
+
+std::vector<std::string> list_object_names(ShardId shard, const ArchivedSnapshot& snapshot) {
+  std::vector<std::string> names{get_snapshot_name(shard, snapshot, "index")};
+  for (std::uint64_t index = 0; index < snapshot.object_count; ++index) {
+    names.push_back(get_snapshot_name(shard, snapshot, index));
+  }
+  return names;
 }
 
 Result<Catalog> Archive::read_catalog() {
-  const Result<std::string> bytes = read_object(*store_, kCatalogName);
-  if (bytes) return decode<Catalog>(*bytes);
-  return make_error(bytes.error().code, "cannot read the archive's catalog: {}",
-                    bytes.error().message);
+  const Result<Object> object = read_object(*store_, kCatalogName);
+  if (!object) {
+    return make_error(object.error().code, "cannot read the archive's catalog: {}",
+                      object.error().message);
+  }
+  if (object->format_version > 1) return decode<Catalog>(object->payload);
+  Result<Catalog> catalog = convert_version1_catalog(*this, object->payload);
+  // kNotFound would say that the archive is empty.
+  if (!catalog && is_damage(catalog.error())) catalog.error().code = ErrorCode::kCorruption;
+  return catalog;
 }
 
 Status Archive::write_catalog(const Catalog& catalog) {
-  return write_object(*store_, kCatalogName, encode(catalog), Compression::kNone);
+  return write_object(*store_, kCatalogName, encode(catalog), Compression::kZstd);
 }
 
 Result<std::vector<LogObject>> Archive::list_log_objects(ShardId shard) {
   KEELKV_ASSIGN_OR_RETURN(const auto names, store_->list_objects(get_directory(shard, "log")));
   std::vector<LogObject> objects;
   for (const std::string& name : names) {
-    const std::optional<Lsn> first_lsn = parse_lsn_field(name, 0);
-    const std::optional<Lsn> last_lsn = parse_lsn_field(name, 1);
-    if (first_lsn && last_lsn) objects.push_back({*first_lsn, *last_lsn});
+    LogObject object{parse_name_field<Lsn>(name, 0).value_or(0),
+                     parse_name_field<Lsn>(name, 1).value_or(0)};
+    const auto earliest = parse_name_field<UnixMilliseconds>(name, 2);
+    const auto latest = parse_name_field<UnixMilliseconds>(name, 3);
+    if (earliest && latest) object.window = {*earliest, *latest};
+    if (name == get_object_name(shard, object)) objects.push_back(object);
   }
   return objects;
 }
 
-Result<std::string> Archive::read_entries(ShardId shard, LogObject object) {
-  return read_object(*store_, get_log_name(shard, object));
+Result<std::string> Archive::read_entries(ShardId shard, const LogObject& object) {
+  return read_payload(*store_, get_object_name(shard, object));
 }
 
-Status Archive::write_entries(ShardId shard, LogObject object, std::string_view entries) {
-  return write_object(*store_, get_log_name(shard, object), entries, Compression::kZstd);
+Status Archive::write_entries(ShardId shard, const LogObject& object, std::string_view entries) {
+  return write_object(*store_, get_object_name(shard, object), entries, Compression::kZstd);
 }
 
 Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDownload& source,
                                                  const std::stop_token& stop_token) {
-  const log::SnapshotIndex& index = source.get_index();
-  const std::string encoded_index = encode(index);
-  const ArchivedSnapshot snapshot{index.description.lsn, index.description.timestamp,
-                                  compute_checksum(encoded_index)};
+  ArchivedSnapshotIndex archived{source.get_index()};
+  const std::vector<std::vector<std::size_t>> objects = assign_sections_to_objects(archived);
+  const std::string encoded_index = encode(archived);
+  const ArchivedSnapshot snapshot{.lsn = archived.index.description.lsn,
+                                  .timestamp = archived.index.description.timestamp,
+                                  .index_checksum = compute_checksum(encoded_index),
+                                  .object_count = objects.size()};
   KEELKV_RETURN_IF_ERROR(run_in_parallel(
-      index.sections.size(), kConcurrentSectionCount, [&](std::size_t section_index) -> Status {
-        if (stop_token.stop_requested())
-          return make_error(ErrorCode::kCancelled, "the backup stops");
-        KEELKV_ASSIGN_OR_RETURN(const std::string bytes, source.read_section(section_index));
-        return write_object(*store_,
-                            get_snapshot_name(shard, snapshot, std::to_string(section_index)),
-                            bytes, Compression::kNone);
+      objects.size(), kConcurrentUploadCount, [&](std::size_t object_index) -> Status {
+        if (stop_token.stop_requested()) {
+          return make_error(ErrorCode::kCancelled, "the backup is stopping");
+        }
+        std::string payload;
+        for (const std::size_t section_index : objects[object_index]) {
+          KEELKV_ASSIGN_OR_RETURN(const std::string section, source.read_section(section_index));
+          payload += section;
+        }
+        return write_object(*store_, get_snapshot_name(shard, snapshot, object_index), payload,
+                            Compression::kNone);
       }));
   KEELKV_RETURN_IF_ERROR(write_object(*store_, get_snapshot_name(shard, snapshot, "index"),
                                       encoded_index, Compression::kNone));
@@ -186,22 +296,31 @@ Result<ArchivedSnapshot> Archive::write_snapshot(ShardId shard, log::SnapshotDow
 
 Result<std::unique_ptr<log::SnapshotDownload>> Archive::open_snapshot(
     ShardId shard, const ArchivedSnapshot& snapshot) {
-  KEELKV_ASSIGN_OR_RETURN(const std::string bytes,
+  KEELKV_ASSIGN_OR_RETURN(const Object object,
                           read_object(*store_, get_snapshot_name(shard, snapshot, "index")));
-  KEELKV_ASSIGN_OR_RETURN(log::SnapshotIndex index, decode<log::SnapshotIndex>(bytes));
-  return std::make_unique<ArchiveDownload>(*store_, shard, snapshot, std::move(index));
+  KEELKV_ASSIGN_OR_RETURN(ArchivedSnapshotIndex archived, decode_snapshot_index(object));
+  return std::make_unique<ArchiveDownload>(*store_, shard, snapshot, std::move(archived));
+}
+
+Result<std::vector<std::string>> Archive::list_snapshot_objects(ShardId shard) {
+  return store_->list_objects(get_directory(shard, "snapshots"));
+}
+
+Result<std::size_t> Archive::verify_object(const std::string& name) {
+  KEELKV_ASSIGN_OR_RETURN(const std::string payload, read_payload(*store_, name));
+  return payload.size();
 }
 
 Status Archive::delete_objects_before(ShardId shard, Lsn lsn) {
   KEELKV_ASSIGN_OR_RETURN(const std::vector<LogObject> objects, list_log_objects(shard));
   for (const LogObject& object : objects) {
-    if (object.last_lsn > lsn) continue;
-    KEELKV_RETURN_IF_ERROR(store_->delete_object(get_log_name(shard, object)));
+    if (object.first_lsn > lsn) break;
+    if (object.last_lsn > lsn && !reach_injection_point("bug_prune_straddling_object")) continue;
+    KEELKV_RETURN_IF_ERROR(store_->delete_object(get_object_name(shard, object)));
   }
-  KEELKV_ASSIGN_OR_RETURN(const auto names,
-                          store_->list_objects(get_directory(shard, "snapshots")));
+  KEELKV_ASSIGN_OR_RETURN(const auto names, list_snapshot_objects(shard));
   for (const std::string& name : names) {
-    if (parse_lsn_field(name, 0).value_or(lsn) >= lsn) continue;
+    if (parse_name_field<Lsn>(name, 0).value_or(lsn) >= lsn) continue;
     KEELKV_RETURN_IF_ERROR(store_->delete_object(name));
   }
   return {};

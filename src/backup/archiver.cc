@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
-#include "backup/system_log_replay.h"
+#include "backup/cut_finder.h"
+#include "backup/shard_list.h"
 #include "base/logging.h"
 #include "base/parallel.h"
+#include "base/random.h"
 #include "control/map_snapshots.h"
 
 namespace keelkv::backup {
@@ -12,67 +14,117 @@ namespace {
 
 constexpr std::size_t kConcurrentShardCount = 16;
 constexpr std::size_t kBackgroundThreadCount = 2;
-constexpr std::size_t kTargetObjectBytes = 16 * kMiB;
 
 // A round ends after about this long, so that the catalog and the trim hold are renewed.
 constexpr Duration kMaxRoundDuration = log::kTrimHoldDuration / 3;
 
-template <typename T>
-bool is_ready(const std::future<T>& future) {
-  return future.valid() && future.wait_for(0s) == std::future_status::ready;
-}
-
-template <typename Function>
-auto submit_task(io::ThreadPool& pool, Function function) {
-  std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
-  auto future = task.get_future();
-  pool.submit(std::move(task));
-  return future;
+// An archiver of format version 1 recorded the times of its own clock, which may have been ahead.
+void limit_version1_times(Catalog& catalog, UnixMilliseconds now) {
+  const auto limit_time = [now](UnixMilliseconds& time) {
+    if (time > now + kClockToleranceMs) time = now;
+  };
+  limit_time(catalog.complete_until);
+  limit_time(catalog.version1_end_time);
+  for (auto& [id, shard] : catalog.shards) {
+    for (LogSpan& span : shard.spans) limit_time(span.complete_until);
+    for (ArchivedSnapshot& snapshot : shard.snapshots) {
+      limit_time(snapshot.restorable_since);
+      limit_time(snapshot.archive_time);
+    }
+    if (shard.removal_time) limit_time(*shard.removal_time);
+  }
 }
 
 }  // namespace
 
-Archiver::Archiver(Archive& archive, ArchiverOptions options)
+Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions options)
     : archive_(archive),
+      log_nodes_(log_nodes),
       options_(std::move(options)),
-      background_threads_("archive", kBackgroundThreadCount) {}
+      reader_id_(generate_random_integer()),
+      verifier_(archive),
+      background_threads_("archive", kBackgroundThreadCount),
+      verification_thread_("verify", 1) {}
 
 Archiver::~Archiver() {
   stop_source_.request_stop();
-  if (has_held_trimming_) survey_logs(options_.context, list_log_nodes(), log::HoldTrimming{});
+  if (has_held_trimming_) release_trim_hold(log_nodes_, list_log_nodes(), reader_id_);
 }
 
 Status Archiver::run_round() {
-  KEELKV_RETURN_IF_ERROR(load_catalog());
-  const UnixMilliseconds now = get_unix_milliseconds();
-  has_held_trimming_ |= was_archive_reachable_;
-  Surveys surveys = survey_logs(options_.context, list_log_nodes(), make_trim_hold());
-  KEELKV_RETURN_IF_ERROR(follow_system_log(surveys[kSystemShardId]));
-  KEELKV_RETURN_IF_ERROR(update_shard_list(now));
-  const Status shard_status = archive_shards(surveys, now);
-
-  was_archive_reachable_ = false;
-  KEELKV_RETURN_IF_ERROR(archive_.write_catalog(*catalog_));
-  was_archive_reachable_ = true;
-  durable_catalog_ = *catalog_;
-  KEELKV_RETURN_IF_ERROR(prune_objects());
-  return shard_status;
+  KEELKV_RETURN_IF_ERROR(check_stored_catalog());
+  collect_background_results();
+  has_held_trimming_ |= is_archive_writable_;
+  KEELKV_ASSIGN_OR_RETURN(ClusterExtents cluster,
+                          query_extents(log_nodes_, list_log_nodes(), make_trim_hold()));
+  round_time_ = cluster.start_time;
+  if (catalog_.revision == 0) limit_version1_times(catalog_, cluster.start_time);
+  KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));
+  const Status shard_status = archive_shards(cluster);
+  apply_retention(cluster.confirmed_time);
+  KEELKV_RETURN_IF_ERROR(write_catalog());
+  const Status background_status = start_background_work();
+  KEELKV_RETURN_IF_ERROR(shard_status);
+  KEELKV_RETURN_IF_ERROR(background_status);
+  return check_no_damage(catalog_, DamageScope::kAfterNewestSnapshot);
 }
 
 bool Archiver::has_background_work() const {
-  return std::ranges::any_of(progress_, [](const auto& item) {
-    return item.second.snapshot_copy.valid() || item.second.pruning.valid();
-  });
+  return std::ranges::any_of(shard_archivers_,
+                             [](const auto& item) { return item.second.has_background_work(); });
 }
 
-Status Archiver::load_catalog() {
-  if (catalog_) return {};
-  Result<Catalog> catalog = archive_.read_catalog();
-  if (!catalog && catalog.error().code != ErrorCode::kNotFound) {
-    return std::unexpected(catalog.error());
+void Archiver::wait_for_background_work() const {
+  for (const auto& [id, archiver] : shard_archivers_) archiver.wait_for_background_work();
+  verification_.wait_until_finished();
+}
+
+// Writing to an archive that was moved or replaced would claim objects that it does not have.
+Status Archiver::check_stored_catalog() {
+  const bool is_first_read = expected_revisions_.empty();
+  Result<Catalog> stored =
+      is_first_read ? read_verified_catalog(archive_) : archive_.read_catalog();
+  if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.revision != 0) {
+    log_warning("{}; it will be rewritten", stored.error().message);
+    return {};
   }
-  catalog_ = durable_catalog_ = std::move(catalog).value_or(Catalog());
+  if (!stored && stored.error().code != ErrorCode::kNotFound) {
+    return std::unexpected(stored.error());
+  }
+  const auto revision = stored ? std::optional(stored->revision) : std::nullopt;
+  if (is_first_read) {
+    expected_revisions_ = {revision};
+    is_archive_writable_ = stored.has_value();
+    catalog_ = durable_catalog_ = std::move(stored).value_or(Catalog());
+  }
+  if (expected_revisions_.contains(revision)) return {};
+  if (!stored) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archive's catalog has disappeared; move the archive back, or restart "
+                      "the backup to begin a new one");
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "another process has replaced the archive's catalog; an archive takes one "
+                    "backup at a time");
+}
+
+Status Archiver::write_catalog() {
+  catalog_.revision = generate_random_integer();
+  expected_revisions_.insert(catalog_.revision);
+  is_archive_writable_ = false;
+  KEELKV_RETURN_IF_ERROR(archive_.write_catalog(catalog_));
+  is_archive_writable_ = true;
+  expected_revisions_ = {catalog_.revision};
+  durable_catalog_ = catalog_;
   return {};
+}
+
+void Archiver::collect_background_results() {
+  for (auto& [id, archiver] : shard_archivers_) archiver.collect_background_results();
+  if (auto report = verification_.take_result().value_or(std::nullopt)) {
+    ShardArchive& shard = catalog_.shards.at(report->shard);
+    if (shard.pruned_lsn == report->pruned_lsn) shard.damage = std::move(report->damage);
+  }
 }
 
 std::set<io::PeerAddress> Archiver::list_log_nodes() const {
@@ -86,21 +138,29 @@ std::set<io::PeerAddress> Archiver::list_log_nodes() const {
 }
 
 std::optional<log::HoldTrimming> Archiver::make_trim_hold() const {
-  if (!was_archive_reachable_) return std::nullopt;
-  log::HoldTrimming hold;
-  for (const auto& [id, shard] : durable_catalog_.shards) hold.archived_lsns[id] = shard.end.lsn;
+  if (!is_archive_writable_) return std::nullopt;
+  log::HoldTrimming hold{.reader_id = reader_id_};
+  for (const auto& [id, shard] : durable_catalog_.shards) {
+    // The log of a removed shard is needed for one round after its removal.
+    const bool is_finished =
+        shard.spans.empty() ||
+        (shard.removal_time && *shard.removal_time <= durable_catalog_.complete_until);
+    hold.archived_lsns[id] =
+        is_finished ? log::HoldTrimming::kWholeLog : shard.spans.back().end.lsn;
+  }
   return hold;
 }
 
-Status Archiver::follow_system_log(const LogSurvey& survey) {
-  if (survey.is_trimmed(map_position_.lsn + 1)) {
-    KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot,
-                            control::download_map_snapshot(options_.context, survey.list_nodes(),
-                                                           survey.get_snapshot_lsn()));
+Status Archiver::follow_system_log(const LogExtents& extents) {
+  if (extents.is_trimmed(map_position_.lsn + 1)) {
+    KEELKV_ASSIGN_OR_RETURN(const auto download,
+                            log_nodes_.open_snapshot(extents.list_nodes(), kSystemShardId,
+                                                     extents.get_snapshot_position().lsn));
+    KEELKV_ASSIGN_OR_RETURN(control::MapSnapshot snapshot, control::read_map_snapshot(*download));
     map_ = std::move(snapshot.map);
     map_position_ = snapshot.position;
   }
-  for (CommittedReader reader(options_.context, kSystemShardId, survey, map_position_);
+  for (CommittedReader reader(log_nodes_, kSystemShardId, extents, map_position_);
        !reader.is_at_end();) {
     KEELKV_ASSIGN_OR_RETURN(const std::string entries, reader.read_entries());
     for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
@@ -113,168 +173,66 @@ Status Archiver::follow_system_log(const LogSurvey& survey) {
   return make_error(ErrorCode::kUnavailable, "no log node has an initialized cluster");
 }
 
-Status Archiver::update_shard_list(UnixMilliseconds now) {
-  if (!catalog_->cluster_id.empty() && catalog_->cluster_id != map_.cluster.id) {
+Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
+  const LogExtents& extents = cluster.logs[kSystemShardId];
+  KEELKV_RETURN_IF_ERROR(follow_system_log(extents));
+  if (catalog_.cluster_id.empty()) {
+    catalog_.cluster_id = map_.cluster.id;
+    catalog_.creation_time = creation_time_ <= cluster.end_time ? creation_time_ : 0;
+  }
+  if (catalog_.cluster_id != map_.cluster.id) {
     return make_error(ErrorCode::kAlreadyExists, "the archive is of cluster {:?}, not of {:?}",
-                      catalog_->cluster_id, map_.cluster.id);
+                      catalog_.cluster_id, map_.cluster.id);
   }
-  catalog_->cluster_id = map_.cluster.id;
-  catalog_->creation_time = std::max(catalog_->creation_time, creation_time_);
-  catalog_->shards.try_emplace(kSystemShardId);
-  for (const auto& [id, shard] : map_.shards) {
-    if (shard.state == control::ShardState::kActive) catalog_->shards.try_emplace(id);
-  }
-  for (auto& [id, shard] : catalog_->shards) {
-    progress_.try_emplace(id);
-    const auto record = map_.shards.find(id);
-    const bool is_active =
-        record != map_.shards.end() && record->second.state == control::ShardState::kActive;
-    shard.is_removed = id != kSystemShardId && !is_active;
-    apply_retention(shard, now);
-  }
-  return {};
+  update_shard_list(catalog_, map_, {catalog_.complete_until, cluster.end_time + 1});
+  return map_watermark_.advance_time(extents, cluster.start_time, map_position_.lsn,
+                                     catalog_.complete_until);
 }
 
-Status Archiver::archive_shards(Surveys& surveys, UnixMilliseconds now) {
+Status Archiver::archive_shards(const ClusterExtents& cluster) {
+  const MonotonicTime deadline = MonotonicClock::now() + kMaxRoundDuration;
+  const ShardArchiver::Dependencies dependencies{archive_, log_nodes_, background_threads_,
+                                                 stop_source_.get_token(),
+                                                 options_.snapshot_interval};
   std::vector<std::pair<ShardId, Status>> results;
-  for (const auto& [id, shard] : catalog_->shards) {
-    if (!shard.is_removed || surveys.contains(id)) results.emplace_back(id, Status());
-    surveys.try_emplace(id);
+  for (const auto& [id, shard] : catalog_.shards) {
+    shard_archivers_.try_emplace(id, dependencies, id);
+    results.emplace_back(id, Status());
   }
   // One failing shard must not stop the others.
   KEELKV_RETURN_IF_ERROR(
       run_in_parallel(results.size(), kConcurrentShardCount, [&](std::size_t index) {
         auto& [id, status] = results[index];
-        status = archive_shard(id, surveys.at(id), now);
+        status = shard_archivers_.at(id).run_round(cluster, deadline, catalog_.shards.at(id));
         return Status();
       }));
   for (const auto& [id, status] : results) {
-    if (status || catalog_->shards.at(id).is_removed) continue;
+    if (status || catalog_.shards.at(id).removal_time) continue;
     return make_error(status.error().code, "shard {}: {}", id, status.error().message);
   }
   return {};
 }
 
-Status Archiver::archive_shard(ShardId shard, const LogSurvey& survey, UnixMilliseconds now) {
-  const Status copy_status = collect_snapshot_copy(shard);
-  KEELKV_RETURN_IF_ERROR(archive_entries(shard, survey, now));
-  KEELKV_RETURN_IF_ERROR(advance_watermark(shard, survey, now));
-  if (needs_snapshot(shard, survey, now)) start_snapshot_copy(shard, survey);
-  return copy_status;
-}
-
-Status Archiver::archive_entries(ShardId shard, const LogSurvey& survey, UnixMilliseconds now) {
-  ShardArchive& state = catalog_->shards.at(shard);
-  if (survey.find_acknowledged_bound().value_or(state.end.lsn) < state.end.lsn) {
-    return make_error(ErrorCode::kCorruption,
-                      "the log ends before archived lsn {}; after a forced recovery, start a new "
-                      "archive",
-                      state.end.lsn);
-  }
-  if (survey.is_trimmed(state.end.lsn + 1)) KEELKV_RETURN_IF_ERROR(skip_to_snapshot(shard, survey));
-  CommittedReader reader(options_.context, shard, survey, state.end);
-  while (!reader.is_at_end()) {
-    std::string entries;
-    while (!reader.is_at_end() && entries.size() < kTargetObjectBytes) {
-      KEELKV_ASSIGN_OR_RETURN(const std::string more_entries, reader.read_entries());
-      entries += more_entries;
-    }
-    const LogObject object{state.end.lsn + 1, reader.get_position().lsn};
-    KEELKV_RETURN_IF_ERROR(archive_.write_entries(shard, object, entries));
-    state.end = reader.get_position();
-    if (1ms * (get_unix_milliseconds() - now) > kMaxRoundDuration) break;
-  }
-  return {};
-}
-
-Status Archiver::skip_to_snapshot(ShardId shard, const LogSurvey& survey) {
-  KEELKV_ASSIGN_OR_RETURN(const auto download,
-                          log::SnapshotDownload::open(options_.context, survey.list_nodes(), shard,
-                                                      survey.get_snapshot_lsn()));
-  const log::SnapshotDescription& description = download->get_index().description;
-  ShardArchive& state = catalog_->shards.at(shard);
-  if (state.complete_until != 0) {
-    log_warning("shard {}: lsn {} to {} were trimmed before they were archived", shard,
-                state.end.lsn + 1, description.lsn);
-  }
-  state.gapless_after_lsn = description.lsn;
-  state.end = {description.epoch, description.lsn};
-  return {};
-}
-
-Status Archiver::advance_watermark(ShardId shard, const LogSurvey& survey, UnixMilliseconds now) {
-  ShardArchive& state = catalog_->shards.at(shard);
-  std::optional<Watermark>& pending = progress_.at(shard).pending_watermark;
-  if (pending && pending->lsn <= state.end.lsn) {
-    state.complete_until = std::exchange(pending, std::nullopt)->time;
-  }
-  const std::optional<Lsn> bound = survey.find_acknowledged_bound();
-  if (!bound) return make_error(ErrorCode::kUnavailable, "fewer than two sites answer");
-  if (*bound <= state.end.lsn) {
-    state.complete_until = now;
-    pending.reset();
-  } else if (!pending || *bound <= pending->lsn) {
-    pending = Watermark{now, *bound};
-  }
-  return {};
-}
-
-Status Archiver::collect_snapshot_copy(ShardId shard) {
-  std::future<Result<ArchivedSnapshot>>& copy = progress_.at(shard).snapshot_copy;
-  if (!is_ready(copy)) return {};
-  KEELKV_ASSIGN_OR_RETURN(const ArchivedSnapshot snapshot, copy.get());
-  catalog_->shards.at(shard).snapshots.push_back(snapshot);
-  log_info("shard {}: archived the snapshot at lsn {}", shard, snapshot.lsn);
-  return {};
-}
-
-bool Archiver::needs_snapshot(ShardId shard, const LogSurvey& survey, UnixMilliseconds now) const {
-  const ShardArchive& state = catalog_->shards.at(shard);
-  const ArchivedSnapshot newest =
-      state.snapshots.empty() ? ArchivedSnapshot() : state.snapshots.back();
-  if (progress_.at(shard).snapshot_copy.valid() || survey.get_snapshot_lsn() <= newest.lsn) {
-    return false;
-  }
-  return !state.find_gapless_since() ||
-         1ms * (now - newest.timestamp) >= options_.snapshot_interval;
-}
-
-void Archiver::start_snapshot_copy(ShardId shard, const LogSurvey& survey) {
-  progress_.at(shard).snapshot_copy =
-      submit_task(background_threads_, [this, shard, survey]() -> Result<ArchivedSnapshot> {
-        KEELKV_ASSIGN_OR_RETURN(const auto download,
-                                log::SnapshotDownload::open(options_.context, survey.list_nodes(),
-                                                            shard, survey.get_snapshot_lsn()));
-        return archive_.write_snapshot(shard, *download, stop_source_.get_token());
-      });
-}
-
-void Archiver::apply_retention(ShardArchive& shard, UnixMilliseconds now) const {
+// Retention counts back from the latest restorable time, so an outage does not expire everything.
+void Archiver::apply_retention(UnixMilliseconds now) {
   if (options_.retention == Duration::zero()) return;
-  // The newest expired snapshot is the base of the earliest time that is retained.
-  const auto first_retained = std::ranges::find_if(shard.snapshots, [&](const auto& snapshot) {
-    return 1ms * (now - snapshot.timestamp) <= options_.retention || snapshot.lsn > shard.end.lsn;
-  });
-  if (first_retained == shard.snapshots.begin()) return;
-  shard.snapshots.erase(shard.snapshots.begin(), first_retained - 1);
-  shard.pruned_lsn = shard.snapshots.front().lsn;
-  shard.gapless_after_lsn = std::max(shard.gapless_after_lsn, shard.pruned_lsn);
+  const std::vector<TimeRange> ranges = list_restorable_ranges(catalog_);
+  if (ranges.empty()) return;
+  expire_before(catalog_, std::min(now, ranges.back().latest) - options_.retention / 1ms);
 }
 
-Status Archiver::prune_objects() {
-  for (const auto& [id, shard] : durable_catalog_.shards) {
-    ShardProgress& progress = progress_.at(id);
-    if (is_ready(progress.pruning)) {
-      KEELKV_ASSIGN_OR_RETURN(progress.deleted_lsn, progress.pruning.get());
-    }
-    if (progress.pruning.valid() || progress.deleted_lsn >= shard.pruned_lsn) continue;
-    progress.pruning =
-        submit_task(background_threads_, [this, id = id, lsn = shard.pruned_lsn]() -> Result<Lsn> {
-          KEELKV_RETURN_IF_ERROR(archive_.delete_objects_before(id, lsn));
-          return lsn;
-        });
+Status Archiver::start_background_work() {
+  if (!verification_.is_running() && !durable_catalog_.shards.empty()) {
+    verification_.start_on(verification_thread_, [this, catalog = durable_catalog_] {
+      return verifier_.run_step(catalog);
+    });
   }
-  return {};
+  Status status = verification_.get_status();
+  for (const auto& [id, shard] : durable_catalog_.shards) {
+    const Status pruning_status = shard_archivers_.at(id).prune_objects(shard.pruned_lsn);
+    if (status) status = pruning_status;
+  }
+  return status;
 }
 
 }  // namespace keelkv::backup

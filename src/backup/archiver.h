@@ -1,17 +1,14 @@
 #pragma once
 
-#include <future>
 #include <map>
 
-#include "backup/archive.h"
-#include "backup/log_survey.h"
+#include "backup/shard_archiver.h"
+#include "backup/verifier.h"
 #include "control/cluster_map.h"
-#include "io/thread_pool.h"
 
 namespace keelkv::backup {
 
 struct ArchiverOptions {
-  io::PeerContext context;
   std::set<io::PeerAddress> log_nodes;  // The cluster map adds the others.
   // A newer snapshot is archived only this long after the previous one, unless a gap needs it.
   Duration snapshot_interval{};
@@ -22,63 +19,62 @@ struct ArchiverOptions {
 // nodes, and no write waits for it. An archive has one archiver at a time. Not thread-safe.
 class Archiver {
  public:
-  Archiver(Archive& archive, ArchiverOptions options);
+  Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions options);
 
   // Lets the log nodes trim again, and abandons the snapshot copies.
   ~Archiver();
 
-  // Archives what is committed now, and updates the catalog. Snapshots are copied in the background
-  // and enter the catalog in a later round. After an error, the next round makes up for it.
+  // Archives what is committed now, and updates the catalog. Snapshot copies and verification run
+  // in the background and enter the catalog in a later round. A failed round can be repeated.
   Status run_round();
 
-  // The catalog as it was last written.
+  // Returns the catalog as it was last written.
   const Catalog& get_catalog() const { return durable_catalog_; }
+
+  // Returns the cluster's time at the start of the last round that reached two sites, or 0.
+  UnixMilliseconds get_round_time() const { return round_time_; }
+
+  // Returns whether a snapshot copy or a deletion is unfinished. Verification never finishes.
   bool has_background_work() const;
+  void wait_for_background_work() const;
 
  private:
-  // Once the archive reaches `lsn`, it is complete until `time`.
-  struct Watermark {
-    UnixMilliseconds time = 0;
-    Lsn lsn = 0;
-  };
-
-  struct ShardProgress {
-    std::optional<Watermark> pending_watermark;
-    std::future<Result<ArchivedSnapshot>> snapshot_copy;
-    std::future<Result<Lsn>> pruning;
-    Lsn deleted_lsn = 0;  // Follows ShardArchive::pruned_lsn.
-  };
-
-  using Surveys = std::map<ShardId, LogSurvey>;
-
-  Status load_catalog();
+  Status check_stored_catalog();
+  Status write_catalog();
+  void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
   std::optional<log::HoldTrimming> make_trim_hold() const;
-  Status follow_system_log(const LogSurvey& survey);
-  Status update_shard_list(UnixMilliseconds now);
-  Status archive_shards(Surveys& surveys, UnixMilliseconds now);
-  Status archive_shard(ShardId shard, const LogSurvey& survey, UnixMilliseconds now);
-  Status archive_entries(ShardId shard, const LogSurvey& survey, UnixMilliseconds now);
-  Status skip_to_snapshot(ShardId shard, const LogSurvey& survey);
-  Status advance_watermark(ShardId shard, const LogSurvey& survey, UnixMilliseconds now);
-  Status collect_snapshot_copy(ShardId shard);
-  bool needs_snapshot(ShardId shard, const LogSurvey& survey, UnixMilliseconds now) const;
-  void start_snapshot_copy(ShardId shard, const LogSurvey& survey);
-  void apply_retention(ShardArchive& shard, UnixMilliseconds now) const;
-  Status prune_objects();
+  Status follow_system_log(const LogExtents& extents);
+  Status follow_cluster_map(ClusterExtents& cluster);
+  Status archive_shards(const ClusterExtents& cluster);
+  void apply_retention(UnixMilliseconds now);
+  Status start_background_work();
 
   Archive& archive_;
+  LogNodes& log_nodes_;
   const ArchiverOptions options_;
-  std::optional<Catalog> catalog_;
+  const std::uint64_t reader_id_;
+
+  Catalog catalog_;
   Catalog durable_catalog_;
-  bool was_archive_reachable_ = false;
+  // The revisions that the stored catalog may have: a write that failed may still have happened.
+  // std::nullopt stands for no catalog. The set is empty until the catalog is loaded.
+  std::set<std::optional<std::uint64_t>> expected_revisions_;
+  bool is_archive_writable_ = false;
   bool has_held_trimming_ = false;
+  UnixMilliseconds round_time_ = 0;
+
   control::ClusterMap map_;
   log::Position map_position_;
+  Watermark map_watermark_;
   UnixMilliseconds creation_time_ = 0;
-  std::map<ShardId, ShardProgress> progress_;
+
+  std::map<ShardId, ShardArchiver> shard_archivers_;
+  Verifier verifier_;
+  BackgroundTask<std::optional<Verifier::Report>> verification_;
   std::stop_source stop_source_;
   io::ThreadPool background_threads_;
+  io::ThreadPool verification_thread_;
 };
 
 }  // namespace keelkv::backup

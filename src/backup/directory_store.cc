@@ -1,6 +1,7 @@
 #include "backup/directory_store.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "log/storage/posix_file_system.h"
 
@@ -16,7 +17,10 @@ class DirectoryStore final : public ObjectStore {
 
   Status put_object(const std::string& name, std::string_view bytes) override {
     const std::filesystem::path path = root_ / name;
+    // A root that was moved away must not be created again.
+    if (has_root_) KEELKV_RETURN_IF_ERROR(log::open_posix_file_system(root_));
     KEELKV_RETURN_IF_ERROR(log::create_directory_durably(path.parent_path()));
+    has_root_ = true;
     KEELKV_ASSIGN_OR_RETURN(const auto directory, log::open_posix_file_system(path.parent_path()));
     const std::string temporary_name = path.filename().native() + std::string(kTemporaryExtension);
     KEELKV_ASSIGN_OR_RETURN(const auto file,
@@ -58,7 +62,8 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
-  std::filesystem::path root_;
+  const std::filesystem::path root_;
+  std::atomic<bool> has_root_ = false;
 };
 
 }  // namespace

@@ -26,16 +26,20 @@ class ObjectStore {
 
   // Succeeds if there is no such object.
   virtual Status delete_object(const std::string& name) = 0;
+
+  // Reads the credentials and certificates again. Changes nothing on failure.
+  virtual Status reload_credentials() { return {}; }
 };
 
 struct ArchiveLocation {
   std::string url;          // A directory, or s3://BUCKET[/PREFIX].
   std::string s3_endpoint;  // http[s]://HOST[:PORT]
   std::string s3_region = "us-east-1";
-  std::string s3_ca_file;  // Empty for the system's certificate authorities.
+  std::string s3_ca_file;           // Empty for the system's certificate authorities.
+  std::string s3_credentials_file;  // See read_s3_credentials().
+  std::string s3_profile = "default";
 };
 
-// S3 credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
 Result<std::unique_ptr<ObjectStore>> open_object_store(const ArchiveLocation& location);
 
 }  // namespace keelkv::backup

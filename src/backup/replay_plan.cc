@@ -1,6 +1,10 @@
 #include "backup/replay_plan.h"
 
+#include <ranges>
+
+#include "backup/cut_finder.h"
 #include "backup/timestamps.h"
+#include "base/logging.h"
 #include "base/parallel.h"
 
 namespace keelkv::backup {
@@ -9,72 +13,96 @@ namespace {
 // Most log objects are small, so a replay is bound by the store's latency.
 constexpr std::size_t kObjectsInFlight = 16;
 
-Lsn get_base_lsn(const ReplayPlan& plan) { return plan.snapshot ? plan.snapshot->lsn : 0; }
+Status check_coverage(ShardId shard, const LogCoverage& coverage) {
+  if (coverage.lost_entries.empty()) return {};
+  const LostEntries& lost = coverage.lost_entries.front();
+  return make_error(ErrorCode::kNotFound, "the archive has no object with lsn {} to {} of shard {}",
+                    lost.first_lsn, lost.last_lsn, shard);
+}
 
-// Returns true if `object` has an entry that was sealed at or after `time`.
-Result<bool> reaches_time(Archive& archive, ShardId shard, LogObject object,
-                          UnixMilliseconds time) {
-  KEELKV_ASSIGN_OR_RETURN(const std::string entries, archive.read_entries(shard, object));
-  for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
-    if (entry->header.timestamp >= time) return true;
+// Reads only the objects whose windows contain `time`.
+Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, const ReplayPlan& plan,
+                         UnixMilliseconds time) {
+  Lsn min_lsn = plan.base.get_lsn();
+  Lsn max_lsn = plan.base.last_lsn;
+  for (const LogObject& object : plan.objects) {
+    const TimeRange window = object.get_window(catalog);
+    if (window.latest < time) min_lsn = std::clamp(object.last_lsn, min_lsn, max_lsn);
+    if (window.earliest >= time) max_lsn = std::clamp(object.first_lsn - 1, min_lsn, max_lsn);
   }
-  return false;
+  if (min_lsn == max_lsn) return min_lsn;
+
+  UnixMilliseconds base_time = catalog.creation_time;
+  if (const auto& snapshot = plan.base.snapshot; snapshot && snapshot->timestamp < time) {
+    base_time = std::max(base_time, snapshot->timestamp);
+  }
+  for (const LogObject& object : find_coverage(plan.objects, min_lsn, min_lsn + 1).objects) {
+    base_time = std::max(base_time, object.get_window(catalog).earliest);
+  }
+  CutFinder finder(time, min_lsn, base_time);
+  KEELKV_RETURN_IF_ERROR(visit_entries(
+      archive, plan.shard, plan.objects, min_lsn, max_lsn,
+      [&](const log::EntryView& entry, const LogObject& object) {
+        finder.add_entry(entry.get_last_lsn(), entry.header.timestamp, object.get_window(catalog));
+        return Status();
+      }));
+  const CutFinder::Cut cut = finder.get_cut();
+  if (cut.certain_lsn < cut.lsn) {
+    log_warning(
+        "shard {}: lsn {} to {} have wrong timestamps and are restored, although they may be later "
+        "than {}; --time {} excludes them",
+        plan.shard, cut.certain_lsn + 1, cut.lsn, format_timestamp(time),
+        format_timestamp(cut.certain_until));
+  }
+  return cut.lsn;
 }
 
 }  // namespace
 
 Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId shard,
                                UnixMilliseconds time) {
-  const auto found = catalog.shards.find(shard);
-  const ShardArchive state = found != catalog.shards.end() ? found->second : ShardArchive();
-  if (time > state.complete_until) {
-    return make_error(ErrorCode::kNotFound, "shard {} is archived only until {}", shard,
-                      format_timestamp(state.complete_until));
+  const ShardArchive& state = catalog.shards.at(shard);
+  const std::vector<ReplayBase> bases = list_replay_bases(state);
+  const auto base = std::ranges::find_if(
+      bases.rbegin(), bases.rend(),
+      [time](const auto& candidate) { return candidate.times.contains(time); });
+  if (base == bases.rend()) {
+    return make_error(ErrorCode::kNotFound, "shard {} is not archived at {}", shard,
+                      format_timestamp(time));
   }
-  ReplayPlan plan{.shard = shard, .time = time};
-  for (const ArchivedSnapshot& snapshot : state.snapshots) {
-    if (snapshot.timestamp < time) plan.snapshot = snapshot;
-  }
-
-  Lsn last_lsn = get_base_lsn(plan);
   KEELKV_ASSIGN_OR_RETURN(const std::vector<LogObject> objects, archive.list_log_objects(shard));
-  for (const LogObject& object : objects) {
-    if (object.first_lsn > last_lsn + 1 || object.last_lsn <= last_lsn) continue;
-    plan.objects.push_back(object);
-    last_lsn = object.last_lsn;
+  ReplayPlan plan{shard, state.initial_slots, *base,
+                  find_coverage(objects, base->get_lsn(), base->last_lsn).objects};
+  KEELKV_ASSIGN_OR_RETURN(plan.cut_lsn, find_cut_lsn(archive, catalog, plan, time));
+  // Once the cut is an LSN, the choice of the snapshot depends on no timestamp.
+  for (const ReplayBase& candidate : bases) {
+    if (candidate.get_lsn() <= plan.cut_lsn) plan.base = candidate;
   }
-  if (last_lsn >= state.end.lsn) return plan;
-
-  // A gap does no harm if it begins after `time`.
-  if (!plan.objects.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(const bool is_covered,
-                            reaches_time(archive, shard, plan.objects.back(), time));
-    if (is_covered) return plan;
-  }
-  return make_error(ErrorCode::kNotFound,
-                    "shard {} needs the entries after lsn {}, which have expired, were never "
-                    "archived, or were deleted",
-                    shard, last_lsn);
+  KEELKV_RETURN_IF_ERROR(
+      check_coverage(shard, find_coverage(plan.objects, plan.base.get_lsn(), plan.cut_lsn)));
+  return plan;
 }
 
-Status replay_entries(Archive& archive, const ReplayPlan& plan,
-                      const std::function<Status(const log::EntryView&)>& visit) {
-  Lsn last_lsn = get_base_lsn(plan);
-  ReadAhead reads(plan.objects.size(), kObjectsInFlight, [&](std::size_t index) {
-    return archive.read_entries(plan.shard, plan.objects[index]);
+Status visit_entries(Archive& archive, ShardId shard, std::span<const LogObject> objects,
+                     Lsn base_lsn, Lsn last_lsn, const EntryVisitor& visit) {
+  const LogCoverage coverage = find_coverage(objects, base_lsn, last_lsn);
+  KEELKV_RETURN_IF_ERROR(check_coverage(shard, coverage));
+  ReadAhead reads(coverage.objects.size(), kObjectsInFlight, [&](std::size_t index) {
+    return archive.read_entries(shard, coverage.objects[index]);
   });
-  for (const LogObject& object : plan.objects) {
+  Lsn visited_lsn = base_lsn;
+  for (const LogObject& object : coverage.objects) {
     KEELKV_ASSIGN_OR_RETURN(const std::string entries, reads.take_next());
     for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
-      if (entry->get_last_lsn() <= last_lsn) continue;
-      if (entry->header.first_lsn != last_lsn + 1) break;
-      if (entry->header.timestamp >= plan.time) return {};
-      KEELKV_RETURN_IF_ERROR(visit(*entry));
-      last_lsn = entry->get_last_lsn();
+      if (entry->get_last_lsn() <= visited_lsn) continue;
+      if (entry->header.first_lsn != visited_lsn + 1) break;
+      KEELKV_RETURN_IF_ERROR(visit(*entry, object));
+      visited_lsn = entry->get_last_lsn();
+      if (visited_lsn >= last_lsn) return {};
     }
-    if (last_lsn != object.last_lsn) {
-      return make_error(ErrorCode::kCorruption, "shard {} has no valid entry after lsn {}",
-                        plan.shard, last_lsn);
+    if (visited_lsn != object.last_lsn) {
+      return make_error(ErrorCode::kCorruption, "archive object {} has no valid entry after lsn {}",
+                        get_object_name(shard, object), visited_lsn);
     }
   }
   return {};

@@ -8,20 +8,23 @@
 
 namespace keelkv::backup {
 
-// The objects from which one shard's state at `time` is rebuilt.
+// The objects from which one shard's state at a time is rebuilt.
 struct ReplayPlan {
   ShardId shard = 0;
-  UnixMilliseconds time = 0;
-  std::optional<ArchivedSnapshot> snapshot;  // The newest before `time`.
-  std::vector<LogObject> objects;            // Continue it without a gap, up to `time` or beyond.
+  std::vector<SlotRange> initial_slots;
+  ReplayBase base;
+  std::vector<LogObject> objects;  // They hold the entries from the base up to base.last_lsn.
+  Lsn cut_lsn = 0;                 // The last LSN before the time.
 };
 
 // Fails with kNotFound if the archive does not cover `time`.
 Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId shard,
                                UnixMilliseconds time);
 
-// Visits the entries after the plan's snapshot, up to the first one sealed at or after its time.
-Status replay_entries(Archive& archive, const ReplayPlan& plan,
-                      const std::function<Status(const log::EntryView&)>& visit);
+using EntryVisitor = std::function<Status(const log::EntryView&, const LogObject&)>;
+
+// Visits the entries in (base_lsn, last_lsn], in order. `objects` is sorted by first_lsn.
+Status visit_entries(Archive& archive, ShardId shard, std::span<const LogObject> objects,
+                     Lsn base_lsn, Lsn last_lsn, const EntryVisitor& visit);
 
 }  // namespace keelkv::backup

@@ -3,15 +3,15 @@
 #include <optional>
 
 #include "backup/archive.h"
-#include "rdb/cluster_client.h"
+#include "rdb/import_target.h"
 
 namespace keelkv::backup {
 
 struct RestoreOptions {
   // Restores the entries that their primaries sealed before this time. Default: the latest.
   std::optional<UnixMilliseconds> time;
-  // Without a target, the shards are only rebuilt and counted.
-  std::optional<rdb::ClusterOptions> target;
+  // Returns a new connection to the target. It is called from several threads.
+  std::function<std::unique_ptr<rdb::ImportTarget>()> open_target;
   bool allows_existing_keys = false;
   std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
 };

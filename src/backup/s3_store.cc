@@ -1,32 +1,27 @@
 #include "backup/s3_store.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <boost/property_tree/xml_parser.hpp>
-#include <cstdlib>
+#include <mutex>
 #include <sstream>
 #include <thread>
 
-#include "backup/s3_signature.h"
+#include "backup/s3_connection.h"
 #include "base/clock.h"
+#include "base/logging.h"
+#include "base/random.h"
 
 namespace keelkv::backup {
 namespace {
 
 using XmlTree = boost::property_tree::ptree;
 
-// S3 asks clients to retry its 500 and 503 replies.
-constexpr int kMaxAttemptCount = 3;
-constexpr Duration kRetryDelay = 200ms;
-
-struct S3Settings {
-  io::Endpoint server;
-  std::string host_header;
-  std::shared_ptr<io::TlsContext> tls;
-  std::string region;
-  S3Credentials credentials;
-  std::string bucket;
-  std::string prefix;  // Empty, or ends with '/'.
-};
+// Each delay is random, up to a limit that doubles. No attempt starts after kRetryTimeout.
+constexpr int kMaxAttemptCount = 8;
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kRetryTimeout = 40s;
 
 // Returns an empty tree if `text` is not XML.
 XmlTree parse_xml(const std::string& text) {
@@ -40,28 +35,43 @@ XmlTree parse_xml(const std::string& text) {
   return tree;
 }
 
-Error describe_failure(const HttpReply& reply) {
+ErrorCode classify_failure(long status_code, std::string_view code) {
+  if (code == "NoSuchKey") return ErrorCode::kNotFound;
+  if (status_code == 401 || status_code == 403 || code == "ExpiredToken" ||
+      code == "InvalidToken" || code == "TokenRefreshRequired") {
+    return ErrorCode::kPermissionDenied;
+  }
+  const bool is_transient = (status_code >= 500 && status_code != 501) || status_code == 408 ||
+                            status_code == 429 || code == "RequestTimeout" || code == "SlowDown" ||
+                            code == "OperationAborted" || code == "IncompleteBody" ||
+                            code == "XAmzContentSHA256Mismatch";
+  return is_transient ? ErrorCode::kUnavailable : ErrorCode::kIo;
+}
+
+std::unexpected<Error> describe_failure(const S3Reply& reply) {
   const XmlTree tree = parse_xml(reply.body);
   const auto code = tree.get<std::string>("Error.Code", "");
-  Error error{ErrorCode::kIo, fmt::format("HTTP {} {:?} {:?}", reply.status_code, code,
-                                          tree.get<std::string>("Error.Message", ""))};
-  if (code == "NoSuchKey") error.code = ErrorCode::kNotFound;
-  if (reply.status_code == 403) error.code = ErrorCode::kPermissionDenied;
-  if (reply.status_code >= 500) error.code = ErrorCode::kUnavailable;
-  return error;
+  return make_error(classify_failure(reply.status_code, code), "HTTP {} {:?} {:?}",
+                    reply.status_code, code, tree.get<std::string>("Error.Message", ""));
 }
 
 class S3Store final : public ObjectStore {
  public:
-  explicit S3Store(S3Settings settings) : settings_(std::move(settings)) {}
+  // `prefix` is empty or ends with '/'.
+  S3Store(ArchiveLocation location, std::string bucket_url, std::string prefix,
+          S3Credentials credentials)
+      : location_(std::move(location)),
+        bucket_url_(std::move(bucket_url)),
+        prefix_(std::move(prefix)),
+        credentials_(std::move(credentials)) {}
 
   Status put_object(const std::string& name, std::string_view bytes) override {
-    KEELKV_RETURN_IF_ERROR(send_request({.method = "PUT", .path = get_path(name), .body = bytes}));
+    KEELKV_RETURN_IF_ERROR(send_request({"PUT", get_url(name), bytes}));
     return {};
   }
 
   Result<std::string> get_object(const std::string& name) override {
-    return send_request({.method = "GET", .path = get_path(name)});
+    return send_request({"GET", get_url(name)});
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
@@ -75,33 +85,41 @@ class S3Store final : public ObjectStore {
   }
 
   Status delete_object(const std::string& name) override {
-    const Result<std::string> body = send_request({.method = "DELETE", .path = get_path(name)});
+    const Result<std::string> body = send_request({"DELETE", get_url(name)});
     if (!body && body.error().code != ErrorCode::kNotFound) return std::unexpected(body.error());
     return {};
   }
 
- private:
-  std::string get_bucket_path() const { return "/" + encode_uri(settings_.bucket, false); }
+  Status reload_credentials() override {
+    KEELKV_ASSIGN_OR_RETURN(S3Credentials credentials, read_s3_credentials(location_));
+    const std::lock_guard lock(mutex_);
+    credentials_ = std::move(credentials);
+    // A new connection reads the certificate authority's file again.
+    idle_connections_.clear();
+    return {};
+  }
 
-  std::string get_path(const std::string& name) const {
-    return get_bucket_path() + "/" + encode_uri(settings_.prefix + name, /*keep_slashes=*/true);
+ private:
+  std::string get_url(const std::string& name) const {
+    return bucket_url_ + "/" +
+           absl::StrReplaceAll(encode_uri_component(prefix_ + name), {{"%2F", "/"}});
   }
 
   // Appends to `names`, and returns the token of the next page or an empty string.
   Result<std::string> list_page(const std::string& directory, const std::string& token,
                                 std::vector<std::string>& names) {
-    std::string query = token.empty() ? "" : "continuation-token=" + encode_uri(token, false) + "&";
-    query += "list-type=2&prefix=" + encode_uri(settings_.prefix + directory, false);
-    KEELKV_ASSIGN_OR_RETURN(
-        const std::string body,
-        send_request({.method = "GET", .path = get_bucket_path(), .query = query}));
+    std::string query =
+        token.empty() ? "" : "continuation-token=" + encode_uri_component(token) + "&";
+    query += "list-type=2&prefix=" + encode_uri_component(prefix_ + directory);
+    KEELKV_ASSIGN_OR_RETURN(const std::string body,
+                            send_request({"GET", bucket_url_ + "?" + query}));
     const XmlTree tree = parse_xml(body);
     const auto page = tree.get_child_optional("ListBucketResult");
     if (!page) return make_error(ErrorCode::kIo, "the listing of {:?} is malformed", directory);
     for (const auto& [tag, element] : *page) {
       const auto key = element.get<std::string>("Key", "");
-      if (tag == "Contents" && key.starts_with(settings_.prefix)) {
-        names.push_back(key.substr(settings_.prefix.size()));
+      if (tag == "Contents" && key.starts_with(prefix_)) {
+        names.push_back(key.substr(prefix_.size()));
       }
     }
     if (!page->get("IsTruncated", false)) return std::string();
@@ -114,65 +132,80 @@ class S3Store final : public ObjectStore {
     return next_token;
   }
 
-  Result<std::string> send_once(HttpRequest request) {
-    request.headers["host"] = settings_.host_header;
-    sign_s3_request(request, settings_.credentials, settings_.region, std::time(nullptr));
-    KEELKV_ASSIGN_OR_RETURN(HttpReply reply,
-                            send_http_request(settings_.server, settings_.tls, request));
-    if (reply.status_code / 100 != 2) return std::unexpected(describe_failure(reply));
+  S3Credentials get_credentials() {
+    const std::lock_guard lock(mutex_);
+    return credentials_;
+  }
+
+  S3Connection take_connection() {
+    const std::lock_guard lock(mutex_);
+    if (idle_connections_.empty()) return {};
+    S3Connection connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+    return connection;
+  }
+
+  void return_connection(S3Connection connection) {
+    const std::lock_guard lock(mutex_);
+    idle_connections_.push_back(std::move(connection));
+  }
+
+  Result<std::string> send_once(const S3Request& request, const S3Credentials& credentials) {
+    S3Connection connection = take_connection();
+    KEELKV_ASSIGN_OR_RETURN(S3Reply reply,
+                            connection.send_request(location_, credentials, request));
+    return_connection(std::move(connection));
+    if (reply.status_code / 100 != 2) return describe_failure(reply);
     return std::move(reply.body);
   }
 
-  Result<std::string> send_request(const HttpRequest& request) {
-    for (int attempt = 1;; ++attempt) {
-      Result<std::string> body = send_once(request);
+  // Returns whether there are other credentials than `rejected_credentials` now.
+  bool refresh_credentials(const S3Credentials& rejected_credentials) {
+    if (const Status status = reload_credentials(); !status) {
+      log_warning("cannot reload the S3 credentials: {}", status.error().message);
+    }
+    return get_credentials() != rejected_credentials;
+  }
+
+  // Every request is idempotent, so one with an unknown outcome is repeated too.
+  Result<std::string> send_request(const S3Request& request) {
+    const MonotonicTime deadline = MonotonicClock::now() + kRetryTimeout;
+    Duration max_delay = kFirstRetryDelay;
+    for (int attempt = 1;; ++attempt, max_delay *= 2) {
+      const S3Credentials credentials = get_credentials();
+      Result<std::string> body = send_once(request, credentials);
       if (body) return body;
-      if (body.error().code != ErrorCode::kUnavailable || attempt == kMaxAttemptCount) {
-        return make_error(body.error().code, "{} {}{}: {}", request.method, settings_.host_header,
-                          request.path, body.error().message);
+      const auto& [code, message] = body.error();
+      const bool is_retryable =
+          code == ErrorCode::kUnavailable ||
+          (code == ErrorCode::kPermissionDenied && refresh_credentials(credentials));
+      if (!is_retryable || attempt == kMaxAttemptCount || MonotonicClock::now() > deadline) {
+        return make_error(code, "{} {}: {}", request.method, request.url, message);
       }
-      std::this_thread::sleep_for(attempt * kRetryDelay);
+      std::this_thread::sleep_for(Duration(generate_random_integer() % max_delay.count()));
     }
   }
 
-  const S3Settings settings_;
+  const ArchiveLocation location_;
+  const std::string bucket_url_;
+  const std::string prefix_;
+
+  std::mutex mutex_;
+  S3Credentials credentials_;
+  std::vector<S3Connection> idle_connections_;
 };
 
 std::string_view remove_trailing_slashes(std::string_view text) {
   return text.substr(0, text.find_last_not_of('/') + 1);
 }
 
-Status read_endpoint(const ArchiveLocation& location, S3Settings& settings) {
-  const std::string_view url = remove_trailing_slashes(location.s3_endpoint);
-  const bool is_secure = url.starts_with("https://");
-  const std::string_view authority = url.substr(url.find('/') + (url.contains("//") ? 2 : 1));
-  if ((!is_secure && !url.starts_with("http://")) || authority.contains('/')) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "an S3 archive needs --s3-endpoint http[s]://HOST[:PORT], got {:?}", url);
+Status check_endpoint(std::string_view url) {
+  const bool has_scheme = url.starts_with("https://") || url.starts_with("http://");
+  if (has_scheme && url.find_first_of("/?#@", url.find("//") + 2) == std::string_view::npos) {
+    return {};
   }
-  settings.host_header = authority;
-  const bool has_port = authority.contains(':') && !authority.ends_with(']');
-  const std::string_view default_port = is_secure ? ":443" : ":80";
-  KEELKV_ASSIGN_OR_RETURN(settings.server, io::parse_endpoint(fmt::format(
-                                               "{}{}", authority, has_port ? "" : default_port)));
-  if (!is_secure) return {};
-  KEELKV_ASSIGN_OR_RETURN(settings.tls, io::TlsContext::load({.ca_file = location.s3_ca_file}));
-  return {};
-}
-
-Result<S3Credentials> read_credentials() {
-  const auto read_variable = [](const char* name) {
-    const char* value = std::getenv(name);
-    return std::string(value != nullptr ? value : "");
-  };
-  S3Credentials credentials{read_variable("AWS_ACCESS_KEY_ID"),
-                            read_variable("AWS_SECRET_ACCESS_KEY"),
-                            read_variable("AWS_SESSION_TOKEN")};
-  if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "an S3 archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-  }
-  return credentials;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "an S3 archive needs --s3-endpoint http[s]://HOST[:PORT], got {:?}", url);
 }
 
 }  // namespace
@@ -180,15 +213,17 @@ Result<S3Credentials> read_credentials() {
 Result<std::unique_ptr<ObjectStore>> open_s3_store(const ArchiveLocation& location) {
   const std::string_view path =
       remove_trailing_slashes(std::string_view(location.url).substr(kS3Scheme.size()));
-  const std::size_t slash = path.find('/');
-  S3Settings settings{.region = location.s3_region, .bucket = std::string(path.substr(0, slash))};
-  if (settings.bucket.empty()) {
+  const std::string_view bucket = path.substr(0, path.find('/'));
+  if (bucket.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "archive {:?} names no bucket", location.url);
   }
-  if (slash != std::string_view::npos) settings.prefix = std::string(path.substr(slash + 1)) + "/";
-  KEELKV_RETURN_IF_ERROR(read_endpoint(location, settings));
-  KEELKV_ASSIGN_OR_RETURN(settings.credentials, read_credentials());
-  return std::make_unique<S3Store>(std::move(settings));
+  std::string prefix = bucket == path ? "" : std::string(path.substr(bucket.size() + 1)) + "/";
+  const std::string_view endpoint = remove_trailing_slashes(location.s3_endpoint);
+  KEELKV_RETURN_IF_ERROR(check_endpoint(endpoint));
+  KEELKV_ASSIGN_OR_RETURN(S3Credentials credentials, read_s3_credentials(location));
+  return std::make_unique<S3Store>(location,
+                                   fmt::format("{}/{}", endpoint, encode_uri_component(bucket)),
+                                   std::move(prefix), std::move(credentials));
 }
 
 }  // namespace keelkv::backup

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "backup/backup_process.h"
+#include "backup/dry_run_target.h"
 #include "backup/restore.h"
 #include "backup/timestamps.h"
 #include "cli/connection_options.h"
@@ -26,6 +27,11 @@ void add_archive_options(CLI::App& command, backup::ArchiveLocation& location) {
       ->capture_default_str();
   command.add_option("--s3-ca-file", location.s3_ca_file, "The store's certificate authority")
       ->check(CLI::ExistingFile);
+  command.add_option("--s3-credentials-file", location.s3_credentials_file,
+                     "An AWS credentials file, which is read again when its credentials expire");
+  command.add_option("--s3-profile", location.s3_profile, "The profile in the credentials file")
+      ->envname("AWS_PROFILE")
+      ->capture_default_str();
 }
 
 Result<backup::Archive> open_archive(const backup::ArchiveLocation& location) {
@@ -43,12 +49,9 @@ struct BackupArguments {
   bool runs_once = false;
 };
 
-Result<backup::ArchiverOptions> load_archiver_options(const BackupArguments& arguments) {
-  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
-                          config::load_configuration(arguments.configuration_path));
+Result<backup::ArchiverOptions> make_archiver_options(const BackupArguments& arguments,
+                                                      const config::Configuration& configuration) {
   backup::ArchiverOptions options;
-  KEELKV_ASSIGN_OR_RETURN(options.context,
-                          config::make_peer_context(configuration, {.name = "backup"}));
   for (const config::NodeConfiguration& node : configuration.nodes) {
     if (node.role != config::NodeRole::kLog) continue;
     options.log_nodes.insert({node.name, node.site, {node.host, node.peer_port}});
@@ -60,7 +63,13 @@ Result<backup::ArchiverOptions> load_archiver_options(const BackupArguments& arg
 }
 
 Status run_backup(const BackupArguments& arguments) {
-  KEELKV_ASSIGN_OR_RETURN(backup::ArchiverOptions options, load_archiver_options(arguments));
+  io::block_signals({SIGHUP});
+  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+                          config::load_configuration(arguments.configuration_path));
+  KEELKV_ASSIGN_OR_RETURN(const io::PeerContext context,
+                          config::make_peer_context(configuration, {.name = "backup"}));
+  KEELKV_ASSIGN_OR_RETURN(backup::ArchiverOptions options,
+                          make_archiver_options(arguments, configuration));
   KEELKV_ASSIGN_OR_RETURN(const Duration interval, config::parse_duration(arguments.interval));
   if (interval < 10ms || interval > kMaxInterval) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -73,19 +82,37 @@ Status run_backup(const BackupArguments& arguments) {
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   if (!arguments.runs_once) io::block_signals({SIGTERM, SIGINT});
-  backup::Archiver archiver(archive, std::move(options));
-  return arguments.runs_once ? backup::run_backup_once(archiver)
-                             : backup::run_continuous_backup(archiver, interval, metrics_endpoint);
+  const std::unique_ptr<backup::LogNodes> log_nodes = backup::make_remote_log_nodes(context);
+  backup::Archiver archiver(archive, *log_nodes, std::move(options));
+  if (arguments.runs_once) return backup::run_backup_once(archiver);
+  const auto reload_credentials = [&] {
+    const Status certificate_status = context.tls ? context.tls->reload() : Status();
+    const Status archive_status = archive.reload_credentials();
+    return certificate_status ? archive_status : certificate_status;
+  };
+  return backup::run_continuous_backup(archiver, {interval, metrics_endpoint, reload_credentials});
 }
 
 Status print_backup_status(const backup::ArchiveLocation& location) {
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
-  KEELKV_ASSIGN_OR_RETURN(const backup::Catalog catalog, archive.read_catalog());
-  const std::optional<backup::TimeRange> range = backup::find_restorable_range(catalog);
-  if (!range) return make_error(ErrorCode::kNotFound, "a shard still lacks its snapshot");
-  fmt::print("cluster   {}\nearliest  {}\nlatest    {}\n", catalog.cluster_id,
-             backup::format_timestamp(range->earliest), backup::format_timestamp(range->latest));
-  return {};
+  KEELKV_ASSIGN_OR_RETURN(const backup::Catalog catalog, backup::read_verified_catalog(archive));
+  const std::vector<backup::TimeRange> ranges = backup::list_restorable_ranges(catalog);
+  if (ranges.empty()) {
+    KEELKV_RETURN_IF_ERROR(backup::check_no_damage(catalog));
+    return make_error(ErrorCode::kNotFound, "a shard still lacks its snapshot");
+  }
+  const auto print_time = [](std::string_view name, UnixMilliseconds time) {
+    fmt::print("{:<9} {}\n", name, backup::format_timestamp(time));
+  };
+  fmt::print("cluster   {}\n", catalog.cluster_id);
+  print_time("earliest", ranges.back().earliest);
+  print_time("latest", ranges.back().latest);
+  if (ranges.size() > 1) print_time("oldest", ranges.front().earliest);
+  for (std::size_t index = 1; index < ranges.size(); ++index) {
+    print_time("gap-start", ranges[index - 1].latest);
+    print_time("gap-end", ranges[index].earliest);
+  }
+  return backup::check_no_damage(catalog);
 }
 
 struct RestoreArguments {
@@ -101,11 +128,14 @@ Status run_restore(const RestoreArguments& arguments) {
   if (!arguments.time.empty()) {
     KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(arguments.time));
   }
-  if (!arguments.only_checks) {
-    KEELKV_ASSIGN_OR_RETURN(options.target, arguments.connection.load());
-    if (options.target->seed_endpoints.empty()) {
+  if (arguments.only_checks) {
+    options.open_target = [] { return backup::make_dry_run_target(); };
+  } else {
+    KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions cluster, arguments.connection.load());
+    if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
+    options.open_target = [cluster] { return rdb::make_cluster_target(cluster); };
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RestoreSummary summary,
@@ -164,7 +194,8 @@ void add_restore_command(CLI::App& application) {
                      "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
   command.add_flag("--replace", arguments->options.allows_existing_keys,
                    "Accept a cluster that has keys, and overwrite those with the same names");
-  command.add_flag("--check", arguments->only_checks, "Only rebuild the shards and count the keys");
+  command.add_flag("--check", arguments->only_checks,
+                   "Run the restore's commands in this process instead of on a cluster");
   command
       .add_option("--parallel", arguments->options.concurrent_shard_count,
                   "Shards to hold in memory at once")

@@ -1,5 +1,7 @@
 #include "rdb/cluster_importer.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/overloaded.h"
 #include "base/random.h"
 #include "base/types.h"
@@ -25,10 +27,6 @@ std::size_t get_memory_bytes(const ValueView& value) {
       value);
 }
 
-bool has_passed(std::optional<UnixMilliseconds> deadline) {
-  return deadline && *deadline <= get_unix_milliseconds();
-}
-
 std::string make_temporary_name(Slot slot) {
   std::size_t tag = 0;
   while (get_key_slot(std::to_string(tag)) != slot) ++tag;
@@ -42,8 +40,8 @@ std::string format_id(store::StreamId id) {
 // Builds one value under a new key. It sends no command twice, and stops at the first error.
 class PieceWriter {
  public:
-  PieceWriter(ClusterClient& client, Slot slot, std::string key)
-      : client_(client), slot_(slot), key_(std::move(key)) {}
+  PieceWriter(ImportTarget& target, Slot slot, std::string key)
+      : target_(target), slot_(slot), key_(std::move(key)) {}
 
   void write_value(std::string_view string) {
     for (std::size_t offset = 0; offset < string.size(); offset += kMaxPieceBytes) {
@@ -105,7 +103,7 @@ class PieceWriter {
   }
 
   const Status& flush() {
-    for (const Result<resp::Reply>& reply : client_.execute_once(std::exchange(batch_, {}))) {
+    for (const Result<resp::Reply>& reply : target_.execute_once(std::exchange(batch_, {}))) {
       if (!reply && status_) status_ = std::unexpected(reply.error());
     }
     batch_bytes_ = 0;
@@ -129,7 +127,7 @@ class PieceWriter {
     return true;
   }
 
-  ClusterClient& client_;
+  ImportTarget& target_;
   Slot slot_;
   std::string key_;
   std::vector<Request> batch_;
@@ -140,25 +138,22 @@ class PieceWriter {
 
 }  // namespace
 
-Result<std::vector<resp::Reply>> ClusterImporter::execute_on_all_shards(const Command& command) {
-  // A command without keys is not redirected, so a changed topology restarts it on all shards.
-  std::vector<resp::Reply> replies;
-  KEELKV_RETURN_IF_ERROR(client_.retry_while_unavailable([&]() -> Status {
-    std::vector<Request> requests;
-    for (const Slot slot : client_.list_first_slots()) requests.push_back({slot, command});
-    replies.clear();
-    for (Result<resp::Reply>& reply : client_.execute_once(requests)) {
-      KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
-    }
-    return {};
-  }));
-  return replies;
+void ClusterImporter::read_target_clock() {
+  const Result<resp::Reply> reply = target_->execute_once({{Request{0, {"TIME"}}}}).front();
+  std::int64_t seconds = 0;
+  std::int64_t microseconds = 0;
+  if (reply && reply->elements.size() == 2 && absl::SimpleAtoi(reply->elements[0].text, &seconds) &&
+      absl::SimpleAtoi(reply->elements[1].text, &microseconds)) {
+    start_time_ = std::min(get_unix_milliseconds(), seconds * 1000 + microseconds / 1000);
+  }
 }
 
 Status ClusterImporter::connect(bool allows_existing_keys) {
-  KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
+  KEELKV_RETURN_IF_ERROR(target_->refresh_topology());
+  read_target_clock();
   if (allows_existing_keys) return {};
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes, execute_on_all_shards({"DBSIZE"}));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes,
+                          target_->execute_on_all_shards({"DBSIZE"}));
   std::int64_t key_count = 0;
   for (const resp::Reply& size : sizes) key_count += size.integer;
   if (key_count == 0) return {};
@@ -175,7 +170,7 @@ Status ClusterImporter::add_key(const store::Key& key) {
 
 Status ClusterImporter::add_key(std::string_view name, const ValueView& value,
                                 std::optional<UnixMilliseconds> deadline) {
-  if (has_passed(deadline)) {
+  if (deadline && *deadline <= start_time_) {
     ++expired_key_count_;
     return {};
   }
@@ -203,9 +198,9 @@ Status ClusterImporter::add_large_key(std::string_view name, const ValueView& va
   const Slot slot = get_key_slot(name);
   const auto* hash = std::get_if<const store::Hash*>(&value);
   const bool may_expire = deadline || (hash != nullptr && (*hash)->get_deadline_count() > 0);
-  return client_.retry_while_unavailable([&]() -> Status {
+  return target_->retry_while_unavailable([&]() -> Status {
     const std::string temporary_name = make_temporary_name(slot);
-    PieceWriter writer(client_, slot, temporary_name);
+    PieceWriter writer(*target_, slot, temporary_name);
     std::visit([&](const auto& contents) { writer.write_value(contents); }, value);
     if (deadline) writer.add_command("PEXPIREAT", {std::to_string(*deadline)});
     // The rename must not follow a failed piece.
@@ -214,25 +209,25 @@ Status ClusterImporter::add_large_key(std::string_view name, const ValueView& va
     if (status) return {};
     // The key, or its last field, expired meanwhile.
     if (may_expire && status.error().message.ends_with("ERR no such key")) return {};
-    KEELKV_RETURN_IF_ERROR(client_.execute_idempotent({{slot, {"UNLINK", temporary_name}}}));
+    KEELKV_RETURN_IF_ERROR(target_->execute_idempotent({{slot, {"UNLINK", temporary_name}}}));
     return status;
   });
 }
 
 Status ClusterImporter::add_function_library(std::string_view source) {
   KEELKV_RETURN_IF_ERROR(
-      execute_on_all_shards({"FUNCTION", "LOAD", "REPLACE", std::string(source)}));
+      target_->execute_on_all_shards({"FUNCTION", "LOAD", "REPLACE", std::string(source)}));
   return {};
 }
 
 Status ClusterImporter::add_script(std::string_view source) {
-  KEELKV_RETURN_IF_ERROR(execute_on_all_shards({"SCRIPT", "LOAD", std::string(source)}));
+  KEELKV_RETURN_IF_ERROR(target_->execute_on_all_shards({"SCRIPT", "LOAD", std::string(source)}));
   return {};
 }
 
 Status ClusterImporter::finish() {
   batch_bytes_ = 0;
-  KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(batch_, {})));
+  KEELKV_RETURN_IF_ERROR(target_->execute_idempotent(std::exchange(batch_, {})));
   return {};
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "rdb/cluster_client.h"
+#include "rdb/import_target.h"
 #include "rdb/value.h"
 
 namespace keelkv::rdb {
@@ -15,12 +15,14 @@ namespace keelkv::rdb {
 // and slot moves. Each key appears at once and whole, and replaces a key of the same name.
 class ClusterImporter {
  public:
-  explicit ClusterImporter(ClusterOptions options) : client_(std::move(options)) {}
+  explicit ClusterImporter(ClusterOptions options)
+      : target_(make_cluster_target(std::move(options))) {}
+  explicit ClusterImporter(std::unique_ptr<ImportTarget> target) : target_(std::move(target)) {}
 
   // Call it first. Fails if the cluster has keys, unless `allows_existing_keys`.
   Status connect(bool allows_existing_keys);
 
-  // Copies `value`. It is durable only after finish(). Skips a key whose deadline has passed.
+  // Copies `value`. It is durable only after finish(). Skips a key that expired before connect().
   Status add_key(std::string_view name, const ValueView& value,
                  std::optional<UnixMilliseconds> deadline);
   // Precondition: key.exists().
@@ -34,11 +36,14 @@ class ClusterImporter {
   std::uint64_t get_expired_key_count() const { return expired_key_count_; }
 
  private:
-  Result<std::vector<resp::Reply>> execute_on_all_shards(const Command& command);
+  void read_target_clock();
   Status add_large_key(std::string_view name, const ValueView& value,
                        std::optional<UnixMilliseconds> deadline);
 
-  ClusterClient client_;
+  std::unique_ptr<ImportTarget> target_;
+  // Both this machine's clock and the target's have reached this time. It stays 0 if the target
+  // refuses TIME; the target then drops the expired keys itself.
+  UnixMilliseconds start_time_ = 0;
   std::vector<Request> batch_;
   std::size_t batch_bytes_ = 0;
   std::uint64_t key_count_ = 0;

@@ -78,8 +78,12 @@ Result<std::string> BulkSession::handle_request(const ReadEntries& request) {
 }
 
 Result<std::monostate> BulkSession::handle_request(const HoldTrimming& request) {
-  resources_.catalog.hold_trimming(request);
+  KEELKV_RETURN_IF_ERROR(resources_.catalog.hold_trimming(request));
   return std::monostate();
+}
+
+Result<UnixMilliseconds> BulkSession::handle_request(const ReadWallClock& /*request*/) {
+  return get_unix_milliseconds();
 }
 
 Result<std::vector<SegmentRange>> BulkSession::handle_request(const ListSegments& request) {

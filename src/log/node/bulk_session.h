@@ -25,6 +25,7 @@ class BulkSession {
   Result<std::vector<LogExtent>> handle_request(const ListLogs& request);
   Result<std::string> handle_request(const ReadEntries& request);
   Result<std::monostate> handle_request(const HoldTrimming& request);
+  static Result<UnixMilliseconds> handle_request(const ReadWallClock& request);
   Result<std::vector<SegmentRange>> handle_request(const ListSegments& request);
 
   std::unexpected<Error> report_read_error(const Error& error);

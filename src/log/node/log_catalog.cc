@@ -77,8 +77,8 @@ LogOverview LogCatalog::make_overview(ShardId shard) const {
 // A reader that a trim overtakes loads the whole snapshot, and that load makes other readers lag.
 bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   if (storage_.get_statistics().is_space_low()) return false;
-  if (is_held_by_backup(shard, lsn)) return true;
   const MonotonicTime now = MonotonicClock::now();
+  if (trim_holds_.is_held(shard, lsn, now)) return true;
   if (service_.has_reader_before(shard, lsn) || !storage_.list_open_snapshots(shard).empty()) {
     trim_delays_.try_emplace(shard, TrimDelay{.start_time = now}).first->second.last_reader_time =
         now;
@@ -86,12 +86,6 @@ bool LogCatalog::should_delay_trim(ShardId shard, Lsn lsn) {
   const auto delay = trim_delays_.find(shard);
   return delay != trim_delays_.end() && now < delay->second.start_time + kMaxTrimDelay &&
          now < delay->second.last_reader_time + kReaderGracePeriod;
-}
-
-bool LogCatalog::is_held_by_backup(ShardId shard, Lsn lsn) const {
-  const auto hold = trim_hold_.archived_lsns.find(shard);
-  return hold != trim_hold_.archived_lsns.end() && hold->second < lsn &&
-         MonotonicClock::now() < trim_hold_deadline_;
 }
 
 void LogCatalog::handle_sync() {
@@ -224,11 +218,8 @@ Status LogCatalog::trim_log(ShardId shard, Lsn attested_lsn) {
   });
 }
 
-void LogCatalog::hold_trimming(const HoldTrimming& request) {
-  run_on_loop([&] {
-    trim_hold_ = request;
-    trim_hold_deadline_ = MonotonicClock::now() + kTrimHoldDuration;
-  });
+Status LogCatalog::hold_trimming(const HoldTrimming& request) {
+  return run_on_loop([&] { return trim_holds_.update_hold(request, MonotonicClock::now()); });
 }
 
 void LogCatalog::report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error) {

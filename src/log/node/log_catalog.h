@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "log/node/trim_holds.h"
 #include "log/protocol/log_service.h"
 #include "log/snapshot/bulk_messages.h"
 #include "log/storage/segment_copy.h"
@@ -34,6 +35,11 @@ class LogCatalog {
   // Runs on the event loop, after the synced sequence has advanced.
   void handle_sync();
 
+  // Runs on the event loop. Returns whether a backup may still read the log.
+  bool is_held_by_backup(ShardId shard) const {
+    return trim_holds_.is_held(shard, HoldTrimming::kWholeLog, MonotonicClock::now());
+  }
+
   // Everything that the result describes is durable.
   Result<std::vector<LogExtent>> list_durable_extents();
   std::vector<LogOverview> list_logs();
@@ -58,7 +64,7 @@ class LogCatalog {
   // Trims the log to its snapshot, if that is at or below `attested_lsn`, at which two sites hold a
   // snapshot. Does nothing yet if the log has not committed that far, or a reader lags.
   Status trim_log(ShardId shard, Lsn attested_lsn);
-  void hold_trimming(const HoldTrimming& request);
+  Status hold_trimming(const HoldTrimming& request);
 
   void report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error);
 
@@ -84,7 +90,6 @@ class LogCatalog {
   LogExtent get_extent(ShardId shard) const;
   LogOverview make_overview(ShardId shard) const;
   bool should_delay_trim(ShardId shard, Lsn lsn);
-  bool is_held_by_backup(ShardId shard, Lsn lsn) const;
 
   io::EventLoop& loop_;
   DiskStorage& storage_;
@@ -93,8 +98,7 @@ class LogCatalog {
   const std::function<void()> request_poll_;
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
   std::map<ShardId, TrimDelay> trim_delays_;  // Of the trims that wait for a reader.
-  HoldTrimming trim_hold_;
-  MonotonicTime trim_hold_deadline_;
+  TrimHolds trim_holds_;
 };
 
 }  // namespace keelkv::log

@@ -110,10 +110,21 @@ struct ReadEntries {
 struct HoldTrimming {
   static constexpr std::string_view kSchema = "keelkv.schema.HoldTrimming";
   using Response = std::monostate;
+  // The log of a removed shard is not deleted until its archived LSN has this value.
+  static constexpr Lsn kWholeLog = ~Lsn{0};
+
+  // A data shard that is absent is new to the reader, so its whole log is held.
   std::map<ShardId, Lsn> archived_lsns;
+  std::uint64_t reader_id = 0;  // A request replaces only the previous one of the same reader.
+  bool is_released = false;
 };
 
 inline constexpr Duration kTrimHoldDuration = 60s;
+
+struct ReadWallClock {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReadWallClock";
+  using Response = UnixMilliseconds;
+};
 
 // The entries in (previous.lsn, end.lsn] of the log of the leader of `leader_epoch`.
 struct SegmentRange {
@@ -132,8 +143,9 @@ struct ListSegments {
   std::uint64_t max_count = 0;
 };
 
-using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
-                                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections>;
+using BulkRequest =
+    std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot, ListLogs,
+                 ReadEntries, HoldTrimming, ListSegments, ReadSections, ReadWallClock>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {

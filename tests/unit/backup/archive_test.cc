@@ -2,12 +2,14 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
-#include <map>
+#include <fstream>
 #include <thread>
 
 #include "backup/replay_plan.h"
+#include "backup/s3_credentials.h"
 #include "backup/timestamps.h"
 #include "io/http_server.h"
+#include "unit/backup/memory_store.h"
 
 namespace keelkv::backup {
 namespace {
@@ -15,40 +17,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-using Objects = std::map<std::string, std::string>;
-
 constexpr ShardId kShard = 3;
-
-class MemoryStore final : public ObjectStore {
- public:
-  explicit MemoryStore(Objects& objects) : objects_(objects) {}
-
-  Status put_object(const std::string& name, std::string_view bytes) override {
-    objects_[name] = bytes;
-    return {};
-  }
-
-  Result<std::string> get_object(const std::string& name) override {
-    if (!objects_.contains(name)) return make_error(ErrorCode::kNotFound, "no object {}", name);
-    return objects_.at(name);
-  }
-
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
-    std::vector<std::string> names;
-    for (const auto& [name, bytes] : objects_) {
-      if (name.starts_with(directory)) names.push_back(name);
-    }
-    return names;
-  }
-
-  Status delete_object(const std::string& name) override {
-    objects_.erase(name);
-    return {};
-  }
-
- private:
-  Objects& objects_;
-};
 
 // The entry at LSN n has one record and the timestamp 10 n.
 class ArchiveTest : public ::testing::Test {
@@ -58,25 +27,35 @@ class ArchiveTest : public ::testing::Test {
     for (Lsn lsn = first_lsn; lsn <= last_lsn; ++lsn) {
       entries += log::encode_entry(1, lsn, 10 * lsn, std::array<std::string_view, 1>{"record"});
     }
-    ASSERT_TRUE(archive_.write_entries(kShard, {first_lsn, last_lsn}, entries));
-    get_shard().end = {1, last_lsn};
-    get_shard().complete_until = 10 * last_lsn + 5;
+    const auto end_time = static_cast<UnixMilliseconds>(10 * last_lsn + 5);
+    ASSERT_TRUE(
+        archive_.write_entries(kShard, {first_lsn, last_lsn, TimeRange{0, end_time}}, entries));
+    std::vector<LogSpan>& spans = get_shard().spans;
+    if (spans.empty() || spans.back().end.lsn < first_lsn - 1) spans.push_back({first_lsn - 1});
+    spans.back().end = {1, last_lsn};
+    spans.back().complete_until = catalog_.complete_until = end_time;
+  }
+
+  void add_snapshot(Lsn lsn, UnixMilliseconds time) {
+    get_shard().snapshots.push_back({.lsn = lsn, .restorable_since = time, .archive_time = time});
   }
 
   Result<std::vector<Lsn>> replay(UnixMilliseconds time) {
     KEELKV_ASSIGN_OR_RETURN(const ReplayPlan plan, plan_replay(archive_, catalog_, kShard, time));
     std::vector<Lsn> lsns;
-    KEELKV_RETURN_IF_ERROR(replay_entries(archive_, plan, [&](const log::EntryView& entry) {
-      lsns.push_back(entry.header.first_lsn);
-      return Status();
-    }));
+    KEELKV_RETURN_IF_ERROR(visit_entries(archive_, kShard, plan.objects, plan.base.get_lsn(),
+                                         plan.cut_lsn,
+                                         [&](const log::EntryView& entry, const LogObject&) {
+                                           lsns.push_back(entry.header.first_lsn);
+                                           return Status();
+                                         }));
     return lsns;
   }
 
   ShardArchive& get_shard() { return catalog_.shards[kShard]; }
 
-  Objects objects_;
-  Archive archive_{std::make_unique<MemoryStore>(objects_)};
+  MemoryBucket bucket_;
+  Archive archive_{std::make_unique<MemoryStore>(bucket_)};
   Catalog catalog_;
 };
 
@@ -85,7 +64,7 @@ TEST_F(ArchiveTest, ReplayStopsAtTheFirstEntrySealedAtOrAfterTheTime) {
   write_entries(3, 4);
   EXPECT_THAT(replay(30).value(), ElementsAre(1, 2));
   EXPECT_THAT(replay(31).value(), ElementsAre(1, 2, 3));
-  EXPECT_THAT(replay(46).error().message, HasSubstr("archived only until"));
+  EXPECT_THAT(replay(46).error().message, HasSubstr("is not archived at"));
 }
 
 TEST_F(ArchiveTest, OverlappingObjectsOfAnInterruptedRoundReplayOnce) {
@@ -99,29 +78,30 @@ TEST_F(ArchiveTest, OverlappingObjectsOfAnInterruptedRoundReplayOnce) {
 TEST_F(ArchiveTest, TimesOnBothSidesOfAGapAreRestorable) {
   write_entries(1, 3);
   write_entries(7, 8);
-  get_shard().gapless_after_lsn = 6;
-  EXPECT_EQ(find_restorable_range(catalog_).has_value(), false);
-  get_shard().snapshots = {{.lsn = 6, .timestamp = 65}};
-  EXPECT_EQ(find_restorable_range(catalog_)->earliest, 66);
+  EXPECT_THAT(list_restorable_ranges(catalog_), ElementsAre(TimeRange{1, 35}));
+  add_snapshot(6, 66);
+  EXPECT_THAT(list_restorable_ranges(catalog_), ElementsAre(TimeRange{1, 35}, TimeRange{66, 85}));
 
   EXPECT_THAT(replay(30).value(), ElementsAre(1, 2));
-  EXPECT_THAT(replay(50).error().message, HasSubstr("needs the entries after lsn 3"));
+  EXPECT_THAT(replay(35).value(), ElementsAre(1, 2, 3));
+  EXPECT_EQ(replay(36).error().code, ErrorCode::kNotFound);
   EXPECT_THAT(replay(75).value(), ElementsAre(7));
 }
 
 TEST_F(ArchiveTest, PruningKeepsTheObjectThatContinuesTheSnapshot) {
   write_entries(1, 2);
   write_entries(3, 5);
-  get_shard().snapshots = {{.lsn = 3, .timestamp = 35}};
-  ASSERT_TRUE(archive_.delete_objects_before(kShard, 3));
-  EXPECT_EQ(objects_.size(), 1U);
+  add_snapshot(3, 36);
+  expire_before(catalog_, 36);
+  ASSERT_TRUE(archive_.delete_objects_before(kShard, get_shard().pruned_lsn));
+  EXPECT_EQ(bucket_.objects.size(), 1U);
   EXPECT_THAT(replay(55).value(), ElementsAre(4, 5));
   EXPECT_EQ(replay(25).error().code, ErrorCode::kNotFound);
 }
 
 TEST_F(ArchiveTest, EveryBitFlipAndTruncationOfAnObjectIsDetected) {
   write_entries(1, 2);
-  std::string& bytes = objects_.begin()->second;
+  std::string& bytes = bucket_.objects.begin()->second;
   const std::string original = bytes;
   for (std::size_t offset = 0; offset < original.size(); ++offset) {
     bytes = original;
@@ -148,6 +128,20 @@ TEST(ObjectStoreTest, MalformedLocationsAreRefused) {
   EXPECT_THAT(get_message({.url = "s3://bucket"}), HasSubstr("needs --s3-endpoint"));
   EXPECT_THAT(get_message({.url = "s3://bucket", .s3_endpoint = "127.0.0.1:9000"}),
               HasSubstr("needs --s3-endpoint"));
+}
+
+TEST(S3CredentialsTest, FileMayHaveAByteOrderMarkAndCarriageReturns) {
+  ArchiveLocation location{.s3_credentials_file =
+                               fmt::format("{}credentials-{}", testing::TempDir(), getpid())};
+  std::ofstream(location.s3_credentials_file)
+      << "\xEF\xBB\xBF[default]\r\n# Comment\r\n\r\nAWS_ACCESS_KEY_ID = id\r\n"
+         "aws_secret_access_key=secret\r\naws_session_token = a/b==\r\n[a.b]\r\nregion = x\r\n";
+  EXPECT_EQ(read_s3_credentials(location).value(), (S3Credentials{"id", "secret", "a/b=="}));
+  location.s3_profile = "a.b";
+  EXPECT_THAT(read_s3_credentials(location).error().message, HasSubstr("needs aws_access_key_id"));
+  std::ofstream(location.s3_credentials_file) << "[default]\nsecret\n";
+  EXPECT_THAT(read_s3_credentials(location).error().message, HasSubstr(":2: "));
+  std::remove(location.s3_credentials_file.c_str());
 }
 
 TEST(ObjectStoreTest, TruncatedListingWithoutATokenIsAnError) {

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "log/snapshot/bulk_client.h"
+#include "backup/log_nodes.h"
 
 namespace keelkv::backup {
 
@@ -16,11 +16,11 @@ struct MemberExtent {
 };
 
 // One log, as the members that answered describe it.
-struct LogSurvey {
+struct LogExtents {
   // Only voting members: another may hold a history that a forced recovery has discarded.
   std::vector<MemberExtent> members;
 
-  // Returns an LSN at or above every write that was acknowledged before the survey began. Such a
+  // Returns an LSN at or above every write that was acknowledged before the query began. Such a
   // write is in two sites, so one of any two sites has it. Returns nothing without two sites.
   std::optional<Lsn> find_acknowledged_bound() const;
 
@@ -28,19 +28,32 @@ struct LogSurvey {
   bool is_trimmed(Lsn lsn) const;
 
   Lsn get_commit_lsn() const;
-  Lsn get_snapshot_lsn() const;
+  log::Position get_snapshot_position() const;
   std::vector<io::PeerAddress> list_nodes() const;
 };
 
-// Asks `nodes` in parallel, and passes `hold` to each. Leaves out those that do not answer.
-std::map<ShardId, LogSurvey> survey_logs(const io::PeerContext& context,
-                                         const std::set<io::PeerAddress>& nodes,
-                                         const std::optional<log::HoldTrimming>& hold);
+struct ClusterExtents {
+  std::map<ShardId, LogExtents> logs;
+  // The median of the log nodes' clocks before and after they listed their logs.
+  UnixMilliseconds start_time = 0;
+  UnixMilliseconds end_time = 0;
+  // A time that the clocks of two log nodes have reached. Only this one may expire data.
+  UnixMilliseconds confirmed_time = 0;
+};
 
-// Reads one log's entries that were committed at the time of a survey.
+// Asks `addresses` in parallel, and passes `hold` to each. Leaves out the nodes that do not answer,
+// and fails unless two sites do.
+Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                                     const std::optional<log::HoldTrimming>& hold);
+
+// A node that does not answer keeps the hold until it expires.
+void release_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                       std::uint64_t reader_id);
+
+// Reads one log's entries that were committed at the time of a query.
 class CommittedReader {
  public:
-  CommittedReader(const io::PeerContext& context, ShardId shard, const LogSurvey& survey,
+  CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,
                   log::Position position);
 
   log::Position get_position() const { return position_; }
@@ -52,13 +65,13 @@ class CommittedReader {
  private:
   Result<std::string> read_from_member(const MemberExtent& member);
 
-  const io::PeerContext& context_;
+  LogNodes& nodes_;
   const ShardId shard_;
   const std::vector<MemberExtent> members_;
   const Lsn commit_lsn_;
   log::Position position_;
   std::size_t member_index_ = 0;
-  std::optional<log::BulkClient> client_;
+  std::unique_ptr<LogNodeConnection> connection_;
 };
 
 }  // namespace keelkv::backup

@@ -1,0 +1,116 @@
+// What an archive contains, and the times that follow from it. See docs/formats/backup-archive.md.
+//
+// A restore to time T has every write that was acknowledged before T, and none that was sent at or
+// after T. Times in the catalog come from the median of the log nodes' clocks, unless noted.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/slot.h"
+#include "log/protocol/entry.h"
+
+namespace keelkv::backup {
+
+struct ArchivedSnapshot {
+  Lsn lsn = 0;
+  UnixMilliseconds timestamp = 0;    // The snapshot's own timestamp, which may be wrong.
+  std::uint64_t index_checksum = 0;  // Two snapshots at one LSN differ in their bytes.
+  std::uint64_t object_count = 0;    // The index is not counted.
+  UnixMilliseconds restorable_since = 0;
+  UnixMilliseconds archive_time = 0;  // The snapshot is known to be older than this time.
+};
+
+// The entries in (base_lsn, end.lsn] are all archived.
+struct LogSpan {
+  Lsn base_lsn = 0;
+  log::Position end;
+  // Every write that was acknowledged before this time is at or below end.lsn.
+  UnixMilliseconds complete_until = 0;
+};
+
+struct LostEntries {
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  UnixMilliseconds not_before = 0;  // None of them was acknowledged before this time.
+};
+
+// The objects that the latest verification of a shard found missing or corrupt.
+struct ShardDamage {
+  std::vector<LostEntries> entries;
+  std::set<Lsn> snapshot_lsns;
+
+  bool is_empty() const { return entries.empty() && snapshot_lsns.empty(); }
+};
+
+struct ShardArchive {
+  std::vector<LogSpan> spans;               // Oldest first. Trimmed entries lie between two spans.
+  std::vector<ArchivedSnapshot> snapshots;  // Oldest first.
+  std::vector<SlotRange> initial_slots;
+  // The shard owned no slot up to creation_time, and none from removal_time on.
+  UnixMilliseconds creation_time = 0;
+  std::optional<UnixMilliseconds> removal_time;
+  Lsn pruned_lsn = 0;  // The entries up to this LSN and the snapshots below it have expired.
+  ShardDamage damage;
+
+  bool exists_at(UnixMilliseconds time) const {
+    return time > creation_time && (!removal_time || time < *removal_time);
+  }
+};
+
+struct Catalog {
+  static constexpr std::string_view kSchema = "keelkv.schema.ArchiveCatalog";
+
+  std::string cluster_id;
+  // Each write has a new random value, by which the archiver recognizes its own catalog.
+  std::uint64_t revision = 0;
+  UnixMilliseconds creation_time = 0;  // The cluster's, or 0 if it is unknown.
+  UnixMilliseconds expired_before = 0;
+  // `shards` has every shard that existed before this time.
+  UnixMilliseconds complete_until = 0;
+  // No log object of format version 1 has an entry that was written after this time.
+  UnixMilliseconds version1_end_time = 0;
+  std::map<ShardId, ShardArchive> shards;
+};
+
+// Both ends are inclusive.
+struct TimeRange {
+  UnixMilliseconds earliest = 0;
+  UnixMilliseconds latest = 0;
+
+  bool contains(UnixMilliseconds time) const { return earliest <= time && time <= latest; }
+  auto operator<=>(const TimeRange&) const = default;
+};
+
+// A state from which a replay can start, and how far intact entries continue it.
+struct ReplayBase {
+  std::optional<ArchivedSnapshot> snapshot;  // Without one, the base is the empty shard.
+  Lsn last_lsn = 0;
+  TimeRange times;  // May be empty.
+
+  Lsn get_lsn() const { return snapshot ? snapshot->lsn : 0; }
+};
+
+// Returns the intact bases, oldest first.
+std::vector<ReplayBase> list_replay_bases(const ShardArchive& shard);
+
+// Returns the times to which the whole cluster can be restored, oldest first. A gap lies between
+// two consecutive ranges.
+std::vector<TimeRange> list_restorable_ranges(const Catalog& catalog);
+
+// Removes from `catalog` what only times before `cutoff` need.
+void expire_before(Catalog& catalog, UnixMilliseconds cutoff);
+
+enum class DamageScope : std::uint8_t {
+  kAll,
+  kAfterNewestSnapshot,  // Only damage that prevents a restore of the present.
+};
+
+// Fails with kCorruption if a shard has damage, and describes it.
+Status check_no_damage(const Catalog& catalog, DamageScope scope = DamageScope::kAll);
+
+}  // namespace keelkv::backup

@@ -1,0 +1,181 @@
+#include "backup/log_extents.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/injection.h"
+#include "base/logging.h"
+
+namespace keelkv::backup {
+namespace {
+
+struct NodeQuery {
+  io::PeerAddress address;
+  std::unique_ptr<LogNodeConnection> connection;
+  UnixMilliseconds start_time = 0;
+  std::vector<log::LogExtent> extents;
+  UnixMilliseconds end_time = 0;
+};
+
+// Runs `step` for all queries in parallel, and removes those for which it fails.
+void run_step(std::vector<NodeQuery>& queries, const std::function<Status(NodeQuery&)>& step) {
+  std::vector<std::future<Status>> results;
+  results.reserve(queries.size());
+  for (NodeQuery& query : queries) {
+    results.push_back(std::async(std::launch::async, step, std::ref(query)));
+  }
+  std::vector<NodeQuery> remaining_queries;
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    if (const Status status = results[index].get()) {
+      remaining_queries.push_back(std::move(queries[index]));
+    } else {
+      log_warning("{}", status.error().message);
+    }
+  }
+  queries = std::move(remaining_queries);
+}
+
+std::vector<NodeQuery> start_queries(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                                     const std::optional<log::HoldTrimming>& hold) {
+  std::vector<NodeQuery> queries;
+  queries.reserve(addresses.size());
+  for (const io::PeerAddress& address : addresses) queries.push_back({address});
+  run_step(queries, [&](NodeQuery& query) {
+    query.connection = nodes.open_connection(query.address);
+    return hold ? query.connection->hold_trimming(*hold) : Status();
+  });
+  return queries;
+}
+
+// Returns the lower median. `local_time` votes only to decide between exactly two nodes.
+UnixMilliseconds find_median_time(const std::vector<NodeQuery>& queries,
+                                  UnixMilliseconds NodeQuery::* reading,
+                                  std::optional<UnixMilliseconds> local_time) {
+  std::vector<UnixMilliseconds> times(queries.size());
+  std::ranges::transform(queries, times.begin(), reading);
+  if (local_time && times.size() == 2) times.push_back(*local_time);
+  std::ranges::sort(times);
+  return times[(times.size() - 1) / 2];
+}
+
+}  // namespace
+
+std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
+  std::set<std::string_view> sites;
+  Lsn bound = 0;
+  for (const MemberExtent& member : members) {
+    sites.insert(member.node.site);
+    bound = std::max(bound, member.extent.last_lsn);
+  }
+  return sites.size() >= log::kQuorumSize ? std::optional(bound) : std::nullopt;
+}
+
+bool LogExtents::is_trimmed(Lsn lsn) const {
+  return !members.empty() && std::ranges::all_of(members, [lsn](const MemberExtent& member) {
+    return member.extent.trim_lsn >= lsn;
+  });
+}
+
+Lsn LogExtents::get_commit_lsn() const {
+  Lsn lsn = 0;
+  for (const MemberExtent& member : members) lsn = std::max(lsn, member.extent.commit_lsn);
+  return lsn;
+}
+
+log::Position LogExtents::get_snapshot_position() const {
+  log::Position position;
+  for (const MemberExtent& member : members) position = std::max(position, member.extent.snapshot);
+  return position;
+}
+
+std::vector<io::PeerAddress> LogExtents::list_nodes() const {
+  std::vector<io::PeerAddress> nodes(members.size());
+  std::ranges::transform(members, nodes.begin(), &MemberExtent::node);
+  return nodes;
+}
+
+Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                                     const std::optional<log::HoldTrimming>& hold) {
+  // The steps are separate, so that every node's readings enclose every node's list.
+  std::vector<NodeQuery> queries = start_queries(nodes, addresses, hold);
+  run_step(queries, [](NodeQuery& query) -> Status {
+    KEELKV_ASSIGN_OR_RETURN(query.start_time, query.connection->read_clock());
+    return {};
+  });
+  const UnixMilliseconds local_start_time = nodes.read_local_clock();
+  run_step(queries, [](NodeQuery& query) -> Status {
+    KEELKV_ASSIGN_OR_RETURN(query.extents, query.connection->list_logs());
+    return {};
+  });
+  run_step(queries, [](NodeQuery& query) -> Status {
+    KEELKV_ASSIGN_OR_RETURN(query.end_time, query.connection->read_clock());
+    return {};
+  });
+
+  ClusterExtents cluster;
+  std::set<std::string_view> sites;
+  for (const NodeQuery& query : queries) {
+    sites.insert(query.address.site);
+    for (const log::LogExtent& extent : query.extents) {
+      if (extent.is_voting) cluster.logs[extent.shard].members.push_back({query.address, extent});
+    }
+  }
+  if (sites.size() < log::kQuorumSize) {
+    return make_error(ErrorCode::kUnavailable, "fewer than two sites answer");
+  }
+  cluster.start_time = find_median_time(queries, &NodeQuery::start_time, local_start_time);
+  cluster.end_time = find_median_time(queries, &NodeQuery::end_time, nodes.read_local_clock());
+  cluster.confirmed_time = find_median_time(queries, &NodeQuery::start_time, std::nullopt);
+  if (reach_injection_point("bug_trust_archiver_clock")) {
+    cluster.start_time = cluster.end_time = cluster.confirmed_time = local_start_time;
+  }
+  return cluster;
+}
+
+void release_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                       std::uint64_t reader_id) {
+  start_queries(nodes, addresses, log::HoldTrimming{.reader_id = reader_id, .is_released = true});
+}
+
+CommittedReader::CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,
+                                 log::Position position)
+    : nodes_(nodes),
+      shard_(shard),
+      members_(extents.members),
+      commit_lsn_(extents.get_commit_lsn()),
+      position_(position),
+      member_index_(shard % std::max<std::size_t>(members_.size(), 1)) {}
+
+Result<std::string> CommittedReader::read_entries() {
+  std::string failures;
+  for (std::size_t attempt = 0; attempt < members_.size(); ++attempt) {
+    Result<std::string> entries = read_from_member(members_[member_index_]);
+    if (entries) return entries;
+    failures.append("; ").append(entries.error().message);
+    member_index_ = (member_index_ + 1) % members_.size();
+    connection_.reset();
+  }
+  return make_error(ErrorCode::kUnavailable, "no member continues the log after lsn {}{}",
+                    position_.lsn, failures);
+}
+
+Result<std::string> CommittedReader::read_from_member(const MemberExtent& member) {
+  if (!connection_) connection_ = nodes_.open_connection(member.node);
+  // Above its own commit LSN, a member may hold entries that will be truncated.
+  KEELKV_ASSIGN_OR_RETURN(std::string entries,
+                          connection_->read_entries({shard_, position_, member.extent.commit_lsn}));
+  log::Position position = position_;
+  std::string_view remaining = entries;
+  do {
+    const std::optional<log::EntryView> entry = log::take_verified_entry(remaining);
+    if (!entry || entry->header.first_lsn != position.lsn + 1) {
+      return make_error(ErrorCode::kCorruption, "node {:?} sent a bad entry after lsn {}",
+                        member.node.node, position.lsn);
+    }
+    position = entry->get_end();
+  } while (!remaining.empty());
+  position_ = position;
+  return entries;
+}
+
+}  // namespace keelkv::backup

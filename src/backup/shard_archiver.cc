@@ -1,0 +1,146 @@
+#include "backup/shard_archiver.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace keelkv::backup {
+namespace {
+
+constexpr std::size_t kTargetObjectBytes = 16 * kMiB;
+
+// Returns whether a replay of intact objects reaches `lsn`.
+bool can_replay_to(const ShardArchive& state, Lsn lsn) {
+  return std::ranges::any_of(list_replay_bases(state), [lsn](const ReplayBase& base) {
+    return base.get_lsn() <= lsn && lsn <= base.last_lsn;
+  });
+}
+
+}  // namespace
+
+void ShardArchiver::collect_background_results() {
+  if (auto snapshot = snapshot_copy_.take_result()) copied_snapshot_ = snapshot;
+  deleted_lsn_ = pruning_.take_result().value_or(deleted_lsn_);
+}
+
+Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime deadline,
+                                ShardArchive& state) {
+  const std::optional<ArchivedSnapshot> snapshot = std::exchange(copied_snapshot_, std::nullopt);
+  if (state.spans.empty()) return {};
+  if (snapshot) add_snapshot(*snapshot, cluster.end_time, state);
+
+  const auto log = cluster.logs.find(shard_);
+  if (log == cluster.logs.end()) return make_error(ErrorCode::kUnavailable, "no member answers");
+  const LogExtents& extents = log->second;
+  const Lsn archived_lsn = state.spans.back().end.lsn;
+  if (extents.find_acknowledged_bound().value_or(archived_lsn) < archived_lsn) {
+    return make_error(ErrorCode::kCorruption,
+                      "the log ends before archived lsn {}; after a forced recovery, start a new "
+                      "archive",
+                      archived_lsn);
+  }
+  if (extents.is_trimmed(archived_lsn + 1)) skip_trimmed_entries(extents, state);
+  LogSpan& span = state.spans.back();
+  KEELKV_RETURN_IF_ERROR(archive_entries(extents, cluster.end_time, deadline, span));
+  KEELKV_RETURN_IF_ERROR(
+      watermark_.advance_time(extents, cluster.start_time, span.end.lsn, span.complete_until));
+  if (!needs_snapshot(extents, cluster.start_time, state)) return {};
+  if (!snapshot_copy_.is_running()) start_snapshot_copy(extents);
+  return snapshot_copy_.get_status();
+}
+
+Status ShardArchiver::prune_objects(Lsn pruned_lsn) {
+  if (!pruning_.is_running() && deleted_lsn_ < pruned_lsn) {
+    pruning_.start_on(dependencies_.background_threads, [this, pruned_lsn]() -> Result<Lsn> {
+      KEELKV_RETURN_IF_ERROR(dependencies_.archive.delete_objects_before(shard_, pruned_lsn));
+      return pruned_lsn;
+    });
+  }
+  return pruning_.get_status();
+}
+
+bool ShardArchiver::has_background_work() const {
+  return snapshot_copy_.is_running() || copied_snapshot_ || pruning_.is_running();
+}
+
+void ShardArchiver::wait_for_background_work() const {
+  snapshot_copy_.wait_until_finished();
+  pruning_.wait_until_finished();
+}
+
+void ShardArchiver::add_snapshot(ArchivedSnapshot snapshot, UnixMilliseconds now,
+                                 ShardArchive& state) const {
+  snapshot.restorable_since = snapshot.archive_time = now + 1;
+  // The snapshot's own timestamp is used only where no older base covers the times before `now`.
+  if (!can_replay_to(state, std::min(snapshot.lsn, state.spans.back().end.lsn))) {
+    UnixMilliseconds time = snapshot.timestamp;
+    for (const LogSpan& span : state.spans) {
+      if (span.end.lsn < snapshot.lsn && time < span.complete_until) time = now;
+    }
+    snapshot.restorable_since = std::min(time, now) + 1;
+  }
+  auto position =
+      std::ranges::lower_bound(state.snapshots, snapshot.lsn, {}, &ArchivedSnapshot::lsn);
+  if (position != state.snapshots.end() && position->lsn == snapshot.lsn) {
+    // The copy replaces a damaged one.
+    snapshot.restorable_since = position->restorable_since;
+    position = state.snapshots.erase(position);
+    state.damage.snapshot_lsns.erase(snapshot.lsn);
+  }
+  state.snapshots.insert(position, snapshot);
+  log_info("shard {}: archived the snapshot at lsn {}", shard_, snapshot.lsn);
+}
+
+void ShardArchiver::skip_trimmed_entries(const LogExtents& extents, ShardArchive& state) const {
+  const LogSpan previous = state.spans.back();
+  const log::Position position = extents.get_snapshot_position();
+  KEELKV_CHECK(position.lsn > previous.end.lsn, "a log is trimmed beyond its snapshot");
+  if (previous.complete_until != 0) {
+    log_warning("shard {}: lsn {} to {} were trimmed before they were archived", shard_,
+                previous.end.lsn + 1, position.lsn);
+  }
+  if (previous.complete_until == 0 || reach_injection_point("bug_forget_span_before_gap")) {
+    state.spans.pop_back();
+  }
+  state.spans.push_back({position.lsn, position, previous.complete_until});
+}
+
+Status ShardArchiver::archive_entries(const LogExtents& extents, UnixMilliseconds now,
+                                      MonotonicTime deadline, LogSpan& span) const {
+  CommittedReader reader(dependencies_.log_nodes, shard_, extents, span.end);
+  while (!reader.is_at_end()) {
+    std::string entries;
+    while (!reader.is_at_end() && entries.size() < kTargetObjectBytes) {
+      KEELKV_ASSIGN_OR_RETURN(const std::string more_entries, reader.read_entries());
+      entries += more_entries;
+    }
+    const LogObject object{span.end.lsn + 1, reader.get_position().lsn,
+                           TimeRange{span.complete_until, now}};
+    KEELKV_RETURN_IF_ERROR(dependencies_.archive.write_entries(shard_, object, entries));
+    span.end = reader.get_position();
+    if (MonotonicClock::now() > deadline) break;
+  }
+  return {};
+}
+
+bool ShardArchiver::needs_snapshot(const LogExtents& extents, UnixMilliseconds now,
+                                   const ShardArchive& state) const {
+  ArchivedSnapshot newest;
+  for (const ArchivedSnapshot& snapshot : state.snapshots) {
+    if (!state.damage.snapshot_lsns.contains(snapshot.lsn)) newest = snapshot;
+  }
+  if (extents.get_snapshot_position().lsn <= newest.lsn) return false;
+  return !can_replay_to(state, state.spans.back().end.lsn) ||
+         1ms * (now - newest.archive_time) >= dependencies_.snapshot_interval;
+}
+
+void ShardArchiver::start_snapshot_copy(const LogExtents& extents) {
+  snapshot_copy_.start_on(
+      dependencies_.background_threads, [this, extents]() -> Result<ArchivedSnapshot> {
+        KEELKV_ASSIGN_OR_RETURN(const auto download, dependencies_.log_nodes.open_snapshot(
+                                                         extents.list_nodes(), shard_,
+                                                         extents.get_snapshot_position().lsn));
+        return dependencies_.archive.write_snapshot(shard_, *download, dependencies_.stop_token);
+      });
+}
+
+}  // namespace keelkv::backup

@@ -1,0 +1,99 @@
+#include "backup/shard_rebuild.h"
+
+#include "base/logging.h"
+#include "shard/divergence_monitor.h"
+#include "shard/snapshot_format.h"
+
+namespace keelkv::backup {
+namespace {
+
+constexpr std::size_t kScanCount = 1000;
+constexpr std::size_t kLoadThreadCount = 16;
+
+Result<std::unique_ptr<store::Database>> load_base(Archive& archive, const ReplayPlan& plan) {
+  if (!plan.base.snapshot) return std::make_unique<store::Database>();
+  KEELKV_ASSIGN_OR_RETURN(const auto download,
+                          archive.open_snapshot(plan.shard, *plan.base.snapshot));
+  std::atomic<std::uint32_t> percent = 0;
+  return shard::load_database(*download, kLoadThreadCount, percent, {});
+}
+
+}  // namespace
+
+RebuiltShard::RebuiltShard(Archive& archive, const ReplayPlan& plan,
+                           std::unique_ptr<store::Database> database)
+    : archive_(archive),
+      plan_(plan),
+      database_(std::move(database)),
+      applied_lsn_(plan.base.get_lsn()),
+      ownership_(plan.initial_slots) {
+  load_ownership();
+}
+
+Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn) {
+  KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database, load_base(archive, plan));
+  RebuiltShard shard(archive, plan, std::move(database));
+  KEELKV_RETURN_IF_ERROR(shard.replay_to(lsn));
+  // As on a replica, the log is the source of truth.
+  if (shard.digest_mismatch_lsn_ != 0) {
+    log_warning("shard {}: the primary's state differed from its log at lsn {}", plan.shard,
+                shard.digest_mismatch_lsn_);
+  }
+  return shard;
+}
+
+Status RebuiltShard::replay_to(Lsn lsn, const SlotSet& awaited_slots) {
+  const bool awaits_slots = awaited_slots.any();
+  bool owns_awaited_slot = false;
+  const Status status = visit_entries(
+      archive_, plan_.shard, plan_.objects, applied_lsn_, lsn,
+      [&](const log::EntryView& entry, const LogObject&) -> Status {
+        KEELKV_RETURN_IF_ERROR(apply_entry(entry));
+        owns_awaited_slot = awaits_slots && (get_served_slots() & awaited_slots).any();
+        return owns_awaited_slot ? std::unexpected(Error{ErrorCode::kCancelled}) : Status();
+      });
+  return owns_awaited_slot ? Status() : status;
+}
+
+Status RebuiltShard::apply_entry(const log::EntryView& entry) {
+  Status status;
+  entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    if (!status || record.empty()) return;
+    if (!shard::is_digest_record(record)) {
+      status = database_->apply_record(record);
+    } else {
+      digest_mismatch_lsn_ =
+          record == shard::encode_digest_record(database_->get_digest()) ? 0 : lsn;
+    }
+  });
+  KEELKV_RETURN_IF_ERROR(status);
+  while (database_->has_background_work()) database_->run_background_step();
+  applied_lsn_ = entry.get_last_lsn();
+  load_ownership();
+  return {};
+}
+
+void RebuiltShard::load_ownership() {
+  if (!read_database([this](auto& transaction) { return ownership_.load(transaction); })) return;
+  for (Freeze& freeze : freezes_) freeze.slots &= ~get_served_slots();
+  if (const auto& frozen = ownership_.get_state().frozen) {
+    freezes_.push_back({frozen->attempt, make_slot_set(frozen->slots), applied_lsn_});
+  }
+}
+
+Status RebuiltShard::visit_keys(Slot slot, const std::function<Status(const store::Key&)>& visit) {
+  std::uint64_t cursor = 0;
+  do {
+    KEELKV_RETURN_IF_ERROR(read_database([&](store::Transaction& transaction) -> Status {
+      std::vector<store::ScannedKey> keys;
+      cursor = transaction.scan_keys(cursor, kScanCount, keys, slot);
+      for (const store::ScannedKey& key : keys) {
+        KEELKV_RETURN_IF_ERROR(visit(transaction.open(key.name)));
+      }
+      return {};
+    }));
+  } while (cursor != 0);
+  return {};
+}
+
+}  // namespace keelkv::backup
