@@ -1,5 +1,6 @@
 #include "shard/move_source.h"
 
+#include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
 #include "store/snapshot/slot_exporter.h"
@@ -14,10 +15,20 @@ constexpr std::size_t kMaxInFlightBytes = 256 * kKiB;
 constexpr std::size_t kPreferredBytesAtFreeze = 32 * kKiB;
 constexpr std::size_t kMaxBytesAtFreeze = 256 * kKiB;
 constexpr Duration kMaxFreezeDelay = 100ms;
-// Concurrent writes that the target has not taken. Above this it cannot keep up.
-constexpr std::size_t kMaxPendingBytes = 256 * kMiB;
+static_assert(MoveThrottle::kMinLimitBytes < kMaxBytesAtFreeze);
+// Clients do not wait for a target that has been silent for this long. The attempt ends if their
+// writes then exceed the throttle's limit by kMaxExcessBytes.
+constexpr Duration kMaxThrottledSilence = 500ms;
+constexpr std::size_t kMaxExcessBytes = 1 * kGiB;
 
+// The timeout grows with the bytes in flight, because one chunk can hold a very large element.
 constexpr Duration kProgressTimeout = 2s;
+constexpr Duration kProgressTimeoutPerByte = 250ns;
+// Code that changes all the time takes only a small part of the transfer.
+constexpr Duration kMinCodeInterval = 10ms;
+constexpr Duration kCodeIntervalPerByte = 250ns;
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kProblemTimeout = 10s;
 constexpr Duration kAttemptRetryDelay = 100ms;
 constexpr Duration kOutcomeRequestInterval = 100ms;
 
@@ -37,7 +48,25 @@ void MoveSource::start_move(SlotMove move) {
   }
 }
 
+void MoveSource::tick(MonotonicTime now) {
+  reads_.record_sample(context_.get_database().get_statistics().keyspace_read_count, now);
+}
+
+std::string MoveSource::describe_problem(MonotonicTime now) const {
+  if (!progress_ || now - progress_->last_advance_time < kProblemTimeout) return {};
+  return fmt::format("a slot move has made no progress for over {:.0f} s: {}",
+                     to_seconds(kProblemTimeout), progress_->obstacle);
+}
+
+std::optional<MonotonicTime> MoveSource::get_poll_time() const {
+  const bool is_polling = context_.is_accepting_commands() && attempt_ && attempt_->exporter &&
+                          attempt_->sent_chunk_count > 0 && attempt_->in_flight_sizes.empty();
+  return is_polling ? std::optional(attempt_->next_poll_time) : std::nullopt;
+}
+
 void MoveSource::end_term() {
+  set_writes_paused(false);
+  progress_.reset();
   move_.reset();
   attempt_.reset();
   freeze_time_.reset();
@@ -47,7 +76,9 @@ bool MoveSource::run_step(MonotonicTime now) {
   const SlotOwnership& ownership = context_.get_slot_ownership();
   if (!context_.is_accepting_commands() || ownership.has_uncommitted_state()) return false;
   const SlotState& state = ownership.get_state();
+  if (!progress_) progress_ = {.last_advance_time = now, .obstacle = "the target does not respond"};
   if (state.frozen) {
+    progress_->obstacle = "its slots stay frozen until the target responds";
     request_outcome(*state.frozen, now);
     return false;
   }
@@ -56,72 +87,135 @@ bool MoveSource::run_step(MonotonicTime now) {
              move_->move_id, 1000 * to_seconds(now - *freeze_time));
   }
   if (move_ && move_->move_id <= state.finished.attempt.move_id) move_.reset();
+  if (!move_) progress_.reset();
   if (move_ && !attempt_ && now >= next_attempt_time_) start_attempt(now);
-  if (!attempt_) return false;
-
-  if (attempt_->exporter->is_invalid()) {
-    abandon_attempt(now, "the keys were flushed");
-  } else if (attempt_->exporter->get_pending_bytes() > kMaxPendingBytes) {
-    abandon_attempt(now, "the slots are written faster than they transfer");
-  } else if (attempt_->in_flight_sizes.empty()) {
-    attempt_->last_progress_time = now;
-  } else if (now - attempt_->last_progress_time > kProgressTimeout) {
-    abandon_attempt(now, "the target does not respond");
-  }
-  return attempt_ && stream_chunks();
+  if (attempt_) check_attempt(now);
+  return attempt_ && stream_chunks(now);
 }
 
 void MoveSource::start_attempt(MonotonicTime now) {
   attempt_ = Attempt{.id = {move_->move_id, context_.get_epoch(), ++attempt_count_},
                      .exporter = std::make_unique<store::SlotExporter>(context_.get_database(),
                                                                        make_slot_set(move_->slots)),
-                     .last_progress_time = now};
-  send_chunk({});
+                     .last_progress_time = now,
+                     .next_poll_time = now,
+                     .next_code_time = now};
   reach_injection_point("move_source_started");
+}
+
+void MoveSource::check_attempt(MonotonicTime now) {
+  Attempt& attempt = *attempt_;
+  if (attempt.exporter->is_invalid()) return abandon_attempt(now, "the keys were flushed");
+  if (!attempt.is_code_committed && now > attempt.next_code_time + kProgressTimeout) {
+    return abandon_attempt(now, "the log of the source does not commit");
+  }
+  if (attempt.in_flight_sizes.empty()) attempt.last_progress_time = now;
+  const Duration silence = now - attempt.last_progress_time;
+  const auto awaited_bytes =
+      static_cast<std::int64_t>(attempt.in_flight_bytes + attempt.code_bytes);
+  const std::size_t backlog_bytes = attempt.exporter->get_backlog_bytes() + attempt.in_flight_bytes;
+  const std::size_t limit_bytes = attempt.throttle.get_limit_bytes();
+  const bool is_responsive = silence < kMaxThrottledSilence;
+  if (silence > kProgressTimeout + awaited_bytes * kProgressTimeoutPerByte ||
+      (!is_responsive && backlog_bytes > limit_bytes + kMaxExcessBytes)) {
+    return abandon_attempt(now, "the target does not respond");
+  }
+  set_writes_paused(is_responsive && backlog_bytes > limit_bytes &&
+                    !reach_injection_point("bug_move_without_throttle"));
 }
 
 void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
   log_warning("shard {}: restarting slot move {}: {}", context_.get_id(), attempt_->id.move_id,
               reason);
   reach_injection_point("move_source_abandoned");
+  set_writes_paused(false);
   attempt_.reset();
+  progress_->obstacle = reason;
   next_attempt_time_ = now + kAttemptRetryDelay;
 }
 
-bool MoveSource::stream_chunks() {
-  store::SlotExporter& exporter = *attempt_->exporter;
-  if (attempt_->in_flight_bytes >= kMaxInFlightBytes) return false;
+void MoveSource::set_writes_paused(bool is_paused) {
+  if (std::exchange(are_writes_paused_, is_paused) == is_paused) return;
+  context_.pause_writes(is_paused ? make_slot_set(move_->slots) : SlotSet());
+}
+
+bool MoveSource::stream_chunks(MonotonicTime now) {
+  Attempt& attempt = *attempt_;
+  store::SlotExporter& exporter = *attempt.exporter;
+  if (!attempt.unsent_code && now >= attempt.next_code_time) export_changed_code(now);
+  if (attempt.unsent_code && attempt.is_code_committed) send_chunk({});
+  if (attempt.sent_chunk_count == 0 || attempt.in_flight_bytes >= kMaxInFlightBytes) return false;
   if (!exporter.is_scan_complete() && exporter.get_pending_bytes() == 0) exporter.run_step();
   const std::string chunk = exporter.take_chunk();
   // An empty chunk draws the reply on which the slots are frozen.
-  if (!chunk.empty() || (exporter.is_scan_complete() && attempt_->in_flight_sizes.empty())) {
-    send_chunk(chunk);
+  if (!chunk.empty() || (exporter.is_scan_complete() && attempt.in_flight_sizes.empty() &&
+                         now >= attempt.next_poll_time)) {
+    send_chunk(chunk, make_freeze_request(now));
+    attempt.next_poll_time = now + kPollInterval;
   }
   return !exporter.is_scan_complete() || exporter.get_pending_bytes() > 0;
 }
 
-void MoveSource::send_chunk(std::string_view effects) {
-  attempt_->in_flight_sizes.push_back(effects.size());
-  attempt_->in_flight_bytes += effects.size();
-  context_.send_message(move_->target_shard,
-                        ImportChunk{.transfer = {attempt_->id, context_.get_id(), move_->slots},
-                                    .index = attempt_->sent_chunk_count++,
-                                    .effects = effects});
+void MoveSource::send_chunk(std::string_view effects, std::optional<FreezeRequest> freeze_request) {
+  Attempt& attempt = *attempt_;
+  attempt.in_flight_sizes.push_back(effects.size());
+  attempt.in_flight_bytes += effects.size();
+  ImportChunk chunk{.transfer = {attempt.id, context_.get_id(), move_->slots},
+                    .index = attempt.sent_chunk_count++,
+                    .effects = effects,
+                    .freeze_request = freeze_request};
+  if (attempt.is_code_committed) chunk.code = std::exchange(attempt.unsent_code, std::nullopt);
+  context_.send_message(move_->target_shard, std::move(chunk));
 }
 
-// Commands without keys wait while slots are frozen, so all of these entries are committed.
-MetadataEntries MoveSource::read_metadata() {
-  MetadataEntries entries;
+void MoveSource::export_changed_code(MonotonicTime now) {
+  Attempt& attempt = *attempt_;
+  const std::uint64_t digest = context_.get_database().get_metadata_digest();
+  if (std::exchange(attempt.code_digest, digest) == digest) return;
+  const Dependency dependency = context_.execute_internal(
+      [&](store::Transaction& transaction) {
+        attempt.unsent_code = commands::scripting::export_code(transaction, context_.get_id());
+      },
+      nullptr);
+  attempt.code_bytes = attempt.unsent_code->count_source_bytes();
+  attempt.next_code_time =
+      now + kMinCodeInterval + static_cast<std::int64_t>(attempt.code_bytes) * kCodeIntervalPerByte;
+  attempt.is_code_committed = false;
+  context_.run_when_released(dependency, [this, id = attempt.id] {
+    if (attempt_ && attempt_->id == id) attempt_->is_code_committed = true;
+  });
+}
+
+// Returns nothing while this shard is not ready to freeze the slots.
+std::optional<FreezeRequest> MoveSource::make_freeze_request(MonotonicTime now) {
+  const store::SlotExporter& exporter = *attempt_->exporter;
+  if (exporter.is_invalid() || !exporter.is_scan_complete() ||
+      exporter.get_pending_bytes() > kMaxBytesAtFreeze) {
+    return std::nullopt;
+  }
+  progress_->ready_time = std::min(progress_->ready_time, now);
+  const bool ignores_reads = now - progress_->ready_time >= commands::kMaxFanOutDuration;
+  tick(now);
+  if (!ignores_reads && reads_.is_in_burst(now)) return std::nullopt;
+  update_flush_counts(progress_->target_flushes);
+  return FreezeRequest{progress_->repeated_flushes, ignores_reads};
+}
+
+// A flush here repeats those of the target that were known before it. This needs no clock.
+void MoveSource::update_flush_counts(const FlushCounts& target_flushes) {
+  Progress& progress = *progress_;
   context_.execute_internal(
       [&](store::Transaction& transaction) {
-        for (const std::string_view name : transaction.list_metadata_names({})) {
-          const store::Key key = transaction.open_metadata(name);
-          if (name != kSlotStateName && key.get_type() == store::ValueType::kString)
-            entries.emplace(name, key.get_string());
+        for (const auto& [event, count] : kFlushKinds) {
+          const std::uint64_t own_count = commands::read_shard_counter(transaction, event).count;
+          if (std::exchange(progress.own_flushes.*count, own_count) < own_count) {
+            progress.repeated_flushes.*count = progress.target_flushes.*count;
+          }
+          progress.target_flushes.*count =
+              std::max(progress.target_flushes.*count, target_flushes.*count);
         }
       },
       nullptr);
-  return entries;
 }
 
 void MoveSource::handle_reply(const ImportReply& reply, MonotonicTime now) {
@@ -133,25 +227,38 @@ void MoveSource::handle_reply(const ImportReply& reply, MonotonicTime now) {
     }
   } else if (attempt_ && reply.attempt == attempt_->id) {
     if (reply.outcome == ImportOutcome::kReceived) {
-      handle_chunks_received(reply.chunk_count, now);
+      handle_chunks_received(reply, now);
     } else {
       abandon_attempt(now, "the target was interrupted");
     }
   }
 }
 
-void MoveSource::handle_chunks_received(std::uint64_t chunk_count, MonotonicTime now) {
+void MoveSource::handle_chunks_received(const ImportReply& reply, MonotonicTime now) {
   Attempt& attempt = *attempt_;
-  while (attempt.sent_chunk_count - attempt.in_flight_sizes.size() < chunk_count) {
-    attempt.in_flight_bytes -= attempt.in_flight_sizes.front();
+  const store::SlotExporter& exporter = *attempt.exporter;
+  KEELKV_CHECK(reply.chunk_count <= attempt.sent_chunk_count, "{} of {} chunks were received",
+               reply.chunk_count, attempt.sent_chunk_count);
+  while (attempt.sent_chunk_count - attempt.in_flight_sizes.size() < reply.chunk_count) {
+    const std::size_t size_bytes = attempt.in_flight_sizes.front();
     attempt.in_flight_sizes.pop_front();
+    attempt.in_flight_bytes -= size_bytes;
+    attempt.received_bytes += size_bytes;
+    attempt.throttle.record_transfer(size_bytes, exporter.is_scan_complete(),
+                                     exporter.get_backlog_bytes() + attempt.in_flight_bytes);
     attempt.last_progress_time = now;
   }
   reach_injection_point("move_source_streaming");
-  const store::SlotExporter& exporter = *attempt.exporter;
+  update_flush_counts(reply.flushes);
+  // Neither repeating an earlier attempt nor forwarding writes while waiting to freeze is progress.
+  if (attempt.received_bytes > progress_->max_received_bytes && now < progress_->ready_time) {
+    progress_->max_received_bytes = attempt.received_bytes;
+    progress_->last_advance_time = now;
+  }
   const std::size_t remaining_bytes = attempt.in_flight_bytes + exporter.get_pending_bytes();
-  if (exporter.is_invalid() || !exporter.is_scan_complete() ||
-      remaining_bytes > kMaxBytesAtFreeze) {
+  if (remaining_bytes > kMaxBytesAtFreeze || !make_freeze_request(now)) return;
+  if (!reply.may_freeze) {
+    progress_->obstacle = "the target waits for FLUSHALL or SCRIPT FLUSH to reach this shard";
     return;
   }
   attempt.freeze_deadline = std::min(attempt.freeze_deadline, now + kMaxFreezeDelay);
@@ -164,11 +271,14 @@ void MoveSource::freeze_slots(MonotonicTime now) {
   freeze_time_ = now;
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
+  // The request for the outcome carries it, after the freeze has committed.
+  export_changed_code(now);
   attempt_->digest = context_.get_database().get_digest(make_slot_set(move_->slots));
 
   SlotState state = context_.get_slot_ownership().get_state();
   state.frozen = {attempt_->id, move_->target_shard, move_->slots};
   context_.execute_internal([](store::Transaction&) {}, &state);
+  set_writes_paused(false);
   next_outcome_request_time_ = MonotonicTime::min();
   reach_injection_point("move_source_freezing");
 }
@@ -183,7 +293,8 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                         ImportFinish{.transfer = {frozen.attempt, context_.get_id(), frozen.slots},
                                      .chunk_count = attempt_ ? attempt_->sent_chunk_count : 0,
                                      .digest = attempt_ ? attempt_->digest : 0,
-                                     .metadata = read_metadata()});
+                                     .repeated_flushes = progress_->repeated_flushes,
+                                     .code = attempt_ ? attempt_->unsent_code : std::nullopt});
 }
 
 void MoveSource::record_outcome(bool is_owned_by_target, MonotonicTime now) {
@@ -199,9 +310,11 @@ void MoveSource::record_outcome(bool is_owned_by_target, MonotonicTime now) {
       [&](store::Transaction& transaction) {
         if (!is_owned_by_target) return;
         for (const SlotRange range : transfer.slots) transaction.delete_slots(range);
+        commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
       },
       &state);
   attempt_.reset();
+  if (is_owned_by_target || !move_) progress_.reset();
   next_attempt_time_ = is_owned_by_target ? now : now + kAttemptRetryDelay;
 }
 

@@ -7,7 +7,9 @@
 #include <memory>
 #include <optional>
 
+#include "shard/keyspace_read_monitor.h"
 #include "shard/move_context.h"
+#include "shard/move_throttle.h"
 
 namespace keelkv::store {
 class SlotExporter;
@@ -33,6 +35,12 @@ class MoveSource {
   // Returns whether there is more to do at once.
   bool run_step(MonotonicTime now);
   bool is_active() const { return move_ || context_.get_slot_ownership().get_state().frozen; }
+  // Returns when run_step() must be called again, if no reply is expected that causes a call.
+  std::optional<MonotonicTime> get_poll_time() const;
+  void tick(MonotonicTime now);
+
+  // Returns why the move makes no progress, or an empty string.
+  std::string describe_problem(MonotonicTime now) const;
 
   void handle_reply(const ImportReply& reply, MonotonicTime now);
 
@@ -46,17 +54,43 @@ class MoveSource {
     std::uint64_t sent_chunk_count = 0;
     std::deque<std::size_t> in_flight_sizes;
     std::size_t in_flight_bytes = 0;
+    std::uint64_t received_bytes = 0;
     std::uint64_t digest = 0;
+    MoveThrottle throttle;
     MonotonicTime last_progress_time;
+    MonotonicTime next_poll_time;
     MonotonicTime freeze_deadline = MonotonicTime::max();
+
+    // The target shows code at once, so it is sent only after the source has committed it.
+    std::optional<commands::scripting::ExportedCode> unsent_code;
+    bool is_code_committed = false;
+    std::optional<std::uint64_t> code_digest;  // The metadata digest at the last export.
+    std::size_t code_bytes = 0;
+    MonotonicTime next_code_time;
+  };
+
+  // What this primary knows about a move from all of its attempts.
+  struct Progress {
+    MonotonicTime last_advance_time;
+    std::uint64_t max_received_bytes = 0;
+    std::string_view obstacle;
+    // When the move was first ready to freeze its slots.
+    MonotonicTime ready_time = MonotonicTime::max();
+    FlushCounts target_flushes;
+    FlushCounts own_flushes;
+    FlushCounts repeated_flushes;
   };
 
   void start_attempt(MonotonicTime now);
+  void check_attempt(MonotonicTime now);
   void abandon_attempt(MonotonicTime now, std::string_view reason);
-  bool stream_chunks();
-  void send_chunk(std::string_view effects);
-  MetadataEntries read_metadata();
-  void handle_chunks_received(std::uint64_t chunk_count, MonotonicTime now);
+  void set_writes_paused(bool is_paused);
+  bool stream_chunks(MonotonicTime now);
+  void send_chunk(std::string_view effects, std::optional<FreezeRequest> freeze_request = {});
+  void export_changed_code(MonotonicTime now);
+  std::optional<FreezeRequest> make_freeze_request(MonotonicTime now);
+  void update_flush_counts(const FlushCounts& target_flushes);
+  void handle_chunks_received(const ImportReply& reply, MonotonicTime now);
   void freeze_slots(MonotonicTime now);
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
   void record_outcome(bool is_owned_by_target, MonotonicTime now);
@@ -64,6 +98,9 @@ class MoveSource {
   MoveContext& context_;
   std::optional<SlotMove> move_;
   std::optional<Attempt> attempt_;
+  std::optional<Progress> progress_;
+  KeyspaceReadMonitor reads_;
+  bool are_writes_paused_ = false;
   std::optional<MonotonicTime> freeze_time_;  // Until the outcome of that freeze has committed.
   std::uint64_t attempt_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();

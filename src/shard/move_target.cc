@@ -6,18 +6,47 @@
 #include "log/protocol/entry.h"
 
 namespace keelkv::shard {
+namespace {
 
-void MoveTarget::handle_chunk(const ImportChunk& chunk) {
+// The topology lists a new shard from its first import on. It takes no slots for this long, so that
+// a client that has just fetched a topology without it still finds all keys on the other shards.
+constexpr Duration kMinListedDuration = 500ms;
+// Covers the source's freeze, between this shard's permission and the request for the outcome.
+constexpr Duration kMaxKeylessPause = 250ms;
+
+}  // namespace
+
+void MoveTarget::tick(MonotonicTime now) {
+  reads_.record_sample(context_.get_database().get_statistics().keyspace_read_count, now);
+  if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_) resume_keyless_commands();
+}
+
+void MoveTarget::end_term() {
+  import_.reset();
+  first_import_time_.reset();
+  resume_keyless_commands();
+}
+
+void MoveTarget::resume_keyless_commands() {
+  if (std::exchange(keyless_pause_deadline_, std::nullopt)) context_.pause_keyless_commands(false);
+}
+
+void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
   const bool is_current = import_ && import_->attempt == chunk.transfer.attempt;
   if (is_current && chunk.index < import_->chunk_count) return;  // A duplicate.
   const bool is_next = context_.is_accepting_commands() &&
                        (is_current ? chunk.index == import_->chunk_count
-                                   : chunk.index == 0 && start_import(chunk.transfer));
+                                   : chunk.index == 0 && start_import(chunk, now));
   if (!is_next) {
     send_reply({}, chunk.transfer, ImportOutcome::kInterrupted);
     return;
   }
+  if (chunk.code) {
+    if (is_current) merge_code(*chunk.code, /*is_final=*/false);
+    import_->code = *chunk.code;
+  }
   Status status;
+  FlushCounts flushes;
   const Dependency dependency = context_.execute_internal(
       [&](store::Transaction& transaction) {
         status = transaction.apply_effects(chunk.effects);
@@ -26,6 +55,9 @@ void MoveTarget::handle_chunk(const ImportChunk& chunk) {
         }
         if (!status) transaction.roll_back();
         transaction.depend_on_all_writes();
+        for (const FlushKind& kind : kFlushKinds) {
+          flushes.*kind.count = commands::read_shard_counter(transaction, kind.event).count;
+        }
       },
       nullptr);
   if (status) {
@@ -37,10 +69,58 @@ void MoveTarget::handle_chunk(const ImportChunk& chunk) {
     import_.reset();
   }
   send_reply(dependency, chunk.transfer,
-             status ? ImportOutcome::kReceived : ImportOutcome::kInterrupted);
+             status ? ImportOutcome::kReceived : ImportOutcome::kInterrupted, flushes,
+             status && chunk.freeze_request && grant_freeze(*chunk.freeze_request, now));
 }
 
-bool MoveTarget::start_import(const SlotTransfer& transfer) {
+// Scripts that a client has just flushed here must not return before it has reached the source.
+void MoveTarget::merge_code(const commands::scripting::ExportedCode& code, bool is_final) {
+  const auto run_transaction = [this](absl::FunctionRef<void(store::Transaction&)> write) {
+    context_.execute_internal(write, nullptr);
+  };
+  commands::scripting::merge_libraries(code, run_transaction);
+  bool is_recently_flushed = false;
+  run_transaction([&](store::Transaction& transaction) {
+    const auto flush =
+        commands::read_shard_counter(transaction, commands::ShardEvent::kScriptFlush);
+    is_recently_flushed = commands::is_within_fan_out(transaction, flush.last_time_ms);
+  });
+  if (is_final || !is_recently_flushed) commands::scripting::merge_scripts(code, run_transaction);
+}
+
+// From here on, commands without keys wait on both shards, so that each sees the same owner.
+bool MoveTarget::grant_freeze(const FreezeRequest& request, MonotonicTime now) {
+  tick(now);
+  const bool is_newly_listed = context_.get_slot_ownership().get_owned_slots().none() &&
+                               now - *first_import_time_ < kMinListedDuration &&
+                               !reach_injection_point("bug_take_slots_before_listed");
+  const bool is_being_read = !request.ignores_reads && reads_.is_in_burst(now) &&
+                             !reach_injection_point("bug_move_slots_between_counts");
+  if (is_newly_listed || is_being_read || is_flush_pending(request.repeated_flushes)) return false;
+  keyless_pause_deadline_ = now + kMaxKeylessPause;
+  context_.pause_keyless_commands(true);
+  return true;
+}
+
+// A client that has flushed this shard may be about to flush the source. What moved here in between
+// would escape both commands.
+bool MoveTarget::is_flush_pending(const FlushCounts& repeated_flushes) {
+  bool is_pending = false;
+  context_.execute_internal(
+      [&](store::Transaction& transaction) {
+        is_pending = std::ranges::any_of(kFlushKinds, [&](const FlushKind& kind) {
+          const commands::ShardCounter flush =
+              commands::read_shard_counter(transaction, kind.event);
+          return flush.count > repeated_flushes.*kind.count &&
+                 commands::is_within_fan_out(transaction, flush.last_time_ms);
+        });
+      },
+      nullptr);
+  return is_pending && !reach_injection_point("bug_move_slots_between_flushes");
+}
+
+bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
+  const SlotTransfer& transfer = chunk.transfer;
   const SlotOwnership& ownership = context_.get_slot_ownership();
   const SlotState& state = ownership.get_state();
   if (ownership.has_uncommitted_state() || transfer.attempt <= state.latest_import ||
@@ -48,7 +128,10 @@ bool MoveTarget::start_import(const SlotTransfer& transfer) {
       (make_slot_set(transfer.slots) & make_slot_set(state.owned_slots)).any()) {
     return false;
   }
+  // The code precedes the record that makes the topology list a new shard.
+  if (chunk.code) merge_code(*chunk.code, /*is_final=*/false);
   supersede_import(transfer, /*is_importing=*/true);
+  if (!first_import_time_) first_import_time_ = now;
   import_ = {transfer.attempt, 0};
   reach_injection_point("move_target_started");
   return true;
@@ -84,7 +167,8 @@ void MoveTarget::handle_finish(const ImportFinish& finish) {
     send_reply({}, transfer, ImportOutcome::kRefused);
   } else if (import_ && import_->attempt == transfer.attempt &&
              import_->chunk_count == finish.chunk_count &&
-             context_.get_database().get_digest(make_slot_set(transfer.slots)) == finish.digest) {
+             context_.get_database().get_digest(make_slot_set(transfer.slots)) == finish.digest &&
+             !is_flush_pending(finish.repeated_flushes)) {
     send_reply(take_ownership(finish), transfer, ImportOutcome::kOwned);
   } else {
     reach_injection_point("move_target_refusing");
@@ -100,19 +184,22 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish) {
       make_slot_ranges(make_slot_set(state.owned_slots) | make_slot_set(finish.transfer.slots));
   state.importing.reset();
   state.finished = finish.transfer;
+  merge_code(finish.code ? *finish.code : import_->code, /*is_final=*/true);
   import_.reset();
+  first_import_time_.reset();
+  // They still wait until the new state has committed.
+  resume_keyless_commands();
   return context_.execute_internal(
       [&](store::Transaction& transaction) {
-        for (const auto& [name, value] : finish.metadata) {
-          commands::scripting::merge_metadata(transaction, name, value);
-        }
+        commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
       },
       &state);
 }
 
 void MoveTarget::send_reply(const Dependency& dependency, const SlotTransfer& transfer,
-                            ImportOutcome outcome) {
-  const ImportReply reply{transfer.attempt, outcome, import_ ? import_->chunk_count : 0};
+                            ImportOutcome outcome, FlushCounts flushes, bool may_freeze) {
+  const ImportReply reply{transfer.attempt, outcome, import_ ? import_->chunk_count : 0, flushes,
+                          may_freeze};
   context_.run_when_released(dependency, [this, source = transfer.peer_shard, reply] {
     if (reply.outcome == ImportOutcome::kOwned) reach_injection_point("move_target_owned");
     context_.send_message(source, reply);

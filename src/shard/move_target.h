@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "shard/keyspace_read_monitor.h"
 #include "shard/move_context.h"
 
 namespace keelkv::shard {
@@ -12,25 +13,34 @@ class MoveTarget {
  public:
   explicit MoveTarget(MoveContext& context) : context_(context) {}
 
-  void handle_chunk(const ImportChunk& chunk);
+  void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
   void handle_finish(const ImportFinish& finish);
-  void end_term() { import_.reset(); }
+  void tick(MonotonicTime now);
+  void end_term();
 
  private:
   struct Import {
     MoveAttempt attempt;
     std::uint64_t chunk_count = 0;
+    commands::scripting::ExportedCode code;
   };
 
-  bool start_import(const SlotTransfer& transfer);
+  bool start_import(const ImportChunk& chunk, MonotonicTime now);
+  void merge_code(const commands::scripting::ExportedCode& code, bool is_final);
+  bool grant_freeze(const FreezeRequest& request, MonotonicTime now);
+  bool is_flush_pending(const FlushCounts& repeated_flushes);
+  void resume_keyless_commands();
   // Deletes what an earlier attempt imported, and commits `transfer` as the latest one.
   Dependency supersede_import(const SlotTransfer& transfer, bool is_importing);
   Dependency take_ownership(const ImportFinish& finish);
-  void send_reply(const Dependency& dependency, const SlotTransfer& transfer,
-                  ImportOutcome outcome);
+  void send_reply(const Dependency& dependency, const SlotTransfer& transfer, ImportOutcome outcome,
+                  FlushCounts flushes = {}, bool may_freeze = false);
 
   MoveContext& context_;
-  std::optional<Import> import_;  // Started in this term, with no chunk missing.
+  std::optional<Import> import_;                    // Started in this term, with no chunk missing.
+  std::optional<MonotonicTime> first_import_time_;  // In this term.
+  std::optional<MonotonicTime> keyless_pause_deadline_;
+  KeyspaceReadMonitor reads_;
 };
 
 }  // namespace keelkv::shard

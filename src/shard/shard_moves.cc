@@ -22,7 +22,7 @@ void Shard::handle_move_message(std::string_view bytes) {
   host_.schedule_background_work();
 }
 
-std::string Shard::describe_move_problem() const { return {}; }
+std::string Shard::describe_move_problem() const { return move_source_.describe_problem(now_); }
 
 Admission Shard::admit_script_command(const Request& request) {
   if (request.slot && !slots_.is_owned(*request.slot)) return Admission::kSlotMoved;
@@ -60,13 +60,19 @@ void Shard::wake_slot_waiters() {
 }
 
 void Shard::tick_moves() {
+  move_source_.tick(now_);
+  move_target_.tick(now_);
   if (is_accepting_commands_ && move_source_.is_active()) host_.schedule_background_work();
 }
 
 // Returns whether there is more to do at once.
 bool Shard::run_move_step() {
   if (!move_messages_.empty()) process_next_move_message();
-  return move_source_.is_active() && move_source_.run_step(host_.read_monotonic_clock());
+  if (!move_source_.is_active()) return false;
+  const bool is_streaming = move_source_.run_step(host_.read_monotonic_clock());
+  const std::optional<MonotonicTime> poll_time = move_source_.get_poll_time();
+  if (poll_time && move_messages_.empty()) host_.schedule_background_work_at(*poll_time);
+  return is_streaming;
 }
 
 // Pauses for as long as each message took. An import that used a whole core would leave the
@@ -89,7 +95,7 @@ void Shard::process_move_message(std::string_view bytes) {
     return;
   }
   std::visit(
-      Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk); },
+      Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk, now_); },
                  [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },
                  [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
       *message);

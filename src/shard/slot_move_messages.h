@@ -2,23 +2,47 @@
 // delivered to a copy that is not the primary.
 #pragma once
 
-#include <map>
-#include <string>
+#include <optional>
 #include <string_view>
 #include <variant>
 
+#include "commands/scripting/stored_code.h"
+#include "commands/shard_counters.h"
 #include "shard/slot_ownership.h"
 
 namespace keelkv::shard {
 
-// Scripts and functions, by metadata name. The target adds those that it lacks.
-using MetadataEntries = std::map<std::string, std::string>;
+// How often the target has executed FLUSHALL and SCRIPT FLUSH.
+struct FlushCounts {
+  std::uint64_t key_flush_count = 0;
+  std::uint64_t script_flush_count = 0;
+};
+
+struct FlushKind {
+  commands::ShardEvent event;
+  std::uint64_t FlushCounts::* count;
+};
+
+inline constexpr FlushKind kFlushKinds[] = {
+    {commands::ShardEvent::kKeyFlush, &FlushCounts::key_flush_count},
+    {commands::ShardEvent::kScriptFlush, &FlushCounts::script_flush_count}};
+
+// Asks the target whether the source may freeze the slots.
+struct FreezeRequest {
+  // The flushes of the target after which the source has executed one of the same kind.
+  FlushCounts repeated_flushes;
+  // The move has waited long enough for clients that count or scan keys.
+  bool ignores_reads = false;
+};
 
 // `transfer.peer_shard` is the source. Chunk 0 starts the import.
 struct ImportChunk {
   SlotTransfer transfer;
   std::uint64_t index = 0;
   std::string_view effects;
+  // The source's committed scripts and functions: in chunk 0, and after they have changed.
+  std::optional<commands::scripting::ExportedCode> code;
+  std::optional<FreezeRequest> freeze_request;
 };
 
 // The source has committed its freeze. The target takes the slots if it has `chunk_count` chunks
@@ -27,7 +51,9 @@ struct ImportFinish {
   SlotTransfer transfer;
   std::uint64_t chunk_count = 0;
   std::uint64_t digest = 0;
-  MetadataEntries metadata;
+  FlushCounts repeated_flushes;
+  // Set if the code has changed since the last chunk that had it.
+  std::optional<commands::scripting::ExportedCode> code;
 };
 
 enum class ImportOutcome : std::uint8_t {
@@ -41,6 +67,8 @@ struct ImportReply {
   MoveAttempt attempt;
   ImportOutcome outcome = ImportOutcome::kReceived;
   std::uint64_t chunk_count = 0;
+  FlushCounts flushes;
+  bool may_freeze = false;
 };
 
 using SlotMoveMessage = std::variant<ImportChunk, ImportFinish, ImportReply>;

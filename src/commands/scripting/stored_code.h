@@ -2,7 +2,10 @@
 // data. docs/formats/scripts.md describes the keys.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -49,12 +52,46 @@ std::vector<std::string> list_stored_libraries(store::Transaction& transaction);
 // Precondition: neither the library nor one of its functions is stored.
 void store_library(store::Transaction& transaction, std::string_view name, std::string_view source,
                    const FunctionLibrary& library);
-// Returns whether it existed.
+// Returns whether loading `source` as the library `name` needs REPLACE. It does not if a slot move
+// has only just brought that source, because the client may be loading it on one shard after
+// another.
+bool is_library_name_taken(store::Transaction& transaction, std::string_view name,
+                           std::string_view source);
+// Returns whether it existed, or may have existed on the shard from which this one receives slots.
 bool delete_stored_library(store::Transaction& transaction, std::string_view name);
 void delete_stored_libraries(store::Transaction& transaction);
 
-// Adds the string `value` under the metadata key `name` of another shard, unless this shard has its
-// own version. Call it in the order of the names, which puts functions before their libraries.
-void merge_metadata(store::Transaction& transaction, std::string_view name, std::string_view value);
+// --- Slot moves ---
+
+struct ExportedLibrary {
+  std::string source;
+  std::string sha;
+  std::vector<std::string> function_names;
+  UnixMilliseconds load_time_ms = 0;
+};
+
+struct ExportedScript {
+  std::string source;
+  bool is_evaluated = false;  // Only EVAL sent it.
+};
+
+struct ExportedCode {
+  ShardId shard_id = 0;
+  std::map<std::string, ExportedLibrary> libraries;  // By name.
+  std::map<std::string, ExportedScript> scripts;     // By SHA.
+
+  std::size_t count_source_bytes() const;
+};
+
+ExportedCode export_code(store::Transaction& transaction, ShardId shard_id);
+
+// Runs its argument as one transaction. A merge needs many, because the code can exceed a record.
+using TransactionRunner = absl::FunctionRef<void(absl::FunctionRef<void(store::Transaction&)>)>;
+
+// Of two versions of a library, the one that a client loaded or deleted later wins. Both functions
+// delete only code that an earlier merge has added, and never code that a client gave to this
+// shard.
+void merge_libraries(const ExportedCode& code, TransactionRunner run_transaction);
+void merge_scripts(const ExportedCode& code, TransactionRunner run_transaction);
 
 }  // namespace keelkv::commands::scripting

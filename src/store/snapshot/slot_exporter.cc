@@ -1,5 +1,9 @@
 #include "store/snapshot/slot_exporter.h"
 
+#include <set>
+
+#include "base/check.h"
+#include "base/injection.h"
 #include "store/database_state.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -8,7 +12,13 @@ namespace {
 
 // The target applies a chunk without interruption, in about half a millisecond.
 constexpr std::size_t kChunkBytes = 16 * kKiB;
-constexpr std::size_t kMaxTailBytes = 1 * kGiB;
+
+// Returns the key whose value a rename or a copy reads.
+std::optional<std::string_view> find_source_name(const Effect& any_effect) {
+  if (const auto* rename = std::get_if<effect::RenameFrom>(&any_effect)) return rename->source;
+  if (const auto* copy = std::get_if<effect::CopyFrom>(&any_effect)) return copy->source;
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -32,30 +42,33 @@ class SlotExporter::Implementation final : public MutationListener {
   SnapshotWriter& get_writer() { return writer_; }
   bool is_invalid() const { return is_invalid_ || writer_.is_aborted(); }
 
+  std::size_t get_backlog_bytes() const {
+    return backlog_.size_bytes + backlog_builder_.get_unfinished_bytes();
+  }
+
   std::size_t get_pending_bytes() const {
-    return writer_.get_pending_bytes() + (writer_.is_complete() ? tail_bytes_ : 0);
+    return writer_.get_pending_bytes() + (writer_.is_complete() ? get_backlog_bytes() : 0);
   }
 
   std::string take_chunk() {
     if (std::optional<SnapshotSection> section = writer_.take_section()) {
       return std::move(section->effects);
     }
-    if (!writer_.is_complete() || tail_.empty()) return {};
-    std::string chunk = std::move(tail_.front());
-    tail_.pop_front();
-    tail_bytes_ -= chunk.size();
+    if (!writer_.is_complete() || get_backlog_bytes() == 0) return {};
+    if (backlog_.sections.empty()) backlog_builder_.finish_section();
+    std::string chunk = std::move(backlog_.sections.front().effects);
+    backlog_.sections.pop_front();
+    backlog_.size_bytes -= chunk.size();
     return chunk;
   }
 
   void after_transaction(std::string_view effects) override {
     if (is_invalid()) return;
     exported_undo_sequence_ = state_->undo_log.get_end_sequence();
-    const std::string filtered = filter_effects(effects, slots_).value();
-    if (filtered.empty()) return;
-    if (tail_.empty() || tail_.back().size() + filtered.size() > kChunkBytes) tail_.emplace_back();
-    tail_.back() += filtered;
-    tail_bytes_ += filtered.size();
-    is_invalid_ = tail_bytes_ > kMaxTailBytes;
+    EffectReader reader(effects);
+    for (KeyedEffect next; reader.read_next(next);) export_effect(next);
+    KEELKV_CHECK(reader.get_status().has_value());
+    for (const std::string_view name : std::exchange(outdated_names_, {})) export_key(name);
   }
 
   void before_undo(std::uint64_t undo_sequence) override {
@@ -65,12 +78,80 @@ class SlotExporter::Implementation final : public MutationListener {
   void detach() override { state_ = nullptr; }
 
  private:
+  bool is_exported(std::size_t table) const {
+    return table < kMetadataTable && slots_[table % kSlotCount];
+  }
+
+  // Returns whether the target has the current value of the key once it has applied the backlog.
+  bool is_current_at_target(TableId table, std::string_view name) const {
+    return is_exported(table) && (table >= kSlotCount || !outdated_names_.contains(name));
+  }
+
+  void export_effect(const KeyedEffect& keyed) {
+    if (const auto* cleared = std::get_if<effect::ClearTables>(&keyed.effect)) {
+      return export_cleared_tables(*cleared);
+    }
+    if (keyed.form == KeyForm::kNone) return;
+    const bool has_key = is_current_at_target(keyed.table, keyed.name);
+    // A script can rename or copy between slots, of which the target may have only one.
+    if (const std::optional<std::string_view> source = find_source_name(keyed.effect)) {
+      const TableId source_table = get_key_slot(*source);
+      const bool has_source = is_current_at_target(source_table, *source);
+      if (has_source != has_key && !reach_injection_point("bug_export_cross_slot_effect")) {
+        if (has_key) {
+          outdated_names_.insert(keyed.name);
+        } else if (std::holds_alternative<effect::RenameFrom>(keyed.effect)) {
+          backlog_builder_.write(source_table, *source, effect::DeleteKey{});
+        }
+        return;
+      }
+    }
+    if (!has_key) return;
+    std::visit([&](const auto& effect) { backlog_builder_.write(keyed.table, keyed.name, effect); },
+               keyed.effect);
+  }
+
+  void export_cleared_tables(const effect::ClearTables& cleared) {
+    EffectWriter writer;
+    writer.write_without_key(cleared);
+    std::string filtered = filter_effects(writer.get_bytes(), slots_).value();
+    if (filtered.empty()) return;
+    backlog_builder_.finish_section();
+    backlog_.size_bytes += filtered.size();
+    backlog_.sections.push_back({.effects = std::move(filtered)});
+  }
+
+  // Replaces whatever the target has under `name` with the current state of that key.
+  void export_key(std::string_view name) {
+    const KeyLocation location = locate_key(name);
+    const auto write = [&](const auto& effect) {
+      backlog_builder_.write(location.table, name, effect);
+    };
+    const Entry* entry = state_->keyspace.find(location);
+    if (entry == nullptr) {
+      write(effect::SetString{});  // DeleteKey needs a key that exists.
+      write(effect::DeleteKey{});
+    } else if (entry->get_type() == ValueType::kString) {
+      const std::string_view bytes = entry->get_string();
+      write(effect::SetString{bytes.substr(0, kChunkBytes), entry->get_deadline()});
+      for (std::size_t offset = kChunkBytes; offset < bytes.size(); offset += kChunkBytes) {
+        write(effect::WriteRange{offset, bytes.substr(offset, kChunkBytes)});
+      }
+    } else {
+      write(effect::CreateValue{entry->get_type(), entry->get_value()->get_size()});
+      if (entry->has_deadline()) write(effect::SetDeadline{entry->get_deadline()});
+      entry->get_value()->visit_as_changes(write);
+    }
+  }
+
   // Null after detach().
   DatabaseState* state_;
   const SlotSet slots_;
   SnapshotWriter writer_;
-  std::deque<std::string> tail_;
-  std::size_t tail_bytes_ = 0;
+  SectionQueue backlog_;
+  SectionBuilder backlog_builder_{0, kChunkBytes, backlog_};
+  // The exported keys that the current transaction has filled from a key that the target lacks.
+  std::set<std::string_view> outdated_names_;
   // The undo records before this one belong to finished transactions.
   std::uint64_t exported_undo_sequence_;
   bool is_invalid_ = false;
@@ -86,6 +167,8 @@ void SlotExporter::run_step() { implementation_->get_writer().run_step(); }
 bool SlotExporter::is_scan_complete() const { return implementation_->get_writer().is_complete(); }
 
 std::size_t SlotExporter::get_pending_bytes() const { return implementation_->get_pending_bytes(); }
+
+std::size_t SlotExporter::get_backlog_bytes() const { return implementation_->get_backlog_bytes(); }
 
 std::string SlotExporter::take_chunk() { return implementation_->take_chunk(); }
 

@@ -23,11 +23,13 @@ class SlotExporter {
 
   // The size of the chunks that can be taken now. Writes during the scan count only after it.
   std::size_t get_pending_bytes() const;
-  // Returns up to about 64 KiB, plus one value or transaction, or an empty string.
+  // The size of the writes since the export began that have not been taken.
+  std::size_t get_backlog_bytes() const;
+  // Returns up to about 16 KiB plus one key name and one element, or an empty string.
   std::string take_chunk();
 
   // The export must start again: the slots were cleared during the scan, a finished transaction was
-  // undone, more than 1 GiB of writes are waiting, or the database was destroyed.
+  // undone, or the database was destroyed.
   bool is_invalid() const;
 
  private:
