@@ -71,9 +71,14 @@ class SlotMoveTest : public testing::Test {
 TEST_F(SlotMoveTest, TargetGetsConcurrentWritesAndShowsNothingEarly) {
   exchange_messages();
   source_client_.set("{moved}0", "concurrent");
-  run_until_frozen();
+  const SlotSet slots = SlotSet().set(moved_slot_);
+  exchange_until([&] { return target_.shard.get_database().get_digest(slots) != 0; });
   target_.session->commit();
   EXPECT_EQ(count_keys(target_client_), "0 ");
+  run_until_frozen();
+  target_.session->commit();
+  EXPECT_EQ(target_client_.run({Access::kRead}, [](store::Transaction&) { return ""; }),
+            Admission::kWait);
   EXPECT_EQ(target_client_.get("{moved}0"), Admission::kSlotMoved);
   EXPECT_EQ(source_client_.get("{moved}0"), Admission::kWait);
   EXPECT_EQ(source_client_.get("kept"), Admission::kExecute);
