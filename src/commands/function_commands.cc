@@ -46,7 +46,7 @@ void execute_fcall(CommandContext& context) {
 std::string_view load_library(CommandContext& context, std::string_view source, bool may_replace) {
   store::Transaction& transaction = context.transaction;
   const std::string_view name = scripting::parse_library_name(source);
-  if (!may_replace && scripting::find_stored_library(transaction, name)) {
+  if (!may_replace && scripting::is_library_name_taken(transaction, name, source)) {
     throw_error("ERR Library '{}' already exists", name);
   }
   const FunctionLibrary& library = context.environment.get_script_engine().compile_library(source);

@@ -45,6 +45,9 @@ struct CopyStatus {
   std::uint64_t commands_per_second = 0;
   bool is_stalled = false;  // Its worker has stopped reporting.
 
+  // The last slot move for which this shard has committed the source's scripts and functions.
+  std::uint64_t latest_import_move_id = 0;
+
   bool operator==(const CopyStatus&) const = default;
 };
 

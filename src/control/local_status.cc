@@ -11,7 +11,8 @@ bool store_copy(NodeView& node, CopyStatus copy) {
   const auto [entry, is_new] = node.copies.try_emplace(copy.shard_id);
   CopyStatus& stored = entry->second;
   const bool is_urgent = is_new || stored.role != copy.role || stored.epoch != copy.epoch ||
-                         stored.finished_move_id != copy.finished_move_id;
+                         stored.finished_move_id != copy.finished_move_id ||
+                         stored.latest_import_move_id != copy.latest_import_move_id;
   stored = std::move(copy);
   return is_urgent;
 }

@@ -37,6 +37,7 @@ struct Endpoint {
 struct ShardRoute {
   ShardId id = 0;
   Epoch epoch = 0;  // Highest epoch announced by a primary.
+  // As shown to clients. A new shard gets one slot early, for which it redirects to the owner.
   std::vector<SlotRange> slots;
   std::vector<Endpoint> copies;  // Never empty.
   // Index in `copies` of the primary of `epoch`. During a failover it is the previous primary, and

@@ -74,6 +74,25 @@ std::uint32_t get_election_rank(std::vector<std::string> order, const ShardRoute
   return get_rank(order, node);
 }
 
+// Clients send commands such as FLUSHALL to the primaries in CLUSTER SLOTS. A new shard must be
+// among those before it owns a key, and only once it has the cluster's functions.
+void list_new_shards(const ClusterMap& map, const ClusterView& view, Topology& topology) {
+  const auto get_listed_slots = [&](ShardId id) -> std::vector<SlotRange>& {
+    return std::ranges::find(topology.shards, id, &ShardRoute::id)->slots;
+  };
+  for (const auto& [id, move] : map.slot_moves) {
+    if (!map.shards.at(move.target).slots.empty()) continue;
+    const std::optional<LocatedCopy> target = view.find_newest_copy(move.target);
+    std::vector<SlotRange>& source_slots = get_listed_slots(move.source);
+    if (!target || target->status->latest_import_move_id < id || count_slots(source_slots) < 2) {
+      continue;
+    }
+    const Slot slot = move.slots.front().first;
+    source_slots = make_slot_ranges(make_slot_set(source_slots).reset(slot));
+    get_listed_slots(move.target) = {{slot, slot}};
+  }
+}
+
 }  // namespace
 
 Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
@@ -105,6 +124,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
                                      list_log_addresses(map, map.logs.at(id)),
                                      shard.initial_slots});
   }
+  list_new_shards(map, view, topology);
   return topology;
 }
 

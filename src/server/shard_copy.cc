@@ -96,6 +96,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.log_members = log_status.members;
   status.owned_slots = slots.owned_slots;
   status.finished_move_id = slots.finished.attempt.move_id;
+  status.latest_import_move_id = slots.latest_import.move_id;
   status.problem = port_.get_listener_problem().empty()
                        ? shard_.get_divergence_monitor().describe_problem(status.epoch)
                        : port_.get_listener_problem();

@@ -17,6 +17,16 @@ std::size_t count_slots(const ShardRoute& shard) {
   return slot_count;
 }
 
+// A shard without slots may lack a primary or the cluster's functions, so other nodes omit it.
+std::vector<std::reference_wrapper<const ShardRoute>> list_shards(const TopologyView& view) {
+  const ShardRoute* const own_shard = view.find_own_shard();
+  std::vector<std::reference_wrapper<const ShardRoute>> shards;
+  for (const ShardRoute& shard : view.topology.shards) {
+    if (!shard.slots.empty() || &shard == own_shard) shards.emplace_back(shard);
+  }
+  return shards;
+}
+
 // The primary, then the replicas that can answer reads.
 std::vector<const Endpoint*> list_routable_copies(const ShardRoute& shard) {
   std::vector<const Endpoint*> copies = {&shard.get_primary()};
@@ -82,8 +92,9 @@ void TopologyView::write_slots(resp::ReplyWriter& reply) const {
 }
 
 void TopologyView::write_shards(resp::ReplyWriter& reply) const {
-  reply.write_array_header(topology.shards.size());
-  for (const ShardRoute& shard : topology.shards) {
+  const auto shards = list_shards(*this);
+  reply.write_array_header(shards.size());
+  for (const ShardRoute& shard : shards) {
     reply.write_map_header(2);
     reply.write_bulk_string("slots");
     reply.write_array_header(2 * shard.slots.size());
@@ -102,7 +113,7 @@ void TopologyView::write_shards(resp::ReplyWriter& reply) const {
 
 std::string TopologyView::describe_nodes() const {
   std::string text = find_own_shard() == nullptr ? describe_node(self, nullptr) + '\n' : "";
-  for (const ShardRoute& shard : topology.shards) {
+  for (const ShardRoute& shard : list_shards(*this)) {
     for (const Endpoint& copy : shard.copies) text += describe_node(copy, &shard) + '\n';
   }
   return text;
@@ -132,7 +143,8 @@ std::string TopologyView::describe_state() const {
   std::size_t served_slot_count = 0;
   std::size_t node_count = own_shard == nullptr ? 1 : 0;
   Epoch highest_epoch = 0;
-  for (const ShardRoute& shard : topology.shards) {
+  const auto shards = list_shards(*this);
+  for (const ShardRoute& shard : shards) {
     assigned_slot_count += count_slots(shard);
     if (shard.has_live_primary) served_slot_count += count_slots(shard);
     node_count += shard.copies.size();
@@ -144,7 +156,7 @@ std::string TopologyView::describe_state() const {
       "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
       "cluster_size:{}\r\ncluster_current_epoch:{}\r\ncluster_my_epoch:{}\r\n",
       served_slot_count > 0 ? "ok" : "fail", assigned_slot_count, served_slot_count,
-      assigned_slot_count - served_slot_count, node_count, topology.shards.size(), highest_epoch,
+      assigned_slot_count - served_slot_count, node_count, shards.size(), highest_epoch,
       own_shard == nullptr ? 0 : own_shard->epoch);
 }
 
