@@ -17,7 +17,14 @@ constexpr std::size_t kMaxRestoredBytes = 256 * kMiB;
 void execute_dump(CommandContext& context) {
   const Key key = context.transaction.open(context.arguments[1]);
   if (!key.exists()) return context.reply.write_null();
-  context.reply.write_bulk_string(rdb::dump_value(rdb::make_view(key)));
+  rdb::ValueView value = rdb::make_view(key);
+  store::Hash live_hash;
+  if (key.has_hidden_data()) {
+    key.get_live_fields().visit_fields(
+        [&](const store::HashField& field) { live_hash.set(field); });
+    value = &live_hash;
+  }
+  context.reply.write_bulk_string(rdb::dump_value(value));
 }
 
 struct RestoreOptions {
@@ -55,8 +62,8 @@ UnixMilliseconds parse_deadline(CommandContext& context, bool is_absolute) {
   if (time_ms < 0) throw_error("ERR Invalid TTL value, must be >= 0");
   if (time_ms == 0) return kNoDeadline;
   UnixMilliseconds deadline = 0;
-  if (__builtin_add_overflow(time_ms, is_absolute ? 0 : context.transaction.get_now_ms(),
-                             &deadline)) {
+  if (__builtin_add_overflow(
+          time_ms, is_absolute ? 0 : context.transaction.get_lifetime_start(time_ms), &deadline)) {
     throw_error("ERR invalid expire time in 'restore' command");
   }
   return deadline;
@@ -87,7 +94,7 @@ void execute_restore(CommandContext& context) {
   Result<rdb::Value> value = rdb::restore_value(*contents, kMaxRestoredBytes);
   if (!value) throw_error("ERR Bad data format: {}", value.error().message);
 
-  if (deadline != kNoDeadline && deadline <= context.transaction.get_now_ms()) {
+  if (deadline != kNoDeadline && context.transaction.has_reached(deadline)) {
     delete_key_and_notify(context, key);
   } else {
     put_value(context.transaction, key, *value, deadline);

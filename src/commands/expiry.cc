@@ -11,10 +11,11 @@ namespace keelkv::commands {
 UnixMilliseconds parse_deadline(const CommandContext& context, std::string_view argument,
                                 TimeFormat format, std::int64_t minimum) {
   const std::int64_t value = parse_integer(argument);
-  const UnixMilliseconds base = format.is_absolute ? 0 : context.transaction.get_now_ms();
   UnixMilliseconds deadline = 0;
   if (value < minimum || __builtin_mul_overflow(value, format.unit_ms, &deadline) ||
-      __builtin_add_overflow(deadline, base, &deadline)) {
+      (!format.is_absolute &&
+       __builtin_add_overflow(deadline, context.transaction.get_lifetime_start(deadline),
+                              &deadline))) {
     throw_error("ERR invalid expire time in '{}' command",
                 absl::AsciiStrToLower(std::string(context.arguments[0])));
   }

@@ -28,7 +28,7 @@ UnixMilliseconds parse_deadline(const CommandContext& context, std::string_view 
                                 TimeFormat format, std::int64_t minimum);
 
 inline bool has_passed(const CommandContext& context, UnixMilliseconds deadline) {
-  return deadline != kNoDeadline && deadline <= context.transaction.get_now_ms();
+  return deadline != kNoDeadline && context.transaction.has_reached(deadline);
 }
 
 // Writes the reply of TTL and its relatives: -2 for nullopt (no such key), -1 for kNoDeadline.

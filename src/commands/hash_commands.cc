@@ -126,22 +126,59 @@ void execute_hincrbyfloat(CommandContext& context) {
   context.reply.write_bulk_string(sum);
 }
 
+// Selects random fields of a hash, and never one that has expired.
+class FieldSampler {
+ public:
+  FieldSampler(const Key& key, std::size_t sample_size)
+      : hash_(key.get_hash()), fields_(key.get_live_fields()), field_count_(fields_.get_size()) {
+    if (hash_ == nullptr || hash_->size() <= kMaxAttemptsPerField * field_count_) return;
+    fields_.visit_fields_up_to(std::max(sample_size, kMinCandidateCount),
+                               [this](const HashField& field) { candidates_.push_back(field); });
+    field_count_ = candidates_.size();
+  }
+
+  std::size_t get_field_count() const { return field_count_; }
+
+  HashField select_field(std::uint64_t random) const {
+    if (!candidates_.empty()) return candidates_[random % candidates_.size()];
+    HashField field = hash_->select_field(random);
+    while (fields_.is_hidden(field)) field = hash_->select_field(generate_sample_random());
+    return field;
+  }
+
+  void visit_fields(store::Hash::Visitor visit) const {
+    if (candidates_.empty()) fields_.visit_fields(visit);
+    for (const HashField& field : candidates_) visit(field);
+  }
+
+ private:
+  static constexpr std::size_t kMaxAttemptsPerField = 16;
+  static constexpr std::size_t kMinCandidateCount = 1024;
+
+  const store::Hash* hash_;
+  const store::LiveFields fields_;
+  std::size_t field_count_;
+  // While nearly all fields wait for their deletion, the sample comes from these live ones.
+  std::vector<HashField> candidates_;
+};
+
 void execute_hrandfield(CommandContext& context) {
   resp::ReplyWriter& reply = context.reply;
   if (context.arguments.size() == 2) {
-    const store::Hash* hash = open_first_key(context, ValueType::kHash).get_hash();
-    hash == nullptr ? reply.write_null()
-                    : reply.write_bulk_string(hash->select_field(generate_sample_random()).name);
+    const FieldSampler sampler(open_first_key(context, ValueType::kHash), 1);
+    sampler.get_field_count() == 0
+        ? reply.write_null()
+        : reply.write_bulk_string(sampler.select_field(generate_sample_random()).name);
     return;
   }
   const SampleRequest request = parse_sample_request(context.arguments.subspan(2), "withvalues");
-  const store::Hash* hash = open_first_key(context, ValueType::kHash).get_hash();
-  const std::size_t field_count = hash == nullptr ? 0 : hash->size();
+  const FieldSampler sampler(open_first_key(context, ValueType::kHash), request.count);
+  const std::size_t field_count = sampler.get_field_count();
   const bool is_flattened = request.includes_values && !reply.is_resp3();
   reply.write_array_header(request.get_sample_size(field_count) * (is_flattened ? 2 : 1));
   visit_sample(
-      request, field_count, [&](std::uint64_t random) { return hash->select_field(random); },
-      [&](auto visitor) { hash->for_each(visitor); },
+      request, field_count, [&](std::uint64_t random) { return sampler.select_field(random); },
+      [&](auto visitor) { sampler.visit_fields(visitor); },
       [](const HashField& field) { return field.name; },
       [&](const HashField& field) {
         if (request.includes_values && !is_flattened) reply.write_array_header(2);
@@ -153,7 +190,7 @@ void execute_hrandfield(CommandContext& context) {
 void execute_hscan(CommandContext& context) {
   const auto scan_fields = [&](const Key& key, std::uint64_t cursor, const ScanOptions& options,
                                std::size_t& element_count) {
-    return key.get_hash()->scan(cursor, options.count, [&](const HashField& field) {
+    return key.get_live_fields().scan_fields(cursor, options.count, [&](const HashField& field) {
       if (!options.matches_pattern(field.name)) return;
       context.reply.write_bulk_string(field.name);
       if (!options.omits_values) context.reply.write_bulk_string(field.value);

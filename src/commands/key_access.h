@@ -40,7 +40,7 @@ inline std::optional<Key> find_first_existing_key(CommandContext& context, Argum
 
 // `key` is a hash or is missing.
 inline std::optional<store::HashField> find_field(const Key& key, std::string_view name) {
-  return key.exists() ? key.get_hash()->find(name) : std::nullopt;
+  return key.get_live_fields().find_field(name);
 }
 
 template <typename View>

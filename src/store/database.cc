@@ -83,6 +83,8 @@ bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {
   return state_->keyspace.may_have_expired_keys(now_ms);
 }
 
+UnixMilliseconds Database::get_expiry_watermark() const { return state_->expiry_watermark; }
+
 void Database::set_served_slots(const SlotSet& slots) { state_->keyspace.set_served_slots(slots); }
 
 bool Database::has_background_work() const { return state_->allocator.get_pending_count() > 0; }

@@ -89,6 +89,8 @@ class Database {
 
   // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;
+  // Returns the value of kExpiryWatermarkName, which may be uncommitted, or 0.
+  UnixMilliseconds get_expiry_watermark() const;
 
   // Scans, key counts, delete_all_keys() and expire_keys() ignore the other slots, which are being
   // imported or are frozen for a move. All slots are served at first.

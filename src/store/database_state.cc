@@ -1,5 +1,6 @@
 #include "store/database_state.h"
 
+#include "base/bytes.h"
 #include "base/check.h"
 
 namespace keelkv::store {
@@ -43,6 +44,14 @@ void DatabaseState::attach_tables(DetachedTables tables) {
   for (MutationListener* listener : listeners) listener->before_tables_change(tables);
   allocator.count_tables(tables, -1);
   keyspace.attach(std::move(tables));
+  load_expiry_watermark();
+}
+
+void DatabaseState::load_expiry_watermark() {
+  const Entry* entry = keyspace.find(locate_key(kMetadataTable, kExpiryWatermarkName));
+  const bool is_stored = entry != nullptr && entry->get_type() == ValueType::kString;
+  expiry_watermark =
+      is_stored ? static_cast<UnixMilliseconds>(ByteReader(entry->get_string()).read_varint()) : 0;
 }
 
 void DatabaseState::commit_oldest() {

@@ -44,6 +44,9 @@ struct DatabaseState {
   void replace_entry(const KeyLocation& location, Entry* old_entry, Entry* new_entry) {
     announce_key_change(location, old_entry);
     keyspace.exchange(location, old_entry, new_entry);
+    if (location.table == kMetadataTable) [[unlikely]] {
+      load_expiry_watermark();
+    }
   }
 
   void set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline) {
@@ -59,6 +62,7 @@ struct DatabaseState {
   void attach_tables(DetachedTables tables);
 
   void detach_listeners();
+  void load_expiry_watermark();
 
   void commit_oldest();
   void undo_newest();
@@ -76,7 +80,13 @@ struct DatabaseState {
   std::vector<FieldChange> field_changes;
   std::vector<ScoreChange> score_changes;
 
+  // This caches the metadata key kExpiryWatermarkName.
+  UnixMilliseconds expiry_watermark = 0;
+  // The background deletion has yet to finish these hashes.
+  std::vector<std::string> partly_expired_hash_names;
+
   std::uint64_t random_state = 0;
+  std::uint64_t scanned_key_count = 0;
   std::uint64_t keyspace_read_count = 0;
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;

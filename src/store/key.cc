@@ -1,5 +1,6 @@
 #include "store/key.h"
 
+#include "store/live_fields.h"
 #include "store/types/memory.h"
 #include "store/value.h"
 
@@ -25,6 +26,8 @@ const SortedSet* Key::get_sorted_set() const {
 const SortedSet* Key::get_stream() const {
   return get_container<SortedSet>(entry_, ValueType::kStream);
 }
+
+LiveFields Key::get_live_fields() const { return {get_hash(), hidden_before_ms_}; }
 
 std::uint64_t Key::get_value_digest() const { return store::get_value_digest(*entry_); }
 

@@ -10,6 +10,7 @@ namespace keelkv::store {
 
 class Hash;
 class List;
+class LiveFields;
 class Set;
 class SortedSet;
 
@@ -40,7 +41,7 @@ class Key {
   // Returns whether the key exists with a type other than `type`: the WRONGTYPE condition.
   bool has_other_type(ValueType type) const { return exists() && entry_->get_type() != type; }
 
-  // Returns kNoDeadline for a missing or persistent key. On a replica it can be in the past.
+  // Returns kNoDeadline for a missing or persistent key.
   UnixMilliseconds get_deadline() const { return exists() ? entry_->get_deadline() : kNoDeadline; }
 
   // Returns an empty view unless the key holds a string. The view survives set_string() and
@@ -58,6 +59,11 @@ class Key {
   // The encoded records of a stream; see types/stream.h.
   const SortedSet* get_stream() const;
 
+  // get_hash() may contain expired fields, so whatever a client sees must come from this.
+  LiveFields get_live_fields() const;
+  // Returns whether the key or one of its fields has expired and has not been deleted yet.
+  bool has_hidden_data() const { return hidden_before_ms_ != 0; }
+
   // Returns a checksum of the value, in constant time unless that is a short string.
   // Precondition: exists().
   std::uint64_t get_value_digest() const;
@@ -72,6 +78,8 @@ class Key {
   Entry* entry_ = nullptr;
   // The keyspace's version when `entry_` was looked up.
   std::uint64_t version_ = 0;
+  // Fields with an earlier deadline have expired. This is 0 if the lookup hid nothing.
+  UnixMilliseconds hidden_before_ms_ = 0;
 };
 
 }  // namespace keelkv::store

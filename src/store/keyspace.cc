@@ -132,6 +132,9 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   } else {
     const UnixMilliseconds deadline = get_earliest_deadline(*new_entry);
     lower_earliest_deadline(deadline);
+    if (location.table < kSlotCount) {
+      latest_deadline_ = std::max(latest_deadline_, new_entry->get_deadline());
+    }
     if (old_entry == nullptr) {
       table.keys.insert(location.hash, new_entry, deadline);
       set_nonempty(location.table, true);
@@ -147,6 +150,7 @@ void Keyspace::set_deadline(const KeyLocation& location, Entry& entry, UnixMilli
   const std::uint64_t value_digest = get_value_digest(entry);
   const std::uint64_t old_digest = compute_key_digest(name_digest, entry, value_digest);
   entry.set_deadline(deadline);
+  latest_deadline_ = std::max(latest_deadline_, deadline);
   add_digest(get_table(location.table),
              compute_key_digest(name_digest, entry, value_digest) - old_digest);
   register_deadline(location, entry);
@@ -210,6 +214,7 @@ void Keyspace::attach(DetachedTables tables) {
     add_totals(id, target, -1);
     target = std::move(table);
     add_totals(id, target, 1);
+    if (target.deadline_count > 0) latest_deadline_ = kNeverMs;
   }
   lower_earliest_deadline(0);
 }

@@ -75,6 +75,8 @@ class Keyspace {
   // Returns whether another call is worthwhile.
   bool sweep(UnixMilliseconds now_ms, std::vector<ExpiredEntry>& expired);
   bool may_have_expired_keys(UnixMilliseconds now_ms) const { return earliest_deadline_ < now_ms; }
+  // Returns an upper bound of the deadlines of the clients' keys.
+  UnixMilliseconds get_latest_deadline() const { return latest_deadline_; }
   // See Database::set_served_slots().
   void set_served_slots(const SlotSet& slots);
   const SlotSet& get_served_slots() const { return served_slots_; }
@@ -112,6 +114,7 @@ class Keyspace {
   // began.
   UnixMilliseconds earliest_deadline_ = kNeverMs;
   UnixMilliseconds earliest_deadline_of_cycle_ = kNeverMs;
+  UnixMilliseconds latest_deadline_ = 0;
   std::size_t sweep_table_ = 0;
   std::uint64_t sweep_position_ = 0;
 

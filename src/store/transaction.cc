@@ -1,4 +1,4 @@
-// Lookups, dependencies, expiry and the life cycle of a transaction.
+// Lookups, dependencies and the life cycle of a transaction.
 #include "store/transaction.h"
 
 #include <bit>
@@ -10,8 +10,6 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kMaxRetainedEffectsBytes = 1 * kMiB;
-// The number of fields that one call of expire_keys() deletes.
-constexpr std::size_t kMaxExpiredFieldCount = 1024;
 constexpr std::size_t kMaxReservedScanCount = 1024;
 
 // A scan cursor is a slot and the leading bits of a position in its table.
@@ -46,9 +44,9 @@ void Transaction::reset_progress() {
 }
 
 TransactionResult Transaction::finish() {
-  if (must_retry_) [[unlikely]] {
+  if (must_retry_ || must_wait()) [[unlikely]] {
     roll_back();
-    return {.must_retry = true};
+    return {.must_retry = must_retry_, .wait_reason = wait_reason_};
   }
   const std::string_view effects = state_.effects.get_bytes();
   if (effects.empty()) return {.dependency_lsn = dependency_lsn_};
@@ -103,8 +101,8 @@ Key Transaction::open(const KeyLocation& location) {
       add_dependency(record->lsn);
     add_dependency(state_.undo_log.get_clear_lsn());
   }
-  if (key.exists() && get_earliest_deadline(*key.entry_) < options_.now_ms) [[unlikely]] {
-    delete_if_expired(key, SIZE_MAX);
+  if (key.exists() && get_earliest_deadline(*key.entry_) < time_.future_from_ms) [[unlikely]] {
+    apply_deadlines(key);
   }
   return key;
 }
@@ -119,51 +117,6 @@ Key Transaction::open_token(Slot slot, std::string_view name) {
 
 Key Transaction::open_metadata(std::string_view name) {
   return open(locate_key(kMetadataTable, name));
-}
-
-void Transaction::delete_if_expired(Key& key, std::size_t max_field_count) {
-  switch_to_latest();
-  if (is_read_only() || must_retry_) return;
-  if (!key.entry_->has_deadline() || key.get_deadline() >= options_.now_ms) {
-    delete_expired_fields(key, max_field_count);
-    return;
-  }
-  delete_key(key);
-  if (key.location_.table >= kSlotCount) return;
-  ++state_.expired_key_count;
-  if (state_.observer != nullptr) state_.observer->on_key_expired(key.get_name());
-}
-
-void Transaction::count_expirations(std::size_t key_count, std::size_t field_count) {
-  state_.expired_key_count += key_count;
-  state_.expired_field_count += field_count;
-}
-
-void Transaction::delete_expired_fields(Key& key, std::size_t max_field_count) {
-  std::size_t field_count = 0;
-  for (; field_count < max_field_count && key.exists(); ++field_count) {
-    const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
-    if (!field || field->deadline_ms >= options_.now_ms) break;
-    delete_field(key, field->name);
-  }
-  state_.expired_field_count += field_count;
-  if (field_count > 0 && state_.observer != nullptr && key.location_.table < kSlotCount) {
-    state_.observer->on_hash_fields_expired(key.get_name(), !key.exists());
-  }
-}
-
-bool Transaction::expire_keys() {
-  std::vector<Keyspace::ExpiredEntry> expired;
-  bool has_more = state_.keyspace.sweep(options_.now_ms, expired);
-  const std::uint64_t field_count_limit = state_.expired_field_count + kMaxExpiredFieldCount;
-  for (const auto& [table, entry] : expired) {
-    Key key = find(locate_key(table, entry->get_name()));
-    delete_if_expired(key, field_count_limit - state_.expired_field_count);
-    if (!key.exists()) continue;
-    state_.keyspace.register_deadline(key.location_, *key.entry_);
-    has_more = has_more || get_earliest_deadline(*key.entry_) < options_.now_ms;
-  }
-  return has_more;
 }
 
 std::uint64_t Transaction::count_keys() {
@@ -201,25 +154,26 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
     if (cursor == make_cursor(end_slot, 0)) cursor = 0;
   } while (cursor != 0 && entries.size() < count);
 
-  // Omitting an expired key reveals its expiry, so open() must log the deletion.
-  for (const Entry* entry : entries) {
-    if (get_earliest_deadline(*entry) >= options_.now_ms || open(entry->get_name()).exists()) {
-      keys.push_back({entry->get_name(), entry->get_type()});
-    }
-  }
+  append_live_keys(entries, keys);
   return cursor;
 }
 
 std::optional<std::string_view> Transaction::find_random_key() {
   // Sampling a run of keys evens out the gaps between their hashes.
   constexpr std::size_t kSampleSize = 16;
+  constexpr int kMaxAttemptCount = 64;
   const auto generate_random = [this] {
     return combine_digest(key_hash_seed, ++state_.random_state);
   };
   std::vector<ScannedKey> keys;
   keys.reserve(kSampleSize);
   if (count_keys() <= kSampleSize) scan_keys(0, kSampleSize, keys);
-  while (keys.empty() && count_keys() > 0 && !must_retry_) {
+  for (int attempt_count = 0; keys.empty() && count_keys() > 0 && !must_retry_ && !must_wait();
+       ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) {
+      find_keys_among_expired(keys);
+      break;
+    }
     std::size_t slot = state_.keyspace.find_served_slot(generate_random() % kSlotCount, kSlotCount);
     if (slot == kSlotCount) slot = 0;
     const std::uint64_t cursor = scan_keys(make_cursor(slot, generate_random()), kSampleSize, keys);

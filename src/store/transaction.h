@@ -15,6 +15,7 @@
 #include "base/slot.h"
 #include "base/types.h"
 #include "store/key.h"
+#include "store/time_bounds.h"
 #include "store/views.h"
 
 namespace keelkv::store {
@@ -31,7 +32,7 @@ enum class TransactionMode : std::uint8_t {
   // views show the last committed version. Any other read of an uncommitted write switches the
   // transaction to kLatest.
   kCommitted,
-  // Read-only. Keys past their deadline stay visible until the log deletes them.
+  // Read-only. A deadline that has passed, but is not below the expiry watermark, makes it wait.
   kReplica,
 };
 
@@ -43,6 +44,8 @@ struct TransactionOptions {
   // Null, or locate_key() of a name that will probably be opened, which is then not hashed again.
   // It and the bytes of the name must stay unchanged until the transaction finishes.
   const KeyLocation* located_key = nullptr;
+  // Null if `now_ms` is exact.
+  const TimeBounds* time_bounds = nullptr;
 };
 
 struct TransactionResult {
@@ -53,6 +56,8 @@ struct TransactionResult {
   // Only in kCommitted: the command mixed committed and uncommitted versions. Nothing was written.
   // Discard the reply and execute the command again in kLatest.
   bool must_retry = false;
+  // Unless this is kNone, nothing was written. Discard the reply and execute the command later.
+  WaitReason wait_reason = WaitReason::kNone;
 };
 
 // The cursors of Transaction::scan_keys() are below 2 to this power.
@@ -82,14 +87,28 @@ class Transaction {
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
 
-  // Constant for the whole transaction.
-  UnixMilliseconds get_now_ms() const { return options_.now_ms; }
   bool is_read_only() const { return options_.mode == TransactionMode::kReplica; }
   bool has_served_slots() const;
 
+  // --- Time ---
+
+  // These methods, lookups and scans set must_wait() if the time bounds cannot answer them. The
+  // command may then continue with unreliable results, because finish() undoes it.
+  bool must_wait() const { return wait_reason_ != WaitReason::kNone; }
+
+  // Returns the same time throughout the transaction, and none below the expiry watermark.
+  UnixMilliseconds get_now_ms() const {
+    if (!time_.is_known) wait_reason_ = WaitReason::kTime;
+    return options_.now_ms;
+  }
+  // Returns the time to which `lifetime_ms` is added to give a deadline. The deadline of a lifetime
+  // that is not positive has been reached.
+  UnixMilliseconds get_lifetime_start(std::int64_t lifetime_ms);
+  bool has_reached(UnixMilliseconds deadline);
+
   // --- Lookups ---
 
-  // Looks `name` up. On a primary, first deletes the key or its hash fields if they have expired.
+  // Looks `name` up. An expired key or hash field is deleted or hidden.
   Key open(std::string_view name);
   // The hidden keyspaces. Tokens move with their slot. delete_all_keys() affects neither.
   Key open_token(Slot slot, std::string_view name);
@@ -186,9 +205,12 @@ class Transaction {
 
   // --- For the shard ---
 
-  // Deletes a bounded number of expired keys, tokens and hash fields. Returns whether calling again
-  // at once is likely to find more.
+  // Deletes a bounded number of expired keys, tokens and hash fields, and raises the expiry
+  // watermark. Returns whether calling again at once is likely to find more.
   bool expire_keys();
+
+  // Precondition: `watermark` is above the present one, or nothing expired is left to delete.
+  void set_expiry_watermark(UnixMilliseconds watermark);
 
   // Executes effects that another database produced (slot migration), as writes of this
   // transaction.
@@ -211,11 +233,12 @@ class Transaction {
   // Inline and by field, because a copy of the whole would stall on the caller's narrower stores.
   void reset(const TransactionOptions& options) {
     options_.mode = options.mode;
-    options_.now_ms = options.now_ms;
     options_.lsn = options.lsn;
     options_.located_key = options.located_key;
+    reset_time(options.now_ms, options.time_bounds);
     reset_progress();
   }
+  void reset_time(UnixMilliseconds now_ms, const TimeBounds* bounds);
   void reset_progress();
 
   bool is_located(std::string_view name) const {
@@ -228,8 +251,15 @@ class Transaction {
   Key open(const KeyLocation& location);
   void add_dependency(Lsn lsn);
   void switch_to_latest();
-  void delete_if_expired(Key& key, std::size_t max_field_count);
-  void delete_expired_fields(Key& key, std::size_t max_field_count);
+
+  void apply_deadlines(Key& key);
+  void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
+  void find_keys_among_expired(std::vector<ScannedKey>& keys);
+  bool prepare_expiry_write();
+  bool try_reserve_inline_deletions(std::size_t count);
+  void rely_on_watermark(bool must_raise);
+  void delete_expired_key(Key& key);
+  std::size_t delete_expired_fields(Key& key, std::size_t max_field_count);
 
   const Entry* open_view(std::string_view name, ValueType type, ViewBase& view);
   const Entry* open_view(const KeyLocation& location, ValueType type, ViewBase& view);
@@ -253,6 +283,9 @@ class Transaction {
 
   DatabaseState& state_;
   TransactionOptions options_;
+  TimeBounds time_;
+  std::size_t inline_deletion_count_ = 0;
+  mutable WaitReason wait_reason_ = WaitReason::kNone;
   Lsn dependency_lsn_ = 0;
   // The newest uncommitted write, and the end of the undo log, when the transaction began.
   Lsn previous_lsn_ = 0;

@@ -39,7 +39,10 @@ void Transaction::prepare_write(Key& key) {
     KEELKV_CHECK(!is_read_only(), "write of {:?} on a replica", key.get_name());
     switch_to_latest();
   }
-  if (key.version_ != state_.keyspace.get_version()) key = find(key.location_);
+  if (key.version_ != state_.keyspace.get_version()) {
+    key.entry_ = state_.keyspace.find(key.location_);
+    key.version_ = state_.keyspace.get_version();
+  }
 }
 
 // Also redirects the views in `effect` to the log record, so that they survive the mutation.
@@ -271,18 +274,24 @@ void Transaction::write_string_range(Key& key, std::size_t offset, std::string_v
 bool Transaction::set_field(Key& key, std::string_view field, std::string_view value,
                             UnixMilliseconds deadline) {
   KEELKV_CHECK(deadline >= 0, "deadline is {}", deadline);
-  return !change_value(key, ValueType::kHash, effect::SetField{field, value, deadline}).existed;
+  const bool was_absent = key.hidden_before_ms_ != 0 && !key.get_live_fields().find_field(field);
+  return !change_value(key, ValueType::kHash, effect::SetField{field, value, deadline}).existed ||
+         was_absent;
 }
 
 bool Transaction::set_field_deadline(Key& key, std::string_view field, UnixMilliseconds deadline) {
   prepare_write(key);
-  const Hash* hash = key.get_hash();
-  const std::optional<HashField> found = hash == nullptr ? std::nullopt : hash->find(field);
+  const std::optional<HashField> found = key.get_live_fields().find_field(field);
   if (found && found->deadline_ms != deadline) set_field(key, field, found->value, deadline);
   return found.has_value();
 }
 
 bool Transaction::delete_field(Key& key, std::string_view field) {
+  if (key.hidden_before_ms_ != 0) [[unlikely]] {
+    const LiveFields fields = key.get_live_fields();
+    if (!fields.find_field(field)) return false;
+    if (fields.get_size() == 1) return delete_key(key);
+  }
   return change_value(key, ValueType::kHash, effect::DeleteField{field}).is_changed;
 }
 

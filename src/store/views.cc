@@ -149,14 +149,14 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
     }
   }
   if (entry == nullptr) return entry;
-  const bool is_expired =
-      entry->has_deadline() && deadline.value_or(entry->get_deadline()) < options_.now_ms;
+  const bool may_have_expired =
+      entry->has_deadline() && deadline.value_or(entry->get_deadline()) < time_.future_from_ms;
   // A shared value may have been changed through another entry.
   const bool is_shared =
       entry != newest.entry && !entry->is_inline() && entry->get_value()->is_shared();
   const bool is_changed_string =
       entry->get_type() == ValueType::kString && !state_.value_changes.empty();
-  if (is_expired || is_shared || is_changed_string || inverse_bytes > kMaxInverseBytes) {
+  if (may_have_expired || is_shared || is_changed_string || inverse_bytes > kMaxInverseBytes) {
     return std::nullopt;
   }
   return entry;
@@ -166,12 +166,12 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
 bool Transaction::collect_field_changes(const Entry& entry) {
   std::vector<FieldChange>& changes = state_.field_changes;
   changes.clear();
-  bool may_have_expired = get_earliest_field_deadline(entry) < options_.now_ms;
+  bool may_have_expired = get_earliest_field_deadline(entry) < time_.future_from_ms;
   visit_inverses<effect::SetField, effect::DeleteField>(
       state_, Overloaded{[&](const UndoRecord&, const effect::SetField& old) {
                            changes.push_back({old.field, old.value});
                            may_have_expired |=
-                               old.deadline != kNoDeadline && old.deadline < options_.now_ms;
+                               old.deadline != kNoDeadline && old.deadline < time_.future_from_ms;
                          },
                          [&](const UndoRecord&, const effect::DeleteField& added) {
                            changes.push_back({added.field, std::nullopt});
@@ -206,7 +206,9 @@ const Entry* Transaction::open_view(const KeyLocation& location, ValueType type,
     has_read_old_version_ = true;
     view.has_changes_ = !state_.value_changes.empty();
   } else {
-    entry = open(location).entry_;
+    const Key key = open(location);
+    entry = key.entry_;
+    view.hidden_before_ms_ = key.hidden_before_ms_;
   }
   view.type_ = *entry == nullptr ? ValueType::kNone : (*entry)->get_type();
   view.has_wrong_type_ = view.exists() && view.type_ != type;
@@ -224,7 +226,7 @@ HashView Transaction::open_hash(std::string_view name) {
   HashView view;
   const Entry* entry = open_view(name, ValueType::kHash, view);
   if (entry == nullptr) return view;
-  view.hash_ = entry->get_value()->get_if<Hash>();
+  view.fields_ = {entry->get_value()->get_if<Hash>(), view.hidden_before_ms_};
   if (view.has_changes_) view.changes_ = state_.field_changes;
   return view;
 }
@@ -251,24 +253,21 @@ SortedSetView Transaction::open_sorted_set(std::string_view name) {
 }
 
 std::size_t HashView::get_size() const {
-  if (hash_ == nullptr) return 0;
-  std::size_t size = hash_->size();
+  std::size_t size = fields_.get_size();
   for (const FieldChange& change : changes_) {
-    size += int{change.old_value.has_value()} - int{hash_->find(change.field).has_value()};
+    size += int{change.old_value.has_value()} - int{fields_.find_field(change.field).has_value()};
   }
   return size;
 }
 
 std::optional<std::string_view> HashView::find_value(std::string_view field) const {
-  if (hash_ == nullptr) return std::nullopt;
   if (const FieldChange* change = find_change(changes_, field)) return change->old_value;
-  const std::optional<HashField> found = hash_->find(field);
+  const std::optional<HashField> found = fields_.find_field(field);
   return found ? std::optional(found->value) : std::nullopt;
 }
 
 void HashView::visit_fields(Visitor visit) const {
-  if (hash_ == nullptr) return;
-  hash_->for_each([&](const HashField& field) {
+  fields_.visit_fields([&](const HashField& field) {
     const FieldChange* change = find_change(changes_, field.name);
     if (change == nullptr) {
       visit(field.name, field.value);
@@ -277,7 +276,8 @@ void HashView::visit_fields(Visitor visit) const {
     }
   });
   for (const FieldChange& change : changes_) {
-    if (change.old_value && !hash_->find(change.field)) visit(change.field, *change.old_value);
+    if (change.old_value && !fields_.find_field(change.field))
+      visit(change.field, *change.old_value);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "store/key.h"
+#include "store/live_fields.h"
 
 namespace keelkv::store {
 
@@ -27,6 +28,7 @@ class ViewBase {
   ValueType type_ = ValueType::kNone;
   bool has_wrong_type_ = false;
   bool has_changes_ = false;
+  UnixMilliseconds hidden_before_ms_ = 0;  // This is the Key's.
 };
 
 class StringView : public ViewBase {
@@ -56,7 +58,7 @@ class HashView : public ViewBase {
  private:
   friend class Transaction;
 
-  const Hash* hash_ = nullptr;
+  LiveFields fields_;
   // The oldest uncommitted change of each field, sorted by field.
   std::span<const FieldChange> changes_;
 };

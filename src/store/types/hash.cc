@@ -151,17 +151,42 @@ std::size_t Hash::get_deadline_count() const {
   return is_packed() ? 0 : storage_.get_large().get_deadline_count();
 }
 
-std::optional<HashField> Hash::find_earliest_deadline() const {
+std::optional<HashField> Hash::find_earliest_deadline(std::int64_t first_ms) const {
   std::optional<HashField> earliest;
-  for_each_by_deadline([&](const HashField& field) {
-    earliest = field;
-    return false;
-  });
+  for_each_by_deadline(
+      [&](const HashField& field) {
+        earliest = field;
+        return false;
+      },
+      first_ms);
   return earliest;
 }
 
-void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const {
-  if (!is_packed()) storage_.get_large().for_each_by_deadline(visit);
+void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
+                                std::int64_t first_ms) const {
+  if (!is_packed()) storage_.get_large().for_each_by_deadline(visit, first_ms);
+}
+
+std::optional<std::int64_t> Hash::find_final_deadline() const {
+  return is_packed() ? std::nullopt : storage_.get_large().find_final_deadline();
+}
+
+std::size_t Hash::count_deadlines_before(std::int64_t time_ms) const {
+  return is_packed() ? 0 : storage_.get_large().count_deadlines_before(time_ms);
+}
+
+void Hash::for_each_unexpired(std::int64_t time_ms,
+                              absl::FunctionRef<bool(const HashField&)> visit) const {
+  if (!is_packed() && storage_.get_large().try_visit_indexed_fields(time_ms, visit)) return;
+  // Without a complete index, only a small share of the fields has a deadline.
+  constexpr std::size_t kBatchSize = 256;
+  bool is_visiting = true;
+  std::uint64_t cursor = 0;
+  do {
+    cursor = scan(cursor, kBatchSize, [&](const HashField& field) {
+      if (is_visiting && !field.expires_before(time_ms)) is_visiting = visit(field);
+    });
+  } while (cursor != 0 && is_visiting);
 }
 
 std::uint64_t Hash::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {

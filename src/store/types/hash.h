@@ -15,6 +15,10 @@ struct HashField {
   std::string_view name;
   std::string_view value;
   std::int64_t deadline_ms = 0;  // Unix time, or 0 for none. The container never expires a field.
+
+  bool expires_before(std::int64_t time_ms) const {
+    return deadline_ms != 0 && deadline_ms < time_ms;
+  }
 };
 
 // Packed in insertion order, with common field names shared between hashes, up to 2,048 fields.
@@ -49,10 +53,20 @@ class Hash {
   }
 
   std::size_t get_deadline_count() const;
-  // Returns the field with the earliest deadline, if any field has one.
-  std::optional<HashField> find_earliest_deadline() const;
-  // Visits the fields that have a deadline, earliest first, while `visit` returns true.
-  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const;
+  // Returns the field with the earliest deadline from `first_ms` on, if there is one.
+  std::optional<HashField> find_earliest_deadline(std::int64_t first_ms = 0) const;
+  // Returns the latest deadline, if every field has one.
+  std::optional<std::int64_t> find_final_deadline() const;
+  // Visits the fields with a deadline from `first_ms` on, earliest first, while `visit` returns
+  // true.
+  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
+                            std::int64_t first_ms = 0) const;
+
+  // The cost of these two does not grow with the number of deadlines before `time_ms`.
+  std::size_t count_deadlines_before(std::int64_t time_ms) const;
+  // Visits the fields without such a deadline, while `visit` returns true.
+  void for_each_unexpired(std::int64_t time_ms,
+                          absl::FunctionRef<bool(const HashField&)> visit) const;
 
   void for_each(Visitor visit) const { scan(0, SIZE_MAX, visit); }
   // Unless is_packed(), visits exactly the fields with compute_key_hash(name) in [cursor, result).

@@ -11,6 +11,7 @@ namespace {
 
 // The average size of one element of the deadline B-tree, whose nodes are partly full.
 constexpr std::size_t kBytesPerDeadline = 24;
+constexpr std::size_t kMinIndexedDeadlineCount = 1024;
 
 }  // namespace
 
@@ -50,6 +51,7 @@ class Hash::Table::Entry {
 
 bool Hash::Table::Deadline::operator<(const Deadline& other) const {
   if (deadline_ms != other.deadline_ms) return deadline_ms < other.deadline_ms;
+  if (entry == nullptr || other.entry == nullptr) return other.entry != nullptr;
   return entry->get_key() < other.entry->get_key();
 }
 
@@ -60,7 +62,8 @@ Hash::Table::~Table() {
 
 std::size_t Hash::Table::get_memory_bytes() const {
   return get_size_class(sizeof(*this)) + entries_.get_memory_bytes() + entry_bytes_ +
-         deadlines_.size() * kBytesPerDeadline;
+         deadlines_.size() * kBytesPerDeadline +
+         (expiry_index_ ? expiry_index_->get_memory_bytes() : 0);
 }
 
 auto Hash::Table::create_entry(const HashField& field) -> Entry* {
@@ -68,14 +71,27 @@ auto Hash::Table::create_entry(const HashField& field) -> Entry* {
   auto* entry = new (allocate_bytes(bytes)) Entry(field);
   entry_bytes_ += bytes;
   if (field.deadline_ms != 0) deadlines_.insert({field.deadline_ms, entry});
+  if (expiry_index_) expiry_index_->add_entry(entry, field.deadline_ms);
   return entry;
 }
 
 void Hash::Table::destroy_entry(Entry* entry) {
   const HashField field = entry->get_field();
   if (field.deadline_ms != 0) deadlines_.erase({field.deadline_ms, entry});
+  if (expiry_index_) expiry_index_->remove_entry(entry, field.deadline_ms);
   entry_bytes_ -= Entry::get_allocation_bytes(field);
   free_bytes(entry);
+}
+
+// Takes one step, after a change.
+void Hash::Table::build_expiry_index() {
+  if (!expiry_index_) {
+    if (deadlines_.size() < kMinIndexedDeadlineCount) return;
+    expiry_index_ = std::make_unique<FieldExpiryIndex<Entry>>();
+    for (const auto& [deadline_ms, entry] : deadlines_)
+      expiry_index_->add_entry(entry, deadline_ms);
+  }
+  expiry_index_->continue_build(entries_);
 }
 
 std::optional<HashField> Hash::Table::find(std::string_view name) const {
@@ -89,6 +105,7 @@ bool Hash::Table::set(const HashField& field, Visitor visit_previous) {
   const auto position = entries_.locate(field.name, hash);
   if (!position) {
     entries_.insert(create_entry(field), hash);
+    build_expiry_index();
     return true;
   }
   Entry* const entry = position.get_entry();
@@ -100,6 +117,7 @@ bool Hash::Table::set(const HashField& field, Visitor visit_previous) {
   } else {
     destroy_entry(entry);
     position.replace_entry(create_entry(field));
+    build_expiry_index();
   }
   return false;
 }
@@ -112,13 +130,34 @@ bool Hash::Table::erase(std::string_view name, Visitor visit_previous) {
   visit_previous(entry->get_field());
   entries_.erase(position, hash);
   destroy_entry(entry);
+  build_expiry_index();
   return true;
 }
 
-void Hash::Table::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const {
-  for (const Deadline& deadline : deadlines_) {
-    if (!visit(deadline.entry->get_field())) return;
+void Hash::Table::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
+                                       std::int64_t first_ms) const {
+  auto deadline = first_ms == 0 ? deadlines_.begin() : deadlines_.lower_bound({first_ms, nullptr});
+  while (deadline != deadlines_.end() && visit(deadline->entry->get_field())) ++deadline;
+}
+
+std::optional<std::int64_t> Hash::Table::find_final_deadline() const {
+  if (deadlines_.empty() || deadlines_.size() < size()) return std::nullopt;
+  return deadlines_.rbegin()->deadline_ms;
+}
+
+std::size_t Hash::Table::count_deadlines_before(std::int64_t time_ms) const {
+  if (expiry_index_) return expiry_index_->get_deadline_counts().count_before(time_ms);
+  return std::distance(deadlines_.begin(), deadlines_.lower_bound({time_ms, nullptr}));
+}
+
+bool Hash::Table::try_visit_indexed_fields(std::int64_t time_ms,
+                                           absl::FunctionRef<bool(const HashField&)> visit) const {
+  if (!expiry_index_ || !expiry_index_->is_complete()) return false;
+  for (const Entry* entry : expiry_index_->get_persistent_entries()) {
+    if (!visit(entry->get_field())) return true;
   }
+  for_each_by_deadline(visit, time_ms);
+  return true;
 }
 
 std::uint64_t Hash::Table::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {

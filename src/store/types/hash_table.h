@@ -4,9 +4,11 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string_view>
 
+#include "store/types/field_expiry_index.h"
 #include "store/types/hash.h"
 #include "store/types/incremental_table.h"
 
@@ -26,7 +28,13 @@ class Hash::Table {
   bool erase(std::string_view name, Visitor visit_previous);
 
   std::size_t get_deadline_count() const { return deadlines_.size(); }
-  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit) const;
+  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
+                            std::int64_t first_ms) const;
+  std::optional<std::int64_t> find_final_deadline() const;
+  std::size_t count_deadlines_before(std::int64_t time_ms) const;
+  // Does Hash::for_each_unexpired(), or returns false if there is no complete index.
+  bool try_visit_indexed_fields(std::int64_t time_ms,
+                                absl::FunctionRef<bool(const HashField&)> visit) const;
 
   std::uint64_t scan(std::uint64_t cursor, std::size_t count, Visitor visit) const;
   HashField select_field(std::uint64_t random) const;
@@ -36,7 +44,7 @@ class Hash::Table {
  private:
   class Entry;
 
-  // Ordered by deadline, then by field name.
+  // Ordered by deadline, then by field name. A null entry orders first.
   struct Deadline {
     std::int64_t deadline_ms;
     const Entry* entry;
@@ -46,9 +54,12 @@ class Hash::Table {
 
   Entry* create_entry(const HashField& field);
   void destroy_entry(Entry* entry);
+  void build_expiry_index();
 
   IncrementalTable<Entry> entries_;
   absl::btree_set<Deadline> deadlines_;
+  // This is null until many fields have a deadline.
+  std::unique_ptr<FieldExpiryIndex<Entry>> expiry_index_;
   std::size_t entry_bytes_ = 0;
 };
 

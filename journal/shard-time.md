@@ -1,0 +1,70 @@
+# Shard time: no single wall clock decides an answer
+
+## The problem
+
+Expiry, tokens, stream IDs and entry timestamps used the primary's wall clock. Setting that clock one
+hour ahead for half a second deleted a 30-minute session for good, and a resent token applied twice. A
+replica had the opposite fault: it showed a key until the log deleted it, so an isolated one showed a
+one-second session 30 seconds later.
+
+Earlier tests missed both. No test changed the clock of a real process. The simulator did shift wall
+clocks, but its checker asked only that an expired key stays gone, not that it expires at the right
+time, and it accepted anything from a replica. The documentation listed correct clocks as an assumption.
+
+## What was built
+
+Every copy asks its three log members for their wall clocks, with a lease request that has no claims.
+A sample is an interval, because the member read its clock between the request and the response. Each
+machine has one vote. `ShardClock` derives two times from them:
+
+| Time | Definition | Used for |
+|---|---|---|
+| Estimate | The local wall clock, unless two other machines put it outside their intervals; then the median's upper bound | Relative deadlines, `TTL`, `TIME`, stream IDs, entry and snapshot timestamps |
+| Confirmed | The second latest reading that a machine has really reported | Deleting or hiding anything |
+
+With correct clocks the estimate is exactly the local clock, so the history checker kept its tolerance of 2 ms.
+
+A deadline between the two times is undecided. The transaction that meets one is undone, the shard asks
+for new samples, and the request runs again. The same path serves a replica that waits for the log.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Expire by the extrapolated median | Every extrapolated vote depends on the local elapsed-time clock, so one machine moves all of them. The simulator keeps this as `bug_expire_by_extrapolated_time`. |
+| Expire by the confirmed time alone, and never wait | An idle primary would show a key for up to one sampling interval, 50 ms, past its deadline. |
+| Check deadlines before executing | Scripts open undeclared keys. The only safe check is "might any key have expired", which is always true with sessions, so every script would wait for a round trip. Undoing costs only the requests that really meet a deadline. |
+| Let log members refuse an entry whose timestamp is ahead | A member with a slow clock would then refuse good entries, and a delayed entry looks like a stopped clock. |
+| Set deadlines by the latest clock | One clock that is an hour ahead would hold a lock for an hour. It is used only when two clocks remain. |
+| Take samples from lease renewals and read confirmations | Replicas have neither, and the lease thread would need a lock on the command path. Separate requests cost 20 messages a second per worker and log node. |
+
+## A suspended machine
+
+A suspended VM stops its wall clock and its elapsed-time clock together. Afterwards its own clock and
+all extrapolated samples agree on a time that is too early, and nothing local shows it. Two rules follow.
+
+- **A sample that departs from its prediction discards the other samples.** Either that member jumped or
+  this machine did, and only new samples can tell. A member that is already 250 ms off is exempt.
+  Without the exemption, one stopped member would keep the time unknown forever.
+- **Some requests need a sample that was requested after they arrived.** On a primary these are requests
+  that meet a deadline less than 1 s away, or set a lifetime below 60 s. A longer suspension costs the
+  lease. Nothing limits a replica's suspension, so there it is every read of something with a deadline.
+  The nearest other machine answers, and all pipelined requests that had arrived share its sample.
+
+One error remains. If a primary is suspended with stopped clocks too briefly to be replaced, a lifetime
+of 60 s or more that it sets in the next 50 ms is short by the suspension. Removing that would add a
+round trip inside the site, and a second execution, to most writes of the game workload.
+
+A request is judged as of its arrival, not as of its retry. With the retry's time, `KEYS` on a shard in
+which keys expire every millisecond would never find every deadline decided.
+
+## Replicas
+
+A replica reports a key absent only if its deadline is below the [logged watermark](expiry.md). At that
+position of the log the primary can no longer have extended it. Between the watermark and the request's
+time it waits for up to 250 ms, and then redirects.
+
+## Other wall clocks
+
+`keelkv import` and restore dropped keys that had expired by the clock of the machine that ran the tool.
+They now ask the cluster for the time. The slow log, the ACL log and `INFO` still show the node's own clock.

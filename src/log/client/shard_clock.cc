@@ -1,0 +1,180 @@
+#include "log/client/shard_clock.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Differences up to this come from rounding to milliseconds.
+constexpr std::int64_t kToleranceMs = 2;
+// The rates of two clocks may differ by one part in this many.
+constexpr int kRateErrorDivisor = 8;
+// A clock that is this far from the shard's time is the faulty one, and its jumps mean nothing.
+constexpr std::int64_t kFaultyOffsetMs = 250;
+
+// Finds the second of the added times in the order `Compare`, or the only one.
+template <typename Compare>
+class SecondTime {
+ public:
+  void add_time(UnixMilliseconds time) {
+    if (!first_ || Compare()(time, *first_)) {
+      second_ = std::exchange(first_, time);
+    } else if (!second_ || Compare()(time, *second_)) {
+      second_ = time;
+    }
+  }
+
+  UnixMilliseconds get_time() const { return second_.value_or(first_.value_or(0)); }
+
+ private:
+  std::optional<UnixMilliseconds> first_;
+  std::optional<UnixMilliseconds> second_;
+};
+
+using SecondEarliest = SecondTime<std::less<>>;
+using SecondLatest = SecondTime<std::greater<>>;
+
+}  // namespace
+
+UnixMilliseconds WallClockSample::get_lower_bound(MonotonicTime now) const {
+  return unix_time + std::chrono::floor<milliseconds>(now - response_time).count();
+}
+
+UnixMilliseconds WallClockSample::get_upper_bound(MonotonicTime now) const {
+  return unix_time + std::chrono::ceil<milliseconds>(now - request_time).count();
+}
+
+std::int64_t WallClockSample::compute_offset(MonotonicTime now, UnixMilliseconds time) const {
+  return std::clamp(time, get_lower_bound(now), get_upper_bound(now)) - time;
+}
+
+void ShardClock::record_sample(std::size_t member_index, const WallClockSample& sample,
+                               UnixMilliseconds wall_time) {
+  const std::optional<WallClockSample>& previous = samples_[member_index];
+  if (sample.request_time < min_request_time_ ||
+      (previous && sample.request_time < previous->request_time)) {
+    return;
+  }
+  const MonotonicTime now = sample.response_time;
+  if (sample.machine_id != local_machine_id_) {
+    if (collect_votes(now - kMaxSampleAge).empty()) {
+      third_clock_deadline_ = now + kThirdClockTimeout;
+    } else if (is_discontinuous(member_index, sample, compute_time(now, wall_time))) {
+      // Either that clock has jumped, or the local one has and every extrapolated sample is
+      // wrong. Only new samples can tell.
+      reach_injection_point("clock_samples_discarded");
+      min_request_time_ = sample.request_time;
+      third_clock_deadline_ = now + kThirdClockTimeout;
+      for (std::optional<WallClockSample>& other : samples_) {
+        if (other && (other->request_time < min_request_time_ ||
+                      other->response_time == min_request_time_)) {
+          other.reset();
+        }
+      }
+    }
+  }
+  samples_[member_index] = sample;
+}
+
+// Returns whether `sample` differs from what the local elapsed-time clock has predicted.
+bool ShardClock::is_discontinuous(std::size_t member_index, const WallClockSample& sample,
+                                  const ShardTime& time) const {
+  const UnixMilliseconds now_ms = time.now_ms;
+  const MonotonicTime now = sample.response_time;
+  const std::optional<WallClockSample>& previous = samples_[member_index];
+  if (!previous || previous->machine_id != sample.machine_id ||
+      previous->request_time < now - kMaxSampleAge) {
+    return time.is_known && sample.compute_offset(now, now_ms) > kToleranceMs;
+  }
+  const std::int64_t previous_offset_ms = previous->compute_offset(now, now_ms);
+  const std::int64_t drift_ms = (now - previous->request_time) / kRateErrorDivisor / 1ms;
+  return std::abs(previous_offset_ms) <= kFaultyOffsetMs &&
+         std::abs(sample.compute_offset(now, now_ms + previous_offset_ms)) >
+             kToleranceMs + drift_ms;
+}
+
+// Returns the newest sample of each other machine, unless it was requested too early.
+ShardClock::Votes ShardClock::collect_votes(MonotonicTime min_request_time) const {
+  Votes votes;
+  for (const std::optional<WallClockSample>& sample : samples_) {
+    if (!sample || sample->machine_id == local_machine_id_ ||
+        sample->request_time < min_request_time) {
+      continue;
+    }
+    const auto vote = std::ranges::find(votes, sample->machine_id, &WallClockSample::machine_id);
+    if (vote == votes.end()) {
+      votes.push_back(&*sample);
+    } else if ((*vote)->request_time < sample->request_time) {
+      *vote = &*sample;
+    }
+  }
+  return votes;
+}
+
+// A machine that holds a majority of the log is trusted with everything else too.
+bool ShardClock::is_only_machine() const {
+  const auto is_local = [this](const std::optional<WallClockSample>& sample) {
+    return sample && sample->machine_id == local_machine_id_;
+  };
+  return std::ranges::count_if(samples_, is_local) >= std::ptrdiff_t{kQuorumSize};
+}
+
+ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time) const {
+  Votes votes = collect_votes(now - kMaxSampleAge);
+  if ((votes.empty() && is_only_machine()) || reach_injection_point("bug_trust_own_wall_clock")) {
+    return {wall_time, wall_time, MonotonicTime::max(), true};
+  }
+  const bool has_recent_votes = !votes.empty();
+  ShardTime time{.now_ms = wall_time, .is_known = has_recent_votes};
+  // Old samples still keep the timestamp of an entry from being far ahead.
+  if (!has_recent_votes) votes = collect_votes(MonotonicTime::min());
+  if (votes.empty()) return time;
+
+  SecondLatest reported;
+  SecondLatest lower_bound;
+  SecondLatest late_upper_bound;
+  SecondEarliest upper_bound;
+  reported.add_time(wall_time);
+  for (const WallClockSample* vote : votes) {
+    reported.add_time(vote->unix_time);
+    lower_bound.add_time(vote->get_lower_bound(now));
+    late_upper_bound.add_time(vote->get_upper_bound(now));
+    upper_bound.add_time(vote->get_upper_bound(now));
+    time.sample_request_time = std::max(time.sample_request_time, vote->request_time);
+  }
+  const bool has_two_clocks = votes.size() == 1;
+  if (has_two_clocks && now < third_clock_deadline_) {
+    time.is_known &= wall_time >= lower_bound.get_time() - kToleranceMs &&
+                     wall_time <= upper_bound.get_time() + kToleranceMs;
+  }
+  // A local clock that is outvoted is replaced by an upper bound, which shortens no lifetime.
+  if (wall_time > upper_bound.get_time() && !(has_two_clocks && time.is_known)) {
+    time.now_ms = upper_bound.get_time();
+  } else if (wall_time < lower_bound.get_time() && time.is_known) {
+    time.now_ms = late_upper_bound.get_time();
+  }
+  if (has_recent_votes) time.confirmed_ms = std::min(reported.get_time(), time.now_ms);
+  if (reach_injection_point("bug_expire_by_extrapolated_time")) time.confirmed_ms = time.now_ms;
+  return time;
+}
+
+std::optional<ShardClock::Offsets> ShardClock::compute_offsets(MonotonicTime now,
+                                                               UnixMilliseconds wall_time) const {
+  if (collect_votes(now - kMaxSampleAge).size() < 2) return std::nullopt;
+  const UnixMilliseconds now_ms = compute_time(now, wall_time).now_ms;
+  Offsets offsets{.local_ms = wall_time - now_ms};
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const std::optional<WallClockSample>& sample = samples_[index];
+    if (!sample || sample->request_time < now - kMaxSampleAge) continue;
+    offsets.members_ms[index] = sample->compute_offset(now, now_ms);
+  }
+  return offsets;
+}
+
+}  // namespace keelkv::log

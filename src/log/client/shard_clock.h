@@ -1,0 +1,78 @@
+// Derives a shard's time from the wall clocks of this machine and of the log's members, so that no
+// single machine's clock decides it. Performs no I/O and reads no clock. See journal/shard-time.md.
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/types.h"
+#include "log/protocol/membership.h"
+
+namespace keelkv::log {
+
+// A member read `unix_time` between `request_time` and `response_time` of the local clock.
+struct WallClockSample {
+  MachineId machine_id = 0;
+  UnixMilliseconds unix_time = 0;
+  MonotonicTime request_time;
+  MonotonicTime response_time;
+
+  // These bound what that member's clock shows at `now`.
+  UnixMilliseconds get_lower_bound(MonotonicTime now) const;
+  UnixMilliseconds get_upper_bound(MonotonicTime now) const;
+  // Returns the least amount by which that clock is ahead of `time`; negative if it is behind.
+  std::int64_t compute_offset(MonotonicTime now, UnixMilliseconds time) const;
+};
+
+struct ShardTime {
+  // The local wall clock if the other machines agree with it, and otherwise their median.
+  UnixMilliseconds now_ms = 0;
+  // Two machines have reported this time or a later one. It is never extrapolated.
+  UnixMilliseconds confirmed_ms = 0;
+  // When the newest sample of another machine was requested. If the local clocks have stopped
+  // since, `now_ms` is too early. It is MonotonicTime::max() if the shard has only this machine.
+  MonotonicTime sample_request_time = MonotonicTime::min();
+  // False while the samples are too old, or too few to settle a disagreement.
+  bool is_known = false;
+};
+
+class ShardClock {
+ public:
+  // An older sample has no vote.
+  static constexpr Duration kMaxSampleAge = 1s;
+  // Two clocks that disagree wait this long for a third, before the later of them counts.
+  static constexpr Duration kThirdClockTimeout = 200ms;
+
+  // How far each clock is ahead of the shard's time, in milliseconds.
+  struct Offsets {
+    std::int64_t local_ms = 0;
+    std::array<std::optional<std::int64_t>, kMemberCount> members_ms;
+  };
+
+  explicit ShardClock(MachineId local_machine_id) : local_machine_id_(local_machine_id) {}
+
+  // In each method, `wall_time` is a reading of the local wall clock.
+  void record_sample(std::size_t member_index, const WallClockSample& sample,
+                     UnixMilliseconds wall_time);
+  ShardTime compute_time(MonotonicTime now, UnixMilliseconds wall_time) const;
+  // Returns nothing with fewer than three clocks, which cannot tell which one is wrong.
+  std::optional<Offsets> compute_offsets(MonotonicTime now, UnixMilliseconds wall_time) const;
+
+ private:
+  using Votes = boost::container::static_vector<const WallClockSample*, kMemberCount>;
+
+  Votes collect_votes(MonotonicTime min_request_time) const;
+  bool is_only_machine() const;
+  bool is_discontinuous(std::size_t member_index, const WallClockSample& sample,
+                        const ShardTime& time) const;
+
+  const MachineId local_machine_id_;
+  std::array<std::optional<WallClockSample>, kMemberCount> samples_;
+  // A sample that was requested earlier may precede a stop or jump of the local elapsed-time clock.
+  MonotonicTime min_request_time_ = MonotonicTime::min();
+  MonotonicTime third_clock_deadline_ = MonotonicTime::min();
+};
+
+}  // namespace keelkv::log

@@ -1,0 +1,56 @@
+// Decides how far one connection's requests may rely on the shard's time, and how long they wait
+// when that is not far enough. See journal/shard-time.md.
+#pragma once
+
+#include <optional>
+
+#include "log/client/shard_clock.h"
+#include "store/time_bounds.h"
+
+namespace keelkv::shard {
+
+// Returns the bounds for a request that may have arrived after the newest clock sample.
+store::TimeBounds compute_time_bounds(const log::ShardTime& time, bool is_primary);
+
+class TimeWait {
+ public:
+  // A replica waits this long for clock samples and for the log, and then redirects.
+  static constexpr Duration kReplicaTimeout = 250ms;
+
+  enum class Action : std::uint8_t {
+    kRequestSamples,  // Ask the members for their clocks, and try again when they answer.
+    kWait,            // Try again when the expiry watermark advances, or at the next tick.
+    kRefuse,
+  };
+
+  // Returns whether the arrival time of the next request has an upper bound.
+  bool has_arrival_time() const { return arrival_time_.has_value(); }
+
+  // Call this before the first request that was received after the wait began. Earlier requests
+  // share the samples that the wait has obtained.
+  void forget_arrival_time() {
+    if (attempt_count_ == 0) *this = {};
+  }
+
+  // Tightens `bounds` if `time` has a sample that was requested after the request arrived.
+  store::TimeBounds tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time,
+                                   MonotonicTime now) const;
+
+  Action record_failed_attempt(store::WaitReason reason, const log::ShardTime& time,
+                               MonotonicTime now, bool is_primary, Duration primary_timeout);
+  void record_completed_attempt() { attempt_count_ = 0; }
+
+ private:
+  bool has_fresh_sample(const log::ShardTime& time) const {
+    return time.is_known && arrival_time_ && time.sample_request_time > *arrival_time_;
+  }
+
+  std::optional<MonotonicTime> arrival_time_;
+  // These two describe the request that is waiting.
+  MonotonicTime first_attempt_time_;
+  int attempt_count_ = 0;
+  // The requests behind one that has timed out are refused without waiting again.
+  bool has_timed_out_ = false;
+};
+
+}  // namespace keelkv::shard
