@@ -233,6 +233,9 @@ class LogNode final : private Endpoint {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();
     });
+    std::ranges::copy_if(status.shards, std::back_inserter(status.held_shards), [&](ShardId shard) {
+      return !statistics.is_space_low() && catalog_->is_held_by_backup(shard);
+    });
     return status;
   }
 

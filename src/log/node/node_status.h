@@ -25,6 +25,7 @@ struct LogNodeStatus {
   bool is_disk_full = false;
   std::uint64_t damaged_file_count = 0;  // Segments and snapshots that wait for repair.
   std::vector<ShardId> shards;
+  std::vector<ShardId> held_shards;  // A backup has yet to read these logs to their end.
   UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
 };
 
