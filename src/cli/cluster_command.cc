@@ -12,6 +12,7 @@ struct ClusterArguments {
 
   bool as_json = false;
   bool should_watch = false;
+  bool should_check = false;
   bool accepts_data_loss = false;
   std::uint32_t shard_count = 0;
   std::optional<ShardId> shard_id;
@@ -72,12 +73,16 @@ class ClusterCommandBuilder {
     CLI::App& status =
         add_command("status", "Show nodes, shards, problems and what to do about them",
                     [](ClusterOperations& operations, const ClusterArguments& arguments) {
+                      if (arguments.should_check) return operations.check_status(arguments.as_json);
                       return operations.print_status(
                           arguments.as_json,
                           arguments.should_watch ? std::optional(kWatchInterval) : std::nullopt);
                     });
     status.add_flag("--json", arguments_->as_json, "Print JSON");
-    status.add_flag("--watch", arguments_->should_watch, "Refresh every second");
+    CLI::Option* watch =
+        status.add_flag("--watch", arguments_->should_watch, "Refresh every second");
+    status.add_flag("--check", arguments_->should_check, "Exit with code 1 if there is a problem")
+        ->excludes(watch);
   }
 
   void add_sizing_commands() {

@@ -189,6 +189,10 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
     KEELKV_ASSIGN_OR_RETURN(const ShardRecord* shard,
                             find_shard(node.get_map(), call.arguments[0]));
     id = shard->id;
+    if (!node.is_map_confirmed()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "this node cannot confirm its users; recover the system shard first");
+    }
   }
   const std::optional<LocatedCopy> copy = node.get_view().find_newest_copy(id);
   if (!copy || copy->status->role == CopyRole::kPrimary) {

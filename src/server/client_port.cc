@@ -13,6 +13,7 @@ ExecutorContext make_executor_context(Worker& worker) {
   const NodeContext& node = worker.get_node();
   return {.commands = node.commands,
           .state = worker.get_state(),
+          .users = worker.get_user_directory(),
           .settings = worker.get_settings(),
           .script_engine = worker.get_script_engine(),
           .data_bytes = node.data_bytes,
@@ -82,8 +83,36 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   if (own_endpoint != nullptr) get_router().set_self(*own_endpoint);
 }
 
-void ClientPort::apply_users(bool must_authenticate_again) {
-  for (const auto& [id, session] : sessions_) session->refresh_user(must_authenticate_again);
+void ClientPort::apply_users() {
+  for (const auto& [id, session] : sessions_) {
+    if (!session->apply_users()) session->close_after_replies();
+  }
+  schedule_retry_of_blocked_commands();
+}
+
+void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
+  // A port lives as long as its worker's loop runs tasks.
+  get_node().control_plane->confirm_topology(
+      timeout, [this, client_id, mailbox = worker_.get_loop().get_mailbox()](bool is_confirmed) {
+        mailbox->post([this, client_id, is_confirmed] {
+          if (Session* session = find_session(client_id))
+            session->handle_confirmation(is_confirmed);
+        });
+      });
+}
+
+void ClientPort::deliver_message(const Message& message) {
+  if (!get_context().users.has_lease(MonotonicClock::now())) [[unlikely]] {
+    has_dropped_message_ = true;
+    return;
+  }
+  get_subscriptions().deliver_message(message);
+}
+
+void ClientPort::close_subscribers() const {
+  for (const auto& [id, session] : sessions_) {
+    if (session->has_subscriptions()) session->close_after_replies();
+  }
 }
 
 void ClientPort::apply_settings() {
@@ -102,6 +131,10 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
       std::exchange(period_start_command_count_, get_statistics().command_count);
   commands_per_second_ = command_count / to_seconds(now - std::exchange(period_start_, now));
   get_hot_keys().advance_time(now);
+  if (std::exchange(has_dropped_message_, false) || !get_context().users.has_lease(now)) {
+    close_subscribers();
+    schedule_retry_of_blocked_commands();
+  }
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
   if (!listener_ && !is_closing_ && open_listener())
@@ -143,6 +176,8 @@ void ClientPort::accept_connection(io::FileDescriptor socket) {
   std::string address = io::format_endpoint(io::get_remote_endpoint(socket.get()));
   auto session = std::make_unique<Session>(*this, id, std::move(socket));
   session->get_info().address = std::move(address);
+  // Until a confirmation, a password that is set later could not be told from one that was missed.
+  if (session->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
   sessions_.emplace_hint(sessions_.end(), id, std::move(session));
 }
 

@@ -29,7 +29,7 @@ class ClientPort final : public PortExecutor {
   Status open_listener();
   // Starts, updates or, if `assignment` is null, stops the copy.
   void apply_assignment(const control::CopyAssignment* assignment);
-  void apply_users(bool must_authenticate_again);
+  void apply_users();
   void apply_settings();
   void tick(MonotonicTime now);
   // Stops listening, and closes each session once it has answered the requests received so far.
@@ -62,9 +62,8 @@ class ClientPort final : public PortExecutor {
   void subscribe(Session& session, SubscriptionKind kind, std::string_view name);
   void unsubscribe(Session& session, SubscriptionKind kind, std::string_view name);
   void unsubscribe_all(Session& session);
-  void deliver_message(const Message& message) const {
-    get_subscriptions().deliver_message(message);
-  }
+  // Without the lease on the users, it drops the message, and the subscribers are closed soon.
+  void deliver_message(const Message& message);
 
   // --- Statistics ---
 
@@ -80,17 +79,20 @@ class ClientPort final : public PortExecutor {
   }
   void handle_write() override { copy_->update_memory_accounting(); }
   void send_messages(std::vector<Message> messages) override;
+  void confirm_users(std::uint64_t client_id, Duration timeout) override;
 
   void accept_connection(io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
+  void close_subscribers() const;
   void unsubscribe_from_moved_channels();
 
   Worker& worker_;
   std::unique_ptr<ShardCopy> copy_;
   bool has_had_copy_ = false;
   bool is_closing_ = false;
+  bool has_dropped_message_ = false;
   std::unique_ptr<io::Listener> listener_;
   std::string listener_problem_;
   io::IterationHook deferred_work_hook_;

@@ -120,9 +120,7 @@ void Worker::apply_state(SharedState state,
   const SharedState previous = std::exchange(state_, std::move(state));
   if (state_.settings != previous.settings) settings_ = *state_.settings;
   get_log_client().set_log_nodes(state_.topology->log_nodes);
-  // Until the map was read, clients authenticated with the password of the configuration file.
-  const bool must_authenticate_again =
-      !previous.topology->is_initialized && state_.topology->users.contains(kDefaultUserName);
+  user_directory_.set_users(state_.users);
   for (const control::CopyAssignment& assignment : assignments) {
     if (ports_.contains(assignment.port_index)) continue;
     const Status status = open_port(assignment.port_index);
@@ -135,7 +133,7 @@ void Worker::apply_state(SharedState state,
   };
   // Copies stop first, because a shard may continue on another port.
   for (const auto& [port_index, port] : ports_) {
-    if (state_.users != previous.users) port->apply_users(must_authenticate_again);
+    if (state_.users != previous.users) port->apply_users();
     if (state_.settings != previous.settings) port->apply_settings();
     const control::CopyAssignment* const assignment = find_assignment(port_index);
     const shard::Shard* const shard = port->find_shard();
@@ -204,7 +202,7 @@ void Worker::set_has_subscribers(ClientPort& port, bool has_subscribers) {
 }
 
 void Worker::broadcast_message(Message message) {
-  for (const ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
+  for (ClientPort* port : ports_with_subscribers_) port->deliver_message(message);
   outgoing_message_bytes_ += message.channel.size() + message.payload.size();
   outgoing_messages_.push_back(std::move(message));
   outgoing_message_bytes_ < kMaxBroadcastBytes ? broadcast_hook_.schedule() : flush_broadcasts();
@@ -237,7 +235,7 @@ void Worker::post_messages(const std::shared_ptr<const std::vector<Message>>& me
 }
 
 void Worker::deliver_messages(const std::vector<Message>& messages) const {
-  for (const ClientPort* port : ports_with_subscribers_) {
+  for (ClientPort* port : ports_with_subscribers_) {
     for (const Message& message : messages) port->deliver_message(message);
   }
 }

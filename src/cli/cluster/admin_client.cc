@@ -75,7 +75,7 @@ Result<Json> execute_on_node(const io::Endpoint& endpoint, const io::Credentials
   resp::ReplyWriter writer(stream.get_output());
   if (should_authenticate) {
     writer.write_bulk_string_array(
-        std::vector<std::string>{"AUTH", credentials.user, credentials.password});
+        std::vector<std::string>{"KEELKV", "AUTH", credentials.user, credentials.password});
   }
   writer.write_array_header(arguments.size() + 1);
   writer.write_bulk_string("KEELKV");

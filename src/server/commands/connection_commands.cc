@@ -8,13 +8,9 @@ namespace {
 
 using namespace commands;
 
-const User& authenticate(Session& session, std::string_view name, std::string_view password) {
+void authenticate(Session& session, std::string_view name, std::string_view password) {
+  if (session.authenticate(name, password)) return;
   ClientPort& port = session.get_port();
-  const auto entry = port.get_users().find(name);
-  if (entry != port.get_users().end() && entry->second.is_enabled() &&
-      entry->second.accepts_password_hash(hash_password(password))) {
-    return entry->second;
-  }
   if (!port.get_topology().is_initialized && name != kDefaultUserName) {
     throw_error("LOADING This node has not read the users yet");
   }
@@ -32,8 +28,7 @@ void execute_auth(Session& session, Arguments arguments, ReplyWriter& reply) {
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  session.set_user(
-      &authenticate(session, has_name ? arguments[1] : kDefaultUserName, arguments.back()));
+  authenticate(session, has_name ? arguments[1] : kDefaultUserName, arguments.back());
   reply.write_ok();
 }
 
@@ -64,12 +59,12 @@ void execute_hello(Session& session, Arguments arguments, ReplyWriter& reply) {
         parse_integer(reader.read_next(), "ERR Protocol version is not an integer or out of range");
     if (version != 2 && version != 3) throw_error("NOPROTO unsupported protocol version");
   }
-  const User* user = session.get_user();
+  std::optional<std::pair<std::string_view, std::string_view>> credentials;
   std::optional<std::string_view> client_name;
   while (reader.has_next()) {
     if (reader.accept_keyword("auth", 2)) {
       const std::string_view user_name = reader.read_next();
-      user = &authenticate(session, user_name, reader.read_next());
+      credentials.emplace(user_name, reader.read_next());
     } else if (reader.accept_keyword("setname", 1)) {
       client_name = reader.read_next();
       validate_client_attribute("Client names", *client_name);
@@ -77,12 +72,12 @@ void execute_hello(Session& session, Arguments arguments, ReplyWriter& reply) {
       throw_error("ERR Syntax error in HELLO option '{:.128}'", reader.read_next());
     }
   }
-  if (user == nullptr) {
+  if (credentials) authenticate(session, credentials->first, credentials->second);
+  if (session.get_user() == nullptr) {
     throw_error(
         "NOAUTH HELLO must be called with the client already authenticated, or with the option "
         "AUTH <user> <password>");
   }
-  session.set_user(user);
   if (client_name) session.get_info().name = *client_name;
   reply.set_protocol(static_cast<resp::Protocol>(version));
   write_hello_reply(session, reply);

@@ -32,6 +32,7 @@ ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id)
     : RequestEnvironment(port.get_settings().commands),
       port_(port),
       id_(id),
+      authorization_(port.get_context().users),
       last_request_time_(port.read_clock()),
       output_(*this),
       watches_(port.get_watches(), id),
@@ -48,20 +49,55 @@ void ClientExecutor::reset_execution_state() {
   output_.set_mode(ReplyMode::kOn);
   is_read_only_ = false;
   info_.name.clear();
-  const User& default_user = port_.get_users().find(kDefaultUserName)->second;
-  set_user(default_user.is_enabled() && default_user.accepts_any_password() ? &default_user
-                                                                            : nullptr);
-}
-
-void ClientExecutor::set_user(const User* user) {
-  user_ = user;
-  user_name_ = user == nullptr ? kDefaultUserName : user->get_name();
+  authorization_.reset(last_request_time_);
   handle_user_change();
 }
 
-void ClientExecutor::reload_user(bool must_authenticate_again) {
-  const auto entry = port_.get_users().find(user_name_);
-  user_ = entry == port_.get_users().end() || must_authenticate_again ? nullptr : &entry->second;
+bool ClientExecutor::authenticate(std::string_view name, std::string_view password) {
+  if (!authorization_.authenticate(name, password, last_request_time_)) return false;
+  handle_user_change();
+  return true;
+}
+
+bool ClientExecutor::apply_users() {
+  const bool user_exists = authorization_.refresh_user();
+  if (get_user() == nullptr) handle_user_change();
+  const auto may_stay_subscribed = [this](SubscriptionKind kind) {
+    return std::ranges::all_of(get_subscriptions(kind), [&](const std::string& name) {
+      return get_user() != nullptr &&
+             get_user()->may_use_channel(name, kind == SubscriptionKind::kPattern);
+    });
+  };
+  return user_exists && std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed);
+}
+
+bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments arguments) {
+  using Decision = ClientAuthorization::Decision;
+  std::optional<std::uint32_t> transaction_flags;
+  if (command_queue_ && spec.has_flag(kExecutesQueue)) transaction_flags = command_queue_->flags;
+  const Decision decision =
+      authorization_.decide_request(spec, arguments, transaction_flags, last_request_time_);
+  if (decision == Decision::kConfirm) {
+    is_request_deferred_ = is_suspended_ = true;
+    port_.confirm_users(id_, authorization_.get_confirmation_timeout());
+  } else if (decision == Decision::kRefuse) {
+    std::optional<Slot> slot;
+    if (get_user() != nullptr) merge_key_slots(spec, arguments, slot);
+    reject_request(&spec, describe_unconfirmed_users(slot));
+  }
+  return decision == Decision::kProceed;
+}
+
+void ClientExecutor::handle_confirmation(bool is_confirmed) {
+  authorization_.record_confirmation(is_confirmed, port_.read_clock());
+  is_suspended_ = false;
+  wake();
+}
+
+std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot) const {
+  std::string redirection = port_.get_router().describe_refusal(slot);
+  if (redirection.starts_with("MOVED")) return redirection;
+  return "CLUSTERDOWN This node cannot confirm that its users are current; nothing was executed";
 }
 
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
@@ -90,7 +126,11 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
 
 bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments arguments,
                                       const store::KeyLocation* first_key) {
-  if (user_ == nullptr || !user_->is_unrestricted() || has_subscriptions()) [[unlikely]] {
+  if (!authorization_.may_proceed(spec.flags, last_request_time_) || spec.has_flag(kExecutesQueue))
+      [[unlikely]] {
+    if (!require_current_users(spec, arguments)) return false;
+  }
+  if (get_user() == nullptr || !get_user()->is_unrestricted() || has_subscriptions()) [[unlikely]] {
     if (const auto error = check_client_state(spec, arguments)) {
       return reject_request(&spec, *error);
     }
@@ -151,11 +191,11 @@ std::optional<std::string> ClientExecutor::check_client_state(const CommandSpec&
 std::optional<std::string> ClientExecutor::check_permissions(const CommandSpec& spec,
                                                              Arguments arguments) {
   if (spec.has_flag(commands::kNoAuth)) return std::nullopt;
-  if (user_ == nullptr) return "NOAUTH Authentication required.";
-  const std::optional<Denial> denial = user_->check_request(spec, arguments);
+  if (get_user() == nullptr) return "NOAUTH Authentication required.";
+  const std::optional<Denial> denial = get_user()->check_request(spec, arguments);
   if (!denial) return std::nullopt;
-  port_.get_acl_log().add_denial(*denial, user_name_, info_.address);
-  return describe_denial(*denial, user_name_);
+  port_.get_acl_log().add_denial(*denial, get_user_name(), info_.address);
+  return describe_denial(*denial, get_user_name());
 }
 
 // Returns false, because the command is counted when EXEC runs it.
@@ -374,6 +414,8 @@ bool ClientExecutor::execute_blocked_command(const CommandSpec& spec, Arguments 
   const shard::Request request = make_shard_request(spec.flags, slot);
   if (const auto error = check_permissions(spec, arguments)) {
     get_reply().write_error(*error);
+  } else if (!port_.get_context().users.has_lease(port_.read_clock())) {
+    get_reply().write_error(describe_unconfirmed_users(slot));
   } else if (admit(request)) {
     execute_atomically(request, {.spec = &spec, .arguments = arguments});
   }

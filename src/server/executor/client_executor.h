@@ -14,6 +14,7 @@
 #include <string>
 
 #include "commands/command_context.h"
+#include "server/acl/client_authorization.h"
 #include "server/executor/atomic_request.h"
 #include "server/executor/blocked_command.h"
 #include "server/executor/client_output.h"
@@ -109,9 +110,15 @@ class ClientExecutor : public RequestEnvironment,
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
 
   // The user is null until the client has authenticated.
-  const User* get_user() const { return user_; }
-  const std::string& get_user_name() const { return user_name_; }
-  void set_user(const User* user);
+  const User* get_user() const { return authorization_.get_user(); }
+  const std::string& get_user_name() const { return authorization_.get_user_name(); }
+  // Returns false, and changes nothing, unless the user is enabled and accepts `password`.
+  bool authenticate(std::string_view name, std::string_view password);
+  // Follows a change of the users. Returns false if the connection must close, because its user
+  // was deleted or may no longer have its subscriptions.
+  bool apply_users();
+  // Ends the wait that PortExecutor::confirm_users() started.
+  void handle_confirmation(bool is_confirmed);
 
   // RequestEnvironment
   const commands::CommandTable& get_command_table() const final {
@@ -136,8 +143,7 @@ class ClientExecutor : public RequestEnvironment,
  protected:
   // Returns to the state of a new connection.
   void reset_execution_state();
-  // Looks the user up in the port's present table.
-  void reload_user(bool must_authenticate_again);
+  void reload_user(bool /*unused*/) { apply_users(); }
 
  private:
   friend class BlockedCommand;
@@ -160,6 +166,9 @@ class ClientExecutor : public RequestEnvironment,
                      std::optional<Slot> slot);
   bool execute_data_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                             shard::Request& request);
+  // Returns whether the users are recent enough. Otherwise it has refused or deferred the request.
+  bool require_current_users(const commands::CommandSpec& spec, commands::Arguments arguments);
+  std::string describe_unconfirmed_users(std::optional<Slot> slot) const;
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -178,7 +187,7 @@ class ClientExecutor : public RequestEnvironment,
 
   PortExecutor& port_;
   const std::uint64_t id_;
-  const User* user_ = nullptr;
+  ClientAuthorization authorization_;
   const commands::CommandSpec* last_command_ = nullptr;
   MonotonicTime last_request_time_;
   bool is_read_only_ = false;
@@ -195,7 +204,6 @@ class ClientExecutor : public RequestEnvironment,
   WatchSet watches_;
   // This is when a command without keys was last refused because the copy is a replica.
   MonotonicTime role_refusal_time_ = MonotonicTime::min();
-  std::string user_name_;
   ClientInfo info_;
 };
 

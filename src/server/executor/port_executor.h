@@ -9,6 +9,7 @@
 
 #include "commands/command_table.h"
 #include "server/acl/acl_log.h"
+#include "server/acl/user_directory.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/client_pause.h"
 #include "server/executor/message_outbox.h"
@@ -26,6 +27,7 @@ class ClientExecutor;
 struct ExecutorContext {
   const commands::CommandTable& commands;
   const SharedState& state;
+  const UserDirectory& users;
   const RuntimeSettings& settings;
   commands::ScriptEngine& script_engine;
   const std::atomic<std::int64_t>& data_bytes;  // The memory of all copies on the node.
@@ -44,7 +46,7 @@ class PortExecutor : private store::KeyObserver {
 
   const ExecutorContext& get_context() const { return context_; }
   const control::Topology& get_topology() const { return *context_.state.topology; }
-  const UserTable& get_users() const { return *context_.state.users; }
+  const UserTable& get_users() const { return context_.users.get_users(); }
   const RuntimeSettings& get_settings() const { return context_.settings; }
 
   // --- The shard copy ---
@@ -115,6 +117,8 @@ class PortExecutor : private store::KeyObserver {
   virtual void handle_write() = 0;
   // Delivers `messages` to their subscribers on all nodes.
   virtual void send_messages(std::vector<Message> messages) = 0;
+  // Brings the users up to date, and later calls handle_confirmation() of the client, if it exists.
+  virtual void confirm_users(std::uint64_t client_id, Duration timeout) = 0;
 
   // store::KeyObserver
   void on_key_changed(std::string_view name) override;
