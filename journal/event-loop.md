@@ -5,7 +5,7 @@
 An unpipelined request costs about 10 µs, of which execution is under 1 µs. The rest is the kernel's
 TCP path, and at moderate load the wake-up of a sleeping worker. Which of it can the loop avoid?
 
-All figures are from `bench/event_loop.py`, three runs on an otherwise idle 32-vCPU EPYC guest, with
+All figures are from `bench/event_loop.py` (now `bench/variants.py`), three runs on an otherwise idle 32-vCPU EPYC guest, with
 three sites 1 ms apart. The first two tables are from commit 842e126, the others from 7988460. The
 host withheld CPU time in some runs, which widens the ranges of p99.
 

@@ -27,3 +27,16 @@ it. ioredis routes from a built-in command list, so it follows one `MOVED`.
 - A fingerprint of the request is stored with the reply. A token that is reused by mistake then
   gives an error, instead of silently dropping a different write.
 - A replay reads the token like any key, so its reply waits until the first execution has committed.
+
+## Documented recipes that corrupted data
+
+- **A raw `IDEMPOTENT` call hides the keys from the client.** ioredis adds `keyPrefix` only to commands in its own table, so the
+  documented call changed the unprefixed key. node-redis has the same option. The server cannot detect this, so the recipe for both is
+  now the transaction form, in which the client sees an ordinary command, and the token test runs with a prefix. It had run only with
+  default options, and for two of the four clients.
+- **Lettuce's `replayFilter`** applies when a failed socket write is retried. Commands that were in flight at a disconnection go through
+  the disconnected buffer instead, unless commands are rejected while disconnected. This is from its source, like the entry for redis-rs.
+- **The example's script wrote before it had checked everything.** A reward of 12.5 failed in the second `HINCRBY`, before the receipt,
+  so each retry paid the gold again. Its tests had injected crashes, but no bad input. The siblings: a negative price created gold,
+  and a rating loss below zero refused a player's whole reward. Work is now validated before it is committed, the script computes before
+  it writes, and a payout clamps instead of refusing.

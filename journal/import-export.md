@@ -39,3 +39,27 @@ from a snapshot would fix both, but needs access to the log nodes. It was not bu
 - `tests/fuzz/rdb_fuzzer.cc` ran 956,764 inputs in five minutes under ASan and UBSan, from real payloads, with no finding.
 - One run on a shared machine at load 50, three shards: 2 million strings of 100 bytes import in 10.2 s and export
   in 7.6 s. A sorted set of 10 million members imports in 23.8 s.
+
+## Files that were refused, and files that crashed a server
+
+An outside check found four faults. The round-trip test had missed them because its one element of a boundary size was in a
+list, where Valkey stores it outside a listpack, and because no server that we can install writes hash templates.
+
+**Listpack trailers.** An element of 16,383 bytes (a string of 16,378) ends with `00 ff ff` in most releases, and with
+`7f ff` in Valkey 8.0.8 and 9.1.0 to 9.1.2 and Redis 8.8.0 to 8.10.3, according to their tags. The first byte tells the forms apart, so
+reading both is easy. Writing is not:
+
+| Option | Result |
+|---|---|
+| Avoid the size | Impossible. A string above 4,095 bytes has one encoding, and a stream has no form without listpacks. |
+| A trailer that is valid in both forms | Impossible. Both readers decode it backward, and need `00` and `7f` in the same byte. |
+| Refuse the export | Safe, but one value of an unlucky size blocks a migration. |
+| **The short form, with a higher RDB version** | Valkey 9.1 and Redis 8.8 load it, and earlier servers refuse it instead of crashing. Only Valkey 9.0, which shares version 80, cannot be excluded. |
+
+**Hash templates.** I wrote the reader from the comments of Redis's writer, with unit tests from the same understanding, and they
+passed. Three of librdb's test files then failed: a self-contained template hash has the template's identifier in front of its
+values too. All its valid template files now load. Three that it calls corrupt (unsorted names, a huge identifier) load as well,
+because they are unambiguous.
+
+**Field deadlines** from 2^48 ms stop Redis at startup, so `--format redis` now fails with the key and the field. Clamping would
+have changed data silently.

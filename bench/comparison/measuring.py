@@ -5,9 +5,9 @@ import subprocess
 import threading
 import time
 import tomllib
+from bisect import bisect
+from collections.abc import Callable
 from typing import Any
-
-import numpy
 
 from comparison.servers import GENERATOR_CORES, TOOL_DIRECTORY, Server, make_taskset_prefix
 from harness import BenchProcess
@@ -16,11 +16,15 @@ from harness.processes import read_cpu_seconds
 SAMPLE_INTERVAL_S = 0.1
 
 
-class CpuSampler:
-    """Samples the total CPU time of `pids` between entering and leaving the context."""
+def sum_cpu_seconds(pids: list[int]) -> float:
+    return sum(map(read_cpu_seconds, pids))
 
-    def __init__(self, pids: list[int]) -> None:
-        self._pids = pids
+
+class CpuSampler:
+    """Samples the CPU time that `read_seconds` returns, while the context is entered."""
+
+    def __init__(self, read_seconds: Callable[[], float]) -> None:
+        self._read_seconds = read_seconds
         self._times: list[float] = []
         self._cpu_seconds: list[float] = []
         self._is_stopped = threading.Event()
@@ -35,16 +39,22 @@ class CpuSampler:
         self._thread.join()
 
     def compute_core_count(self, start_unix_s: float, seconds: float) -> float:
-        period = [start_unix_s, start_unix_s + seconds]
-        start, end = numpy.interp(period, self._times, self._cpu_seconds)
-        return float(end - start) / seconds
+        return (
+            self._interpolate(start_unix_s + seconds) - self._interpolate(start_unix_s)
+        ) / seconds
+
+    def _interpolate(self, unix_s: float) -> float:
+        index = bisect(self._times, unix_s, 1, len(self._times) - 1)
+        start_time, end_time = self._times[index - 1 : index + 1]
+        start, end = self._cpu_seconds[index - 1 : index + 1]
+        return start + (end - start) * (unix_s - start_time) / (end_time - start_time)
 
     def _take_samples(self) -> None:
         is_stopped = False
         while not is_stopped:
             is_stopped = self._is_stopped.wait(SAMPLE_INTERVAL_S)
             self._times.append(time.time())
-            self._cpu_seconds.append(sum(map(read_cpu_seconds, self._pids)))
+            self._cpu_seconds.append(self._read_seconds())
 
 
 def start_bench(server: Server, **options: Any) -> Any:
@@ -54,7 +64,8 @@ def start_bench(server: Server, **options: Any) -> Any:
 
 def measure_rates(server: Server, **options: Any) -> list[Any]:
     """Returns the benchmark's measurements, each with the cores that the servers used."""
-    with CpuSampler(server.pids) as sampler, start_bench(server, **options) as bench:
+    sampler = CpuSampler(lambda: sum_cpu_seconds(server.pids))
+    with sampler, start_bench(server, **options) as bench:
         measurements: list[Any] = bench.wait_for_report()["measurements"]
     for measurement in measurements:
         measurement["server_cores"] = sampler.compute_core_count(

@@ -66,7 +66,9 @@ def wait_for_port(port: int) -> str:
 
 
 @contextmanager
-def start_keelkv(shard_count: int = 1, worker_count: int = 1, **options: Any) -> Iterator[Server]:
+def start_keelkv(
+    shard_count: int = 1, worker_count: int | None = 1, **options: Any
+) -> Iterator[Server]:
     """Three sites, 1 ms apart in each direction, with real fsync."""
     with create_server_directory() as directory:
         with LocalCluster(directory / "cluster", shard_count, worker_count, **options) as cluster:

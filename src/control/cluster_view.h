@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "control/copy_status.h"
+#include "io/tls.h"
 
 namespace keelkv::control {
 
@@ -21,6 +22,7 @@ struct NodeView {
   bool is_shutting_down = false;
   std::string version;
   std::string problem;
+  UnixMilliseconds certificate_expiry_time = io::TlsContext::kNoExpiry;
   std::uint64_t capacity_bytes = 0;      // Memory of a data node, disk of a log node.
   std::uint64_t disk_used_bytes = 0;     // Log nodes only.
   std::vector<ShardId> stored_logs;      // Log nodes only.

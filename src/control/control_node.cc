@@ -270,6 +270,7 @@ void ControlNode::run_update() {
 
 void ControlNode::run_tick() {
   report_system_log();
+  local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());
   lag_monitor_.update_view(view_, MonotonicClock::now());
   if (++tick_count_ % peers_.get_interval_factor() == 0) service_.publish_status();

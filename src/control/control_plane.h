@@ -41,6 +41,9 @@ class DataNodeHost {
 
   virtual const SharedStatePolicy& get_shared_state_policy() const = 0;
 
+  // See io::get_earliest_expiry_time().
+  virtual UnixMilliseconds get_certificate_expiry_time() const = 0;
+
   // Runs `task` exactly once: on the worker that owns the copy, or with nullptr if there is none.
   virtual void run_on_copy(ShardId shard_id, CopyTask task) = 0;
 

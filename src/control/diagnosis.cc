@@ -16,6 +16,7 @@ using config::NodeRole;
 using log::MemberHealth;
 
 constexpr std::size_t kMaxListedNames = 8;
+constexpr std::chrono::days kCertificateWarningPeriod(14);
 
 // The nodes or shards that have one problem, by its message and advice.
 using ProblemGroups = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
@@ -139,9 +140,20 @@ class Diagnosis {
             : "start it, or add another node to its site with `keelkv cluster add-node`");
   }
 
+  void check_certificate(const std::string& node, UnixMilliseconds expiry_time) {
+    const std::chrono::milliseconds remaining(expiry_time - state_.unix_time);
+    if (remaining >= kCertificateWarningPeriod) return;
+    add_node_problem(node,
+                     remaining <= 0ms
+                         ? "a TLS certificate has expired"
+                         : fmt::format("a TLS certificate expires in {} hours", remaining / 1h),
+                     "replace it and send SIGHUP");
+  }
+
   void check_node(const NodeRecord& node) {
     const NodeView& view = view_.get_node(node.name);
     if (!view.is_reachable) return report_unreachable_node(node);
+    check_certificate(node.name, view.certificate_expiry_time);
     const std::string advice =
         fmt::format("give it more {}, or add a node to site {}",
                     node.role == NodeRole::kLog ? "disk" : "memory", node.site);

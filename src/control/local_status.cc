@@ -63,6 +63,10 @@ void LocalStatus::mark_shutting_down() {
   has_node_changed_ = true;
 }
 
+void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
+  has_node_changed_ |= std::exchange(node_.certificate_expiry_time, time) != time;
+}
+
 NodeStatus LocalStatus::make_complete_status() const {
   NodeStatus status = make_empty_status();
   for (const auto& [id, copy] : node_.copies) status.changed_copies.push_back(copy);
@@ -83,13 +87,17 @@ std::optional<NodeStatus> LocalStatus::take_changes() {
 }
 
 NodeStatus LocalStatus::make_empty_status() const {
-  return {node_.version, node_.capacity_bytes, node_.is_shutting_down};
+  return {.version = node_.version,
+          .memory_capacity_bytes = node_.capacity_bytes,
+          .is_shutting_down = node_.is_shutting_down,
+          .certificate_expiry_time = node_.certificate_expiry_time};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
   bool is_urgent = node.is_shutting_down != status.is_shutting_down;
   node.version = std::move(status.version);
   node.capacity_bytes = status.memory_capacity_bytes;
+  node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

@@ -23,6 +23,7 @@ class LocalStatus {
 
   void mark_stalled_copies(MonotonicTime now);
   void mark_shutting_down();
+  void set_certificate_expiry_time(UnixMilliseconds time);
 
   NodeStatus make_complete_status() const;
   // Returns what has changed since the previous call, if anything.

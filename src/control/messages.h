@@ -146,6 +146,7 @@ struct NodeStatus {
   bool is_shutting_down = false;
   std::vector<CopyStatus> changed_copies;
   std::vector<ShardId> removed_copies;
+  UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
 };
 
 struct Reply {

@@ -138,6 +138,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.disk_used_bytes = status->disk_used_bytes;
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);
+  view.certificate_expiry_time = status->certificate_expiry_time;
   view.stored_logs = std::move(status->shards);
   set_reachable(node, true);
   finish_requests_to(node, RequestResult());

@@ -168,6 +168,10 @@ class DataNode final : public control::DataNodeHost {
 
   const control::SharedStatePolicy& get_shared_state_policy() const override { return editor_; }
 
+  UnixMilliseconds get_certificate_expiry_time() const override {
+    return io::get_earliest_expiry_time({node_.client_tls.get(), node_.peer_context.tls.get()});
+  }
+
   void run_on_copy(ShardId shard_id, CopyTask task) override {
     run_on_port(shard_id, [task = std::move(task)](ClientPort* port) {
       task(port == nullptr ? nullptr : port->find_shard());

@@ -1,53 +1,44 @@
-"""A rolling upgrade under load. scripts/test-upgrade runs it from an earlier revision."""
+"""The upgrade from the previous release, whose executable scripts/test-upgrade builds."""
 
 import os
-from bisect import bisect
 from pathlib import Path
 
 import pytest
 
-from harness import KEELKV, SITES
-from harness.resp import split_address
-from history.operations import Action
-
-PREVIOUS_KEELKV = Path(os.environ.get("KEELKV_PREVIOUS_EXECUTABLE", KEELKV))
-# Version 0.1.0 answers this to EVAL_RO on a replica while the key's slot is frozen.
-RELEASED_ERROR = "ERR Script attempted to access a non local key"
+from harness import KEELKV, wait_until
 
 
-def discard_released_errors(cluster, load, site):
-    """Call it before the site's upgraded data node starts, whose replies must all be checked."""
-    first_ports = sorted(split_address(address)[1] for address in cluster.seed_addresses)
-    for operation in list(load.recorder.operations):
-        if operation.action is Action.REPLICA_READ and RELEASED_ERROR in str(operation.result):
-            port = split_address(operation.address)[1]
-            if SITES[bisect(first_ports, port) - 1] == site:
-                load.recorder.operations.remove(operation)
+@pytest.fixture
+def previous_cluster(start_cluster):
+    executable = Path(os.environ["KEELKV_PREVIOUS_EXECUTABLE"])
+    return start_cluster(shard_count=3, executable=executable)
 
 
-def start_upgraded_node(cluster, name):
-    cluster.executable = KEELKV
-    cluster.start_nodes(name)
-    cluster.executable = PREVIOUS_KEELKV
-    cluster.wait_until_healthy()
-    assert Path(f"/proc/{cluster.get_node(name)['pid']}/exe").samefile(KEELKV)
-
-
-@pytest.mark.soak
-@pytest.mark.parametrize("roles", [("log", "data"), ("data", "log")], ids="-".join)
-def test_mixed_versions_serve_reshard_and_rebuild(start_cluster, start_load, roles):
-    cluster = start_cluster(shard_count=3, executable=PREVIOUS_KEELKV)
+def test_restart_with_this_release_keeps_every_write(previous_cluster, start_load):
+    cluster = previous_cluster
     load = start_load(cluster)
-    for site, shard_count in zip(SITES, (5, 2, 4)):
-        for role in roles:
-            cluster.terminate_node(f"{role}-{site}1")
-            if role == "data" and PREVIOUS_KEELKV != KEELKV:
-                discard_released_errors(cluster, load, site)
-            start_upgraded_node(cluster, f"{role}-{site}1")
-            load.wait_for_progress()
-            cluster.run_cluster("snapshot")
-        cluster.run_cluster("reshard", "--shards", shard_count)
-        # The upgraded log node refills from its peers, which may be of either version.
-        cluster.wipe_nodes(f"log-{site}1")
-        start_upgraded_node(cluster, f"log-{site}1")
+    cluster.run_cluster("snapshot")
+    load.wait_for_progress()
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    assert Path(f"/proc/{cluster.get_node('data-a1')['pid']}/exe").samefile(KEELKV)
+    load.wait_for_progress()
+    cluster.wait_until_healthy()
+    # The new log node refills from files that the previous release wrote.
+    cluster.wipe_nodes("log-a1")
+    cluster.start_nodes("log-a1")
+    cluster.wait_until_healthy()
+    cluster.run_cluster("reshard", "--shards", 4)
+    cluster.run_cluster("snapshot")
     load.finish()
+
+
+def test_node_of_the_previous_release_is_refused(previous_cluster):
+    cluster = previous_cluster
+    cluster.terminate_node("log-a1")
+    cluster.executable = KEELKV
+    cluster.start_nodes("log-a1")
+    log_path = next(cluster.directory.rglob("log-a1.log"))
+    advice = "start them all with the same release"
+    wait_until(lambda: advice in log_path.read_text(), "the new node names the mismatch")

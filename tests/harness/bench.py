@@ -5,6 +5,7 @@ import signal
 import subprocess
 import tempfile
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from harness.paths import KEELKV
@@ -20,9 +21,13 @@ class BenchProcess:
     """
 
     def __init__(
-        self, addresses: Sequence[str], command_prefix: Sequence[str] = (), **options: object
+        self,
+        addresses: Sequence[str],
+        command_prefix: Sequence[str] = (),
+        executable: Path = KEELKV,
+        **options: object,
     ) -> None:
-        command = [*command_prefix, str(KEELKV), "bench", "--json", "--address", *addresses]
+        command = [*command_prefix, str(executable), "bench", "--json", "--address", *addresses]
         for name, value in options.items():
             flag = "--" + name.replace("_", "-")
             command += [flag] if value is True else [flag, str(value)]

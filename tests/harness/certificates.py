@@ -29,11 +29,25 @@ class CertificateAuthority:
         )
 
     def expire_certificate(self, name: str) -> None:
-        """Signs NAME.crt again, with a validity period that ended yesterday."""
-        path = self._directory / f"{name}.crt"
-        authority = ["-CA", self.certificate_file, "-CAkey", self._key_file]
-        command = ["openssl", "x509", "-days", "-1", "-in", path, *authority]
-        path.write_bytes(subprocess.check_output(command))
+        """Replaces NAME.crt with a certificate whose validity period ended yesterday."""
+        command = [
+            *("openssl", "x509", "-new", "-days", "-1", "-subj", f"/CN={name}"),
+            *("-CA", self.certificate_file, "-CAkey", self._key_file, "-extfile", "/dev/stdin"),
+            *("-force_pubkey", f"{name}.pub", "-out", f"{name}.crt"),
+        ]
+        public_key_command = [
+            "openssl",
+            "pkey",
+            "-pubout",
+            "-in",
+            f"{name}.key",
+            "-out",
+            f"{name}.pub",
+        ]
+        subprocess.run(public_key_command, cwd=self._directory, check=True)
+        subprocess.run(
+            command, input=b"subjectAltName=IP:127.0.0.1", cwd=self._directory, check=True
+        )
 
     def create_client_context(self) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=self.certificate_file)

@@ -35,7 +35,7 @@ class LocalCluster(ManagedCluster):
         self,
         directory: Path,
         shard_count: int = 1,
-        worker_count: int = 2,
+        worker_count: int | None = 2,
         site_delay_ms: float = 1,
         executable: Path = KEELKV,
         environment: Mapping[str, str] | None = None,
@@ -57,7 +57,8 @@ class LocalCluster(ManagedCluster):
         # The first client port of each data node; it listens whatever copies the node holds.
         self.seed_addresses = [self.address]
         self._up_arguments = [
-            *("--shards", shard_count, "--workers", worker_count),
+            *("--shards", shard_count),
+            *(("--workers", worker_count) if worker_count else ()),
             *("--base-port", self.base_port, "--site-delay-ms", site_delay_ms),
             *(f"--set={name}={value}" for name, value in (settings or {}).items()),
             *up_arguments,

@@ -83,6 +83,8 @@ def test_bad_certificate_is_refused_and_expiry_is_reported(node_name, start_clus
     authority.issue_certificate("node", day_count=3)
     os.kill(pid, signal.SIGHUP)
     wait_until(lambda: read_metrics(metrics_address)[EXPIRY_METRIC] < first_expiry_s, "it reloads")
+    problem = f"{node_name}: a TLS certificate expires in"
+    wait_until(lambda: problem in str(cluster.get_status()["problems"]), "a problem is reported")
 
 
 def test_documented_certificates_and_user_work(start_cluster, tmp_path):

@@ -1,0 +1,167 @@
+"""Measures variants of a local cluster in turn, and prints one row for each.
+
+usage: PYTHONPATH=tests:bench python3 bench/variants.py [--seconds N] LABEL:SCENARIO[,KEY=VALUE...]
+
+A KEY is a setting of the configuration file, such as log.read_mode, or one of these:
+
+    server        the path of a keelkv executable, or "valkey"
+    generator     the executable whose `bench` applies the load
+    relay         the executable whose `relay` delays the traffic between sites
+    shards        the number of shards
+    workers       the workers of each data node; the default is that of `keelkv local up`
+    bench.OPTION  an option of `keelkv bench`
+    env.NAME      an environment variable of the nodes and the relay
+
+For example: default:peak quorum:peak,log.read_mode=quorum small:density,bench.rate=50000
+"""
+
+import argparse
+import os
+import signal
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from comparison.measuring import CpuSampler, measure_floor, start_bench, sum_cpu_seconds
+from comparison.servers import Server, run_process, start_keelkv, start_valkey
+from harness import KEELKV, LocalCluster, wait_until
+from harness.processes import is_process_running
+
+STRINGS = "bench.workload=strings,bench.skew=0"
+ONE_WORKER = "shards=1,workers=1"
+PIPELINED = f"{ONE_WORKER},bench.keys=5000000,bench.connections=200,bench.pipeline=64"
+SCENARIOS = {
+    "peak": "shards=64,bench.players=1000000,bench.rate=1800000,bench.connections=512,"
+    "bench.pipeline=256,bench.arrival_interval=0.00025",
+    "density": "shards=6,bench.players=500000,bench.rate=168000,bench.connections=3600,"
+    "bench.pipeline=1",
+    "single": f"{ONE_WORKER},{STRINGS},bench.keys=100000,bench.connections=1,bench.threads=1,"
+    "bench.pipeline=1,bench.write_fraction=0.5",
+    "writes": f"shards=1,workers=4,{STRINGS},bench.keys=100000,bench.connections=1000,"
+    "bench.pipeline=1,bench.write_fraction=1",
+    "hot": "shards=1,workers=4,bench.players=100000,bench.connections=1000,bench.pipeline=1",
+    "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
+    "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
+}
+HEADER = (
+    "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99 | lag p99, floor p50 p99"
+    " | cores: data log relay generator steal | errors"
+)
+FLOOR_SECONDS = 1
+
+
+@dataclass
+class Variant:
+    label: str
+    values: dict[str, str]
+
+    def take_group(self, prefix: str) -> dict[str, str]:
+        keys = [key for key in self.values if key.startswith(prefix)]
+        return {key.removeprefix(prefix): self.values.pop(key) for key in keys}
+
+
+def parse_variant(text: str) -> Variant:
+    label, description = text.split(":", 1)
+    scenario, *overrides = description.split(",")
+    pairs = (item.split("=", 1) for item in [*SCENARIOS[scenario].split(","), *overrides])
+    return Variant(label, {key: value for key, value in pairs})
+
+
+def read_steal_seconds() -> float:
+    """Returns the CPU time that the hypervisor has withheld."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+@contextmanager
+def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
+    old_pid = cluster.get_status()["relay"]["pid"]
+    arguments = Path(f"/proc/{old_pid}/cmdline").read_text().split("\0")[1:-1]
+    os.kill(old_pid, signal.SIGKILL)
+    wait_until(lambda: not is_process_running(old_pid), "the relay exits")
+    with run_process(executable, *arguments) as pid:
+        cluster.run_cluster("snapshot")
+        cluster.wait_until_healthy()
+        cluster.run_cluster("rebalance")
+        yield pid
+
+
+def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[list[int]]]:
+    """Returns the server, and the pids of its data nodes, log nodes and relay."""
+    values = variant.values
+    shard_count = int(values.pop("shards"))
+    worker_count = int(values.pop("workers", 0)) or None
+    executable = values.pop("server", str(KEELKV))
+    if executable == "valkey":
+        arguments = ("--io-threads", worker_count or 1)
+        server = cleanup.enter_context(start_valkey(shard_count, server_arguments=arguments))
+        return server, [server.pids, [], []]
+    relay = values.pop("relay", None)
+    options = {"executable": Path(executable).resolve(), "environment": variant.take_group("env.")}
+    server = cleanup.enter_context(
+        start_keelkv(shard_count, worker_count, settings=values, **options)
+    )
+    status = server.cluster.get_status()
+    relay_pid = status["relay"]["pid"]
+    if relay:
+        relay_pid = cleanup.enter_context(replace_relay(server.cluster, relay))
+    pids = [
+        [node["pid"] for node in status["nodes"] if node["role"] == role]
+        for role in ("data", "log")
+    ]
+    return server, [*pids, [relay_pid]]
+
+
+def format_row(run: Any, floor: dict[str, float], core_counts: list[float]) -> str:
+    *process_cores, steal_cores = core_counts
+    latency_groups = [
+        [run["write"][field] for field in ("p50_ms", "p99_ms", "p999_ms", "max_ms")],
+        [run["read"]["p50_ms"], run["read"]["p99_ms"], run["clean_read"]["p99_ms"]],
+        [run["generator_lag"]["p99_ms"], *floor.values()],
+    ]
+    cores = [*process_cores, run["generator_cpu_seconds"] / run["seconds"], steal_cores]
+    columns = [" ".join(f"{value or 0:.2f}" for value in group) for group in latency_groups]
+    columns += [" ".join(f"{value:.1f}" for value in cores), str(run["errors"])]
+    return "|".join([f"{run['operations_per_second'] / 1000:.0f}", *columns])
+
+
+def measure_variant(variant: Variant, seconds: int) -> str:
+    options: dict[str, Any] = {
+        "duration": seconds,
+        "no_audit": True,
+        **variant.take_group("bench."),
+    }
+    options["executable"] = Path(variant.values.pop("generator", KEELKV))
+    with ExitStack() as cleanup:
+        server, pid_groups = start_server(variant, cleanup)
+        is_keelkv = isinstance(server.cluster, LocalCluster)
+        floor = measure_floor(server, FLOOR_SECONDS) if is_keelkv else {}
+        samplers = [CpuSampler(partial(sum_cpu_seconds, pids)) for pids in pid_groups]
+        samplers.append(CpuSampler(read_steal_seconds))
+        for sampler in samplers:
+            cleanup.enter_context(sampler)
+        (run,) = cleanup.enter_context(start_bench(server, **options)).wait_for_report()[
+            "measurements"
+        ]
+    period = run["start_unix_ms"] / 1000, run["seconds"]
+    return format_row(run, floor, [sampler.compute_core_count(*period) for sampler in samplers])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("variants", nargs="+", type=parse_variant)
+    arguments = parser.parse_args()
+    print(HEADER)
+    for variant in arguments.variants:
+        try:
+            row = measure_variant(variant, arguments.seconds)
+        except (RuntimeError, OSError) as error:
+            row = f"failed: {str(error)[-200:]}"
+        print(variant.label, row, flush=True)
+
+
+if __name__ == "__main__":
+    main()
