@@ -41,7 +41,8 @@ The map only follows the facts that a log owns: slot ownership, and log membersh
   know, with two live members and no repair. Found by reading; the planner now moves it back.
 - **When a starting node may trust its map.** "Caught up with one member" was the first rule. A
   restarted member can report an old commit position, so a deleted user could have logged in for a
-  moment. A node now waits for a live leader's epoch, or for 2 s if the system log has none.
+  moment. A node now waits for a live leader's epoch, or for 2 s if the system log has none. That
+  was not enough for users: see [cluster-wide-state.md](cluster-wide-state.md).
 - That change broke `force-recover`, as its test showed: the shards were not yet known when the system
   shard was recovered. The fix exposed a worse fault. The command forced every shard without a
   primary, including one that was merely starting, where it could have discarded writes for nothing.

@@ -23,8 +23,8 @@ class SuccessorAssignment {
     if (primary_counts_[order[2]] < primary_counts_[order[1]]) std::swap(order[1], order[2]);
     const std::size_t limit = primary_counts_[order[1]];
     std::set<std::string> visited_nodes;
-    if (limit <= kMaxOptimizedPrimaryCount && !relieve_node(order[1], limit, visited_nodes) &&
-        primary_counts_[order[2]] == limit && relieve_node(order[2], limit, visited_nodes)) {
+    if (limit <= kMaxOptimizedPrimaryCount && !reassign_primary(order[1], limit, visited_nodes) &&
+        primary_counts_[order[2]] == limit && reassign_primary(order[2], limit, visited_nodes)) {
       std::swap(order[1], order[2]);
     }
     assign_shard(order);
@@ -38,14 +38,14 @@ class SuccessorAssignment {
 
   // Reassigns one shard of `node`, along a path that ends at a node with fewer than `limit`
   // primaries. Returns false if there is no such path.
-  bool relieve_node(const std::string& node, std::size_t limit,
-                    std::set<std::string>& visited_nodes) {
+  bool reassign_primary(const std::string& node, std::size_t limit,
+                        std::set<std::string>& visited_nodes) {
     if (!visited_nodes.insert(node).second) return false;
     std::vector<NodeOrder*>& shards = shards_by_successor_[node];
     const auto movable = std::ranges::find_if(shards, [&](const NodeOrder* order) {
       const std::string& alternative = (*order)[2];
       return primary_counts_[alternative] < limit ||
-             relieve_node(alternative, limit, visited_nodes);
+             reassign_primary(alternative, limit, visited_nodes);
     });
     if (movable == shards.end()) return false;
     NodeOrder& order = **movable;
@@ -67,7 +67,7 @@ std::map<ShardId, std::vector<std::string>> compute_election_orders(const Cluste
   for (const auto& [id, shard] : map.shards) ++preferred_counts[shard.preferred_node];
 
   std::map<ShardId, NodeOrder> orders;
-  std::map<std::string, SuccessorAssignment> assignments;  // By failed site.
+  std::map<std::string, SuccessorAssignment> assignments;  // The key is the failed site.
   for (const auto& [id, shard] : map.shards) {
     std::vector<CopyRecord> copies = shard.copies;
     std::ranges::stable_sort(copies, {}, [&shard](const CopyRecord& copy) {

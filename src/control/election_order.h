@@ -1,4 +1,4 @@
-// The order in which the copies of a shard stand for election. It affects only which copy wins and
+// The order in which the copies of a shard campaign. It affects only which copy wins and
 // how soon: any order is safe, also one on which the nodes disagree.
 #pragma once
 

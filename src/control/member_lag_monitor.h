@@ -32,7 +32,7 @@ class MemberLagMonitor {
 
   struct LogSample {
     Lsn newest_lsn = 0;
-    std::map<std::string, LagPeriod> periods;  // Of the members that are behind, by node.
+    std::map<std::string, LagPeriod> periods;  // Each node whose member is behind has one.
   };
 
   LogSample sample_log(const CopyStatus& primary, const ClusterView& view, MonotonicTime now) const;
@@ -40,7 +40,7 @@ class MemberLagMonitor {
   const Duration lag_timeout_;
   MonotonicTime next_sample_time_ = MonotonicTime::min();
   std::map<ShardId, LogSample> samples_;
-  std::map<std::string, MonotonicTime> last_lagging_times_;  // By node.
+  std::map<std::string, MonotonicTime> last_lagging_times_;  // The key is the node.
 };
 
 }  // namespace keelkv::control

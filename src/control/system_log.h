@@ -18,7 +18,8 @@ class SystemLog final : private log::SessionListener {
  public:
   struct Options {
     log::SessionOptions session;
-    std::uint64_t snapshot_after_bytes = 0;  // Of records since the last snapshot.
+    // The leader stores a snapshot once the records since the last one have this size.
+    std::uint64_t snapshot_after_bytes = 0;
   };
 
   // `client` and `snapshots` must outlive this object. `handle_change` follows every change of the

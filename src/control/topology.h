@@ -59,7 +59,7 @@ struct CopyAssignment {
   std::uint16_t port_index = 0;  // The copy listens on client_port + port_index.
   // 0 for the preferred primary, and 1 for its successor. Spread those over the workers.
   std::uint32_t preference_rank = 0;
-  // 0 for the copy that stands first in the next election.
+  // The copy with rank 0 campaigns first in the next election.
   std::uint32_t election_rank = 0;
   std::vector<log::NodeAddress> log_seeds;  // For SessionOptions::seeds and set_seeds().
   std::vector<SlotRange> initial_slots;     // Owned by the shard at LSN 0.

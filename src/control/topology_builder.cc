@@ -64,7 +64,7 @@ std::uint32_t get_rank(const std::vector<std::string>& order, const std::string&
   return std::ranges::find(order, node) - order.begin();
 }
 
-// The next election replaces the current primary, so no copy waits for that one to stand.
+// The next election replaces the current primary, so no copy waits for that one to campaign.
 std::uint32_t get_election_rank(std::vector<std::string> order, const ShardRoute& route,
                                 const std::string& node) {
   if (route.epoch > 0) {

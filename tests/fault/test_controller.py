@@ -231,8 +231,8 @@ def test_random_faults_during_random_changes(start_cluster, start_load, seed):
     load.finish()
 
 
-@pytest.mark.parametrize("remedy", ["start", "force"])
-def test_damaged_member_waits_for_every_log_node_of_two_sites(start_cluster, remedy):
+@pytest.mark.parametrize("recovery_action", ["start", "force"])
+def test_damaged_member_waits_for_every_log_node_of_two_sites(start_cluster, recovery_action):
     """The other log nodes have to confirm that the log has not moved to them."""
     cluster = start_cluster(up_arguments=["--log-nodes", 3])
     with cluster.create_client() as client:
@@ -254,7 +254,7 @@ def test_damaged_member_waits_for_every_log_node_of_two_sites(start_cluster, rem
 
     wait_until(is_advised_to_start_nodes, "status asks for the stopped log nodes")
     assert all(shard["primary"] is None for shard in get_cluster_status(cluster)["shards"])
-    if remedy == "start":
+    if recovery_action == "start":
         cluster.start_nodes(stopped_nodes[0])
     else:
         cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)

@@ -15,7 +15,7 @@ struct PlanningInput {
   MonotonicTime now;
   // Silence before this time does not count: the controller itself may have been cut off.
   MonotonicTime leadership_start_time;
-  MonotonicTime last_change_time;  // Of the map.
+  MonotonicTime last_change_time;  // This is when the planner last changed the map.
 };
 
 // A copy of the map, and the changes that lead to it.

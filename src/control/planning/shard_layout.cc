@@ -14,7 +14,7 @@ struct DataNode {
   std::size_t copy_count = 0;
   std::size_t copy_share = 0;  // An equal share of its site's copies, rounded up.
   std::size_t primary_count = 0;
-  std::map<std::string, std::size_t> takeover_counts;  // By failed site.
+  std::map<std::string, std::size_t> takeover_counts;  // The key is the failed site.
 };
 
 class LayoutPlanner {

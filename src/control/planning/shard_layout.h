@@ -13,7 +13,7 @@ namespace keelkv::control {
 
 struct ShardLayout {
   std::string primary_site;
-  std::map<std::string, std::string> nodes;  // By site.
+  std::map<std::string, std::string> nodes;  // The key is the site.
 };
 
 // Fails if a site has too few free client ports for `shard_count` more copies.

@@ -19,7 +19,7 @@ class AclLog {
     std::string_view reason;
     std::string object;
     std::string user_name;
-    std::string client_address = {};  // Of the latest occurrence.
+    std::string client_address = {};  // The latest occurrence sets this.
     UnixMilliseconds time = 0;
     std::uint64_t count = 0;
   };
