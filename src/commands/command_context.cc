@@ -1,17 +1,31 @@
 #include "commands/command_context.h"
 
 #include "commands/command_error.h"
+#include "commands/interruption.h"
 #include "store/transaction.h"
 
 namespace keelkv::commands {
+namespace {
+
+// Most arguments beyond the first few are looked up or inserted.
+constexpr std::size_t kWorkPerArgument = 4;
+
+}  // namespace
 
 void execute_command(const CommandSpec& spec, CommandContext& context) {
   resp::ReplyWriter& reply = context.reply;
   if (spec.handler == nullptr) [[unlikely]] {
-    execute_session_command(spec, context.environment, context.arguments, reply);
+    context.environment.use_session([&](Environment& session) {
+      execute_session_command(spec, session, context.arguments, reply);
+    });
     return;
   }
-  const std::size_t max_reply_bytes = context.environment.get_settings().max_reply_bytes;
+  context.add_work(kWorkPerArgument * context.arguments.size());
+  const CommandSettings& settings = context.environment.get_settings();
+  const std::size_t max_reply_bytes =
+      context.environment.is_inline()
+          ? std::min(settings.max_inline_reply_bytes, settings.max_reply_bytes)
+          : settings.max_reply_bytes;
   const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
   const std::size_t reply_position = reply.get_position();
   const std::size_t outer_limit = reply.set_position_limit(reply_position + max_reply_bytes);
@@ -27,9 +41,14 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     // No rollback: the error may depend on the deletion of an expired key, which must be logged.
     replace_reply(error.what());
   } catch (const resp::ReplyLimitError&) {
+    reply.set_position_limit(outer_limit);
+    if (max_reply_bytes < settings.max_reply_bytes) throw WorkLimitExceeded();
     context.transaction.roll_back(savepoint);
     if (!context.is_script_call) context.environment.discard_command_messages();
     replace_reply(fmt::format("ERR the reply exceeds the limit of {} bytes", max_reply_bytes));
+  } catch (const RequestInterruption&) {
+    reply.set_position_limit(outer_limit);
+    throw;
   }
 }
 

@@ -28,6 +28,10 @@ struct CommandContext {
     }
   }
 
+  // See Environment::add_work().
+  void add_work(std::size_t unit_count) const { environment.add_work(unit_count); }
+  void add_byte_work(std::size_t byte_count) const { environment.add_byte_work(byte_count); }
+
   // After true the handler writes no reply. After false it replies as if it had timed out.
   bool request_blocking(BlockingRequest request) const {
     return !is_script_call && environment.request_blocking(std::move(request));
@@ -36,7 +40,7 @@ struct CommandContext {
 
 // Runs `spec.handler`, or `spec.session_handler` if that is the one set. Replaces the partial reply
 // of a handler that throws CommandError with the error. Undoes a command whose reply exceeds
-// CommandSettings::max_reply_bytes.
+// CommandSettings::max_reply_bytes. After a RequestInterruption, the caller discards the reply.
 void execute_command(const CommandSpec& spec, CommandContext& context);
 
 // Runs `spec.session_handler`, with the same error handling.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -46,10 +48,17 @@ struct CommandSettings {
   std::size_t max_reply_bytes = std::size_t{1} << 30;
   // Approximate trimming removes stream entries in multiples of this (stream-node-max-entries).
   std::size_t stream_trim_batch_entries = 100;
-  // A script that runs longer, or whose log record grows larger, is stopped and undone.
+  // A script or MULTI block that runs longer, or logs more, is stopped and undone.
   std::chrono::milliseconds script_timeout{1000};
   std::size_t max_effects_bytes = std::size_t{64} << 20;
+  // A request that exceeds one of these on a worker's event loop moves to another thread.
+  std::size_t max_inline_work = 16384;
+  std::size_t max_inline_reply_bytes = std::size_t{1} << 20;
+  std::chrono::microseconds max_inline_script_duration{2000};
 };
+
+// A unit of work is about 50 ns: visiting one element, or copying this many bytes.
+inline constexpr std::size_t kBytesPerWorkUnit = 256;
 
 // The services of a client session that command handlers use.
 class Environment {
@@ -93,8 +102,35 @@ class Environment {
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}
 
+  // Calls `action` on the thread of the client's session, with that session. Handlers must not cast
+  // this environment itself, because a slow request has a substitute on another thread.
+  virtual void use_session(absl::FunctionRef<void(Environment&)> action) { action(*this); }
+
+  // Call one of these before any work whose cost grows with a value, an argument or the keyspace,
+  // and again within a long loop. They can throw a RequestInterruption.
+  void add_work(std::size_t unit_count) {
+    if (unit_count >= remaining_work_) [[unlikely]] {
+      return handle_work_limit(unit_count);
+    }
+    remaining_work_ -= unit_count;
+  }
+  void add_byte_work(std::size_t byte_count) { add_work(byte_count / kBytesPerWorkUnit); }
+
+  // Returns whether requests run on an event loop, where the "inline" limits apply.
+  bool is_inline() const { return is_inline_; }
+
+ protected:
+  void set_inline() { is_inline_ = true; }
+  // handle_work_limit() is called once this much further work has been added.
+  void set_remaining_work(std::size_t unit_count) { remaining_work_ = unit_count; }
+
  private:
+  // `unit_count` is the work that is about to start.
+  virtual void handle_work_limit(std::size_t /*unit_count*/) { set_remaining_work(SIZE_MAX); }
+
   const CommandSettings* settings_;
+  std::size_t remaining_work_ = SIZE_MAX;
+  bool is_inline_ = false;
 };
 
 }  // namespace keelkv::commands

@@ -29,9 +29,10 @@ void execute_fcall(CommandContext& context) {
   parse_integer(context.arguments[2], "ERR Bad number of keys provided");
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   ScriptEngine& engine = context.environment.get_script_engine();
-  FunctionLibrary* library = engine.find_library(stored->library_sha);
+  FunctionLibrary* library = engine.find_library(context.environment, stored->library_sha);
   if (library == nullptr) {
     library = &engine.compile_library(
+        context.environment,
         scripting::find_stored_library(context.transaction, stored->library_name).value_or(""));
   }
   const auto function = library->functions.find(name);
@@ -49,7 +50,8 @@ std::string_view load_library(CommandContext& context, std::string_view source, 
   if (!may_replace && scripting::is_library_name_taken(transaction, name, source)) {
     throw_error("ERR Library '{}' already exists", name);
   }
-  const FunctionLibrary& library = context.environment.get_script_engine().compile_library(source);
+  const FunctionLibrary& library =
+      context.environment.get_script_engine().compile_library(context.environment, source);
   for (const auto& [function_name, function] : library.functions) {
     const auto stored = scripting::find_stored_function(transaction, function_name);
     if (stored && stored->library_name != name) {
@@ -89,11 +91,14 @@ void execute_function_dump(CommandContext& context) {
   std::vector<std::string_view> sources;
   for (const std::string& name : scripting::list_stored_libraries(context.transaction)) {
     sources.push_back(*scripting::find_stored_library(context.transaction, name));
+    context.add_work(sources.back().size() / 16);
   }
   context.reply.write_bulk_string(rdb::dump_libraries(sources));
 }
 
 std::vector<std::string> decode_libraries(const CommandContext& context, std::string_view payload) {
+  // The payload can be compressed.
+  context.add_work(payload.size());
   const Result<rdb::PayloadContents> contents = rdb::open_payload(payload);
   if (!contents) throw_error("ERR DUMP payload version or checksum are wrong");
   auto sources =
@@ -142,7 +147,8 @@ void write_function(const CompiledFunction& function, resp::ReplyWriter& reply) 
 void write_library(CommandContext& context, std::string_view name, bool includes_source) {
   resp::ReplyWriter& reply = context.reply;
   const std::string_view source = *scripting::find_stored_library(context.transaction, name);
-  const FunctionLibrary& library = context.environment.get_script_engine().compile_library(source);
+  const FunctionLibrary& library =
+      context.environment.get_script_engine().compile_library(context.environment, source);
   reply.write_map_header(includes_source ? 4 : 3);
   for (const std::string_view text : std::initializer_list<std::string_view>{
            "library_name", name, "engine", "LUA", "functions"}) {

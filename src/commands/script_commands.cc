@@ -29,14 +29,14 @@ const CompiledScript* find_script(CommandContext& context, std::string_view argu
   const std::optional<std::string_view> source =
       scripting::find_stored_script(context.transaction, sha);
   if (!source) return nullptr;
-  return script != nullptr ? script : &engine.compile_script(*source);
+  return script != nullptr ? script : &engine.compile_script(context.environment, *source);
 }
 
 template <bool kIsReadOnly>
 void execute_eval(CommandContext& context) {
   const auto invocation = ScriptEngine::parse_invocation(context.arguments, kIsReadOnly);
   ScriptEngine& engine = context.environment.get_script_engine();
-  CompiledScript& script = engine.compile_script(context.arguments[1]);
+  CompiledScript& script = engine.compile_script(context.environment, context.arguments[1]);
   if (!scripting::find_stored_script(context.transaction, script.sha)) {
     if (kIsReadOnly || context.transaction.is_read_only() ||
         context.environment.is_memory_limit_reached()) {
@@ -58,8 +58,8 @@ void execute_evalsha(CommandContext& context) {
 }
 
 void execute_script_load(CommandContext& context) {
-  CompiledScript& script =
-      context.environment.get_script_engine().compile_script(context.arguments[2]);
+  CompiledScript& script = context.environment.get_script_engine().compile_script(
+      context.environment, context.arguments[2]);
   if (context.transaction.is_read_only()) {
     script.is_local = true;
   } else {
@@ -85,7 +85,8 @@ void execute_script_flush(CommandContext& context) {
   ArgumentReader reader(context.arguments, 2);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   if (reader.has_next()) throw_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-  context.environment.get_script_engine().reset_interpreter();
+  ScriptEngine& engine = context.environment.get_script_engine();
+  engine.clear_cache(context.environment);
   if (!context.transaction.is_read_only()) scripting::delete_stored_scripts(context.transaction);
   context.reply.write_ok();
 }

@@ -25,6 +25,8 @@ constexpr std::chrono::milliseconds kCompilationTimeout{500};
 // adds garbage, hit the memory limit.
 constexpr std::size_t kMaxRetainedHeapBytes = scripting::kMaxHeapBytes / 4;
 constexpr std::size_t kMaxRetainedBufferBytes = std::size_t{1} << 20;
+constexpr std::size_t kHashedBytesPerWorkUnit = 32;
+constexpr std::size_t kFreedBytesPerWorkUnit = 64;
 
 void push_array(lua_State* lua, Arguments elements) {
   lua_createtable(lua, static_cast<int>(elements.size()), 0);
@@ -92,14 +94,15 @@ ScriptEngine::Invocation ScriptEngine::parse_invocation(Arguments arguments, boo
 ScriptEngine::ScriptEngine() = default;
 ScriptEngine::~ScriptEngine() = default;
 
-CompiledScript& ScriptEngine::compile_script(std::string_view source) {
+CompiledScript& ScriptEngine::compile_script(Environment& environment, std::string_view source) {
+  environment.add_byte_work(source.size());
   if (const auto found = scripts_by_source_.find(source); found != scripts_by_source_.end()) {
     return *found->second;
   }
   auto script = std::make_unique<CompiledScript>();
   script->flags = scripting::parse_script_flags(source);
-  prepare_for_source(source);
-  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+  prepare_for_source(environment, source);
+  const auto error = sandbox_->run_protected(environment, kCompilationTimeout, [&](lua_State* lua) {
     compile_source(lua, source, "@user_script", "Error compiling script (new function)");
     script->reference = luaL_ref(lua, LUA_REGISTRYINDEX);
   });
@@ -117,26 +120,28 @@ CompiledScript* ScriptEngine::find_script(std::string_view sha) const {
   return found == scripts_by_sha_.end() ? nullptr : found->second.get();
 }
 
-FunctionLibrary& ScriptEngine::compile_library(std::string_view source) {
+FunctionLibrary& ScriptEngine::compile_library(Environment& environment, std::string_view source) {
+  environment.add_work(source.size() / kHashedBytesPerWorkUnit);
   auto library = std::make_unique<FunctionLibrary>();
   library->sha = scripting::compute_sha1_hex(source);
-  if (FunctionLibrary* cached = find_library(library->sha)) return *cached;
-  prepare_for_source(source);
-  initialize_library(*library, source);
+  if (FunctionLibrary* cached = find_library(environment, library->sha)) return *cached;
+  prepare_for_source(environment, source);
+  initialize_library(environment, *library, source);
   const std::string_view sha = library->sha;
   return *(libraries_by_sha_[sha] = std::move(library));
 }
 
-FunctionLibrary* ScriptEngine::find_library(std::string_view sha) {
+FunctionLibrary* ScriptEngine::find_library(Environment& environment, std::string_view sha) {
   const auto found = libraries_by_sha_.find(sha);
   if (found == libraries_by_sha_.end()) return nullptr;
-  if (!found->second->has_initial_state) initialize_library(*found->second, std::nullopt);
+  if (!found->second->has_initial_state)
+    initialize_library(environment, *found->second, std::nullopt);
   return found->second.get();
 }
 
-void ScriptEngine::initialize_library(FunctionLibrary& library,
+void ScriptEngine::initialize_library(Environment& environment, FunctionLibrary& library,
                                       std::optional<std::string_view> source) {
-  const auto error = sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+  const auto error = sandbox_->run_protected(environment, kCompilationTimeout, [&](lua_State* lua) {
     if (source) {
       compile_source(lua, *source, "@user_function", "Error compiling function");
       library.reference = luaL_ref(lua, LUA_REGISTRYINDEX);
@@ -157,11 +162,12 @@ void ScriptEngine::run_script(CommandContext& context, const CompiledScript& scr
 void ScriptEngine::run_function(CommandContext& context, FunctionLibrary& library,
                                 const scripting::CompiledFunction& function,
                                 const Invocation& invocation) {
+  context.add_work(function.captured_state.get_value_count() / 2);
   // This stays false if the function raises an error.
   library.has_initial_state = function.captured_state.get_value_count() == 0;
   run_code(context, function.reference, function.flags, true, invocation);
   if (!sandbox_ || library.has_initial_state || sandbox_->has_changed_json_settings) return;
-  sandbox_->run_protected(kCompilationTimeout, [&](lua_State* lua) {
+  sandbox_->run_protected(context.environment, kCompilationTimeout, [&](lua_State* lua) {
     library.has_initial_state = !function.captured_state.has_changed(lua);
   });
 }
@@ -169,9 +175,10 @@ void ScriptEngine::run_function(CommandContext& context, FunctionLibrary& librar
 void ScriptEngine::run_code(CommandContext& context, int reference, std::uint32_t flags,
                             bool is_function, const Invocation& invocation) {
   scripting::ScriptCall call(context, flags, invocation.is_read_only, command_reply_buffer_);
+  for (const std::string_view argument : context.arguments) context.add_byte_work(argument.size());
   const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
   const auto error = sandbox_->run_protected(
-      context.environment.get_settings().script_timeout, [&](lua_State* lua) {
+      context.environment, context.environment.get_settings().script_timeout, [&](lua_State* lua) {
         sandbox_->current_call = &call;
         const absl::Cleanup finish_call = [&] { sandbox_->current_call = nullptr; };
         call_code(lua, reference, is_function, invocation);
@@ -194,14 +201,19 @@ std::size_t ScriptEngine::get_heap_bytes() const {
   return sandbox_ ? sandbox_->get_heap_bytes() : 0;
 }
 
-void ScriptEngine::prepare_for_source(std::string_view source) {
+void ScriptEngine::prepare_for_source(Environment& environment, std::string_view source) {
   if (compilation_count_ >= kMaxCompilationCount ||
       compiled_source_bytes_ + source.size() > kMaxCompiledSourceBytes) {
-    reset_interpreter();
+    clear_cache(environment);
   }
   if (!sandbox_) sandbox_ = std::make_unique<Sandbox>();
   ++compilation_count_;
   compiled_source_bytes_ += source.size();
+}
+
+void ScriptEngine::clear_cache(Environment& environment) {
+  environment.add_work(get_heap_bytes() / kFreedBytesPerWorkUnit);
+  reset_interpreter();
 }
 
 void ScriptEngine::reset_interpreter() {

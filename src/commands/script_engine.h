@@ -23,8 +23,8 @@ class Sandbox;
 // The Lua interpreter of one thread, with its compiled scripts and function libraries. They are
 // only a cache: the sources are in each shard's metadata keyspace. Not thread-safe.
 //
-// Methods throw CommandError. Any non-const method may empty the cache, which invalidates the
-// results of earlier calls.
+// Methods throw CommandError and RequestInterruption. Any non-const method may empty the cache,
+// which invalidates the results of earlier calls.
 class ScriptEngine {
  public:
   // What follows the script or the function name in EVAL and FCALL.
@@ -40,11 +40,11 @@ class ScriptEngine {
   ~ScriptEngine();
 
   // The find methods return null if the code is not cached. `sha` is lowercase.
-  scripting::CompiledScript& compile_script(std::string_view source);
+  scripting::CompiledScript& compile_script(Environment& environment, std::string_view source);
   scripting::CompiledScript* find_script(std::string_view sha) const;
   // Both run the top-level code again if a call has changed the library's variables.
-  scripting::FunctionLibrary& compile_library(std::string_view source);
-  scripting::FunctionLibrary* find_library(std::string_view sha);
+  scripting::FunctionLibrary& compile_library(Environment& environment, std::string_view source);
+  scripting::FunctionLibrary* find_library(Environment& environment, std::string_view sha);
 
   // Write the reply. A script that exceeds a limit is stopped and undone. One that raises an error
   // keeps its writes, as in Valkey.
@@ -54,17 +54,18 @@ class ScriptEngine {
                     const scripting::CompiledFunction& function, const Invocation& invocation);
 
   // Empties the cache and frees the interpreter.
-  void reset_interpreter();
+  void clear_cache(Environment& environment);
 
   // For INFO.
   std::size_t get_heap_bytes() const;
   std::size_t get_script_count() const { return scripts_by_sha_.size(); }
 
  private:
+  void reset_interpreter();
   // Starts a new interpreter if there is none, or if the cache has no room for `source`.
-  void prepare_for_source(std::string_view source);
+  void prepare_for_source(Environment& environment, std::string_view source);
   // Runs the top-level code, after compiling it if `source` is given.
-  void initialize_library(scripting::FunctionLibrary& library,
+  void initialize_library(Environment& environment, scripting::FunctionLibrary& library,
                           std::optional<std::string_view> source);
   void run_code(CommandContext& context, int reference, std::uint32_t flags, bool is_function,
                 const Invocation& invocation);

@@ -22,8 +22,10 @@ constexpr int kMaxSparseness = 1000;
 bool measure_value(lua_State* lua, int depth, std::size_t& byte_count) {
   const auto measure_scalar = [&](int index) {
     const bool is_string = lua_type(lua, index) == LUA_TSTRING;
-    byte_count += kBytesPerValue + (is_string ? kBytesPerStringByte * lua_objlen(lua, index) : 0);
+    const std::size_t string_bytes = is_string ? lua_objlen(lua, index) : 0;
+    byte_count += kBytesPerValue + (kBytesPerStringByte * string_bytes);
     check_encoded_size(lua, byte_count);
+    Sandbox::get_instance(lua).count_steps(lua, 8 + (string_bytes / 4));
   };
   measure_scalar(-1);
   if (!lua_istable(lua, -1)) return true;

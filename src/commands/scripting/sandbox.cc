@@ -6,13 +6,24 @@
 #include <utility>
 
 #include "base/check.h"
+#include "commands/interruption.h"
 #include "commands/scripting/libraries.h"
 
 namespace keelkv::commands::scripting {
 namespace {
 
 constexpr int kInstructionsPerHook = 1000;
-constexpr std::size_t kAllocatedBytesPerStep = 64;
+// The allocator cannot reach the hook of a running coroutine to shorten its interval.
+constexpr int kInstructionsPerCoroutineHook = 16;
+constexpr std::size_t kAllocatedBytesPerStep = 16;
+constexpr std::size_t kStepsPerAllocation = 4;
+constexpr std::size_t kStepsPerSourceByte = 4;
+constexpr std::size_t kStepsPerWorkUnit = 8;
+// The clock is read whenever a script may have traversed this much.
+constexpr std::size_t kInlineTraversedBytes = std::size_t{16} << 20;
+constexpr std::size_t kOffloadedTraversedBytes = std::size_t{256} << 20;
+// A script that is not inline collects more garbage than this itself.
+constexpr std::size_t kMaxLeftoverBytes = std::size_t{1} << 20;
 
 // The main thread's stack holds these two values between runs.
 constexpr int kErrorHandlerIndex = 1;
@@ -69,7 +80,6 @@ Sandbox::Sandbox() : lua_(lua_newstate(allocate_memory, this)) {
   KEELKV_CHECK(lua_cpcall(lua_, initialize_state, nullptr) == 0, "{}", get_string(lua_, -1));
   lua_pushcfunction(lua_, describe_error);
   lua_pushcfunction(lua_, run_operation);
-  lua_sethook(lua_, handle_hook, LUA_MASKCOUNT, kInstructionsPerHook);
 }
 
 Sandbox::~Sandbox() { lua_close(lua_); }
@@ -104,16 +114,26 @@ int Sandbox::initialize_state(lua_State* lua) {
 }
 
 std::optional<Sandbox::ScriptError> Sandbox::run_protected(
-    std::chrono::milliseconds timeout, absl::FunctionRef<void(lua_State*)> operation) {
+    Environment& environment, std::chrono::milliseconds timeout,
+    absl::FunctionRef<void(lua_State*)> operation) {
   KEELKV_CHECK(operation_ == nullptr && !is_aborted());
   operation_ = &operation;
   timeout_ = timeout;
-  deadline_.reset();
+  environment_ = &environment;
+  start_time_.reset();
+  step_count_ = traversed_bytes_ = 0;
+  max_traversed_bytes_ = environment.is_inline() ? kInlineTraversedBytes : kOffloadedTraversedBytes;
+  update_hook(lua_);
   random_state.reset();
   min_heap_bytes_ = heap_bytes_;
   lua_pushvalue(lua_, kOperationRunnerIndex);
   const int status = lua_pcall(lua_, 0, 0, kErrorHandlerIndex);
   operation_ = nullptr;
+  if (interruption_ && abort_cause_.empty()) [[unlikely]] {
+    lua_settop(lua_, kOperationRunnerIndex);
+    operation_exception_ = nullptr;
+    std::rethrow_exception(std::exchange(interruption_, {}));
+  }
   std::optional<ScriptError> error;
   if (is_aborted()) {
     error = {.message = abort_cause_};
@@ -139,6 +159,13 @@ int Sandbox::run_operation(lua_State* lua) {
     (*sandbox.operation_)(lua);
   } catch (const std::exception&) {
     sandbox.operation_exception_ = std::current_exception();
+  }
+  if (sandbox.heap_bytes_ > sandbox.min_heap_bytes_ + kMaxLeftoverBytes &&
+      !sandbox.environment_->is_inline()) {
+    // No limit applies any longer, because the reply has been written.
+    sandbox.operation_ = nullptr;
+    lua_sethook(lua, nullptr, 0, 0);
+    lua_gc(lua, LUA_GCCOLLECT, 0);
   }
   return 0;
 }
@@ -174,12 +201,16 @@ void* Sandbox::allocate_memory(void* sandbox, void* block, std::size_t old_size,
     if (result == nullptr) return nullptr;
   }
   self.heap_bytes_ += size - old_size;
+  if ((size | old_size) >= LargeBlockCounter::kMinBlockBytes) [[unlikely]] {
+    const bool is_largest = self.large_blocks_.record_resize(old_size, size);
+    if (is_largest && self.operation_ != nullptr) self.update_hook(self.lua_);
+  }
   return result;
 }
 
 // Also enforces the time limit, because few instructions can copy many bytes.
 bool Sandbox::may_grow_heap(std::size_t byte_count) {
-  step_count_ += byte_count / kAllocatedBytesPerStep;
+  step_count_ += kStepsPerAllocation + byte_count / kAllocatedBytesPerStep;
   if (step_count_ < kStepsPerClockRead && heap_bytes_ + byte_count <= kMaxHeapBytes) [[likely]] {
     return true;
   }
@@ -187,15 +218,46 @@ bool Sandbox::may_grow_heap(std::size_t byte_count) {
   if (heap_bytes_ + byte_count > kMaxHeapBytes) {
     abort_script(fmt::format("it needs more than {} bytes of Lua memory", kMaxHeapBytes));
   }
-  check_deadline();
+  check_limits();
   return !is_aborted();
 }
 
-void Sandbox::check_deadline() {
-  step_count_ = 0;
+void Sandbox::check_limits() {
+  if (is_aborted()) return;
+  traversed_bytes_ = 0;
   const MonotonicTime now = MonotonicClock::now();
-  if (!deadline_) deadline_ = now + timeout_;
-  if (now > *deadline_) abort_script(fmt::format("it ran longer than {} ms", timeout_.count()));
+  if (!start_time_) start_time_ = now;
+  const Duration duration = now - *start_time_;
+  try {
+    environment_->add_work(std::exchange(step_count_, 0) / kStepsPerWorkUnit);
+    if (environment_->is_inline() &&
+        duration > environment_->get_settings().max_inline_script_duration) {
+      throw WorkLimitExceeded();
+    }
+  } catch (const RequestInterruption&) {
+    interrupt_script();
+  }
+  if (duration > timeout_) abort_script(fmt::format("it ran longer than {} ms", timeout_.count()));
+}
+
+// Calls count too while the heap has a large block, because native loops such as table.foreach()
+// call native functions without executing an instruction.
+void Sandbox::update_hook(lua_State* lua) const {
+  std::size_t interval = lua == lua_ ? kInstructionsPerHook : kInstructionsPerCoroutineHook;
+  int mask = LUA_MASKCOUNT;
+  const std::size_t block_bytes = large_blocks_.get_largest_size();
+  if (block_bytes * kInstructionsPerHook > max_traversed_bytes_) {
+    interval = std::clamp<std::size_t>(max_traversed_bytes_ / block_bytes, 1, interval);
+    mask |= LUA_MASKCALL;
+  }
+  lua_sethook(lua, handle_hook, mask, static_cast<int>(interval));
+}
+
+void Sandbox::prepare_for_coroutine(lua_State* lua) {
+  const int interval = lua_gethookcount(lua);
+  get_instance(lua).count_steps(lua, interval);
+  lua_sethook(lua, handle_hook, lua_gethookmask(lua),
+              std::min(interval, kInstructionsPerCoroutineHook));
 }
 
 void Sandbox::abort_script(std::string_view cause) {
@@ -204,7 +266,7 @@ void Sandbox::abort_script(std::string_view cause) {
 }
 
 void Sandbox::raise_if_aborted(lua_State* lua) {
-  check_deadline();
+  check_limits();
   if (!is_aborted()) return;
   // Raises again at every instruction, so that the script cannot continue after a pcall().
   lua_sethook(lua, handle_hook, LUA_MASKCOUNT, 1);
@@ -213,8 +275,16 @@ void Sandbox::raise_if_aborted(lua_State* lua) {
   lua_error(lua);
 }
 
-void Sandbox::handle_hook(lua_State* lua, lua_Debug* /*event*/) {
-  get_instance(lua).raise_if_aborted(lua);
+void Sandbox::handle_hook(lua_State* lua, lua_Debug* event) {
+  Sandbox& self = get_instance(lua);
+  const bool is_call = event->event == LUA_HOOKCALL;
+  const std::size_t step_count = is_call ? 1 : lua_gethookcount(lua);
+  self.traversed_bytes_ += step_count * self.large_blocks_.get_largest_size();
+  if (self.is_aborted() || self.traversed_bytes_ >= self.max_traversed_bytes_) {
+    self.raise_if_aborted(lua);
+  }
+  self.count_steps(lua, step_count);
+  if (!is_call) self.update_hook(lua);
 }
 
 bool load_source(lua_State* lua, std::string_view source, const char* chunk_name) {
@@ -227,6 +297,7 @@ bool load_source(lua_State* lua, std::string_view source, const char* chunk_name
                                  kMaxSourceBytes));
     return false;
   }
+  Sandbox::get_instance(lua).count_steps(lua, kStepsPerSourceByte * source.size());
   // The parser does not protect the name from the garbage collector (CVE-2025-49844).
   lua_pushstring(lua, chunk_name);
   const int status = luaL_loadbuffer(lua, source.data(), source.size(), chunk_name);

@@ -13,6 +13,8 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "commands/environment.h"
+#include "commands/scripting/large_block_counter.h"
 
 namespace keelkv::commands::scripting {
 
@@ -53,14 +55,18 @@ class Sandbox {
   };
 
   // Calls `operation` with an empty stack. All use of the Lua API goes through here, because it
-  // can raise errors. Exceptions of `operation` itself propagate.
-  std::optional<ScriptError> run_protected(std::chrono::milliseconds timeout,
+  // can raise errors. Exceptions of `operation` itself and of `environment` propagate.
+  std::optional<ScriptError> run_protected(Environment& environment,
+                                           std::chrono::milliseconds timeout,
                                            absl::FunctionRef<void(lua_State*)> operation);
 
   // Stops the running script with an error that it cannot catch. Afterwards the sandbox may only
   // be destroyed.
   void abort_script(std::string_view cause);
-  bool is_aborted() const { return !abort_cause_.empty(); }
+  // Stops it in the same way, for the RequestInterruption that is being handled. run_protected()
+  // then throws that exception, and the sandbox stays usable.
+  void interrupt_script() { interruption_ = std::current_exception(); }
+  bool is_aborted() const { return !abort_cause_.empty() || interruption_; }
   // Raises the error of abort_script(), also if the time limit has passed.
   void raise_if_aborted(lua_State* lua);
 
@@ -75,6 +81,9 @@ class Sandbox {
   void push_globals(lua_State* lua) const {
     lua_rawgeti(lua, LUA_REGISTRYINDEX, globals_reference_);
   }
+
+  // A new coroutine inherits the hook of `lua`, so call this before creating one.
+  static void prepare_for_coroutine(lua_State* lua);
 
   std::size_t get_heap_bytes() const { return heap_bytes_; }
 
@@ -102,14 +111,21 @@ class Sandbox {
   static int run_operation(lua_State* lua);
   static int describe_error(lua_State* lua);
   bool may_grow_heap(std::size_t byte_count);
-  void check_deadline();
+  void check_limits();
+  void update_hook(lua_State* lua) const;
 
   std::size_t heap_bytes_ = 0;
   std::size_t min_heap_bytes_ = 0;
   std::size_t step_count_ = 0;
+  // One instruction or library call can traverse the largest string or table without allocating.
+  LargeBlockCounter large_blocks_;
+  std::size_t traversed_bytes_ = 0;  // An upper bound, since the last clock read.
+  std::size_t max_traversed_bytes_ = 0;
+  Environment* environment_ = nullptr;
+  std::exception_ptr interruption_;
   std::chrono::milliseconds timeout_{0};
   // Set by the first clock read of a run, so that a short script reads no clock.
-  std::optional<MonotonicTime> deadline_;
+  std::optional<MonotonicTime> start_time_;
   std::string abort_cause_;
   const absl::FunctionRef<void(lua_State*)>* operation_ = nullptr;
   std::exception_ptr operation_exception_;

@@ -44,6 +44,7 @@ std::string_view ScriptCall::execute_request(Arguments arguments) {
   }
   if (spec->has_flag(kWrite)) is_subject_to_memory_limit_ = false;
   CommandContext context{context_.transaction, arguments, reply, context_.environment, true};
+  for (const std::string_view argument : arguments) context.add_byte_work(argument.size());
   execute_command(*spec, context);
   return reply_buffer_;
 }

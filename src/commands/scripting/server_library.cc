@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
+#include "commands/interruption.h"
 #include "commands/scripting/compiled_code.h"
 #include "commands/scripting/libraries.h"
 #include "commands/scripting/reply_conversion.h"
@@ -20,8 +21,8 @@ namespace {
 enum ScriptLogLevel : std::uint8_t { kLogDebug, kLogVerbose, kLogNotice, kLogWarning };
 
 constexpr std::size_t kMaxLogMessageBytes = 1024;
-// So that the clock is read after every few commands, which may each be slow.
-constexpr std::size_t kStepsPerCommand = 512;
+// This is the cost of the call itself. A slow command reports its own work.
+constexpr std::size_t kStepsPerCommand = 64;
 
 using Request = absl::InlinedVector<std::string_view, 16>;
 
@@ -67,12 +68,18 @@ bool push_command_reply(lua_State* lua) {
     push_single_field_table(lua, "err", fmt::format("ERR {}", *error));
     return true;
   }
-  std::string_view reply = call.execute_request(request);
+  std::string_view reply;
+  try {
+    reply = call.execute_request(request);
+  } catch (const RequestInterruption&) {
+    sandbox.interrupt_script();
+  }
   if (call.is_record_too_large()) {
     sandbox.abort_script(fmt::format("its log record exceeds {} bytes",
                                      call.get_environment().get_settings().max_effects_bytes));
   }
-  sandbox.is_aborted() ? sandbox.raise_if_aborted(lua) : sandbox.count_steps(lua, kStepsPerCommand);
+  sandbox.is_aborted() ? sandbox.raise_if_aborted(lua)
+                       : sandbox.count_steps(lua, kStepsPerCommand + (reply.size() / 16));
   const bool is_error = reply.starts_with('-');
   push_reply(lua, reply, call.protocol);
   return is_error;

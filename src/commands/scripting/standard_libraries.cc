@@ -49,7 +49,10 @@ int collect_garbage(lua_State* lua) {
                                              "restart", "setpause", "setstepmul", nullptr};
   const std::string_view option = kOptions[luaL_checkoption(lua, 1, "collect", kOptions)];
   if (option == "count") return report_heap_kibibytes(lua);
-  if (option == "collect" || option == "step") Sandbox::get_instance(lua).raise_if_aborted(lua);
+  if (option == "collect" || option == "step") {
+    Sandbox& sandbox = Sandbox::get_instance(lua);
+    sandbox.count_steps(lua, sandbox.get_heap_bytes() / 16);
+  }
   if (option == "step") {
     lua_pushboolean(lua, lua_gc(lua, LUA_GCSTEP, luaL_optint(lua, 2, 0)));
   } else {
@@ -137,6 +140,26 @@ void check_remove_arguments(lua_State* lua) { check_shifted_array(lua, 2); }
 void check_traversed_array(lua_State* lua) {
   check_array(lua);
   Sandbox::get_instance(lua).count_steps(lua, lua_objlen(lua, 1));
+}
+
+int compare_values(lua_State* lua) {
+  const bool is_string = lua_type(lua, 1) == LUA_TSTRING;
+  Sandbox::get_instance(lua).count_steps(lua, 8 + (is_string ? lua_objlen(lua, 1) / 64 : 0));
+  if (lua_isnil(lua, lua_upvalueindex(1))) {
+    lua_pushboolean(lua, lua_lessthan(lua, 1, 2));
+  } else {
+    lua_pushvalue(lua, lua_upvalueindex(1));
+    lua_insert(lua, 1);
+    lua_call(lua, 2, 1);
+  }
+  return 1;
+}
+
+// A comparison executes no instruction, and so reaches no hook, unless a Lua function makes it.
+void count_sort_comparisons(lua_State* lua) {
+  check_array(lua);
+  lua_settop(lua, 2);
+  if (lua_isnil(lua, 2) || lua_iscfunction(lua, 2) != 0) lua_pushcclosure(lua, compare_values, 1);
 }
 
 // Repeating an empty string allocates nothing, so no limit would stop it.
@@ -231,12 +254,14 @@ void add_standard_libraries(lua_State* lua, int globals_index) {
   };
   add_base_functions(lua, globals_index);
   lua_getglobal(lua, "coroutine");
+  add_guard<Sandbox::prepare_for_coroutine>(lua, "create");
+  add_guard<Sandbox::prepare_for_coroutine>(lua, "wrap");
   publish_library("coroutine");
 
   push_opened_library(lua, luaopen_table, "table");
   add_guard<check_insert_arguments>(lua, "insert");
   add_guard<check_remove_arguments>(lua, "remove");
-  add_guard<check_traversed_array>(lua, "sort");
+  add_guard<count_sort_comparisons>(lua, "sort");
   add_guard<check_traversed_array>(lua, "foreachi");
   publish_library("table");
 
