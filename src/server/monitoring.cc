@@ -187,6 +187,9 @@ std::string describe_readiness_problems(const Worker& worker) {
   if (!worker.get_state().topology->is_initialized) {
     return worker.get_index() == 0 ? "the cluster map has not been read\n" : "";
   }
+  if (!worker.get_state().topology->is_member) {
+    return worker.get_index() == 0 ? "this node is not in the cluster map\n" : "";
+  }
   std::string problems;
   for (const auto& [index, port] : worker.get_ports()) {
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';

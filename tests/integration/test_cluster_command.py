@@ -76,6 +76,26 @@ def test_status_names_the_missing_node_and_what_is_safe_to_restart(cluster):
     assert wait_until(find_unsafe_nodes, "status reports log-b1") == ["log-a1", "log-c1"]
 
 
+def test_status_check_fails_only_while_there_is_a_problem(cluster):
+    cluster.wait_until_healthy()
+    assert "No problems" in cluster.run_cluster("status", "--check").stdout
+    cluster.kill_nodes("log-b1")
+    wait_until(lambda: cluster.get_status()["problems"], "status reports log-b1")
+    result = cluster.run_cluster("status", "--check", "--json", check=False)
+    assert result.returncode == 1 and json.loads(result.stdout)["problems"]
+    assert cluster.run_cluster("status", check=False).returncode == 0
+
+
+def test_user_can_be_limited_to_status(shared_cluster, tmp_path):
+    with shared_cluster.connect_to_primary() as connection:
+        connection.execute("ACL", "SETUSER", "monitor", "on", ">secret", "+keelkv|status")
+    (tmp_path / "password").write_text("secret")
+    credentials = ("--user", "monitor", "--password-file", tmp_path / "password")
+    assert "3 of 3 shards serve" in shared_cluster.run_cluster("status", *credentials).stdout
+    for arguments in [("reshard", "--shards", 4), ("failover", "--shard", 0)]:
+        assert "NOPERM" in shared_cluster.run_cluster(*arguments, *credentials, check=False).stderr
+
+
 def test_example_configuration_is_valid():
     example = REPOSITORY_ROOT / "deploy" / "keelkv.example.toml"
     result = run_keelkv("log-node", "--config", example, "--name", "absent", check=False)
