@@ -99,21 +99,6 @@ def measure_one_shard_pacing() -> None:
             )
 
 
-def measure_read_modes() -> None:
-    """GET on one shard: at a fixed rate, then in closed loops without and with pipelining."""
-    options = {"workload": "strings", "write_fraction": 0, "keys": 10_000, "duration": SECONDS}
-    for read_mode in ("lease", "quorum"):
-        with start_keelkv(settings={"log.read_mode": read_mode}) as server:
-            runs = measure_rates(server, rate="5000,0", threads=2, **options)
-            runs.append(measure(server, pipeline=64, threads=2, **options))
-        for run in runs:
-            print(
-                f"{read_mode} {run['operations_per_second'] / 1000:.0f}k/s:"
-                f" r {format_latency(run['read'])} cores {run['server_cores']:.2f}",
-                flush=True,
-            )
-
-
 def print_fault(label: str, server: Server, inject_fault: Callable[[], object]) -> None:
     options = {"players": PLAYER_COUNT, "rate": RATES[0], "duration": 1000, "timeout": 2}
     with start_bench(server, **options, **CLIENT_OPTIONS) as bench:
@@ -130,11 +115,13 @@ def print_fault(label: str, server: Server, inject_fault: Callable[[], object]) 
 
 
 def measure_faults() -> None:
-    for read_mode in ("lease", "quorum"):
+    for read_mode in ("confirmed", "lease", "quorum"):
         with start_game_cluster({"log.read_mode": read_mode}) as server:
             print_fault(
                 f"silent site, {read_mode}", server, lambda: server.cluster.pause_nodes("a")
             )
+    with start_game_cluster({}) as server:
+        print_fault("crash", server, lambda: server.cluster.kill_nodes("data-a1"))
     with start_game_cluster({}) as server:
         print_fault("handover", server, lambda: server.cluster.terminate_node("data-a1"))
     with start_game_cluster({}) as server:
@@ -170,7 +157,6 @@ EXPERIMENTS = {
     "single-write": measure_single_write,
     "pacing": measure_pacing,
     "one-shard-pacing": measure_one_shard_pacing,
-    "read-modes": measure_read_modes,
     "faults": measure_faults,
     "promotion": measure_promotion,
 }

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/logging.h"
+#include "base/read_mode.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -24,7 +25,6 @@ inline constexpr std::size_t kSiteCount = 3;
 inline constexpr std::uint16_t kLogNodePortCount = 2;
 
 enum class NodeRole { kLog, kData };
-enum class ReadMode { kLease, kQuorum };
 enum class IoBackend { kEpoll, kIoUring };
 
 // One [[nodes]] table.
@@ -63,7 +63,8 @@ struct ClusterSettings {
 
 // [log]
 struct LogSettings {
-  ReadMode read_mode = ReadMode::kLease;
+  ReadMode read_mode = ReadMode::kConfirmed;
+  Duration min_confirmation_interval{};  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
   Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.

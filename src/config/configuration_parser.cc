@@ -33,7 +33,10 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
 
 void read_log(TableReader& reader, LogSettings& settings) {
   reader.read_choice("read_mode", settings.read_mode,
-                     {{"lease", ReadMode::kLease}, {"quorum", ReadMode::kQuorum}});
+                     {{"confirmed", ReadMode::kConfirmed},
+                      {"lease", ReadMode::kLease},
+                      {"quorum", ReadMode::kQuorum}});
+  reader.read_duration("min_confirmation_interval", settings.min_confirmation_interval, 0ms);
   reader.read_duration("lease_duration", settings.lease_duration, 50ms);
   reader.read_duration("worker_stall_timeout", settings.worker_stall_timeout, 100ms);
   reader.read_duration("min_append_interval", settings.min_append_interval, 0ms);

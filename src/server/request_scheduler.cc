@@ -63,7 +63,15 @@ void RequestScheduler::run_ready_sessions(Duration max_duration) {
       parse_next_turn(ready_sessions_);
     }
     execute_batch(now);
+    if (!ready_sessions_.empty()) start_confirmation();
   }
+}
+
+// All requests of the slice have arrived, so a confirmation that is sent now covers those that have
+// yet to execute. After a short slice it instead shares a write with the appends.
+void RequestScheduler::start_confirmation() {
+  log::LogClient& log_client = ready_sessions_.front().get_port().get_worker().get_log_client();
+  if (log_client.send_confirmation_requests()) loop_.flush_streams();
 }
 
 void RequestScheduler::run_keyless_sessions() {

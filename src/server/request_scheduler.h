@@ -79,6 +79,7 @@ class RequestScheduler {
   Duration compute_overloaded_duration() const;
   void run_wakeups();
   void run_ready_sessions(Duration max_duration);
+  void start_confirmation();
   void run_keyless_sessions();
   void execute_batch(MonotonicTime& now);
   void parse_next_turn(ReadyList& sessions);

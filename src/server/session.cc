@@ -61,6 +61,7 @@ std::size_t Session::handle_input(std::string_view input) {
   port_.get_statistics().input_bytes += input.size();
   if (is_closing_ || has_input_ended_) return input.size();
   input_.append(input);
+  get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
   port_.get_worker().get_scheduler().schedule_turn(*this);
   if (input_.get_size() > kMaxWaitingInputBytes) [[unlikely]] {
     update_flow_control(!has_waiting_requests_);

@@ -28,9 +28,9 @@ void CommitTracker::advance_commit(Lsn lsn) {
   if (active_term_id_ == 0) wake_state_waiters();
 }
 
-void CommitTracker::advance_confirmation(MonotonicTime time) {
-  latest_term_.confirmed_until = std::max(latest_term_.confirmed_until, time);
-  wake_up_to(confirmation_waiters_, time.time_since_epoch().count());
+void CommitTracker::advance_confirmation() {
+  refresh_confirmation();
+  wake_up_to(confirmation_waiters_, static_cast<std::int64_t>(latest_term_.confirmed_round));
 }
 
 void CommitTracker::end_term() {
@@ -65,8 +65,18 @@ void CommitTracker::close() {
   end_term();
 }
 
-MonotonicTime CommitTracker::read_clock() const {
-  return is_closed_ ? MonotonicTime::max() - reply_timeout_ : callbacks_.read_clock();
+ExecutionStamp CommitTracker::refresh_confirmation() {
+  const ExecutionStamp stamp = make_stamp();
+  if (active_term_id_ != 0) {
+    latest_term_.confirmed_round =
+        std::max(latest_term_.confirmed_round, callbacks_.get_confirmed_round(stamp.time));
+  }
+  return stamp;
+}
+
+ExecutionStamp CommitTracker::make_stamp() const {
+  if (!is_closed_) return callbacks_.make_stamp();
+  return {MonotonicTime::max() - reply_timeout_, std::numeric_limits<ReadRound>::max()};
 }
 
 bool CommitTracker::is_committed(const Dependency& dependency) const {
@@ -74,40 +84,39 @@ bool CommitTracker::is_committed(const Dependency& dependency) const {
   return term != nullptr && dependency.lsn <= term->commit_lsn;
 }
 
-Verdict CommitTracker::judge(const Dependency& dependency, MonotonicTime executed_by,
-                             MonotonicTime now) const {
+ReplyStatus CommitTracker::get_reply_status(const Dependency& dependency,
+                                            const ExecutionStamp& stamp, MonotonicTime now) const {
   const Term* term = find_term(dependency.term_id);
-  if (term == nullptr) return dependency.wrote_record ? Verdict::kUncertain : Verdict::kNotExecuted;
+  if (term == nullptr)
+    return dependency.wrote_record ? ReplyStatus::kUncertain : ReplyStatus::kNotExecuted;
 
   // A member accepted a committed record before it promised a later epoch, so the record's own
   // commit proves that no later primary had served when its command executed.
-  const bool is_confirmed = dependency.wrote_record || executed_by <= term->confirmed_until ||
+  const bool is_confirmed = dependency.wrote_record || stamp.round <= term->confirmed_round ||
                             reach_injection_point("bug_skip_lease_check");
   if (is_confirmed && dependency.lsn <= term->commit_lsn) [[likely]] {
-    return Verdict::kRelease;
+    return ReplyStatus::kRelease;
   }
-  const bool has_timed_out = is_closed_ || now >= executed_by + reply_timeout_;
+  const bool has_timed_out = is_closed_ || now >= stamp.time + reply_timeout_;
   if (dependency.wrote_record && !term->is_sealed) {
-    return has_timed_out ? Verdict::kUncertain : Verdict::kPending;
+    return has_timed_out ? ReplyStatus::kUncertain : ReplyStatus::kPending;
   }
   const bool is_refusal_ready = term->id != active_term_id_ && is_primary_known_;
-  return has_timed_out || is_refusal_ready ? Verdict::kNotExecuted : Verdict::kPending;
+  return has_timed_out || is_refusal_ready ? ReplyStatus::kNotExecuted : ReplyStatus::kPending;
 }
 
-void CommitTracker::wait_for_verdict(Waiter& waiter, const Dependency& dependency,
-                                     MonotonicTime executed_by) {
-  waiter.deadline_ = executed_by + reply_timeout_;
+void CommitTracker::wait_for_reply(Waiter& waiter, const Dependency& dependency,
+                                   const ExecutionStamp& stamp) {
+  waiter.deadline_ = stamp.time + reply_timeout_;
   if (dependency.term_id != active_term_id_) {
     wait_for_state_change(waiter);
     return;
   }
-  if (!dependency.wrote_record && executed_by > latest_term_.confirmed_until) {
-    callbacks_.request_confirmation();
-  }
+  request_confirmation(dependency, stamp.round);
   if (dependency.lsn > latest_term_.commit_lsn) {
     insert_waiter(commit_waiters_, waiter, static_cast<std::int64_t>(dependency.lsn));
   } else {
-    insert_waiter(confirmation_waiters_, waiter, executed_by.time_since_epoch().count());
+    insert_waiter(confirmation_waiters_, waiter, static_cast<std::int64_t>(stamp.round));
   }
 }
 

@@ -1,5 +1,5 @@
 // Decides whether a reply may leave: what this copy knows about the records that it proposed and
-// about the times at which it was the only primary. Not thread-safe.
+// about the reads at whose arrival it was the only primary. Not thread-safe.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "base/read_mode.h"
 #include "base/types.h"
 
 namespace keelkv::shard {
@@ -23,7 +24,13 @@ struct Dependency {
   bool was_undone = false;    // The command was too large for a record, and had no effect.
 };
 
-enum class Verdict : std::uint8_t {
+// Taken after a command has executed.
+struct ExecutionStamp {
+  MonotonicTime time;   // The reply's timeout counts from here.
+  ReadRound round = 0;  // The command arrived in this round or an earlier one.
+};
+
+enum class ReplyStatus : std::uint8_t {
   kPending,
   kRelease,
   kNotExecuted,  // The command left nothing in the log, and never will.
@@ -50,8 +57,10 @@ class CommitTracker {
   };
 
   struct Callbacks {
-    std::function<MonotonicTime()> read_clock;
-    std::function<void()> request_confirmation;
+    std::function<ExecutionStamp()> make_stamp;
+    // See log::LogSession for these two.
+    std::function<ReadRound(MonotonicTime now)> get_confirmed_round;
+    std::function<void(ReadRound round)> request_confirmation;
   };
 
   // A reply that is still pending `reply_timeout` after its execution fails.
@@ -63,8 +72,8 @@ class CommitTracker {
   void begin_term(Lsn commit_lsn);
   // The latest term's records up to `lsn` are committed. Also valid after the term has ended.
   void advance_commit(Lsn lsn);
-  // No other primary can have served before `time` (a lease or a quorum round).
-  void advance_confirmation(MonotonicTime time);
+  // Wakes the replies whose rounds have been confirmed.
+  void advance_confirmation();
   void end_term();
   // The latest term's records above its commit position will never commit.
   void seal_term();
@@ -78,15 +87,28 @@ class CommitTracker {
 
   // --- Queries ---
 
-  MonotonicTime read_clock() const;
+  // Reads the clock and the confirmed round. Call it before a series of get_reply_status().
+  // Returns the stamp of a command that has just executed.
+  ExecutionStamp refresh_confirmation();
+  ExecutionStamp make_stamp() const;
   TermId get_active_term_id() const { return active_term_id_; }
   bool is_committed(const Dependency& dependency) const;
 
-  // `executed_by` was read from the clock after the command executed.
-  Verdict judge(const Dependency& dependency, MonotonicTime executed_by, MonotonicTime now) const;
+  ReplyStatus get_reply_status(const Dependency& dependency, const ExecutionStamp& stamp,
+                               MonotonicTime now) const;
 
-  // Wakes `waiter` when the verdict, which is kPending, may have changed.
-  void wait_for_verdict(Waiter& waiter, const Dependency& dependency, MonotonicTime executed_by);
+  // Starts the confirmation of `round`, if a reply with `dependency` still needs it.
+  void request_confirmation(const Dependency& dependency, ReadRound round) {
+    if (dependency.wrote_record || dependency.term_id != active_term_id_ ||
+        round <= std::max(latest_term_.confirmed_round, latest_term_.requested_round)) {
+      return;
+    }
+    latest_term_.requested_round = round;
+    callbacks_.request_confirmation(round);
+  }
+
+  // Wakes `waiter` when the status, which is kPending, may have changed.
+  void wait_for_reply(Waiter& waiter, const Dependency& dependency, const ExecutionStamp& stamp);
   // Wakes `waiter` when the shard's role or capacity changes, and at each expire_waiters().
   void wait_for_state_change(Waiter& waiter);
 
@@ -94,7 +116,8 @@ class CommitTracker {
   struct Term {
     TermId id = 0;
     Lsn commit_lsn = 0;
-    MonotonicTime confirmed_until = MonotonicTime::min();
+    ReadRound confirmed_round = 0;
+    ReadRound requested_round = 0;
     bool is_sealed = false;
   };
 
@@ -114,7 +137,7 @@ class CommitTracker {
   bool is_primary_known_ = false;
   bool is_closed_ = false;
   WaiterSet commit_waiters_;        // By LSN.
-  WaiterSet confirmation_waiters_;  // By execution time.
+  WaiterSet confirmation_waiters_;  // By round.
   WaiterSet state_waiters_;
 };
 

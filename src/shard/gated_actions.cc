@@ -4,25 +4,25 @@ namespace keelkv::shard {
 
 void GatedActions::add(const Dependency& dependency, std::move_only_function<void()> action) {
   if (dependency.was_undone) return;
-  entries_.push_back({dependency, tracker_.read_clock(), std::move(action)});
+  entries_.push_back({dependency, tracker_.make_stamp(), std::move(action)});
   if (entries_.size() == 1) schedule_run_();
 }
 
 void GatedActions::run_released() {
   if (entries_.empty()) return;
-  const MonotonicTime now = tracker_.read_clock();
+  const MonotonicTime now = tracker_.refresh_confirmation().time;
   while (!entries_.empty()) {
     Entry& entry = entries_.front();
-    const Verdict verdict = entry.dependency.term_id == 0
-                                ? Verdict::kRelease
-                                : tracker_.judge(entry.dependency, entry.executed_by, now);
-    if (verdict == Verdict::kPending) {
-      tracker_.wait_for_verdict(*this, entry.dependency, entry.executed_by);
+    const ReplyStatus status = entry.dependency.term_id == 0
+                                   ? ReplyStatus::kRelease
+                                   : tracker_.get_reply_status(entry.dependency, entry.stamp, now);
+    if (status == ReplyStatus::kPending) {
+      tracker_.wait_for_reply(*this, entry.dependency, entry.stamp);
       return;
     }
     auto action = std::move(entry.action);
     entries_.pop_front();
-    if (verdict == Verdict::kRelease) action();
+    if (status == ReplyStatus::kRelease) action();
   }
 }
 

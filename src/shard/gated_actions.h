@@ -22,7 +22,7 @@ class GatedActions final : private CommitTracker::Waiter {
  private:
   struct Entry {
     Dependency dependency;
-    MonotonicTime executed_by;
+    ExecutionStamp stamp;
     std::move_only_function<void()> action;
   };
 

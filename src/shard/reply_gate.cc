@@ -22,24 +22,33 @@ bool ReplyGate::holds_uncommitted_reply() const {
          !tracker_->is_committed({max_dependency_lsn_, marks_.back().dependency.term_id});
 }
 
-void ReplyGate::release_replies(std::string& output) {
-  const MonotonicTime now = get_held_reply_count() > 0 ? tracker_->read_clock() : MonotonicTime();
-  for (Mark& mark : std::span(marks_).subspan(first_untimed_mark_index_)) mark.executed_by = now;
-  first_untimed_mark_index_ = marks_.size();
+// A read that is queued behind a write is confirmed while that write commits.
+MonotonicTime ReplyGate::stamp_new_replies() {
+  ExecutionStamp stamp = tracker_->refresh_confirmation();
+  stamp.round = std::min(stamp.round, arrival_round_);
+  for (Mark& mark : std::span(marks_).subspan(first_unstamped_mark_index_)) {
+    mark.stamp = stamp;
+    tracker_->request_confirmation(mark.dependency, stamp.round);
+  }
+  first_unstamped_mark_index_ = marks_.size();
+  return stamp.time;
+}
 
+void ReplyGate::release_replies(std::string& output) {
+  const MonotonicTime now = get_held_reply_count() > 0 ? stamp_new_replies() : MonotonicTime();
   for (; first_mark_index_ < marks_.size(); ++first_mark_index_) {
     const Mark& mark = marks_[first_mark_index_];
-    const Verdict verdict = tracker_->judge(mark.dependency, mark.executed_by, now);
-    if (verdict == Verdict::kRelease) [[likely]] {
+    const ReplyStatus status = tracker_->get_reply_status(mark.dependency, mark.stamp, now);
+    if (status == ReplyStatus::kRelease) [[likely]] {
       continue;
     }
     move_bytes(mark.begin, output);
-    if (verdict == Verdict::kPending) {
-      tracker_->wait_for_verdict(verdict_waiter_, mark.dependency, mark.executed_by);
+    if (status == ReplyStatus::kPending) {
+      tracker_->wait_for_reply(reply_waiter_, mark.dependency, mark.stamp);
       compact();
       return;
     }
-    replace_reply(mark, verdict, output);
+    replace_reply(mark, status, output);
   }
 
   if (released_bytes_ == 0 && output.empty() && buffer_.size() > output.capacity()) {
@@ -51,19 +60,19 @@ void ReplyGate::release_replies(std::string& output) {
   marks_.clear();
   if (buffer_.capacity() > kMaxRetainedBytes) buffer_.shrink_to_fit();
   if (marks_.capacity() > kMaxRetainedMarks) marks_.shrink_to_fit();
-  released_bytes_ = first_mark_index_ = first_untimed_mark_index_ = max_dependency_lsn_ = 0;
+  released_bytes_ = first_mark_index_ = first_unstamped_mark_index_ = max_dependency_lsn_ = 0;
 }
 
-void ReplyGate::replace_reply(const Mark& mark, Verdict verdict, std::string& output) {
+void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string& output) {
   released_bytes_ = mark.end;
   if (mark.begin == mark.end) return;  // CLIENT REPLY OFF, or a command that blocked.
   // The record of a read only deletes an expired key, so the read can be sent again.
-  if (verdict == Verdict::kUncertain && mark.is_write) {
+  if (status == ReplyStatus::kUncertain && mark.is_write) {
     reach_injection_point("shard_reply_uncertain");
     output.append(kUncertainReply);
   } else {
     reach_injection_point("shard_reply_refused");
-    verdict_waiter_.owner.write_refusal(output, mark.slot);
+    reply_waiter_.owner.write_refusal(output, mark.slot);
   }
 }
 
@@ -83,7 +92,7 @@ void ReplyGate::compact() {
     mark.end -= released_bytes_;
   }
   released_bytes_ = first_mark_index_ = 0;
-  first_untimed_mark_index_ = marks_.size();
+  first_unstamped_mark_index_ = marks_.size();
 }
 
 }  // namespace keelkv::shard

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,7 +13,8 @@
 namespace keelkv::shard {
 
 // Holds one connection's replies, in order, until the records that they depend on are committed and
-// a lease or quorum round covers their execution. Performs no I/O. May outlive the Shard.
+// the leadership is confirmed for a time after their requests arrived. Performs no I/O. May outlive
+// the Shard.
 //
 // Append every reply to get_buffer(). Those written inside Shard::execute() are gated; any other
 // only keeps its position in the order.
@@ -31,12 +33,16 @@ class ReplyGate {
     virtual void write_refusal(std::string& output, std::optional<Slot> slot) = 0;
   };
 
-  explicit ReplyGate(Owner& owner) : verdict_waiter_(owner), admission_waiter_(owner) {}
+  explicit ReplyGate(Owner& owner) : reply_waiter_(owner), admission_waiter_(owner) {}
 
   std::string& get_buffer() { return buffer_; }
   std::size_t get_held_bytes() const { return buffer_.size() - released_bytes_; }
   std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
   bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
+
+  // Declares that all requests so far arrived in `round` or before. Their confirmation can then be
+  // sent before they execute. An owner that calls this once must call it for every arrival.
+  void record_arrival(ReadRound round) { arrival_round_ = round; }
 
   // Moves the replies that may leave to `output`. Call it after each batch of commands, which reads
   // the clock once, and after each wakeup.
@@ -50,7 +56,7 @@ class ReplyGate {
     std::size_t begin = 0;
     std::size_t end = 0;
     Dependency dependency;
-    MonotonicTime executed_by;
+    ExecutionStamp stamp;
     std::optional<Slot> slot;
     bool is_write = false;
   };
@@ -91,7 +97,9 @@ class ReplyGate {
   // Whether a held reply shows uncommitted state, which later reads must then see too.
   bool holds_uncommitted_reply() const;
 
-  void replace_reply(const Mark& mark, Verdict verdict, std::string& output);
+  // Stamps the replies that were added since the last call, and returns the current time.
+  MonotonicTime stamp_new_replies();
+  void replace_reply(const Mark& mark, ReplyStatus status, std::string& output);
   void move_bytes(std::size_t end, std::string& output);
   void compact();
 
@@ -99,10 +107,11 @@ class ReplyGate {
   std::size_t released_bytes_ = 0;
   std::vector<Mark> marks_;
   std::size_t first_mark_index_ = 0;
-  std::size_t first_untimed_mark_index_ = 0;
+  std::size_t first_unstamped_mark_index_ = 0;
+  ReadRound arrival_round_ = std::numeric_limits<ReadRound>::max();
   Lsn max_dependency_lsn_ = 0;  // Of the held replies.
   std::shared_ptr<CommitTracker> tracker_;
-  OwnerWaiter verdict_waiter_;
+  OwnerWaiter reply_waiter_;
   OwnerWaiter admission_waiter_;
 };
 

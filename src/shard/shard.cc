@@ -13,13 +13,14 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
       tracker_(std::make_shared<CommitTracker>(
           options_.reply_timeout,
           CommitTracker::Callbacks{
-              .read_clock =
+              .make_stamp =
                   [this] {
-                    // A lease is extended without a callback.
-                    handle_confirmation();
-                    return host_.read_monotonic_clock();
+                    return ExecutionStamp{host_.read_monotonic_clock(), session_->get_read_round()};
                   },
-              .request_confirmation = [this] { session_->request_confirmation(); }})),
+              .get_confirmed_round =
+                  [this](MonotonicTime now) { return session_->get_confirmed_round(now); },
+              .request_confirmation =
+                  [this](ReadRound round) { session_->request_confirmation(round); }})),
       gated_actions_(*tracker_, [this] { host_.schedule_background_work(); }),
       slots_(options_.initial_slots),
       session_(log_client.open_session(options_.session, *this)) {

@@ -74,9 +74,7 @@ void Shard::handle_commit(Lsn commit_lsn) {
   schedule_database_work();
 }
 
-void Shard::handle_confirmation() {
-  if (role_ == Role::kPrimary) tracker_->advance_confirmation(session_->get_confirmed_until());
-}
+void Shard::handle_confirmation() { tracker_->advance_confirmation(); }
 
 void Shard::handle_leadership_ended() {
   is_accepting_commands_ = false;

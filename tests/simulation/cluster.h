@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "simulation/application.h"
@@ -17,6 +18,8 @@ struct ClusterOptions {
   std::size_t log_nodes_per_site = 1;
   std::size_t data_node_count = 3;
   double max_clock_rate_error = 0;
+  // In these sites, data node i runs on the machine of log node i.
+  std::set<std::string> shared_machine_sites;
   log::LogClientOptions client;  // Without node_name and site.
 };
 

@@ -22,14 +22,17 @@ FaultInjector::FaultInjector(Cluster& cluster)
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
-  for (const Fault fault :
-       {&Self::kill_log_node,     &Self::kill_data_node,        &Self::reboot_log_node,
-        &Self::reboot_everything, &Self::tear_disk_write,       &Self::pause_log_node,
-        &Self::pause_data_node,   &Self::stall_worker,          &Self::stall_disk,
-        &Self::fill_disk,         &Self::isolate_site,          &Self::isolate_data_node,
-        &Self::cut_one_path,      &Self::interrupt_adoption,    &Self::reset_connection,
-        &Self::disturb_messages,  &Self::shift_wall_clock,      &Self::lose_disk,
-        &Self::move_member,       &Self::discard_former_member, &Self::hand_over}) {
+  for (const Fault fault : {&Self::kill_log_node,    &Self::kill_data_node,
+                            &Self::reboot_log_node,  &Self::reboot_everything,
+                            &Self::tear_disk_write,  &Self::pause_log_node,
+                            &Self::pause_data_node,  &Self::stall_worker,
+                            &Self::stall_disk,       &Self::fill_disk,
+                            &Self::isolate_site,     &Self::isolate_data_node,
+                            &Self::cut_one_path,     &Self::interrupt_adoption,
+                            &Self::reset_connection, &Self::inject_message_faults,
+                            &Self::shift_wall_clock, &Self::lose_disk,
+                            &Self::move_member,      &Self::discard_former_member,
+                            &Self::hand_over,        &Self::inject_lease_fault}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
@@ -297,22 +300,22 @@ void FaultInjector::interrupt_adoption() {
   };
   SimulatedLogNode* donor = get_member(0);
   SimulatedLogNode* promiser = get_member(1);
-  SimulatedLogNode* bystander = get_member(2);
+  SimulatedLogNode* third_member = get_member(2);
   scheduler_.trace("fault: only {} stores the entries of {}", donor->get_address().name,
                    leader->get_name());
   promiser->kill();
-  bystander->kill();
+  third_member->kill();
   scheduler_.schedule(scheduler_.draw_duration(20ms, 90ms), [=, this] {
     if (is_active_) {
       leader->kill();
       restart_later(*leader);
       adoption_observer_ = [=, this] {
         discard_adopted_entries(*donor, *promiser);
-        scheduler_.schedule(kAdoptionStallDuration, [bystander] { bystander->start(); });
+        scheduler_.schedule(kAdoptionStallDuration, [third_member] { third_member->start(); });
       };
     }
     promiser->start();
-    scheduler_.schedule(1s, [bystander] { bystander->start(); });
+    scheduler_.schedule(1s, [third_member] { third_member->start(); });
   });
 }
 
@@ -339,7 +342,7 @@ void FaultInjector::reset_connection() {
                               : draw_data_node().reset_random_connection();
 }
 
-void FaultInjector::disturb_messages() {
+void FaultInjector::inject_message_faults() {
   const auto draw_probability = [this] {
     return std::array{0.0, 0.01, 0.1, 0.3}[scheduler_.draw_index(4)];
   };
@@ -360,6 +363,8 @@ void FaultInjector::shift_wall_clock() {
   draw_data_node().get_clock().shift_unix_time(
       static_cast<UnixMilliseconds>(scheduler_.draw_index(4000)) - 2000);
 }
+
+void FaultInjector::inject_lease_fault() { lease_faults_.inject_random_fault(draw_shard()); }
 
 void FaultInjector::copy_disk() {
   const std::size_t index = scheduler_.draw_index(disk_images_.size());

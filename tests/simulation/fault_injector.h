@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/cluster.h"
+#include "simulation/lease_faults.h"
 
 namespace keelkv::simulation {
 
@@ -57,8 +58,9 @@ class FaultInjector {
   void interrupt_adoption();
   void discard_adopted_entries(SimulatedLogNode& donor, SimulatedLogNode& promiser);
   void reset_connection();
-  void disturb_messages();
+  void inject_message_faults();
   void shift_wall_clock();
+  void inject_lease_fault();
   void copy_disk();
   void lose_disk();
   void move_member();
@@ -67,6 +69,7 @@ class FaultInjector {
 
   Cluster& cluster_;
   Scheduler& scheduler_;
+  LeaseFaults lease_faults_{cluster_};
   std::vector<Fault> faults_;
   Duration mean_interval_;
   Duration max_fault_duration_;

@@ -146,6 +146,14 @@ void SimulatedEnvironment::reset_random_connection() {
   network_.close_side(connection.socket, connection.destination ? kClientSide : kServerSide, true);
 }
 
+void SimulatedEnvironment::reset_local_connections() {
+  for (const auto& [id, connection] : connections_) {
+    if (connection.socket && connection.destination && connection.destination->site == node_.site) {
+      network_.close_side(connection.socket, kClientSide, true);
+    }
+  }
+}
+
 log::ConnectionId SimulatedEnvironment::connect(const log::NodeAddress& node) {
   for (const auto& [id, connection] : connections_) {
     if (connection.destination == node) return id;

@@ -70,6 +70,8 @@ class SimulatedEnvironment final : public log::Environment {
   // Closes all connections, as a crash does, and sends nothing from now on.
   void close_connections();
   void reset_random_connection();
+  // Resets the outgoing connections that stay inside the site.
+  void reset_local_connections();
 
   MonotonicTime get_time() const override { return thread_.get_clock().get_time(); }
   UnixMilliseconds get_unix_time() const override { return thread_.get_clock().get_unix_time(); }

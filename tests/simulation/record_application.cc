@@ -44,8 +44,9 @@ class RecordApplication::Copy final : public log::SessionListener {
     std::string record;
   };
   struct Read {
-    MonotonicTime execution_time;
+    ReadRound round = 0;
     bool is_stale = false;
+    Duration arrival_time{};
   };
 
   template <typename... Arguments>
@@ -78,15 +79,18 @@ class RecordApplication::Copy final : public log::SessionListener {
   void execute_read() {
     const bool is_stale =
         position_.lsn < history_.get_commit_lsn() && history_.records.back().state != state_;
-    reads_.push_back({node_.get_clock().get_time(), is_stale});
+    reads_.push_back({session_->get_read_round(), is_stale, scheduler_.get_time()});
     release_reads();
-    if (!reads_.empty()) session_->request_confirmation();
+    if (!reads_.empty()) session_->request_confirmation(reads_.back().round);
   }
 
   void release_reads() {
-    while (!reads_.empty() && (reads_.front().execution_time <= session_->get_confirmed_until() ||
+    const ReadRound confirmed_round = session_->get_confirmed_round(node_.get_clock().get_time());
+    while (!reads_.empty() && (reads_.front().round <= confirmed_round ||
                                reach_injection_point("bug_skip_lease_check"))) {
       if (reads_.front().is_stale) report("answered a read from a stale state");
+      history_.longest_read_latency = std::max(history_.longest_read_latency,
+                                               scheduler_.get_time() - reads_.front().arrival_time);
       reads_.pop_front();
     }
   }

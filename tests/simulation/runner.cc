@@ -36,7 +36,12 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
                          .log_nodes_per_site = 1 + random.draw_index(2),
                          .data_node_count = 2 + random.draw_index(3),
                          .max_clock_rate_error = random.draw_chance(0.5) ? 0.047 : 0};
-  options.client.use_quorum_reads = random.draw_chance(0.25);
+  for (const char* site : {"a", "b", "c"}) {
+    if (random.draw_chance(0.25)) options.shared_machine_sites.insert(site);
+  }
+  constexpr std::array kReadModes{ReadMode::kConfirmed, ReadMode::kConfirmed, ReadMode::kConfirmed,
+                                  ReadMode::kLease, ReadMode::kQuorum};
+  options.client.read_mode = kReadModes[random.draw_index(kReadModes.size())];
   options.client.lease_duration = random.draw_chance(0.6) ? 100ms : 300ms;
   options.client.min_append_interval = random.draw_chance(0.5) ? 0ms : 2ms;
   options.client.min_local_append_interval = 2 * options.client.min_append_interval;
@@ -62,8 +67,8 @@ void trace_logs(Cluster& cluster) {
           shard_id, node->get_address().name, status.incarnation & 0xFFFF,
           status.state.promised_epoch, status.leader_epoch, status.start.lsn, status.end.epoch,
           status.end.lsn, status.commit_lsn, status.snapshot.lsn,
-          node->get_service()->is_voting(shard_id), status.state.is_damaged, status.is_leased,
-          members);
+          node->get_service()->is_voting(shard_id), status.state.is_damaged,
+          status.lease.is_unexpired(), members);
     }
     for (const auto& node : cluster.get_data_nodes()) {
       if (!node->is_running()) continue;

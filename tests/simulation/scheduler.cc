@@ -70,17 +70,24 @@ Clock::Clock(Scheduler& scheduler, double max_rate_error)
       rate_(1 + max_rate_error * (static_cast<double>(scheduler.draw_index(3)) - 1)) {}
 
 MonotonicTime Clock::get_time() const {
-  return origin_ + std::chrono::duration_cast<Duration>(scheduler_.get_time() * rate_);
+  const Duration time = scheduler_.get_time() + fault_offset_ + get_remaining_stop();
+  return origin_ + std::chrono::duration_cast<Duration>(time * rate_);
+}
+
+void Clock::stop_for(Duration duration) {
+  stop_end_ = std::max(stop_end_, scheduler_.get_time()) + duration;
+  fault_offset_ -= duration;
 }
 
 Duration Clock::get_delay_until(MonotonicTime time) const {
   const MonotonicTime now = get_time();
   if (time <= now) return {};
-  return std::chrono::ceil<Duration>(std::min<Duration>(time - now, 1h) / rate_) + 1ns;
+  return std::chrono::ceil<Duration>(std::min<Duration>(time - now, 1h) / rate_) +
+         get_remaining_stop() + 1ns;
 }
 
 UnixMilliseconds Clock::get_unix_time() const {
-  return unix_origin_ + (get_time() - origin_) / 1ms;
+  return unix_origin_ + std::chrono::duration_cast<Duration>(scheduler_.get_time() * rate_) / 1ms;
 }
 
 void Thread::schedule(Duration delay, Action action) {

@@ -77,7 +77,8 @@ class Scheduler {
   std::string violation_;
 };
 
-// A machine's clocks. The monotonic one has an arbitrary origin and a constant rate.
+// A machine's clocks. The monotonic one has an arbitrary origin, and a constant rate between its
+// faults.
 class Clock {
  public:
   // `max_rate_error` is relative: 0.05 gives a rate from 0.95 to 1.05.
@@ -86,13 +87,23 @@ class Clock {
   MonotonicTime get_time() const;
   // The true time that passes until this clock has reached `time`.
   Duration get_delay_until(MonotonicTime time) const;
+  // These two are faults of the monotonic clock alone.
+  void stop_for(Duration duration);
+  void jump_by(Duration duration) { fault_offset_ += duration; }
+
   UnixMilliseconds get_unix_time() const;
   void shift_unix_time(UnixMilliseconds offset) { unix_origin_ += offset; }
 
  private:
+  Duration get_remaining_stop() const {
+    return std::max(stop_end_ - scheduler_.get_time(), Duration{});
+  }
+
   Scheduler& scheduler_;
   MonotonicTime origin_;
   double rate_;
+  Duration fault_offset_{};  // Includes the whole of a stop that is in progress.
+  Duration stop_end_{};
   UnixMilliseconds unix_origin_ = 1'800'000'000'000;
 };
 

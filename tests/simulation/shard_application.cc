@@ -44,6 +44,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
         unexecuted_.push_back(application_.checker_.invoke(scheduler_.draw_index(kKeyCount),
                                                            scheduler_.draw_chance(0.4)));
       }
+      gate_.record_arrival(node_.get_log_client().get_read_round());
       execute_requests();
     });
   }

@@ -75,6 +75,10 @@ void SimulatedDataNode::stall_worker_for(Duration duration) {
   if (is_running()) process_->worker.pause_for(duration);
 }
 
+void SimulatedDataNode::reset_local_connections() {
+  if (is_running()) process_->worker_environment.reset_local_connections();
+}
+
 void SimulatedDataNode::reset_random_connection() {
   if (!is_running()) return;
   (scheduler_.draw_chance(0.75) ? process_->worker_environment : process_->keeper_environment)

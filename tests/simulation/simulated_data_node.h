@@ -19,6 +19,7 @@ class SimulatedDataNode {
   std::size_t get_index() const { return index_; }
   const std::string& get_name() const { return options_.node_name; }
   const std::string& get_site() const { return options_.site; }
+  MachineId get_machine_id() const { return options_.machine_id; }
   Clock& get_clock() { return clock_; }
   bool is_running() const { return process_ != nullptr; }
 
@@ -35,6 +36,8 @@ class SimulatedDataNode {
   // A long command: the lease keeper goes on.
   void stall_worker_for(Duration duration);
   void reset_random_connection();
+  // Resets the worker's connections to the log nodes of its own site.
+  void reset_local_connections();
 
   std::vector<log::NodeAddress> log_nodes;  // Of the cluster. start() reads it.
 

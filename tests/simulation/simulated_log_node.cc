@@ -70,7 +70,10 @@ void SimulatedLogNode::start() {
   scheduler_.trace("{} starts: {}, incarnation {:x}", address_.name,
                    log::get_start_kind_name(process.storage->get_start_kind()),
                    process.storage->get_incarnation() & 0xFFFF);
-  auto service = log::LogService::create(service_options_, *process.storage, process.environment);
+  log::LogServiceOptions service_options = service_options_;
+  service_options.run_id = scheduler_.draw_integer() | 1;
+  auto service =
+      log::LogService::create(std::move(service_options), *process.storage, process.environment);
   if (!service) {
     scheduler_.report_violation("{} cannot start: {}", address_.name, service.error().message);
     return process_.reset();
@@ -94,6 +97,10 @@ void SimulatedLogNode::pause_for(Duration duration) {
 
 void SimulatedLogNode::reset_random_connection() {
   if (is_running()) process_->environment.reset_random_connection();
+}
+
+void SimulatedLogNode::request_poll() {
+  if (is_running()) process_->environment.request_poll();
 }
 
 void SimulatedLogNode::lose_power() {

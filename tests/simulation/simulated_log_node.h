@@ -18,6 +18,8 @@ class SimulatedLogNode {
   ~SimulatedLogNode();
 
   const log::NodeAddress& get_address() const { return address_; }
+  MachineId get_machine_id() const { return service_options_.machine_id; }
+  Clock& get_clock() { return *clock_; }
   bool is_running() const { return process_ != nullptr; }
 
   // start() does nothing on a running node, and the others nothing on a stopped one.
@@ -25,6 +27,8 @@ class SimulatedLogNode {
   void kill();
   void pause_for(Duration duration);
   void reset_random_connection();
+  // Runs the timers that a jump of the clock has made due.
+  void request_poll();
 
   // Stops the node and loses its unsynced writes, its restart proof and its clock.
   void lose_power();

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/injection.h"
+
 namespace keelkv::log {
 namespace {
 
@@ -33,6 +36,7 @@ ConnectionId ClientContext::acquire_connection(const NodeAddress& node) {
 void ClientContext::release_connection(ConnectionId connection) {
   if (--connections_.at(connection).user_count > 0) return;
   connections_.erase(connection);
+  confirmation_channels_.erase(connection);
   environment_.disconnect(connection);
 }
 
@@ -44,6 +48,8 @@ bool ClientContext::is_connected(ConnectionId connection) const {
 void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
   const auto iterator = connections_.find(connection);
   if (iterator != connections_.end()) iterator->second.is_connected = is_connected;
+  const auto channel = confirmation_channels_.find(connection);
+  if (channel != confirmation_channels_.end()) channel->second = {};
 }
 
 void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& claim) {
@@ -54,10 +60,50 @@ void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& c
 void ClientContext::send_lease_claims() {
   if (!std::exchange(has_unsent_claims_, false)) return;
   const MonotonicTime now = environment_.get_time();
+  const ReadRound round = close_read_round();
   for (auto& [id, connection] : connections_) {
     if (connection.unsent_claims.empty()) continue;
-    send(id, 0, LeaseRequest{now, std::exchange(connection.unsent_claims, {})});
+    send(id, 0, LeaseRequest{now, std::exchange(connection.unsent_claims, {}), round});
   }
+}
+
+ConfirmationChannel& ClientContext::get_confirmation_channel(ConnectionId connection) {
+  KEELKV_CHECK(connections_.contains(connection), "connection {} is not acquired", connection);
+  return confirmation_channels_[connection];
+}
+
+bool ClientContext::send_confirmation_requests() {
+  bool has_sent = false;
+  for (auto& [connection, channel] : confirmation_channels_) {
+    if (!channel.has_unsent_request() || !is_connected(connection)) continue;
+    send_confirmation_request(connection, channel);
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
+  MonotonicTime deadline = MonotonicTime::max();
+  for (auto& [connection, channel] : confirmation_channels_) {
+    if (!channel.has_unsent_request() || !is_connected(connection)) continue;
+    const MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
+    // A request costs no system call if it shares a write with an append.
+    if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
+      send_confirmation_request(connection, channel);
+    } else {
+      deadline = std::min(deadline, send_time);
+    }
+  }
+  return deadline;
+}
+
+void ClientContext::send_confirmation_request(ConnectionId connection,
+                                              ConfirmationChannel& channel) {
+  const bool keeps_round_open = reach_injection_point("bug_confirm_before_arrival");
+  const ConfirmationRequest request{keeps_round_open ? read_round_ : close_read_round(),
+                                    environment_.get_time()};
+  channel.record_request(request);
+  send(connection, 0, request);
 }
 
 std::uint64_t ClientContext::get_feed_window_bytes() const {

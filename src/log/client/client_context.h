@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "log/client/confirmation_channel.h"
 #include "log/client/log_client.h"
 #include "log/protocol/messages.h"
 
@@ -60,6 +61,18 @@ class ClientContext {
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   void send_lease_claims();
 
+  // Returns the round of a read that has arrived by now.
+  ReadRound get_read_round() const { return read_round_; }
+  // Returns the same, and puts the reads that arrive later into the next round.
+  ReadRound close_read_round() { return read_round_++; }
+
+  // The result is valid for as long as the connection is acquired.
+  ConfirmationChannel& get_confirmation_channel(ConnectionId connection);
+  // Sends all requested confirmation rounds, and returns whether there were any.
+  bool send_confirmation_requests();
+  // Sends those that are due, and returns when the next one is.
+  MonotonicTime poll_confirmation_requests(MonotonicTime now);
+
   // The followers that are behind share one window of unacknowledged feed data, which bounds the
   // time for which they can keep the worker from its primaries.
   void add_lagging_feed() { ++lagging_feed_count_; }
@@ -73,6 +86,8 @@ class ClientContext {
     std::vector<LeaseClaim> unsent_claims;
   };
 
+  void send_confirmation_request(ConnectionId connection, ConfirmationChannel& channel);
+
   const LogClientOptions options_;
   Environment& environment_;
   LeaseTable& lease_table_;
@@ -82,6 +97,8 @@ class ClientContext {
   std::map<ConnectionId, Connection> connections_;
   Pacer append_pacer_{options_.min_append_interval};
   Pacer local_append_pacer_{options_.min_local_append_interval};
+  std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;
+  ReadRound read_round_ = 1;
   bool has_unsent_claims_ = false;
   std::size_t lagging_feed_count_ = 0;
 };

@@ -9,8 +9,9 @@
 namespace keelkv::log {
 namespace {
 
-bool is_leased_to_other(const LogStatus& status, ProposerId proposer) {
-  return status.is_leased && status.state.promised_proposer != proposer;
+bool is_leased_to_other(const LogStatus& status, const ElectionInput& input) {
+  return status.state.promised_proposer != input.proposer &&
+         !has_lease_ended(status.lease, input.lease_evidence);
 }
 
 bool can_force(const MemberReports& reports) {
@@ -110,7 +111,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     if (reports[index] == nullptr) continue;
     highest_epoch = std::max(
         {highest_epoch, reports[index]->state.promised_epoch, reports[index]->latest_commit.epoch});
-    if (is_leased_to_other(*reports[index], input.proposer)) reports[index] = nullptr;
+    if (is_leased_to_other(*reports[index], input)) reports[index] = nullptr;
   }
 
   Election election;
@@ -145,6 +146,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.is_required_ = input.is_required;
   election.own_commit_ = input.own_commit;
   election.is_by_leader_ = input.is_by_leader;
+  election.prepare_.lease_evidence = input.lease_evidence;
   election.may_count_damaged_member_ =
       depends_on_damaged_member(election.prepare_.proposed_membership, reports);
   if (election.may_count_damaged_member_ && !input.may_force) {

@@ -47,6 +47,7 @@ struct ElectionInput {
   const LogStatus* replacement_status = nullptr;
   bool may_force = false;
   std::span<const NodeAddress> log_nodes;  // Of the whole cluster.
+  LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
   Position own_commit;
   // A serving leader keeps its own log, so only `own_commit` concerns it.

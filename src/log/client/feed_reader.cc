@@ -109,7 +109,7 @@ const MemberTracker::Peer* FeedReader::choose_source(Lsn applied_lsn, bool is_st
     const auto score =
         std::tuple(!is_avoided, was_stalled && status.commit_lsn > applied_lsn,
                    get_member_health(member, &status) == MemberHealth::kVoting,
-                   status.is_leased || connection == source_,
+                   status.lease.is_unexpired() || connection == source_,
                    member.node.site == context_.get_options().site, connection == source_);
     if (best_peer == nullptr || score > best_score) {
       best_peer = peer;

@@ -8,7 +8,6 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-constexpr Duration kConfirmationRetryDelay = 20ms;
 constexpr Duration kRaiseTimeout = 500ms;
 constexpr Duration kMinRaiseInterval = 20ms;
 constexpr Duration kStartStallTimeout = 2s;
@@ -16,6 +15,12 @@ constexpr Duration kStartStallTimeout = 2s;
 constexpr int kIsolationTimeoutInLeases = 4;
 // Another copy may reach a majority whose disks work.
 constexpr Duration kCommitStallTimeout = 5s;
+
+Lease::Options make_lease_options(const LogClientOptions& options, ShardId shard_id,
+                                  ProposerId proposer) {
+  return {shard_id, proposer, options.read_mode, options.lease_duration,
+          options.worker_stall_timeout};
+}
 
 }  // namespace
 
@@ -25,15 +30,14 @@ Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& 
       shard_id_(shard_id),
       members_(members),
       proposer_(won_election.get_prepare().proposer),
+      lease_(std::make_shared<Lease>(make_lease_options(context.get_options(), shard_id, proposer_),
+                                     now)),
+      read_confirmer_(context, shard_id, *lease_),
       membership_(won_election.get_elected_membership()),
       last_used_epoch_(won_election.get_epoch()),
       connected_time_(now) {
-  const LogClientOptions& options = context.get_options();
-  lease_ =
-      std::make_shared<Lease>(Lease::Options{shard_id, proposer_, options.use_quorum_reads,
-                                             options.lease_duration, options.worker_stall_timeout},
-                              now);
   lease_->set_membership(last_used_epoch_, membership_);
+  read_confirmer_.set_members(membership_);
   context.get_lease_table().add_lease(lease_);
   for (const Member& member : membership_) connections_.emplace_back(context, member.node);
 }
@@ -46,13 +50,7 @@ Leadership::~Leadership() {
 void Leadership::start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now) {
   replicator_ = std::move(replicator);
   replicator_->start_epoch(last_used_epoch_, membership_, now);
-  request_confirmation();
-}
-
-bool Leadership::take_confirmation_progress() {
-  if (reported_confirmation_ >= confirmation_target_) return false;
-  const MonotonicTime confirmed_until = lease_->get_confirmed_until();
-  return std::exchange(reported_confirmation_, confirmed_until) != confirmed_until;
+  read_confirmer_.schedule_renewal();
 }
 
 void Leadership::replace_member(NodeAddress node) {
@@ -94,17 +92,7 @@ MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
   MonotonicTime deadline = next_check_time_;
   // Members that have promised the raised epoch would reject the appends.
   if (replicator_ && !raise_) deadline = std::min(deadline, replicator_->poll(now));
-
-  if (is_confirmation_requested_) {
-    is_confirmation_requested_ = false;
-    confirmation_target_ = context_.get_environment().get_time();
-    start_confirmation_round(confirmation_target_);
-  }
-  if (reported_confirmation_ < confirmation_target_) {
-    if (now >= confirmation_retry_time_) start_confirmation_round(now);
-    deadline = std::min(deadline, confirmation_retry_time_);
-  }
-  return deadline;
+  return std::min(deadline, read_confirmer_.poll(now));
 }
 
 void Leadership::release(const std::string& successor_name) {
@@ -113,15 +101,6 @@ void Leadership::release(const std::string& successor_name) {
   const MessageBody release = Release{last_used_epoch_, proposer_, successor_name};
   for (const ConnectionHandle& connection : connections_) {
     context_.send(connection.get_id(), shard_id_, release);
-  }
-}
-
-void Leadership::start_confirmation_round(MonotonicTime now) {
-  confirmation_retry_time_ = now + kConfirmationRetryDelay;
-  lease_->record_worker_progress(now);
-  const LeaseClaim claim = *lease_->make_claim(now);
-  for (const ConnectionHandle& connection : connections_) {
-    context_.add_lease_claim(connection.get_id(), claim);
   }
 }
 
@@ -189,7 +168,8 @@ void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime
   ElectionInput input{.proposer = proposer_,
                       .last_used_epoch = last_used_epoch_,
                       .membership = *members_.get_membership(),
-                      .log_nodes = context_.get_log_nodes()};
+                      .log_nodes = context_.get_log_nodes(),
+                      .lease_evidence = members_.get_lease_evidence()};
   input.own_commit = replicator_->get_buffer().get_base();
   input.is_by_leader = true;
   merge_membership(input.membership, membership_);
@@ -272,8 +252,9 @@ void Leadership::finish_raise(MonotonicTime now) {
   }
   connections_ = std::move(connections);
   lease_->set_membership(election.get_epoch(), membership_);
+  read_confirmer_.set_members(membership_);
   replicator_->start_epoch(election.get_epoch(), membership_, now);
-  request_confirmation();
+  read_confirmer_.schedule_renewal();
 }
 
 }  // namespace keelkv::log

@@ -9,6 +9,7 @@
 
 #include "log/client/candidacy.h"
 #include "log/client/member_tracker.h"
+#include "log/client/read_confirmer.h"
 #include "log/client/replicator.h"
 
 namespace keelkv::log {
@@ -25,15 +26,8 @@ class Leadership {
   // Null before start_epoch.
   Replicator* get_replicator() const { return replicator_.get(); }
 
-  const Lease& get_lease() const { return *lease_; }
+  ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
   Epoch get_last_used_epoch() const { return last_used_epoch_; }
-
-  void request_confirmation() { is_confirmation_requested_ = true; }
-  bool is_confirmation_pending() const {
-    return is_confirmation_requested_ || lease_->get_confirmed_until() < confirmation_target_;
-  }
-  // Returns whether get_confirmed_until() has advanced for a request since the last call.
-  bool take_confirmation_progress();
 
   void replace_member(NodeAddress node);
   void discard_former_member(NodeAddress node);
@@ -51,7 +45,6 @@ class Leadership {
   void release(const std::string& successor_name);
 
  private:
-  void start_confirmation_round(MonotonicTime now);
   bool is_waiting_for_commit() const;
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
@@ -65,6 +58,7 @@ class Leadership {
   MemberTracker& members_;
   const ProposerId proposer_;
   std::shared_ptr<Lease> lease_;
+  ReadConfirmer read_confirmer_;
   Membership membership_;
   std::vector<ConnectionHandle> connections_;  // By member index.
   Epoch last_used_epoch_;
@@ -72,11 +66,6 @@ class Leadership {
   std::string_view failure_;
   MonotonicTime next_check_time_ = MonotonicTime::min();
   MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
-
-  bool is_confirmation_requested_ = false;
-  MonotonicTime confirmation_target_ = MonotonicTime::min();
-  MonotonicTime reported_confirmation_ = MonotonicTime::min();
-  MonotonicTime confirmation_retry_time_;
 
   std::optional<Candidacy> raise_;
   MonotonicTime next_raise_time_;

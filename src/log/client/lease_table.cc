@@ -2,16 +2,26 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/injection.h"
+
 namespace keelkv::log {
 namespace {
 
 // The holder counts this share of a lease, which allows for clock rates that differ by 10%.
 constexpr int kUsableLeasePercent = 90;
 
-// Returns the latest time that a majority of `times` has reached.
-MonotonicTime get_majority_time(std::array<MonotonicTime, kMemberCount> times) {
-  std::ranges::sort(times, std::greater{});
-  return times[kQuorumSize - 1];
+Duration get_usable_duration(ReadMode read_mode, Duration lease_duration) {
+  const Duration duration =
+      read_mode == ReadMode::kLease ? lease_duration : get_observed_duration(lease_duration);
+  return duration * kUsableLeasePercent / 100;
+}
+
+// Returns the highest value that a majority of `values` has reached.
+template <typename Value>
+Value get_majority_value(std::array<Value, kMemberCount> values) {
+  std::ranges::sort(values, std::greater{});
+  return values[kQuorumSize - 1];
 }
 
 }  // namespace
@@ -23,9 +33,11 @@ Lease::Lease(Options options, MonotonicTime election_time)
 
 void Lease::set_membership(Epoch epoch, const Membership& membership) {
   const std::lock_guard lock(mutex_);
+  KEELKV_CHECK(epoch > epoch_, "the lease would go from epoch {} to {}", epoch_, epoch);
   epoch_ = epoch;
   membership_ = membership;
-  granted_until_.fill(MonotonicTime::min());
+  discard_grants();
+  granted_rounds_.fill(0);
   contact_times_.fill(MonotonicTime::min());
 }
 
@@ -36,12 +48,19 @@ std::array<NodeAddress, kMemberCount> Lease::get_nodes() const {
   return nodes;
 }
 
+void Lease::bind_confirmer(const ConfirmerReading& reading) {
+  KEELKV_CHECK(options_.read_mode != ReadMode::kLease, "lease reads would outlast a revocation");
+  const std::lock_guard lock(mutex_);
+  binding_ = {binding_.version + 1, reading};
+  if (!reach_injection_point("bug_confirm_after_revocation")) discard_grants();
+}
+
 std::optional<LeaseClaim> Lease::make_claim(MonotonicTime now) const {
   if (now - worker_progress_time_.load() > options_.worker_stall_timeout) return std::nullopt;
   // A leader that can send but not receive must let its lease expire, or it would block failover.
   const bool hears_majority = now - get_majority_contact_time() < options_.lease_duration;
   const std::lock_guard lock(mutex_);
-  return LeaseClaim{options_.shard_id, epoch_, options_.proposer, hears_majority};
+  return LeaseClaim{options_.shard_id, epoch_, options_.proposer, hears_majority, binding_};
 }
 
 void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
@@ -51,13 +70,42 @@ void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
   const auto index = static_cast<std::size_t>(member - membership_.begin());
 
   contact_times_[index] = std::max(contact_times_[index], result.send_time);
-  majority_contact_time_ = std::max(get_majority_contact_time(), get_majority_time(contact_times_));
+  majority_contact_time_ =
+      std::max(get_majority_contact_time(), get_majority_value(contact_times_));
+  record_reading(result.reading);
   if (!claim.is_binding) return;
 
-  const Duration usable_duration =
-      options_.use_quorum_reads ? Duration{} : result.lease_duration * kUsableLeasePercent / 100;
-  granted_until_[index] = std::max(granted_until_[index], result.send_time + usable_duration);
-  confirmed_until_ = std::max(get_confirmed_until(), get_majority_time(granted_until_));
+  granted_rounds_[index] = std::max(granted_rounds_[index], result.round);
+  quorum_round_ = std::max(get_quorum_round(), get_majority_value(granted_rounds_));
+  if (claim.confirmer.version != binding_.version) return;
+
+  const Duration duration = get_usable_duration(options_.read_mode, result.lease_duration);
+  local_expiries_[index] = std::max(local_expiries_[index], result.send_time + duration);
+  confirmer_expiries_[index] =
+      std::max(confirmer_expiries_[index], claim.confirmer.reading.time + duration);
+  expiry_ = get_majority_value(local_expiries_);
+  confirmer_expiry_ = get_majority_value(confirmer_expiries_);
+}
+
+bool Lease::check_confirmation(const ConfirmationResult& result) {
+  const std::lock_guard lock(mutex_);
+  if (result.reading.id != binding_.reading.id) return false;
+  record_reading(result.reading);
+  return (result.send_time <= get_expiry() || reach_injection_point("bug_trust_confirmer_clock")) &&
+         (result.reading.time <= confirmer_expiry_ ||
+          reach_injection_point("bug_trust_primary_clock"));
+}
+
+void Lease::discard_grants() {
+  local_expiries_.fill(MonotonicTime::min());
+  confirmer_expiries_.fill(MonotonicTime::min());
+  expiry_ = MonotonicTime::min();
+  confirmer_expiry_ = MonotonicTime::min();
+}
+
+void Lease::record_reading(const ConfirmerReading& reading) {
+  if (reading.id.run_id != binding_.reading.id.run_id) return;
+  binding_.reading.time = std::max(binding_.reading.time, reading.time);
 }
 
 void LeaseTable::add_lease(std::shared_ptr<Lease> lease) {

@@ -13,15 +13,13 @@
 
 namespace keelkv::log {
 
-inline constexpr int kRenewalsPerLease = 6;
-
 // The lease of one leadership. Thread-safe.
 class Lease {
  public:
   struct Options {
     ShardId shard_id = 0;
     ProposerId proposer = 0;
-    bool use_quorum_reads = false;
+    ReadMode read_mode = ReadMode::kConfirmed;
     Duration lease_duration{};
     Duration worker_stall_timeout{};
   };
@@ -35,6 +33,9 @@ class Lease {
   void set_membership(Epoch epoch, const Membership& membership);
   std::array<NodeAddress, kMemberCount> get_nodes() const;
 
+  // From now on, only grants that are bound to `reading.id`, which may be invalid, count.
+  void bind_confirmer(const ConfirmerReading& reading);
+
   // The worker shows that it is running. Renewal stops when it does not.
   void record_worker_progress(MonotonicTime now) { worker_progress_time_.store(now); }
 
@@ -42,22 +43,38 @@ class Lease {
   std::optional<LeaseClaim> make_claim(MonotonicTime now) const;
   void record_grant(const LeaseResult& result, const LeaseClaim& claim);
 
-  MonotonicTime get_confirmed_until() const { return confirmed_until_.load(); }
-  // Send time of the newest request that a majority has answered.
+  // Returns until when a majority's grants hold, if the local clock is correct.
+  MonotonicTime get_expiry() const { return expiry_.load(); }
+  // Returns the highest round in which a majority has granted the lease.
+  ReadRound get_quorum_round() const { return quorum_round_.load(); }
+  // Returns true if the lease held on the local clock when the request of `result` was sent, and on
+  // the bound confirmer's clock when it answered. Later renewals count from that answer.
+  bool check_confirmation(const ConfirmationResult& result);
+
+  // Returns the send time of the newest request that a majority has answered.
   MonotonicTime get_majority_contact_time() const { return majority_contact_time_.load(); }
 
  private:
   using MemberTimes = std::array<MonotonicTime, kMemberCount>;
 
+  // These require `mutex_`.
+  void discard_grants();
+  void record_reading(const ConfirmerReading& reading);
+
   const Options options_;
-  std::atomic<MonotonicTime> confirmed_until_{MonotonicTime::min()};
+  std::atomic<MonotonicTime> expiry_{MonotonicTime::min()};
+  std::atomic<ReadRound> quorum_round_{0};
   std::atomic<MonotonicTime> majority_contact_time_;
   std::atomic<MonotonicTime> worker_progress_time_;
 
   mutable std::mutex mutex_;
   Epoch epoch_ = 0;
   Membership membership_;
-  MemberTimes granted_until_{};
+  ConfirmerBinding binding_;
+  MemberTimes local_expiries_{};
+  MemberTimes confirmer_expiries_{};  // On the confirmer's clock.
+  MonotonicTime confirmer_expiry_ = MonotonicTime::min();
+  std::array<ReadRound, kMemberCount> granted_rounds_{};
   MemberTimes contact_times_{};
 };
 

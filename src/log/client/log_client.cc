@@ -29,6 +29,9 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     return session;
   }
 
+  ReadRound get_read_round() const override { return context_.get_read_round(); }
+  bool send_confirmation_requests() override { return context_.send_confirmation_requests(); }
+
   void set_log_nodes(const std::vector<NodeAddress>& nodes) override {
     context_.set_log_nodes(nodes);
   }
@@ -60,7 +63,9 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   void handle_message(ConnectionId connection, std::string_view bytes) override {
     const std::optional<Message> message = decode_message(bytes);
     if (!message) return;
-    if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
+    if (const auto* confirmation = std::get_if<ConfirmationResult>(&message->body)) {
+      handle_confirmation(connection, *confirmation);
+    } else if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
       context_.get_lease_table().record_grants(*leases);
       for (const LeaseClaim& claim : leases->claims) {
         if (Session* session = find_session(claim.shard_id)) session->request_poll();
@@ -89,7 +94,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     scheduled_shards_.clear();
     is_polling_ = false;
     context_.send_lease_claims();
-    return std::min(next_deadline_, task_deadline);
+    return std::min({next_deadline_, task_deadline, context_.poll_confirmation_requests(now)});
   }
 
  private:
@@ -108,6 +113,15 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   Session* find_session(ShardId shard_id) const {
     const auto slot = slots_.find(shard_id);
     return slot == slots_.end() ? nullptr : slot->second.session;
+  }
+
+  void handle_confirmation(ConnectionId connection, const ConfirmationResult& result) {
+    if (!context_.is_connected(connection)) return;
+    const MonotonicTime now = context_.get_environment().get_time();
+    context_.get_confirmation_channel(connection).record_result(result, now, confirmed_shards_);
+    for (const ShardId shard_id : confirmed_shards_) {
+      if (Session* session = find_session(shard_id)) session->handle_confirmation_result(now);
+    }
   }
 
   void update_connection(ConnectionId connection, bool is_connected) {
@@ -145,6 +159,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   ClientContext context_;
   std::map<ShardId, Slot> slots_;
   std::vector<ShardId> scheduled_shards_;
+  std::vector<ShardId> confirmed_shards_;  // A buffer that handle_confirmation() reuses.
   std::list<AdministrationTask> tasks_;
   std::list<LogEndQuery> queries_;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.

@@ -18,8 +18,9 @@ struct LogClientOptions {
   std::string node_name;  // Of this data node.
   std::string site;       // Followers prefer the member in this site.
   MachineId machine_id = 0;
-  // Each read waits for a quorum round, and correctness depends on no clock.
-  bool use_quorum_reads = false;
+  ReadMode read_mode = ReadMode::kConfirmed;
+  // A confirmation request that accompanies no append is sent at most this often.
+  Duration min_confirmation_interval{};
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
@@ -46,9 +47,16 @@ class LogClient : public Endpoint {
   static std::unique_ptr<LogClient> create(LogClientOptions options, Environment& environment,
                                            LeaseTable& lease_table, std::uint64_t random_seed);
 
+  // Returns the round of a request that has arrived by now.
+  virtual ReadRound get_read_round() const = 0;
+
   // Precondition: this client has no other session for options.shard_id.
   virtual std::unique_ptr<LogSession> open_session(SessionOptions options,
                                                    SessionListener& listener) = 0;
+
+  // Sends the confirmation requests that would otherwise wait for poll(), so that their round trip
+  // overlaps with a long batch of commands. Returns whether it sent any.
+  virtual bool send_confirmation_requests() = 0;
 
   // Names every log node of the cluster. An election that depends on a damaged member asks them
   // whether the log has moved.

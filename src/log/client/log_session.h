@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/read_mode.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/membership.h"
 
@@ -33,7 +34,7 @@ class SessionListener {
   // after this call returns.
   virtual void handle_commit(Lsn commit_lsn) = 0;
 
-  // A round that request_confirmation() started has advanced get_confirmed_until().
+  // get_confirmed_round() has advanced toward the round passed to request_confirmation().
   virtual void handle_confirmation() = 0;
 
   // This copy is a follower again. It must undo its records after get_commit_lsn(). Those that
@@ -136,13 +137,16 @@ class LogSession {
   virtual std::uint64_t get_backlog_bytes() const = 0;
   virtual bool is_backlog_full() const = 0;
 
-  // No other leader has served up to this time, so a command that finished executing by then may
-  // be answered. In the future while a lease is held; MonotonicTime::min() on a follower.
-  virtual MonotonicTime get_confirmed_until() const = 0;
+  // Returns the round of a read that has arrived by now.
+  virtual ReadRound get_read_round() const = 0;
 
-  // Starts a quorum round that covers every command executed so far, and repeats it until it
-  // succeeds or leadership ends. Cheap: all requests of one iteration share a round.
-  virtual void request_confirmation() = 0;
+  // No other leader had served when the reads up to the returned round arrived, so they may be
+  // answered. `now` must have been read after the last arrival. Returns 0 on a follower.
+  virtual ReadRound get_confirmed_round(MonotonicTime now) = 0;
+
+  // Confirms `round`, and keeps trying until that succeeds or leadership ends. This is cheap,
+  // because the requests of all sessions in one iteration share their messages.
+  virtual void request_confirmation(ReadRound round) = 0;
 
   // Starts a planned handover. The caller has stopped executing commands. Leadership ends once the
   // appended records have committed, or after one lease. The copy on data node `successor_name`, if

@@ -67,6 +67,19 @@ bool MemberTracker::update() {
   if (!std::exchange(has_changed_, false)) return false;
   update_membership();
   update_peers();
+  next_observation_time_ = {};
+  return true;
+}
+
+bool MemberTracker::observe_leases(MonotonicTime now) {
+  if (now < next_observation_time_) return false;
+  LeaseObserver::Reports reports;
+  for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
+    const Peer* peer = find_peer((*membership_)[index].node.name);
+    if (peer != nullptr && peer->status)
+      reports[index] = {peer->connection.get_id(), &peer->status->lease};
+  }
+  next_observation_time_ = lease_observer_.update_evidence(reports, now);
   return true;
 }
 
@@ -193,7 +206,8 @@ void MemberTracker::summarize_leader(SessionStatus& summary) const {
   });
   if (summary.leader_epoch == 0 || leader == reports.end()) return;
   const auto lease_count = std::ranges::count_if(reports, [&](const LogStatus* status) {
-    return status != nullptr && status->is_leased &&
+    return status != nullptr && status->lease.is_unexpired() &&
+           !is_lease_revoked(status->lease, get_lease_evidence()) &&
            status->state.promised_proposer == (*leader)->state.promised_proposer;
   });
   summary.has_live_leader = lease_count >= std::ptrdiff_t{kQuorumSize};

@@ -6,6 +6,7 @@
 
 #include "log/client/client_context.h"
 #include "log/client/election.h"
+#include "log/client/lease_observer.h"
 
 namespace keelkv::log {
 
@@ -38,6 +39,12 @@ class MemberTracker {
   // Recomputes the membership and the set of watched nodes. Returns whether anything has changed
   // since the last call. Invalidates the pointers that the methods below returned.
   bool update();
+
+  // Updates get_lease_evidence() if a status has changed or get_next_observation_time() has come,
+  // and returns whether it did.
+  bool observe_leases(MonotonicTime now);
+  MonotonicTime get_next_observation_time() const { return next_observation_time_; }
+  const LeaseEvidence& get_lease_evidence() const { return lease_observer_.get_evidence(); }
 
   // Sends `make_watch(connection)` to each node whose watch is due.
   template <typename MakeWatch>
@@ -78,6 +85,8 @@ class MemberTracker {
   std::vector<NodeAddress> confirmed_nodes_;
   std::vector<Peer> peers_;
   std::optional<Membership> membership_;
+  LeaseObserver lease_observer_{context_, shard_id_};
+  MonotonicTime next_observation_time_ = MonotonicTime::max();
   bool has_changed_ = true;
   bool has_due_watch_ = false;
 };

@@ -76,13 +76,16 @@ MonotonicTime Session::poll(MonotonicTime now) {
     next_review_time_ = {};
     if (leadership_) leadership_->handle_members_changed();
   }
+  if (members_.observe_leases(now)) [[unlikely]] {
+    next_review_time_ = {};
+  }
   if (is_status_stale_) [[unlikely]]
     update_status();
 
   const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
   members_.send_watches(
       [this](ConnectionId connection) { return feed_.make_watch(connection, applied_); });
-  return std::min(deadline, next_watch_time_);
+  return std::min({deadline, next_watch_time_, members_.get_next_observation_time()});
 }
 
 Lsn Session::get_last_lsn() const {
@@ -115,14 +118,24 @@ bool Session::is_backlog_full() const {
   return get_backlog_bytes() >= context_.get_options().max_backlog_bytes;
 }
 
-MonotonicTime Session::get_confirmed_until() const {
-  return is_leader() ? leadership_->get_lease().get_confirmed_until() : MonotonicTime::min();
+ReadRound Session::get_confirmed_round(MonotonicTime now) {
+  return is_leader() ? leadership_->get_read_confirmer().get_confirmed_round(now) : 0;
 }
 
-void Session::request_confirmation() {
-  if (!is_leader()) return;
-  leadership_->request_confirmation();
+void Session::request_confirmation(ReadRound round) {
+  if (is_leader() && leadership_->get_read_confirmer().request_round(round)) request_poll();
+}
+
+// Reporting before the poll lets the replies leave ahead of the iteration's commands.
+void Session::handle_confirmation_result(MonotonicTime now) {
+  report_confirmation(now);
   request_poll();
+}
+
+void Session::report_confirmation(MonotonicTime now) {
+  if (is_leader() && leadership_->get_read_confirmer().take_progress(now)) {
+    listener_.handle_confirmation();
+  }
 }
 
 void Session::release_leadership(std::string successor_name) {

@@ -33,6 +33,7 @@ class Session final : public LogSession {
   ShardId get_shard_id() const { return shard_id_; }
   void handle_message(ConnectionId connection, const Message& message);
   void handle_connection_change(ConnectionId connection);
+  void handle_confirmation_result(MonotonicTime now);
   void request_poll();
   // Returns when to call it again.
   MonotonicTime poll(MonotonicTime now);
@@ -46,8 +47,9 @@ class Session final : public LogSession {
   Position seal_entry() override;
   std::uint64_t get_backlog_bytes() const override;
   bool is_backlog_full() const override;
-  MonotonicTime get_confirmed_until() const override;
-  void request_confirmation() override;
+  ReadRound get_read_round() const override { return context_.get_read_round(); }
+  ReadRound get_confirmed_round(MonotonicTime now) override;
+  void request_confirmation(ReadRound round) override;
   void release_leadership(std::string successor_name) override;
   void set_eligible(bool is_eligible) override;
   void set_election_rank(std::uint32_t election_rank) override;
@@ -93,6 +95,7 @@ class Session final : public LogSession {
   void start_serving();
   void become_follower(std::string_view reason, const std::string& successor_name = {});
 
+  void report_confirmation(MonotonicTime now);
   void update_status();
   void request_review();
 

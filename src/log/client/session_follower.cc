@@ -99,7 +99,8 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
                         .membership = *members_.get_membership(),
                         .reports = members_.get_reports(),
                         .may_force = now < force_end_,
-                        .log_nodes = context_.get_log_nodes()};
+                        .log_nodes = context_.get_log_nodes(),
+                        .lease_evidence = members_.get_lease_evidence()};
     input.own_commit = applied_;
     guard_.restrict_election(input, now);
     election = Election::plan(input);
@@ -116,7 +117,8 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
       std::max({backoff_end_, vacancy_time_ + get_election_delay(),
                 open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
   if (applied_.lsn < status_.known_commit_lsn) {
-    stand_time = std::max(stand_time, feed_.get_progress_time() + kFeedWaitTimeout);
+    stand_time =
+        std::max(stand_time, feed_.get_progress_time() + kFeedWaitTimeout + get_election_delay());
   }
   if (now < stand_time) return stand_time;
 

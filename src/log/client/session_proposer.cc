@@ -25,7 +25,7 @@ MonotonicTime Session::poll_proposer(MonotonicTime now) {
   }
   if (!leadership_) return std::min(candidacy_deadline_, candidacy_->renew_promise_leases(now));
 
-  if (leadership_->take_confirmation_progress() && is_leader()) listener_.handle_confirmation();
+  report_confirmation(now);
   MonotonicTime deadline = leadership_->poll(now, is_leader());
   if (candidacy_) deadline = std::min(deadline, candidacy_deadline_);
   if (!leadership_->get_failure().empty()) [[unlikely]] {
@@ -34,7 +34,7 @@ MonotonicTime Session::poll_proposer(MonotonicTime now) {
   }
   if (handover_) [[unlikely]] {
     const bool is_drained =
-        applied_.lsn == get_last_lsn() && !leadership_->is_confirmation_pending();
+        applied_.lsn == get_last_lsn() && !leadership_->get_read_confirmer().is_pending();
     if (is_drained || now >= handover_->deadline) {
       become_follower("it hands over", std::string(handover_->successor_name));
       return now;

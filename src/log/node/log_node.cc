@@ -153,6 +153,7 @@ class LogNode final : private Endpoint {
   Status create_service() {
     LogServiceOptions options{.node_name = node_.name,
                               .machine_id = config::get_machine_id(node_),
+                              .run_id = generate_random_integer() | 1,
                               .lease_duration = configuration_.log.lease_duration,
                               .feed_interval = configuration_.log.feed_interval,
                               .request_snapshot =

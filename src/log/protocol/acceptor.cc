@@ -31,19 +31,16 @@ Result<AcceptorState> decode_state(ShardId shard_id, std::string_view bytes) {
 
 }  // namespace
 
-Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, Duration lease_duration,
+Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, LeaseGrantor& lease_grantor,
                    LogStorage& storage)
-    : shard_id_(shard_id),
-      node_name_(node_name),
-      lease_duration_(lease_duration),
-      storage_(storage) {}
+    : shard_id_(shard_id), node_name_(node_name), storage_(storage), lease_(lease_grantor) {}
 
 Status Acceptor::load(MonotonicTime now) {
   log_ = storage_.find_log(shard_id_);
   KEELKV_ASSIGN_OR_RETURN(state_, decode_state(shard_id_, log_->get_state()));
   if (storage_.is_damaged()) mark_damaged();
   commit_lsn_ = log_->get_commit_position().lsn;
-  tenure_start_epoch_ = state_.promised_epoch;
+  term_start_epoch_ = state_.promised_epoch;
   // The previous process may have granted a lease just before it stopped.
   if (state_.promised_proposer != 0) extend_lease(now);
   return {};
@@ -53,6 +50,7 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   LogStatus status;
   status.incarnation = storage_.get_incarnation();
   status.synced_sequence = storage_.get_synced_sequence();
+  status.lease = lease_.get_status(now);
   if (log_ == nullptr) return status;
   status.exists = true;
   status.state = state_;
@@ -63,7 +61,6 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.latest_commit =
       std::max({log_->get_commit_position(), status.snapshot, state_.reported_commit});
   status.size_bytes = log_->get_size_bytes();
-  status.is_leased = now < lease_expiry_;
   status.leader_epoch = leader_epoch_;
   status.leader_name = leader_name_;
   status.successor_name = successor_name_;
@@ -123,7 +120,7 @@ bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
   if (prepare.epoch <= state_.promised_epoch) {
     return prepare.epoch == state_.promised_epoch && is_same_proposer;
   }
-  if (now < lease_expiry_ && !is_same_proposer) {
+  if (!is_same_proposer && !has_lease_ended(lease_.get_status(now), prepare.lease_evidence)) {
     reach_injection_point("log_prepare_refused_by_lease");
     return false;
   }
@@ -214,11 +211,14 @@ void Acceptor::skip_to_snapshot() {
 std::optional<LeaseClaim> Acceptor::renew_lease(LeaseClaim claim, MonotonicTime now) {
   // A leader that raises its own epoch still claims the old one, which is only valid if no other
   // proposer had a promise in between.
-  if (claim.proposer != state_.promised_proposer || claim.epoch < tenure_start_epoch_ ||
+  if (claim.proposer != state_.promised_proposer || claim.epoch < term_start_epoch_ ||
       claim.epoch > state_.promised_epoch || claim.epoch <= released_epoch_) {
     return std::nullopt;
   }
-  if (claim.is_binding) extend_lease(now);
+  if (claim.is_binding) {
+    lease_.bind_confirmer(claim.epoch, claim.confirmer);
+    extend_lease(now);
+  }
   claim.is_binding = claim.is_binding && is_voting();
   return claim;
 }
@@ -228,7 +228,7 @@ bool Acceptor::release_lease(const Release& release) {
     return false;
   }
   released_epoch_ = std::max(released_epoch_, release.epoch);
-  lease_expiry_ = MonotonicTime::min();
+  lease_.release();
   successor_name_ = release.successor_name;
   return true;
 }
@@ -282,7 +282,7 @@ void Acceptor::discard_log(const Membership& leader_membership,
   commit_lsn_ = 0;
   matched_lsn_ = 0;
   leader_epoch_ = 0;
-  lease_expiry_ = MonotonicTime::min();
+  lease_.release();
 }
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
@@ -290,8 +290,12 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
   KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch >= state_.followed_epoch,
                "shard {} would promise epoch {} and follow epoch {} after epochs {} and {}",
                shard_id_, epoch, followed_epoch, state_.promised_epoch, state_.followed_epoch);
+  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch <= epoch,
+               "shard {} would promise epoch {} after {}, following {}", shard_id_, epoch,
+               state_.promised_epoch, followed_epoch);
+  lease_.bind_confirmer(epoch, {});
   if (proposer != state_.promised_proposer) {
-    tenure_start_epoch_ = epoch;
+    term_start_epoch_ = epoch;
     released_epoch_ = 0;
   }
   successor_name_.clear();
@@ -305,7 +309,7 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
 }
 
 void Acceptor::extend_lease(MonotonicTime now) {
-  if (state_.promised_epoch > released_epoch_) lease_expiry_ = now + lease_duration_;
+  if (state_.promised_epoch > released_epoch_) lease_.extend(now);
 }
 
 void Acceptor::match_position(Position position) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "log/protocol/lease_grant.h"
 #include "log/protocol/log_storage.h"
 #include "log/protocol/messages.h"
 
@@ -12,8 +13,8 @@ namespace keelkv::log {
 
 class Acceptor {
  public:
-  // `node_name` and `storage` must outlive the acceptor, whose log is absent until load().
-  Acceptor(ShardId shard_id, const std::string& node_name, Duration lease_duration,
+  // The referenced arguments must outlive the acceptor, whose log is absent until load().
+  Acceptor(ShardId shard_id, const std::string& node_name, LeaseGrantor& lease_grantor,
            LogStorage& storage);
 
   // Resumes the stored log after a start of the node at `now`.
@@ -37,7 +38,7 @@ class Acceptor {
   Lsn get_matched_lsn() const { return matched_lsn_; }
   // The leader cannot send the entries up to here, so they have to come from a peer.
   Lsn get_catch_up_lsn() const { return get_accepted_epoch() == 0 ? 0 : catch_up_lsn_; }
-  MonotonicTime get_lease_expiry() const { return lease_expiry_; }
+  const LeaseGrant& get_lease() const { return lease_; }
 
   void create_log(const Membership& membership);
   void delete_log(const DeleteLog& request);
@@ -63,6 +64,7 @@ class Acceptor {
   // Returns the claim to report back, or nothing if its proposer has lost the promise.
   std::optional<LeaseClaim> renew_lease(LeaseClaim claim, MonotonicTime now);
   bool release_lease(const Release& release);
+  bool revoke_lease(const ConfirmerId& confirmer_id) { return lease_.revoke(confirmer_id); }
 
  private:
   const Member* find_own_member(const Membership& membership) const;
@@ -80,7 +82,6 @@ class Acceptor {
 
   const ShardId shard_id_;
   const std::string& node_name_;
-  const Duration lease_duration_;
   LogStorage& storage_;
   StoredLog* log_ = nullptr;
   std::uint64_t deletion_count_ = 0;
@@ -93,9 +94,9 @@ class Acceptor {
   Lsn matched_lsn_ = 0;
   Lsn catch_up_lsn_ = 0;
 
-  MonotonicTime lease_expiry_ = MonotonicTime::min();
+  LeaseGrant lease_;
   // Every promise from this epoch on went to state_.promised_proposer.
-  Epoch tenure_start_epoch_ = 0;
+  Epoch term_start_epoch_ = 0;
   Epoch released_epoch_ = 0;  // By state_.promised_proposer.
   std::string successor_name_;
 };

@@ -19,8 +19,7 @@ constexpr Duration kReaderTimeout = 3s;
 HostedLog::HostedLog(ServiceContext& context, ShardId shard_id)
     : context_(context),
       shard_id_(shard_id),
-      acceptor_(shard_id, context.options.node_name, context.options.lease_duration,
-                context.storage) {}
+      acceptor_(shard_id, context.options.node_name, context.lease_grantor, context.storage) {}
 
 ReadRequest HostedLog::make_catch_up_request() const {
   const Lsn matched_lsn = acceptor_.get_matched_lsn();
@@ -121,18 +120,18 @@ bool HostedLog::has_reader_before(Lsn lsn) const {
 }
 
 void HostedLog::send_status_if_changed(MonotonicTime now) {
-  const bool is_leased = now < acceptor_.get_lease_expiry();
   const bool is_voting = acceptor_.is_voting();
-  if (!is_status_due_ && is_leased == is_reported_leased_ && is_voting == is_reported_voting_) {
+  if (!is_status_due_ && !has_lease_changed(now) && is_voting == is_reported_voting_) {
     return;
   }
   is_status_due_ = false;
-  is_reported_leased_ = is_leased;
+  reported_lease_ = acceptor_.get_lease().get_status(now);
   is_reported_voting_ = is_voting;
   if (watchers_.empty()) return;
-  send_feeds();  // A follower that learns of a vacancy is then current, and can stand at once.
+  // A follower that learns that the lease has ended is then current, and can campaign at once.
+  send_feeds();
   LogStatus status = make_status();
-  status.is_leased = is_leased;
+  status.lease = reported_lease_;
   const MessageBody body = std::move(status);
   for (const Watcher& watcher : watchers_)
     context_.sender.send(watcher.connection, shard_id_, body);

@@ -46,9 +46,12 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
 
   // Tells the watchers if the status has changed in a way that can start or end an election.
   void send_status_if_changed(MonotonicTime now);
-  // When the lease that the watchers know of expires, or MonotonicTime::max().
-  MonotonicTime get_reported_lease_expiry() const {
-    return is_reported_leased_ ? acceptor_.get_lease_expiry() : MonotonicTime::max();
+  bool has_lease_changed(MonotonicTime now) const {
+    return acceptor_.get_lease().get_status(now) != reported_lease_;
+  }
+  // Returns when the lease leaves the phase that the watchers know of, or MonotonicTime::max().
+  MonotonicTime get_lease_check_time() const {
+    return acceptor_.get_lease().get_phase_end(reported_lease_.phase);
   }
 
  private:
@@ -103,7 +106,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   std::optional<CatchUpRead> last_catch_up_read_;
   Lsn fed_commit_lsn_ = 0;
   bool is_status_due_ = false;
-  bool is_reported_leased_ = false;
+  LeaseStatus reported_lease_;
   bool is_reported_voting_ = false;
 };
 

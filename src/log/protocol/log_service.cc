@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
 #include "log/protocol/catch_up.h"
@@ -34,7 +35,9 @@ class LogServiceImplementation final : public LogService {
     catch_up_.handle_disconnected(connection);
     for (auto& [shard_id, slot] : slots_) {
       slot.log->remove_watcher(connection);
-      if (slot.log->is_unused()) activate_slot(slot);
+      const bool is_revoked = slot.log->get_acceptor().revoke_lease(get_confirmer_id(connection));
+      context_.counters.revoked_lease_count += is_revoked ? 1 : 0;
+      if (is_revoked || slot.log->is_unused()) activate_slot(slot);
     }
   }
 
@@ -42,6 +45,8 @@ class LogServiceImplementation final : public LogService {
     const std::optional<Message> message = decode_message(bytes);
     if (!message) {
       ++context_.counters.malformed_message_count;
+    } else if (const auto* confirmation = std::get_if<ConfirmationRequest>(&message->body)) {
+      send_confirmation(connection, *confirmation);
     } else if (const auto* request = std::get_if<LeaseRequest>(&message->body)) {
       renew_leases(connection, *request);
     } else if (const auto* result = std::get_if<ReadResult>(&message->body)) {
@@ -57,7 +62,7 @@ class LogServiceImplementation final : public LogService {
 
   MonotonicTime poll() override {
     const MonotonicTime now = context_.environment.get_time();
-    if (now >= lease_check_time_) find_expired_leases(now);
+    if (now >= lease_check_time_) find_changed_leases(now);
 
     std::vector<std::shared_ptr<HostedLog>> changed_logs;
     const MonotonicTime catch_up_time = catch_up_.poll(now, changed_logs);
@@ -70,7 +75,7 @@ class LogServiceImplementation final : public LogService {
       HostedLog& log = *slot->log;
       log.send_synced_replies();
       log.send_status_if_changed(now);
-      lease_check_time_ = std::min(lease_check_time_, log.get_reported_lease_expiry());
+      lease_check_time_ = std::min(lease_check_time_, log.get_lease_check_time());
       if (is_feed_due && log.has_unsent_commits()) {
         log.send_feeds();
         has_fed = true;
@@ -187,13 +192,28 @@ class LogServiceImplementation final : public LogService {
     if (!std::exchange(slot.is_active, true)) active_slots_.push_back(&slot);
   }
 
+  ConfirmerId get_confirmer_id(ConnectionId connection) const {
+    return {context_.options.run_id, connection};
+  }
+
+  void send_confirmation(ConnectionId connection, const ConfirmationRequest& request) {
+    ++context_.counters.confirmation_count;
+    const ConfirmerReading reading{get_confirmer_id(connection), context_.environment.get_time()};
+    context_.sender.send(
+        connection, 0,
+        ConfirmationResult{request.round, request.send_time, reading, context_.options.machine_id});
+  }
+
   void renew_leases(ConnectionId connection, const LeaseRequest& request) {
     const MonotonicTime now = context_.environment.get_time();
     LeaseResult result{.send_time = request.send_time,
                        .incarnation = context_.storage.get_incarnation(),
                        .lease_duration = context_.options.lease_duration,
                        .machine_id = context_.options.machine_id,
-                       .unix_time = context_.environment.get_unix_time()};
+                       .unix_time = context_.environment.get_unix_time(),
+                       .round = request.round,
+                       .reading = {get_confirmer_id(connection), now}};
+    context_.counters.quorum_round_count += request.round == 0 ? 0 : 1;
     for (const LeaseClaim& claim : request.claims) {
       const auto slot = slots_.find(claim.shard_id);
       if (slot == slots_.end()) continue;
@@ -201,19 +221,19 @@ class LogServiceImplementation final : public LogService {
       const std::optional<LeaseClaim> grant = log.get_acceptor().renew_lease(claim, now);
       if (!grant) continue;
       result.claims.push_back(*grant);
-      if (log.get_reported_lease_expiry() == MonotonicTime::max()) activate_slot(slot->second);
+      if (log.has_lease_changed(now)) activate_slot(slot->second);
     }
     context_.sender.send(connection, 0, std::move(result));
   }
 
-  void find_expired_leases(MonotonicTime now) {
+  void find_changed_leases(MonotonicTime now) {
     lease_check_time_ = MonotonicTime::max();
     for (auto& [shard_id, slot] : slots_) {
-      const MonotonicTime expiry = slot.log->get_reported_lease_expiry();
-      if (expiry <= now) {
+      const MonotonicTime check_time = slot.log->get_lease_check_time();
+      if (check_time <= now) {
         activate_slot(slot);
       } else {
-        lease_check_time_ = std::min(lease_check_time_, expiry);
+        lease_check_time_ = std::min(lease_check_time_, check_time);
       }
     }
   }
@@ -231,6 +251,7 @@ class LogServiceImplementation final : public LogService {
 Result<std::unique_ptr<LogService>> LogService::create(LogServiceOptions options,
                                                        LogStorage& storage,
                                                        Environment& environment) {
+  KEELKV_CHECK(options.run_id != 0, "log node {:?} has no run_id", options.node_name);
   auto service =
       std::make_unique<LogServiceImplementation>(std::move(options), storage, environment);
   KEELKV_RETURN_IF_ERROR(service->load_logs());

@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxConcurrentSegmentCopies = 2;
 struct LogServiceOptions {
   std::string node_name;
   MachineId machine_id = 0;
+  std::uint64_t run_id = 0;  // Random, different in each run of the node, and never 0.
   Duration lease_duration = 300ms;
   // Followers receive new commits at most this often, for all logs at once.
   Duration feed_interval = 2ms;
@@ -38,6 +39,9 @@ struct LogServiceCounters {
   std::uint64_t appended_bytes = 0;
   std::uint64_t rejected_append_count = 0;
   std::uint64_t promise_count = 0;
+  std::uint64_t confirmation_count = 0;
+  std::uint64_t quorum_round_count = 0;
+  std::uint64_t revoked_lease_count = 0;
   std::uint64_t feed_bytes = 0;
   std::uint64_t catch_up_bytes = 0;
   std::uint64_t malformed_message_count = 0;

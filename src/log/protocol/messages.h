@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/read_mode.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/environment.h"
 #include "log/protocol/epoch_history.h"
+#include "log/protocol/lease.h"
 #include "log/protocol/membership.h"
 
 namespace keelkv::log {
@@ -54,7 +56,7 @@ struct LogStatus {
   Position snapshot;
   Lsn commit_lsn = 0;
   std::uint64_t size_bytes = 0;
-  bool is_leased = false;  // It promises to no proposer but state.promised_proposer for now.
+  LeaseStatus lease;  // Until it ends, the node promises no proposer but state.promised_proposer.
   Epoch leader_epoch = 0;  // Of the last elected leader that it heard from since it started.
   std::string leader_name;
   std::string successor_name;  // Named by the leader when it released its lease.
@@ -124,6 +126,7 @@ struct Prepare {
   ProposerId proposer = 0;
   Membership known_membership = Membership();  // Refused by an acceptor that knows a newer member.
   Membership proposed_membership = Membership();
+  LeaseEvidence lease_evidence;
 };
 
 struct PrepareResult {
@@ -204,12 +207,14 @@ struct LeaseClaim {
   // In a request: false only tests the connection, and extends nothing. In a result: the lease was
   // extended by a voting member.
   bool is_binding = false;
+  ConfirmerBinding confirmer;
 };
 
 // Renews the leases of many shards. With no claims it is a ping.
 struct LeaseRequest {
   MonotonicTime send_time;
   std::vector<LeaseClaim> claims;
+  ReadRound round = 0;  // The reads that a quorum of grants confirms. 0 if there are none.
 };
 
 struct LeaseResult {
@@ -219,6 +224,22 @@ struct LeaseResult {
   std::vector<LeaseClaim> claims;  // Those whose proposer still holds the node's promise.
   MachineId machine_id = 0;
   UnixMilliseconds unix_time = 0;  // The node's wall clock when it answered.
+  ReadRound round = 0;
+  ConfirmerReading reading;
+};
+
+// Asks for a reading of the node's elapsed-time clock. One request serves all shards of a worker,
+// and the node answers it without looking at any log.
+struct ConfirmationRequest {
+  ReadRound round = 0;
+  MonotonicTime send_time;
+};
+
+struct ConfirmationResult {
+  ReadRound round = 0;
+  MonotonicTime send_time;
+  ConfirmerReading reading;
+  MachineId machine_id = 0;
 };
 
 // Creates a log. The incarnations that `membership` names vote at once.
@@ -237,13 +258,13 @@ struct DeleteLog {
 };
 
 // New alternatives go at the end.
-using MessageBody =
-    std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest, LeaseResult, Watch,
-                 Unwatch, StatusRequest, LogStatus, Prepare, PrepareResult, Lead, Release,
-                 ReadRequest, ReadResult, CreateLog, DeleteLog, StatusResult>;
+using MessageBody = std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest,
+                                 LeaseResult, Watch, Unwatch, StatusRequest, LogStatus, Prepare,
+                                 PrepareResult, Lead, Release, ReadRequest, ReadResult, CreateLog,
+                                 DeleteLog, StatusResult, ConfirmationRequest, ConfirmationResult>;
 
 struct Message {
-  ShardId shard_id = 0;  // Unused by LeaseRequest and LeaseResult.
+  ShardId shard_id = 0;  // Unused by the lease and confirmation messages.
   MessageBody body;
   std::string_view payload;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "log/protocol/lease_grant.h"
 #include "log/protocol/log_service.h"
 
 namespace keelkv::log {
@@ -13,6 +14,7 @@ struct ServiceContext {
   LogStorage& storage;
   Environment& environment;
   MessageSender sender{environment};
+  LeaseGrantor lease_grantor{options.lease_duration, options.machine_id, options.run_id};
   LogServiceCounters counters;
   std::uint64_t last_status_sequence = 0;
 

@@ -31,7 +31,7 @@ class AcceptorTest : public testing::Test {
     storage_ = DiskStorage::open(disk_, executor_, *proof_,
                                  {.seed = ++start_count_, .journal_bytes = 64 * kKiB})
                    .value();
-    acceptor_.emplace(kShardId, node_name_, kLeaseDuration, *storage_);
+    acceptor_.emplace(kShardId, node_name_, lease_grantor_, *storage_);
   }
 
   void restart(bool is_reboot) {
@@ -43,9 +43,14 @@ class AcceptorTest : public testing::Test {
     ASSERT_TRUE(acceptor_->load(now_));
   }
 
-  bool promise(Epoch epoch, ProposerId proposer) {
-    return acceptor_->promise({epoch, proposer, membership_, membership_}, now_);
+  // The proposer has timed the lease too, so only the acceptor's own clock decides.
+  bool promise(Epoch epoch, ProposerId proposer, const Membership& membership) {
+    Prepare prepare{epoch, proposer, membership, membership};
+    prepare.lease_evidence.lapsed_renewal_ids = {acceptor_->get_status(now_).lease.renewal_id};
+    return acceptor_->promise(prepare, now_);
   }
+
+  bool promise(Epoch epoch, ProposerId proposer) { return promise(epoch, proposer, membership_); }
 
   bool accept_leader(Epoch epoch, ProposerId proposer, Position base = {}) {
     return acceptor_->accept_leader({epoch, proposer, "data", membership_, 0, base, base}, now_);
@@ -68,6 +73,7 @@ class AcceptorTest : public testing::Test {
   Position get_end() const { return acceptor_->get_log()->get_end(); }
 
   const std::string node_name_ = "log-a";
+  LeaseGrantor lease_grantor_{kLeaseDuration};
   SimulatedFileSystem disk_;
   SimulatedDiskExecutor executor_;
   std::optional<RestartProof> proof_{std::in_place};
@@ -167,7 +173,7 @@ TEST_F(AcceptorTest, RefusesProposerThatMissesNewerMember) {
   membership_[1] = {{"log-b", "b"}, 201, 1};
   ASSERT_TRUE(accept_leader(1, kProposerX));
   now_ += kLeaseDuration;
-  EXPECT_FALSE(acceptor_->promise({5, kProposerY, old_membership, old_membership}, now_));
+  EXPECT_FALSE(promise(5, kProposerY, old_membership));
   EXPECT_TRUE(promise(5, kProposerY));
 }
 

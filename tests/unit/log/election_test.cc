@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "log/client/lease_table.h"
-
 namespace keelkv::log {
 namespace {
 
@@ -49,7 +47,7 @@ TEST_F(ElectionTest, NeedsTwoVotingMembersOrAllWithOneDamaged) {
 }
 
 TEST_F(ElectionTest, WaitsForLeasesOfOtherProposers) {
-  statuses_[0].is_leased = true;
+  statuses_[0].lease.phase = LeasePhase::kCurrent;
   EXPECT_TRUE(plan("vvv"));
   EXPECT_FALSE(plan("vv-"));
   statuses_[0].state.promised_proposer = kProposer;
@@ -117,56 +115,6 @@ TEST(ReportedMemberships, FailedProposalCountsOnlyOnCurrentMember) {
   // A member would refuse a candidate that does not know its view.
   EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}}),
             outdated.state.membership);
-}
-
-class LeaseTest : public testing::Test {
- protected:
-  static constexpr MonotonicTime kStart{100s};
-
-  void start(bool use_quorum_reads) {
-    lease_.emplace(Lease::Options{0, kProposer, use_quorum_reads, 300ms, 5s}, kStart);
-    lease_->set_membership(2, make_membership());
-  }
-
-  void grant(Incarnation incarnation, Duration send_offset, Epoch epoch = 2,
-             bool is_binding = true) {
-    lease_->record_grant({kStart + send_offset, incarnation, 300ms},
-                         {0, epoch, kProposer, is_binding});
-  }
-
-  std::optional<Lease> lease_;
-};
-
-TEST_F(LeaseTest, CountsNinetyPercentFromSendTimeOfSecondMember) {
-  start(false);
-  grant(100, 50ms);
-  grant(100, 60ms);
-  EXPECT_EQ(lease_->get_confirmed_until(), MonotonicTime::min());
-  grant(200, 10ms);
-  EXPECT_EQ(lease_->get_confirmed_until(), kStart + 280ms);
-}
-
-TEST_F(LeaseTest, QuorumReadsCoverOnlyTimeBeforeRequest) {
-  start(true);
-  grant(100, 10ms);
-  grant(200, 10ms);
-  EXPECT_EQ(lease_->get_confirmed_until(), kStart + 10ms);
-}
-
-TEST_F(LeaseTest, IgnoresOtherIncarnationOtherEpochAndNonVotingMember) {
-  start(false);
-  grant(100, 10ms);
-  grant(201, 10ms);
-  grant(200, 10ms, 1);
-  grant(200, 10ms, 2, false);
-  EXPECT_EQ(lease_->get_confirmed_until(), MonotonicTime::min());
-}
-
-TEST_F(LeaseTest, StopsExtendingWithoutMajorityAndStopsClaimingWithoutWorker) {
-  start(false);
-  EXPECT_TRUE(lease_->make_claim(kStart + 299ms)->is_binding);
-  EXPECT_FALSE(lease_->make_claim(kStart + 300ms)->is_binding);
-  EXPECT_FALSE(lease_->make_claim(kStart + 6s));
 }
 
 }  // namespace

@@ -77,8 +77,11 @@ class ScriptedSession final : public log::LogSession {
   log::Position seal_entry() override { return {get_epoch(), get_last_lsn()}; }
   std::uint64_t get_backlog_bytes() const override { return 0; }
   bool is_backlog_full() const override { return has_full_backlog; }
-  MonotonicTime get_confirmed_until() const override { return confirmed_until_; }
-  void request_confirmation() override { was_confirmation_requested = true; }
+  ReadRound get_read_round() const override { return confirmed_round_ + 1; }
+  ReadRound get_confirmed_round(MonotonicTime now) override {
+    return now <= confirmed_until_ ? ++confirmed_round_ : confirmed_round_;
+  }
+  void request_confirmation(ReadRound /*round*/) override { was_confirmation_requested = true; }
   void release_leadership(std::string successor_name) override {
     successor = std::move(successor_name);
   }
@@ -103,6 +106,7 @@ class ScriptedSession final : public log::LogSession {
   bool is_leader_ = false;
   log::Position commit_position_;
   Lsn last_lsn_ = 0;
+  ReadRound confirmed_round_ = 0;
   MonotonicTime confirmed_until_ = MonotonicTime::max();
 };
 
@@ -151,10 +155,13 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
     session = opened.get();
     return opened;
   }
+  ReadRound get_read_round() const override { return session->get_read_round(); }
+  bool send_confirmation_requests() override { return false; }
   void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
   void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
+  void query_log_end(ShardId, const std::vector<log::NodeAddress>&, PositionCallback) override {}
   void handle_connected(log::ConnectionId) override {}
   void handle_disconnected(log::ConnectionId) override {}
   void handle_message(log::ConnectionId, std::string_view) override {}

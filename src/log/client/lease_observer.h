@@ -1,0 +1,51 @@
+// Collects the evidence with which a candidate ends the members' leases. A grantor's clock may have
+// jumped, so its lease lapses only once a second machine has timed it too. That machine is this
+// one or, for a member that runs on this one, another member's.
+#pragma once
+
+#include <array>
+
+#include "log/client/client_context.h"
+
+namespace keelkv::log {
+
+class LeaseObserver {
+ public:
+  struct Report {
+    ConnectionId connection = 0;
+    const LeaseStatus* lease = nullptr;  // Null while the member is unreachable.
+  };
+  using Reports = std::array<Report, kMemberCount>;  // By member index.
+
+  LeaseObserver(ClientContext& context, ShardId shard_id)
+      : context_(context), shard_id_(shard_id) {}
+
+  // `now` must have been read after `reports` arrived. Returns when to call it again.
+  MonotonicTime update_evidence(const Reports& reports, MonotonicTime now);
+  const LeaseEvidence& get_evidence() const { return evidence_; }
+
+ private:
+  struct Observation {
+    RenewalId renewal_id = 0;
+    // When `renewal_id` was first reported: on the local clock, and as a round of requests.
+    MonotonicTime start_time;
+    ReadRound start_round = 0;
+    // Each member's first clock reading from `start_round` on.
+    std::array<ConfirmerReading, kMemberCount> start_readings{};
+    bool has_lapsed = false;
+  };
+
+  // Both return the time that remains of `duration`, or a shorter time after which to ask again.
+  Duration measure_remaining_time(const Reports& reports, std::size_t index, MonotonicTime now);
+  Duration measure_on_member(ConnectionId connection, ReadRound start_round,
+                             ConfirmerReading& start, Duration duration, MonotonicTime now);
+
+  ClientContext& context_;
+  const ShardId shard_id_;
+  std::array<Observation, kMemberCount> observations_;
+  // Each member's last revocation, which stays true after that member has become unreachable.
+  std::array<ConfirmerId, kMemberCount> revoked_ids_;
+  LeaseEvidence evidence_;
+};
+
+}  // namespace keelkv::log

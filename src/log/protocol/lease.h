@@ -1,0 +1,81 @@
+// What the holder of a lease, its grantors and a candidate tell each other about it.
+// docs/log-protocol.md has the rules, and spec/leases.pml checks them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace keelkv::log {
+
+inline constexpr int kRenewalsPerLease = 6;
+
+// A grantor reports a lease as overdue for this last part of it, after two missed renewals. A
+// second machine times that part again, so confirmed reads may rely on a lease for only this long.
+inline Duration get_observed_duration(Duration lease_duration) {
+  return lease_duration - 2 * lease_duration / kRenewalsPerLease;
+}
+
+// Returns true only if the two machines are known to have different clocks.
+inline bool are_different_machines(MachineId machine_id, MachineId other_id) {
+  return machine_id != 0 && other_id != 0 && machine_id != other_id;
+}
+
+// Identifies one connection to one run of a log node. The node answers under this ID only on that
+// connection, so the ID confirms nothing once the connection has closed.
+struct ConfirmerId {
+  std::uint64_t run_id = 0;  // 0 stands for no confirmer.
+  std::uint64_t connection = 0;
+
+  bool is_valid() const { return run_id != 0; }
+  bool operator==(const ConfirmerId&) const = default;
+};
+
+// A reading of a log node's elapsed-time clock. Readings with the same run_id are comparable.
+struct ConfirmerReading {
+  ConfirmerId id;
+  MonotonicTime time;
+};
+
+// The holder's undertaking to rely on a grant only together with answers under `reading.id`.
+struct ConfirmerBinding {
+  std::uint64_t version = 0;  // Rises whenever the holder changes its confirmer.
+  ConfirmerReading reading;   // The last one that it received before it sent the renewal.
+};
+
+// Identifies one extension of a lease among those of all log nodes and their runs.
+using RenewalId = std::uint64_t;
+
+// By the grantor's own clock.
+enum class LeasePhase : std::uint8_t { kReleased, kCurrent, kOverdue, kExpired };
+
+// One member's lease for the proposer that it has promised.
+struct LeaseStatus {
+  LeasePhase phase = LeasePhase::kReleased;
+  RenewalId renewal_id = 0;  // The last one. 0 unless the lease is overdue or expired.
+  Duration duration{};
+  MachineId machine_id = 0;  // Of the grantor.
+  ConfirmerId confirmer_id;  // Of the holder's newest binding.
+  bool is_revoked = false;   // The grantor is that confirmer, and the connection has closed.
+
+  bool is_unexpired() const {
+    return phase == LeasePhase::kCurrent || phase == LeasePhase::kOverdue;
+  }
+  bool operator==(const LeaseStatus&) const = default;
+};
+
+// What a candidate knows about leases from other machines than their grantors.
+struct LeaseEvidence {
+  // A second machine has timed get_observed_duration() since each of these was reported.
+  std::vector<RenewalId> lapsed_renewal_ids;
+  std::vector<ConfirmerId> revoked_confirmer_ids;
+};
+
+bool is_lease_revoked(const LeaseStatus& lease, const LeaseEvidence& evidence);
+
+// Returns true if the grantor of `lease` may promise another proposer.
+bool has_lease_ended(const LeaseStatus& lease, const LeaseEvidence& evidence);
+
+}  // namespace keelkv::log
