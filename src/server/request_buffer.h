@@ -42,7 +42,15 @@ class RequestBuffer {
   }
 
   // Drops the oldest parsed request, whose size is `byte_count`.
-  void consume(std::size_t byte_count) { consumed_bytes_ += byte_count; }
+  void consume(std::size_t byte_count) {
+    consumed_bytes_ += byte_count;
+    marked_bytes_ -= std::min(marked_bytes_, byte_count);
+  }
+
+  // Marks the bytes that have arrived so far, until they are consumed.
+  void mark_bytes() { marked_bytes_ = get_size(); }
+  // Returns whether the oldest request, whose size is `byte_count`, is marked as a whole.
+  bool is_marked(std::size_t byte_count) const { return marked_bytes_ >= byte_count; }
 
   void rewind() {
     parser_.release_inline_arguments();
@@ -62,6 +70,7 @@ class RequestBuffer {
   std::string bytes_;
   std::size_t consumed_bytes_ = 0;
   std::size_t parsed_bytes_ = 0;
+  std::size_t marked_bytes_ = 0;
   resp::RequestParser parser_;
   resp::RequestLimits limits_;
 };

@@ -289,12 +289,14 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
   if (now < next_outcome_request_time_) return;
   next_outcome_request_time_ = now + kOutcomeRequestInterval;
   reach_injection_point(attempt_ ? "move_source_frozen" : "move_source_inherited_freeze");
-  context_.send_message(frozen.peer_shard,
-                        ImportFinish{.transfer = {frozen.attempt, context_.get_id(), frozen.slots},
-                                     .chunk_count = attempt_ ? attempt_->sent_chunk_count : 0,
-                                     .digest = attempt_ ? attempt_->digest : 0,
-                                     .repeated_flushes = progress_->repeated_flushes,
-                                     .code = attempt_ ? attempt_->unsent_code : std::nullopt});
+  context_.send_message(
+      frozen.peer_shard,
+      ImportFinish{.transfer = {frozen.attempt, context_.get_id(), frozen.slots},
+                   .chunk_count = attempt_ ? attempt_->sent_chunk_count : 0,
+                   .digest = attempt_ ? attempt_->digest : 0,
+                   .repeated_flushes = progress_->repeated_flushes,
+                   .code = attempt_ ? attempt_->unsent_code : std::nullopt,
+                   .expiry_watermark = context_.get_database().get_expiry_watermark()});
 }
 
 void MoveSource::record_outcome(bool is_owned_by_target, MonotonicTime now) {

@@ -192,6 +192,9 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish) {
   return context_.execute_internal(
       [&](store::Transaction& transaction) {
         commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
+        if (finish.expiry_watermark > context_.get_database().get_expiry_watermark()) {
+          transaction.set_expiry_watermark(finish.expiry_watermark);
+        }
       },
       &state);
 }

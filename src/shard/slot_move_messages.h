@@ -54,6 +54,8 @@ struct ImportFinish {
   FlushCounts repeated_flushes;
   // Set if the code has changed since the last chunk that had it.
   std::optional<commands::scripting::ExportedCode> code;
+  // The source may have hidden keys of the slots below this.
+  UnixMilliseconds expiry_watermark = 0;
 };
 
 enum class ImportOutcome : std::uint8_t {

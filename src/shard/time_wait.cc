@@ -14,8 +14,11 @@ constexpr UnixMilliseconds kEndOfTime = std::numeric_limits<UnixMilliseconds>::m
 constexpr std::int64_t kMaxPrimarySuspensionMs = 1000;
 // A shorter lifetime is counted only from a time that was sampled after its request arrived.
 constexpr std::int64_t kMinUnsampledLifetimeMs = 60'000;
-// Further attempts wait for the periodic samples, so that a skewed clock causes no busy loop.
-constexpr int kMaxSampleRequestCount = 8;
+// If more attempts take no time at all, the elapsed-time clock has stopped and no timeout will
+// come.
+constexpr int kMaxInstantAttemptCount = 8;
+// A longer wait uses the periodic samples, so that a skewed clock causes no busy loop.
+constexpr Duration kMaxEagerSamplingDuration = 5ms;
 
 }  // namespace
 
@@ -48,20 +51,24 @@ TimeWait::Action TimeWait::record_failed_attempt(store::WaitReason reason,
   if (attempt_count_++ == 0) first_attempt_time_ = now;
   if (is_primary && reason == store::WaitReason::kDeletion) {
     // The deletion advances for as long as this copy is the primary.
-    first_attempt_time_ = now;
-    attempt_count_ = 1;
+    attempt_count_ = 0;
     return Action::kWait;
   }
-  const bool may_request_samples = attempt_count_ <= kMaxSampleRequestCount;
-  const bool is_clock_stopped = !may_request_samples && now == first_attempt_time_;
+  const Duration waited = now - first_attempt_time_;
+  const bool is_clock_stopped =
+      attempt_count_ > kMaxInstantAttemptCount && waited == Duration::zero();
   if (has_timed_out_ || is_clock_stopped ||
-      now - first_attempt_time_ >= (is_primary ? primary_timeout : kReplicaTimeout)) {
+      waited >= (is_primary ? primary_timeout : kReplicaTimeout)) {
     has_timed_out_ = true;
     attempt_count_ = 0;
     return Action::kRefuse;
   }
-  const bool needs_samples = is_primary || !has_fresh_sample(time);
-  return needs_samples && may_request_samples ? Action::kRequestSamples : Action::kWait;
+  if (!is_primary && has_fresh_sample(time)) return Action::kWait;
+  const bool is_answered = time.sample_request_time >= sample_request_time_;
+  if (attempt_count_ > 1 && (!is_answered || waited > kMaxEagerSamplingDuration))
+    return Action::kWaitForSamples;
+  sample_request_time_ = now;
+  return Action::kRequestSamples;
 }
 
 }  // namespace keelkv::shard

@@ -19,6 +19,7 @@ class TimeWait {
 
   enum class Action : std::uint8_t {
     kRequestSamples,  // Ask the members for their clocks, and try again when they answer.
+    kWaitForSamples,  // Try again when a sample that is on its way arrives.
     kWait,            // Try again when the expiry watermark advances, or at the next tick.
     kRefuse,
   };
@@ -29,7 +30,9 @@ class TimeWait {
   // Call this before the first request that was received after the wait began. Earlier requests
   // share the samples that the wait has obtained.
   void forget_arrival_time() {
-    if (attempt_count_ == 0) *this = {};
+    if (arrival_time_) [[unlikely]] {
+      *this = {};
+    }
   }
 
   // Tightens `bounds` if `time` has a sample that was requested after the request arrived.
@@ -46,8 +49,9 @@ class TimeWait {
   }
 
   std::optional<MonotonicTime> arrival_time_;
-  // These two describe the request that is waiting.
+  // These three describe the request that is waiting.
   MonotonicTime first_attempt_time_;
+  MonotonicTime sample_request_time_;
   int attempt_count_ = 0;
   // The requests behind one that has timed out are refused without waiting again.
   bool has_timed_out_ = false;

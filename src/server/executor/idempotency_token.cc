@@ -60,8 +60,9 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
 
 void IdempotencyToken::store_reply(std::string_view reply) const {
   store::Key key = open_key();
+  const std::int64_t lifetime_ms = 1000 * request_.lifetime_seconds;
   transaction_.set_string(key, std::string(header_).append(reply),
-                          transaction_.get_now_ms() + (1000 * request_.lifetime_seconds));
+                          transaction_.get_lifetime_start(lifetime_ms) + lifetime_ms);
 }
 
 store::Key IdempotencyToken::open_key() const {
