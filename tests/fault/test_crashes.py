@@ -6,7 +6,7 @@ from harness import SITES
 from history.operations import Action, Outcome
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "quorum"])
+@pytest.mark.parametrize("read_mode", ["confirmed", "lease", "quorum"])
 def test_primary_is_killed(start_cluster, start_load, read_mode):
     cluster = start_cluster(shard_count=2, settings={"log.read_mode": read_mode})
     load = start_load(cluster)

@@ -20,7 +20,7 @@ DELIBERATE_BUGS = [
 ]
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "quorum"])
+@pytest.mark.parametrize("read_mode", ["confirmed", "lease", "quorum"])
 def test_each_site_goes_silent(start_cluster, start_load, read_mode):
     cluster = start_cluster(shard_count=3, settings={"log.read_mode": read_mode})
     load = start_load(cluster)
@@ -43,7 +43,7 @@ def test_each_site_is_paused(start_cluster, start_load):
     load.finish()
 
 
-@pytest.mark.parametrize("read_mode", ["lease", "quorum"])
+@pytest.mark.parametrize("read_mode", ["confirmed", "lease", "quorum"])
 def test_primary_is_paused_for_10_s_with_requests_waiting(start_cluster, start_load, read_mode):
     cluster = start_cluster(settings={"log.read_mode": read_mode})
     load = start_load(cluster)
