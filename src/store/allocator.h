@@ -42,6 +42,12 @@ class Allocator {
                               : create_entry(name, *source.get_value(), deadline);
   }
 
+  // Returns an entry with the deadline of `source`, and with its string or Value::share().
+  Entry* copy_entry(std::string_view name, const Entry& source, Value::SharingPurpose purpose) {
+    if (source.is_inline()) return share_entry(name, source, source.get_deadline());
+    return create_entry(name, adopt(source.get_value()->share(purpose)), source.get_deadline());
+  }
+
   // The caller adds the first reference.
   Value& adopt(std::unique_ptr<Value> value) {
     memory_bytes_ += value->get_memory_bytes();

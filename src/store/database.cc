@@ -18,7 +18,14 @@ Database::~Database() = default;
 
 void Database::set_observer(KeyObserver* observer) { state_->observer = observer; }
 
-void Database::detach_listeners() { state_->detach_listeners(); }
+void Database::set_task_runner(TaskRunner runner) {
+  state_->layer_merger.set_task_runner(std::move(runner));
+}
+
+void Database::detach_listeners() {
+  state_->detach_listeners();
+  set_task_runner({});
+}
 
 void Database::mark_committed(Lsn lsn) {
   UndoLog& undo_log = state_->undo_log;
@@ -87,13 +94,32 @@ UnixMilliseconds Database::get_expiry_watermark() const { return state_->expiry_
 
 void Database::set_served_slots(const SlotSet& slots) { state_->keyspace.set_served_slots(slots); }
 
-bool Database::has_background_work() const { return state_->allocator.get_pending_count() > 0; }
+void Database::set_locked_keys(std::vector<KeyName> keys) {
+  state_->key_locks.assign(std::move(keys));
+}
 
-void Database::run_background_step() { state_->allocator.run_step(); }
+void Database::set_fork_bytes(std::size_t fork_bytes) { state_->fork_bytes = fork_bytes; }
+
+bool Database::has_background_work() const {
+  return state_->allocator.get_pending_count() > 0 || state_->layer_merger.has_work();
+}
+
+void Database::run_background_step() {
+  state_->layer_merger.run_step();
+  state_->allocator.run_step();
+}
+
+void Database::resume_merging() { state_->layer_merger.resume(); }
+
+void Database::tick(MonotonicTime now) {
+  state_->value_cursors.close_idle_cursors(now);
+  resume_merging();
+}
 
 std::size_t Database::get_memory_bytes() const {
   return state_->keyspace.get_memory_bytes() + state_->allocator.get_memory_bytes() +
-         state_->undo_log.get_memory_bytes();
+         state_->undo_log.get_memory_bytes() + state_->fork_bytes -
+         state_->value_cursors.get_shared_bytes();
 }
 
 DatabaseStatistics Database::get_statistics() const {

@@ -10,6 +10,8 @@
 #include "base/slot.h"
 #include "base/types.h"
 #include "store/key_lookup.h"
+#include "store/key_name.h"
+#include "store/task_runner.h"
 #include "store/transaction.h"
 
 namespace keelkv::store {
@@ -56,8 +58,10 @@ class Database {
 
   // `observer` may be null, which is faster.
   void set_observer(KeyObserver* observer);
-  // Removes the observer and aborts snapshots and exports. Call it before passing the database to
-  // another thread.
+  // Without a runner, run_background_step() does all background work itself.
+  void set_task_runner(TaskRunner runner);
+  // Removes the observer and the task runner, and aborts snapshots and exports. Call it before
+  // passing the database to another thread.
   void detach_listeners();
 
   // The reference is the same for every transaction. End it with Transaction::finish().
@@ -96,9 +100,18 @@ class Database {
   // imported or are frozen for a move. All slots are served at first.
   void set_served_slots(const SlotSet& slots);
 
-  // A step frees deleted values for at most about 100 microseconds.
+  // A transaction that observes one of `keys` ends with WaitReason::kLock, and they do not expire.
+  void set_locked_keys(std::vector<KeyName> keys);
+  // Sets the memory of an unfinished background write, which get_memory_bytes() includes.
+  void set_fork_bytes(std::size_t fork_bytes);
+
+  // A step frees deleted values and merges layered ones, for at most about 100 microseconds.
   bool has_background_work() const;
   void run_background_step();
+  // Call this after a task has ended or a Fork was destroyed, which may allow more background work.
+  void resume_merging();
+  // Closes idle value cursors. Call it regularly.
+  void tick(MonotonicTime now);
 
   // Includes old versions that are kept for undo or are waiting to be freed. Constant time.
   std::size_t get_memory_bytes() const;
@@ -115,6 +128,8 @@ class Database {
   DatabaseState& get_state() { return *state_; }
 
  private:
+  friend class Fork;
+
   std::unique_ptr<DatabaseState> state_;
   Transaction transaction_;
 };

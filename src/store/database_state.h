@@ -7,9 +7,12 @@
 #include "store/allocator.h"
 #include "store/database.h"
 #include "store/effects.h"
+#include "store/key_locks.h"
 #include "store/keyspace.h"
+#include "store/layer_merger.h"
 #include "store/undo_log.h"
 #include "store/value.h"
+#include "store/value_cursors.h"
 
 namespace keelkv::store {
 
@@ -28,6 +31,13 @@ class MutationListener {
   virtual void before_undo(std::uint64_t undo_sequence) = 0;
   // The last call. The listener must not use the database afterwards.
   virtual void detach() = 0;
+};
+
+// A new value whose elements belong at `effects_offset` in the effects of a fork's transaction.
+struct DeferredValue {
+  std::size_t effects_offset = 0;
+  KeyName key;
+  std::unique_ptr<Value> value;
 };
 
 struct DatabaseState {
@@ -74,6 +84,7 @@ struct DatabaseState {
   EffectWriter effects;
   std::vector<MutationListener*> listeners;
   KeyObserver* observer = nullptr;
+  KeyLocks key_locks;
 
   // Storage for the views of the current transaction.
   std::vector<const UndoRecord*> value_changes;
@@ -90,6 +101,13 @@ struct DatabaseState {
   std::uint64_t keyspace_read_count = 0;
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;
+
+  LayerMerger layer_merger{allocator};
+  ValueCursors value_cursors{allocator};
+  std::size_t fork_bytes = 0;
+  // A Fork deletes nothing that has expired, and encodes the elements of new values only later.
+  bool is_fork = false;
+  std::vector<DeferredValue> deferred_values;
 };
 
 template <Change AnyChange>
@@ -106,6 +124,9 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
   const std::size_t old_bytes = value.get_memory_bytes();
   const bool had_field_deadlines = value.has_field_deadlines();
   const Value::Outcome outcome = value.apply(change, inverse);
+  if (value.is_layered()) [[unlikely]] {
+    layer_merger.handle_change(value);
+  }
   allocator.count_resize(old_bytes, value.get_memory_bytes());
   keyspace.update_value_digest(location, entry, old_digest);
   if (value.has_field_deadlines()) [[unlikely]] {

@@ -67,6 +67,9 @@ Transaction::Savepoint Transaction::get_savepoint() const {
 void Transaction::roll_back(const Savepoint& savepoint) {
   while (state_.undo_log.get_end_sequence() > savepoint.undo_sequence) state_.undo_newest();
   state_.effects.truncate(savepoint.effects_bytes);
+  std::erase_if(state_.deferred_values, [&](const DeferredValue& deferred) {
+    return deferred.effects_offset > savepoint.effects_bytes;
+  });
 }
 
 void Transaction::roll_back() { roll_back({.undo_sequence = first_undo_sequence_}); }
@@ -86,6 +89,10 @@ void Transaction::add_dependency(Lsn lsn) {
 
 void Transaction::depend_on_all_writes() { add_dependency(previous_lsn_); }
 
+void Transaction::wait_for_locks(std::size_t first_table, std::size_t end_table) {
+  if (state_.key_locks.has_lock_in(first_table, end_table)) wait_reason_ = WaitReason::kLock;
+}
+
 Key Transaction::find(const KeyLocation& location) const {
   Key key;
   key.location_ = location;
@@ -96,6 +103,10 @@ Key Transaction::find(const KeyLocation& location) const {
 
 Key Transaction::open(const KeyLocation& location) {
   Key key = find(location);
+  if (state_.key_locks.is_locked(location)) [[unlikely]] {
+    wait_reason_ = WaitReason::kLock;
+    return key;
+  }
   if (previous_lsn_ != 0) {
     if (const UndoRecord* record = state_.undo_log.find_newest(location))
       add_dependency(record->lsn);
@@ -119,13 +130,25 @@ Key Transaction::open_metadata(std::string_view name) {
   return open(locate_key(kMetadataTable, name));
 }
 
+Result<ValuePage> Transaction::open_value_cursor(const Key& key, std::uint64_t random) {
+  if (must_retry_ || must_wait()) return ValuePage();
+  return state_.value_cursors.open_cursor(key.location_, *key.entry_, key.hidden_before_ms_,
+                                          random);
+}
+
+Result<ValuePage> Transaction::read_value_page(std::string_view name, std::uint64_t cursor) {
+  return state_.value_cursors.read_next_page(name, cursor);
+}
+
 std::uint64_t Transaction::count_keys() {
+  wait_for_locks(0, kSlotCount);
   ++state_.keyspace_read_count;
   depend_on_all_writes();
   return state_.keyspace.get_counts().key_count;
 }
 
 std::uint64_t Transaction::count_keys_in_slot(Slot slot) {
+  wait_for_locks(slot, slot + 1U);
   depend_on_all_writes();
   const Table* table = state_.keyspace.find_table(slot);
   return table == nullptr || !state_.keyspace.get_served_slots()[slot] ? 0 : table->keys.get_size();
@@ -137,6 +160,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
   ++state_.keyspace_read_count;
   const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
   cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
+  const std::size_t first_slot = cursor >> kCursorPositionBits;
   std::vector<Entry*> entries;
   entries.reserve(std::min(count, kMaxReservedScanCount));
   do {
@@ -154,6 +178,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
     if (cursor == make_cursor(end_slot, 0)) cursor = 0;
   } while (cursor != 0 && entries.size() < count);
 
+  wait_for_locks(first_slot, cursor == 0 ? end_slot : (cursor >> kCursorPositionBits) + 1);
   append_live_keys(entries, keys);
   return cursor;
 }

@@ -16,6 +16,7 @@
 #include "base/types.h"
 #include "store/key.h"
 #include "store/time_bounds.h"
+#include "store/value_page.h"
 #include "store/views.h"
 
 namespace keelkv::store {
@@ -119,6 +120,11 @@ class Transaction {
   HashView open_hash(std::string_view name);
   SortedSetView open_sorted_set(std::string_view name);
 
+  // These read the existing `key` in pages, all of which show its state at the first call. They
+  // cannot be undone. The cursors derive from `random`, which must be unpredictable.
+  Result<ValuePage> open_value_cursor(const Key& key, std::uint64_t random);
+  Result<ValuePage> read_value_page(std::string_view name, std::uint64_t cursor);
+
   // --- Reads of the whole keyspace, which depend on every uncommitted write ---
 
   std::uint64_t count_keys();
@@ -142,6 +148,7 @@ class Transaction {
   // kNoDeadline makes the key persistent. Does nothing for a missing key.
   void set_deadline(Key& key, UnixMilliseconds deadline);
   // Both replace `destination` and carry the deadline over. `source` exists and has another name.
+  // A large copy shares its memory with the source until one of them is written.
   void rename_key(Key& source, Key& destination);
   void copy_key(const Key& source, Key& destination);
   // Memory is freed in the background.
@@ -229,6 +236,8 @@ class Transaction {
 
  private:
   friend class Database;
+  friend class Fork;
+  friend class StagedChanges;
 
   // Inline and by field, because a copy of the whole would stall on the caller's narrower stores.
   void reset(const TransactionOptions& options) {
@@ -251,6 +260,7 @@ class Transaction {
   Key open(const KeyLocation& location);
   void add_dependency(Lsn lsn);
   void switch_to_latest();
+  void wait_for_locks(std::size_t first_table, std::size_t end_table);
 
   void apply_deadlines(Key& key);
   void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
@@ -271,6 +281,7 @@ class Transaction {
   void log_effect(const Key& key, AnyEffect& effect);
   void notify_change(const Key& key) const;
   void replace_entry(Key& key, Entry* new_entry);
+  void install_entry(const KeyLocation& location, const Entry* entry);
   void create_value(Key& key, ValueType type, std::size_t expected_size);
   void put_value(Key& key, std::unique_ptr<Value> value, UnixMilliseconds deadline);
   void clear_tables(TableId first, TableId last);

@@ -55,7 +55,7 @@ bool Transaction::has_reached(UnixMilliseconds deadline) {
 // Returns false if the transaction cannot write, or will be undone anyway.
 bool Transaction::prepare_expiry_write() {
   switch_to_latest();
-  return !is_read_only() && !must_retry_ && !must_wait();
+  return !is_read_only() && !state_.is_fork && !must_retry_ && !must_wait();
 }
 
 // Handles a key that is opened by name and has a deadline, or a field with one, that is not known
@@ -171,6 +171,8 @@ bool Transaction::expire_keys() {
   std::vector<std::string>& unfinished_names = state_.partly_expired_hash_names;
   std::size_t field_budget = kMaxExpiredFieldCount;
   const auto expire_key = [&](Key key) {
+    if (state_.key_locks.is_locked(key.location_))
+      return keyspace.register_deadline(key.location_, *key.entry_);
     if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
     if (key.get_type() != ValueType::kHash) return;
     field_budget -= delete_expired_fields(key, field_budget);

@@ -157,19 +157,27 @@ void Transaction::copy_key(const Key& source, Key& destination) {
   KEELKV_CHECK(original != nullptr && source.get_name() != destination.get_name());
   effect::CopyFrom copy{source.get_name()};
   log_effect(destination, copy);
-  Allocator& allocator = state_.allocator;
-  const std::string_view name = destination.get_name();
-  replace_entry(destination,
-                original->is_inline()
-                    ? allocator.share_entry(name, *original, original->get_deadline())
-                    : allocator.create_entry(name, allocator.adopt(original->get_value()->clone()),
-                                             original->get_deadline()));
+  replace_entry(destination, state_.allocator.copy_entry(destination.get_name(), *original,
+                                                         Value::SharingPurpose::kCopy));
+}
+
+// Replaces the key with another reference to the value of `entry`, or deletes it. Logs no effect.
+void Transaction::install_entry(const KeyLocation& location, const Entry* entry) {
+  Key key = find(location);
+  if (entry != nullptr) {
+    replace_entry(key, state_.allocator.share_entry(location.name, *entry, entry->get_deadline()));
+  } else if (key.exists()) {
+    replace_entry(key, nullptr);
+  }
 }
 
 void Transaction::clear_tables(TableId first, TableId last) {
   KEELKV_CHECK(!is_read_only());
   depend_on_all_writes();
   switch_to_latest();
+  wait_for_locks(first, last + 1U);
+  // Even a deletion that is undone would abort the running snapshot and every WATCH.
+  if (must_wait() && !is_replaying_) return;
   DetachedTables tables = state_.detach_tables(first, last);
   if (tables.empty()) return;
   if (is_replaying_) {
@@ -214,7 +222,13 @@ void Transaction::put_value(Key& key, std::unique_ptr<Value> value, UnixMillisec
   prepare_write(key);
   const auto log = [&](auto effect) { log_effect(key, effect); };
   log(effect::CreateValue{value->get_type(), value->get_size()});
-  value->visit_as_changes(log);
+  if (state_.is_fork) {
+    state_.deferred_values.push_back({get_effects_bytes(),
+                                      {key.location_.table, std::string(key.get_name())},
+                                      value->share(Value::SharingPurpose::kFrozenView)});
+  } else {
+    value->visit_as_changes(log);
+  }
   if (deadline != kNoDeadline) log(effect::SetDeadline{deadline});
   Value& adopted = state_.allocator.adopt(std::move(value));
   replace_entry(key, state_.allocator.create_entry(key.get_name(), adopted, deadline));
@@ -242,6 +256,9 @@ void Transaction::put_stream(Key& key, SortedSet&& records, UnixMilliseconds dea
 
 void Transaction::set_string(Key& key, std::string_view bytes, UnixMilliseconds deadline) {
   KEELKV_CHECK(deadline >= 0, "deadline is {}", deadline);
+  if (bytes.size() > Allocator::kMaxInlineStringBytes && state_.is_fork) [[unlikely]] {
+    return put_value(key, std::make_unique<Value>(bytes), deadline);
+  }
   prepare_write(key);
   effect::SetString update{bytes, deadline};
   log_effect(key, update);

@@ -32,7 +32,7 @@ UnixMilliseconds get_earliest_field_deadline(const Entry& entry) {
 Value::Value(ValueType type, std::size_t expected_size) : type_(type) {
   switch (type) {
     case ValueType::kString:
-      container_.emplace<0>(std::make_unique<Buffer>())->reserve(expected_size);
+      container_.emplace<0>(new Buffer)->reserve(expected_size);
       break;
     case ValueType::kList:
       container_.emplace<List>();
@@ -53,18 +53,18 @@ Value::Value(ValueType type, std::size_t expected_size) : type_(type) {
 }
 
 Value::Value(std::string_view bytes)
-    : container_(std::make_unique<Buffer>(bytes.begin(), bytes.end())),
+    : container_(BufferPointer(new Buffer(bytes.begin(), bytes.end()))),
       digest_(compute_string_digest(bytes)),
       type_(ValueType::kString) {}
 
 std::size_t Value::get_size() const {
-  return std::visit(Overloaded{[](const std::unique_ptr<Buffer>& buffer) { return buffer->size(); },
+  return std::visit(Overloaded{[](const BufferPointer& buffer) { return buffer->size(); },
                                [](const auto& container) { return container.size(); }},
                     container_);
 }
 
 std::size_t Value::get_memory_bytes() const {
-  const auto get_buffer_bytes = [](const std::unique_ptr<Buffer>& buffer) {
+  const auto get_buffer_bytes = [](const BufferPointer& buffer) {
     return get_size_class(sizeof(Buffer)) + get_size_class(buffer->capacity());
   };
   const auto get_container_bytes = [](const auto& container) {
@@ -91,15 +91,25 @@ std::uint64_t Value::compute_digest() const {
   return digest;
 }
 
+Value::Buffer& Value::get_exclusive_buffer() {
+  auto& buffer = std::get<BufferPointer>(container_);
+  if (buffer->use_count() > 1) buffer = new Buffer(*buffer);
+  return *buffer;
+}
+
+std::unique_ptr<Value> Value::copy_header() const {
+  auto copy = std::make_unique<Value>(type_, 0);
+  copy->digest_ = digest_;
+  return copy;
+}
+
 std::unique_ptr<Value> Value::clone() const {
-  auto copy = std::make_unique<Value>(ValueType::kList, 0);
-  std::visit(Overloaded{[&](const std::unique_ptr<Buffer>& buffer) {
-                          copy->container_ = std::make_unique<Buffer>(*buffer);
+  std::unique_ptr<Value> copy = copy_header();
+  std::visit(Overloaded{[&](const BufferPointer& buffer) {
+                          copy->container_ = BufferPointer(new Buffer(*buffer));
                         },
                         [&](const auto& container) { copy->container_ = container.clone(); }},
              container_);
-  copy->digest_ = digest_;
-  copy->type_ = type_;
   return copy;
 }
 
@@ -114,13 +124,13 @@ void Value::prefetch_container() const {
 }
 
 bool Value::release_memory(std::size_t& budget) {
-  return std::visit(Overloaded{[](std::unique_ptr<Buffer>&) { return true; },
+  return std::visit(Overloaded{[](BufferPointer&) { return true; },
                                [&](auto& container) { return container.release_memory(budget); }},
                     container_);
 }
 
 Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inverse) {
-  Buffer& buffer = get_buffer();
+  Buffer& buffer = get_exclusive_buffer();
   const std::size_t old_size = buffer.size();
   const std::size_t first = std::min<std::size_t>(change.offset, old_size);
   const std::size_t end = change.offset + change.bytes.size();
@@ -139,7 +149,7 @@ Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inve
 
 Value::Outcome Value::apply(const effect::TruncateString& change, EffectWriter* /*inverse*/) {
   digest_ -= compute_range_digest(get_string(), change.size, get_size());
-  get_buffer().resize(change.size);
+  get_exclusive_buffer().resize(change.size);
   digest_ += compute_range_digest(get_string(), change.size, get_size());
   return {};
 }

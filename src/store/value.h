@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -30,6 +32,18 @@ class Value : public DataAllocated {
     // Whether the field or member existed.
     bool existed = false;
     double old_score = 0;
+  };
+
+  enum class SharingPurpose : std::uint8_t {
+    kFrozenView,  // The result is destroyed when a background task ends.
+    kCopy,        // The result becomes the value of another key.
+  };
+
+  enum class MergeState : std::uint8_t {
+    kComplete,    // No change is left.
+    kIncomplete,  // Merging can continue.
+    kBaseFrozen,  // Merging has to wait for the end of a frozen view.
+    kBaseCopied,  // Merging needs replace_base(), because another key may keep the base for good.
   };
 
   // Creates an empty value with room for `expected_size` elements or bytes.
@@ -86,6 +100,23 @@ class Value : public DataAllocated {
   std::unique_ptr<Value> clone() const;
   void prefetch_container() const;
 
+  // Like clone(), but a large container becomes layered (types/README.md), and only its changes
+  // are cloned. The result may be used on another thread.
+  std::unique_ptr<Value> share(SharingPurpose purpose);
+  // Moves the contents to a new value, and leaves this one fit only for destruction.
+  std::unique_ptr<Value> take_contents();
+
+  // These are for the LayerMerger.
+  bool is_layered() const { return is_layered_; }
+  std::size_t get_change_bytes() const;
+  MergeState merge_changes(std::size_t max_change_count);
+  // Returns a value that holds the base of this layered one, and is good only for clone().
+  std::unique_ptr<Value> share_base();
+  // Takes the contents of `clone`, a clone of share_base(), as this value's exclusive base.
+  void replace_base(Value& clone);
+  bool is_queued_for_merge() const { return is_queued_for_merge_; }
+  void set_queued_for_merge(bool is_queued) { is_queued_for_merge_ = is_queued; }
+
   void add_reference() { ++reference_count_; }
   // Returns whether that was the last reference.
   bool remove_reference() { return --reference_count_ == 0; }
@@ -100,19 +131,28 @@ class Value : public DataAllocated {
   bool release_memory(std::size_t& budget);
 
  private:
-  using Buffer = std::vector<char>;
+  // Values share a string's buffer until one of them writes to it.
+  struct Buffer : std::vector<char>, boost::intrusive_ref_counter<Buffer> {
+    using std::vector<char>::vector;
+  };
+  using BufferPointer = boost::intrusive_ptr<Buffer>;
 
-  Buffer& get_buffer() const { return *std::get<std::unique_ptr<Buffer>>(container_); }
+  const Buffer& get_buffer() const { return *std::get<BufferPointer>(container_); }
+  Buffer& get_exclusive_buffer();
+  // Returns a value with this type and digest, for the caller to assign its container.
+  std::unique_ptr<Value> copy_header() const;
   std::uint64_t compute_digest() const;
   bool load_scores(EffectReader& reader);
   void forget_field(const HashField& field, EffectWriter* inverse);
   void forget_score(const ScoredMember& scored, EffectWriter* inverse);
 
-  std::variant<std::unique_ptr<Buffer>, List, Set, SortedSet, Hash> container_;
+  std::variant<BufferPointer, List, Set, SortedSet, Hash> container_;
   std::uint64_t digest_ = 0;
   std::uint32_t reference_count_ = 0;
   std::uint16_t capture_count_ = 0;
   ValueType type_;
+  bool is_layered_ : 1 = false;
+  bool is_queued_for_merge_ : 1 = false;
 };
 
 inline std::uint64_t get_value_digest(const Entry& entry) {

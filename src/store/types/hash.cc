@@ -6,7 +6,9 @@
 #include "base/bytes.h"
 #include "store/types/hash_table.h"
 #include "store/types/key_hash.h"
+#include "store/types/layered_hash.h"
 #include "store/types/shared_names.h"
+#include "store/types/sharing.h"
 
 namespace keelkv::store {
 namespace {
@@ -100,15 +102,18 @@ Hash& Hash::operator=(Hash&& other) noexcept = default;
 Hash::~Hash() = default;
 
 std::size_t Hash::size() const {
+  if (const auto* layers = storage_.find_layered()) return layers->size();
   return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
 }
 
 std::size_t Hash::get_memory_bytes() const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
   return is_packed() ? storage_.get_packed().get_memory_bytes()
                      : storage_.get_large().get_memory_bytes();
 }
 
 std::optional<HashField> Hash::find(std::string_view name) const {
+  if (const auto* layers = storage_.find_layered()) return layers->find(name);
   if (!is_packed()) return storage_.get_large().find(name);
   const PackedArray& fields = storage_.get_packed();
   const std::size_t index = PackedName(name).find_in(fields);
@@ -117,6 +122,7 @@ std::optional<HashField> Hash::find(std::string_view name) const {
 }
 
 bool Hash::set(const HashField& field, Visitor visit_previous) {
+  if (auto* layers = storage_.find_layered()) return layers->set(field, visit_previous);
   if (is_packed()) {
     if (can_stay_packed(storage_.get_packed(), field)) {
       return set_packed_field(storage_.get_packed(), field, visit_previous);
@@ -127,6 +133,7 @@ bool Hash::set(const HashField& field, Visitor visit_previous) {
 }
 
 bool Hash::erase(std::string_view name, Visitor visit_previous) {
+  if (auto* layers = storage_.find_layered()) return layers->erase(name, visit_previous);
   if (!is_packed()) {
     const bool existed = storage_.get_large().erase(name, visit_previous);
     if (empty()) storage_.reset();
@@ -148,6 +155,7 @@ void Hash::convert_to_table() {
 }
 
 std::size_t Hash::get_deadline_count() const {
+  if (const auto* layers = storage_.find_layered()) return layers->get_deadline_count();
   return is_packed() ? 0 : storage_.get_large().get_deadline_count();
 }
 
@@ -163,20 +171,31 @@ std::optional<HashField> Hash::find_earliest_deadline(std::int64_t first_ms) con
 }
 
 void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
-                                std::int64_t first_ms) const {
-  if (!is_packed()) storage_.get_large().for_each_by_deadline(visit, first_ms);
+                                std::int64_t first_ms, std::string_view first_name) const {
+  if (const auto* layers = storage_.find_layered())
+    return layers->for_each_by_deadline(visit, first_ms, first_name);
+  if (!is_packed()) storage_.get_large().for_each_by_deadline(visit, first_ms, first_name);
+}
+
+std::int64_t Hash::find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const {
+  return is_packed() ? 0 : storage_.get_large().find_latest_deadline(matches);
 }
 
 std::optional<std::int64_t> Hash::find_final_deadline() const {
-  return is_packed() ? std::nullopt : storage_.get_large().find_final_deadline();
+  if (is_packed() || empty() || get_deadline_count() < size()) return std::nullopt;
+  if (const auto* layers = storage_.find_layered()) return layers->find_latest_deadline();
+  return find_latest_deadline([](const HashField&) { return true; });
 }
 
 std::size_t Hash::count_deadlines_before(std::int64_t time_ms) const {
+  if (const auto* layers = storage_.find_layered()) return layers->count_deadlines_before(time_ms);
   return is_packed() ? 0 : storage_.get_large().count_deadlines_before(time_ms);
 }
 
 void Hash::for_each_unexpired(std::int64_t time_ms,
                               absl::FunctionRef<bool(const HashField&)> visit) const {
+  if (const auto* layers = storage_.find_layered())
+    return layers->for_each_unexpired(time_ms, visit);
   if (!is_packed() && storage_.get_large().try_visit_indexed_fields(time_ms, visit)) return;
   // Without a complete index, only a small share of the fields has a deadline.
   constexpr std::size_t kBatchSize = 256;
@@ -190,6 +209,7 @@ void Hash::for_each_unexpired(std::int64_t time_ms,
 }
 
 std::uint64_t Hash::scan(std::uint64_t cursor, std::size_t count, Visitor visit) const {
+  if (const auto* layers = storage_.find_layered()) return layers->scan(cursor, count, visit);
   if (!is_packed()) return storage_.get_large().scan(cursor, count, visit);
   storage_.get_packed().for_each(
       [visit](std::uint16_t tag, std::string_view record) { visit(decode_field(tag, record)); });
@@ -197,6 +217,7 @@ std::uint64_t Hash::scan(std::uint64_t cursor, std::size_t count, Visitor visit)
 }
 
 HashField Hash::select_field(std::uint64_t random) const {
+  if (const auto* layers = storage_.find_layered()) return layers->select_field(random);
   return is_packed() ? get_packed_field(storage_.get_packed(), random % size())
                      : storage_.get_large().select_field(random);
 }
@@ -208,6 +229,7 @@ void Hash::reserve(std::size_t field_count) {
 }
 
 Hash Hash::clone() const {
+  if (const auto* layers = storage_.find_layered()) return Sharing<Hash>::clone(*layers);
   Hash copy;
   if (is_packed()) {
     copy.storage_.get_packed() = storage_.get_packed().clone();
@@ -219,7 +241,10 @@ Hash Hash::clone() const {
 }
 
 bool Hash::release_memory(std::size_t& budget) {
-  if (!is_packed() && !storage_.get_large().release_memory(budget)) return false;
+  if (is_packed() && empty()) return true;
+  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
+    return false;
+  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
   storage_.reset();
   budget -= std::min<std::size_t>(budget, 1);
   return true;

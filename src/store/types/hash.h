@@ -11,6 +11,8 @@
 
 namespace keelkv::store {
 
+class LayeredHash;
+
 struct HashField {
   std::string_view name;
   std::string_view value;
@@ -34,7 +36,7 @@ class Hash {
 
   std::size_t size() const;
   bool empty() const { return size() == 0; }
-  bool is_packed() const { return !storage_.is_large(); }
+  bool is_packed() const { return storage_.is_packed(); }
   std::size_t get_memory_bytes() const;
 
   std::optional<HashField> find(std::string_view name) const;
@@ -58,9 +60,10 @@ class Hash {
   // Returns the latest deadline, if every field has one.
   std::optional<std::int64_t> find_final_deadline() const;
   // Visits the fields with a deadline from `first_ms` on, earliest first, while `visit` returns
-  // true.
+  // true. Equal deadlines are in the order of the names, and those at `first_ms` start at
+  // `first_name`.
   void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
-                            std::int64_t first_ms = 0) const;
+                            std::int64_t first_ms = 0, std::string_view first_name = {}) const;
 
   // The cost of these two does not grow with the number of deadlines before `time_ms`.
   std::size_t count_deadlines_before(std::int64_t time_ms) const;
@@ -81,10 +84,16 @@ class Hash {
   bool release_memory(std::size_t& budget);
 
  private:
+  friend class LayeredHash;
+  friend class Sharing<Hash>;
+
   class Table;
   void convert_to_table();
+  // Returns 0 if no field with a deadline satisfies `matches`. Precondition: the hash is not
+  // layered.
+  std::int64_t find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const;
 
-  PackedOrLarge<Table> storage_;
+  PackedOrLarge<Table, LayeredHash> storage_;
 };
 
 }  // namespace keelkv::store

@@ -51,8 +51,11 @@ class Hash::Table::Entry {
 
 bool Hash::Table::Deadline::operator<(const Deadline& other) const {
   if (deadline_ms != other.deadline_ms) return deadline_ms < other.deadline_ms;
-  if (entry == nullptr || other.entry == nullptr) return other.entry != nullptr;
   return entry->get_key() < other.entry->get_key();
+}
+
+std::strong_ordering Hash::Table::Deadline::operator<=>(const HashField& field) const {
+  return std::pair(deadline_ms, entry->get_key()) <=> std::pair(field.deadline_ms, field.name);
 }
 
 Hash::Table::~Table() {
@@ -135,19 +138,24 @@ bool Hash::Table::erase(std::string_view name, Visitor visit_previous) {
 }
 
 void Hash::Table::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
-                                       std::int64_t first_ms) const {
-  auto deadline = first_ms == 0 ? deadlines_.begin() : deadlines_.lower_bound({first_ms, nullptr});
+                                       std::int64_t first_ms, std::string_view first_name) const {
+  auto deadline = first_ms == 0 ? deadlines_.begin()
+                                : deadlines_.lower_bound(HashField{first_name, {}, first_ms});
   while (deadline != deadlines_.end() && visit(deadline->entry->get_field())) ++deadline;
 }
 
-std::optional<std::int64_t> Hash::Table::find_final_deadline() const {
-  if (deadlines_.empty() || deadlines_.size() < size()) return std::nullopt;
-  return deadlines_.rbegin()->deadline_ms;
+std::int64_t Hash::Table::find_latest_deadline(
+    absl::FunctionRef<bool(const HashField&)> matches) const {
+  const auto latest =
+      std::find_if(deadlines_.rbegin(), deadlines_.rend(),
+                   [&](const Deadline& deadline) { return matches(deadline.entry->get_field()); });
+  return latest == deadlines_.rend() ? 0 : latest->deadline_ms;
 }
 
 std::size_t Hash::Table::count_deadlines_before(std::int64_t time_ms) const {
   if (expiry_index_) return expiry_index_->get_deadline_counts().count_before(time_ms);
-  return std::distance(deadlines_.begin(), deadlines_.lower_bound({time_ms, nullptr}));
+  return std::distance(deadlines_.begin(),
+                       deadlines_.lower_bound(HashField{.deadline_ms = time_ms}));
 }
 
 bool Hash::Table::try_visit_indexed_fields(std::int64_t time_ms,
@@ -156,7 +164,7 @@ bool Hash::Table::try_visit_indexed_fields(std::int64_t time_ms,
   for (const Entry* entry : expiry_index_->get_persistent_entries()) {
     if (!visit(entry->get_field())) return true;
   }
-  for_each_by_deadline(visit, time_ms);
+  for_each_by_deadline(visit, time_ms, {});
   return true;
 }
 

@@ -28,9 +28,9 @@ class Hash::Table {
   bool erase(std::string_view name, Visitor visit_previous);
 
   std::size_t get_deadline_count() const { return deadlines_.size(); }
-  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
-                            std::int64_t first_ms) const;
-  std::optional<std::int64_t> find_final_deadline() const;
+  void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit, std::int64_t first_ms,
+                            std::string_view first_name) const;
+  std::int64_t find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const;
   std::size_t count_deadlines_before(std::int64_t time_ms) const;
   // Does Hash::for_each_unexpired(), or returns false if there is no complete index.
   bool try_visit_indexed_fields(std::int64_t time_ms,
@@ -50,6 +50,7 @@ class Hash::Table {
     const Entry* entry;
 
     bool operator<(const Deadline& other) const;
+    std::strong_ordering operator<=>(const HashField& field) const;
   };
 
   Entry* create_entry(const HashField& field);
@@ -57,7 +58,7 @@ class Hash::Table {
   void build_expiry_index();
 
   IncrementalTable<Entry> entries_;
-  absl::btree_set<Deadline> deadlines_;
+  absl::btree_set<Deadline, std::less<>> deadlines_;
   // This is null until many fields have a deadline.
   std::unique_ptr<FieldExpiryIndex<Entry>> expiry_index_;
   std::size_t entry_bytes_ = 0;

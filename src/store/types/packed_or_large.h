@@ -15,7 +15,7 @@ class Sharing;
 // Owns a PackedArray, initially empty, a Large object or a Layered object, in one word. Like the
 // containers that consist of it, it may be relocated with memcpy, and all zero bytes are the empty
 // state.
-template <typename Large, typename Layered = Large>
+template <typename Large, typename Layered>
 class PackedOrLarge {
  public:
   using LayeredForm = Layered;

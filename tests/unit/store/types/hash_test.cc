@@ -7,7 +7,9 @@
 #include <thread>
 #include <vector>
 
+#include "store/types/layered_hash.h"
 #include "unit/store/types/random_workload.h"
+#include "unit/store/types/sharing_schedule.h"
 
 namespace keelkv::store {
 namespace {
@@ -17,6 +19,22 @@ using Content = std::pair<std::string, std::int64_t>;
 
 Content get_content(const HashField& field) {
   return {std::string(field.value), field.deadline_ms};
+}
+
+std::vector<std::string> read_contents(const Hash& hash) {
+  constexpr std::int64_t kTimeMs = 10;
+  std::vector<std::string> contents{fmt::format("{} expired, final deadline {}",
+                                                hash.count_deadlines_before(kTimeMs),
+                                                hash.find_final_deadline().value_or(0))};
+  const auto add_field = [&](const HashField& field) {
+    contents.push_back(fmt::format("{} {} {}", field.name, field.value, field.deadline_ms));
+    return true;
+  };
+  hash.for_each(add_field);
+  hash.for_each_unexpired(kTimeMs, add_field);
+  std::ranges::sort(contents);
+  hash.for_each_by_deadline(add_field, kTimeMs);
+  return contents;
 }
 
 class HashModelTest : public RandomWorkloadTest {
@@ -41,11 +59,13 @@ class HashModelTest : public RandomWorkloadTest {
   }
 
   Hash hash_;
+  SharingSchedule<Hash> sharing_{hash_, GetParam().sharing_interval, read_contents};
   std::multimap<std::string, Content> model_;
 };
 
 TEST_P(HashModelTest, MatchesModel) {
   for (std::size_t step = 0; step < GetParam().operation_count && !HasFailure(); ++step) {
+    sharing_.advance();
     const std::string name = draw_string();
     std::optional<Content> expected;
     if (auto node = model_.extract(name)) expected = node.mapped();

@@ -1,0 +1,97 @@
+// The functions of Value that share its contents with another Value.
+#include "base/injection.h"
+#include "base/overloaded.h"
+#include "store/types/layered_hash.h"
+#include "store/types/layered_list.h"
+#include "store/types/layered_set.h"
+#include "store/types/layered_sorted_set.h"
+#include "store/types/sharing.h"
+#include "store/value.h"
+
+namespace keelkv::store {
+namespace {
+
+// A smaller container is cloned in well under a millisecond.
+constexpr std::size_t kMinSharedBytes = 64 * kKiB;
+
+// Calls `function(container, layers)` if `variant` holds a layered container.
+template <typename Variant, typename Function>
+void visit_layers(Variant& variant, Function function) {
+  std::visit(
+      [&](auto& container) {
+        if constexpr (requires { container.is_packed(); }) {
+          auto* layers = Sharing<std::decay_t<decltype(container)>>::find_layers(container);
+          if (layers != nullptr) function(container, *layers);
+        }
+      },
+      variant);
+}
+
+}  // namespace
+
+std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
+  const bool is_small =
+      get_memory_bytes() < kMinSharedBytes && !reach_injection_point("store_share_small_value");
+  std::unique_ptr<Value> copy = copy_header();
+  std::visit(Overloaded{[&](const BufferPointer& buffer) { copy->container_ = buffer; },
+                        [&]<typename Container>(Container& container)
+                          requires requires { container.is_packed(); }
+                        {
+                          if (is_small || container.is_packed()) {
+                            copy->container_ = container.clone();
+                            return;
+                          }
+                          copy->container_ = Sharing<Container>::share(container);
+                          is_layered_ = copy->is_layered_ = true;
+                        }},
+                        container_);
+  if (copy->is_layered_ && purpose == SharingPurpose::kCopy) {
+    visit_layers(container_, [](auto&, auto& layers) { layers.get_base().mark_copied(); });
+  }
+  return copy;
+}
+
+std::size_t Value::get_change_bytes() const {
+  std::size_t change_bytes = 0;
+  visit_layers(container_, [&](auto&, auto& layers) { change_bytes = layers.get_change_bytes(); });
+  return change_bytes;
+}
+
+Value::MergeState Value::merge_changes(std::size_t max_change_count) {
+  MergeState state = MergeState::kComplete;
+  visit_layers(container_, [&]<typename Container>(Container& container, auto& layers) {
+    if (Sharing<Container>::merge_changes(container, max_change_count)) {
+      is_layered_ = Sharing<Container>::find_layers(container) != nullptr;
+      if (is_layered_) state = MergeState::kIncomplete;
+    } else if (!layers.get_base().is_copied()) {
+      state = MergeState::kBaseFrozen;
+    } else if (layers.has_changes()) {
+      state = MergeState::kBaseCopied;
+    }
+  });
+  return state;
+}
+
+std::unique_ptr<Value> Value::share_base() {
+  std::unique_ptr<Value> base = copy_header();
+  visit_layers(container_, [&]<typename Container>(Container&, auto& layers) {
+    base->container_ = Sharing<Container>::share_base(layers);
+  });
+  return base;
+}
+
+void Value::replace_base(Value& clone) {
+  visit_layers(container_, [&]<typename Container>(Container&, auto& layers) {
+    SharedBase(std::move(std::get<Container>(clone.container_))).swap(layers.get_base());
+  });
+}
+
+std::unique_ptr<Value> Value::take_contents() {
+  std::unique_ptr<Value> value = copy_header();
+  value->container_.swap(container_);
+  value->is_layered_ = is_layered_;
+  is_layered_ = false;
+  return value;
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,163 @@
+#include "store/fork.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "base/injection.h"
+#include "store/types/sorted_set.h"
+#include "unit/store/database_model.h"
+
+namespace keelkv::store {
+namespace {
+
+// It precedes every deadline of the workload, so nothing expires.
+constexpr UnixMilliseconds kNowMs = 1;
+
+KeyName make_key_name(const std::string& name) {
+  if (name.starts_with("metadata")) return {kMetadataTable, name};
+  return {static_cast<TableId>(name.starts_with("token") ? kFirstTokenTable + get_key_slot(name)
+                                                         : get_key_slot(name)),
+          name};
+}
+
+void finish_background_work(Database& database) {
+  database.resume_merging();
+  while (database.has_background_work()) database.run_background_step();
+}
+
+class ForkTest : public testing::TestWithParam<int> {
+ protected:
+  ForkTest() {
+    injection_handler = [](std::string_view name) { return name == "store_share_small_value"; };
+    for (const std::string& name : workload_.get_names()) keys_.push_back(make_key_name(name));
+    write_randomly(200);
+  }
+  ~ForkTest() override { injection_handler = nullptr; }
+
+  void write_randomly(std::size_t write_count) {
+    for (; write_count > 0; --write_count) {
+      Transaction& transaction = primary_.begin({.now_ms = kNowMs, .lsn = ++lsn_});
+      workload_.write(transaction, model_);
+      ASSERT_TRUE(replica_.apply_record(transaction.finish().effects));
+      primary_.mark_committed(lsn_);
+      if (workload_.draw(4) == 0) primary_.run_background_step();
+    }
+  }
+
+  const WorkloadOptions options_{.member_count = 3000, .bulk_size = 1500, .clears_tables = false};
+  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), options_};
+  std::vector<KeyName> keys_;
+  Model model_;
+  Database primary_;
+  Database replica_;
+  Lsn lsn_ = 0;
+};
+
+TEST_P(ForkTest, OriginAndForkAreWrittenIndependentlyOnTwoThreads) {
+  for (int round = 0; round < 3; ++round) {
+    Fork fork(primary_, keys_);
+    const std::jthread thread([&fork, this, model = model_, seed = lsn_]() mutable {
+      RandomWorkload workload(seed, options_);
+      Transaction& transaction = fork.begin_transaction();
+      for (int index = 0; index < 50; ++index) workload.write(transaction, model);
+      for (const std::string& name : workload.get_names()) {
+        EXPECT_EQ(read_model_value(open_model_key(transaction, name)), model[name]) << name;
+      }
+    });
+    write_randomly(100);
+  }
+  EXPECT_EQ(workload_.read_all(primary_), model_);
+  finish_background_work(primary_);
+  EXPECT_EQ(workload_.read_all(primary_), model_);
+  EXPECT_EQ(workload_.read_all(replica_), model_);
+}
+
+TEST_P(ForkTest, FragmentsReproduceTheChangesAndAnInstallationCanBeRepeated) {
+  const Model previous_model = model_;
+  Fork primary_fork(primary_, keys_, /*fragment_bytes=*/500);
+  Fork replica_fork(replica_, keys_);
+  Transaction& forked = primary_fork.begin_transaction();
+  for (int index = 0; index < 30; ++index) {
+    const Transaction::Savepoint savepoint = forked.get_savepoint();
+    Model model = model_;
+    workload_.write(forked, model);
+    workload_.draw(4) == 0 ? forked.roll_back(savepoint) : model_.swap(model);
+  }
+  ASSERT_TRUE(primary_fork.finish_transaction());
+  while (const auto fragment = primary_fork.take_fragment()) {
+    ASSERT_TRUE(replica_fork.apply_fragment(*fragment));
+  }
+  StagedChanges(replica_, replica_fork).install_committed();
+  EXPECT_EQ(workload_.read_all(replica_), model_);
+
+  const StagedChanges changes(primary_, primary_fork);
+  Transaction& transaction = primary_.begin({.now_ms = kNowMs, .lsn = lsn_ + 1});
+  changes.install(transaction);
+  EXPECT_EQ(primary_.get_digest(), replica_.get_digest());
+  Model undone_model = model_;
+  for (int index = 0; index < 30; ++index) workload_.write(transaction, undone_model);
+  std::ignore = transaction.finish();
+  primary_.roll_back_to(lsn_);
+  EXPECT_EQ(workload_.read_all(primary_), previous_model);
+  changes.install_committed();
+  EXPECT_EQ(workload_.read_all(primary_), model_);
+  EXPECT_EQ(primary_.get_digest(), replica_.get_digest());
+}
+
+TEST_P(ForkTest, PagesShowEachKeyAsOfItsFirstPage) {
+  for (const KeyName& key : keys_) {
+    if (key.table >= kSlotCount || !model_.contains(key.name)) continue;
+    const ModelValue expected = model_.at(key.name);
+    Database loaded;
+    std::uint64_t cursor = 0;
+    do {
+      Transaction& transaction = primary_.begin({.now_ms = kNowMs});
+      const ValuePage page =
+          (cursor == 0 ? transaction.open_value_cursor(transaction.open(key.name), 1)
+                       : transaction.read_value_page(key.name, cursor))
+              .value();
+      std::ignore = transaction.finish();
+      ASSERT_TRUE(loaded.load_snapshot_section(page.effects));
+      cursor = page.next_cursor;
+      write_randomly(10);
+    } while (cursor != 0);
+    EXPECT_EQ(workload_.read_all(loaded), (Model{{key.name, expected}}));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkTest, testing::Range(0, 8));
+
+TEST(LayerMergerTest, WrittenCopyGetsItsOwnBaseFromOneTask) {
+  Database database;
+  std::vector<BackgroundTask> tasks;
+  database.set_task_runner([&](BackgroundTask task) { tasks.push_back(std::move(task)); });
+  const auto set_all_scores = [](Transaction& transaction, Key& key, double factor) {
+    for (int index = 0; index < 30'000; ++index) {
+      transaction.set_score(key, std::to_string(index), factor * index);
+    }
+  };
+  Transaction& transaction = database.begin({.lsn = 1});
+  Key source = transaction.open("source");
+  Key copy = transaction.open("copy");
+  set_all_scores(transaction, source, 1);
+  const std::size_t plain_bytes = source.get_memory_bytes();
+  transaction.copy_key(source, copy);
+  set_all_scores(transaction, source, 2);
+  std::ignore = transaction.finish();
+  database.mark_committed(1);
+
+  const std::array keys{make_key_name("source")};
+  finish_background_work(database);
+  EXPECT_FALSE(Fork::is_cheap(database, keys));
+  ASSERT_EQ(tasks.size(), 1U);
+  tasks[0]();
+  finish_background_work(database);
+  EXPECT_TRUE(Fork::is_cheap(database, keys));
+  EXPECT_LT(source.get_memory_bytes(), 3 * plain_bytes / 2);
+  EXPECT_EQ(source.get_sorted_set()->find_score("21"), 42);
+  EXPECT_EQ(copy.get_sorted_set()->find_score("21"), 21);
+}
+
+}  // namespace
+}  // namespace keelkv::store
