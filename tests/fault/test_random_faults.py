@@ -136,7 +136,7 @@ def run_random_faults(cluster, load, seed, round_count, is_resharding):
 def list_variants(first_seed, seed_count):
     """Returns (seed, settings, whether each round reshards)."""
     variants = [
-        ("lease", {}, False),
+        ("confirmed", {}, False),
         ("quorum", {"log.read_mode": "quorum"}, False),
         ("resharding", {}, True),
         ("concurrent_syncs", {"log.max_concurrent_syncs": 4, "log.journal_size": "4MiB"}, False),
