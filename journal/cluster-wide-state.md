@@ -53,6 +53,16 @@ Commands on data cannot pay that. A round runs every second, and gives a lease o
 request compares with the time that the scheduler has read anyway. A connected node does not depend on
 the lease: it gets changes from the log, and the reply to a change waits for every reachable node's workers.
 
+### A stopped clock
+
+A suspended VM can resume with its elapsed-time clock where it stopped, and so with most of its lease.
+Each member's answer therefore carries that member's clock. If one has advanced more than the local
+clock between two rounds, the lease is shortened by the difference. The member in the node's own site is
+enough, so this works in an isolated site, and a closed connection starts a round at once. A member's clock
+that jumps ahead costs one extra round. Until the first answer after such a suspension, existing connections can
+still read from a replica and publish; only a round trip for each request would prevent that. A primary
+needs its own shard's confirmation, and `AUTH` never relies on the lease.
+
 ## When the system log has no quorum
 
 With the quorum read alone, two failed log nodes out of hundreds would have stopped every shard after

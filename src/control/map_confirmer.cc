@@ -1,5 +1,7 @@
 #include "control/map_confirmer.h"
 
+#include <algorithm>
+
 #include "base/injection.h"
 
 namespace keelkv::control {
@@ -45,13 +47,13 @@ void MapConfirmer::confirm_map(Duration timeout, std::function<void(bool)> callb
   const std::uint64_t number = last_round_.number + 1;
   requested_round_number_ = number;
   const auto is_decided = [this, number, timeout] {
-    return confirmed_round_number_ >= number ||
+    return confirmed_round_.number >= number ||
            (first_failed_round_ && last_failed_round_.number >= number &&
             last_failed_round_.start_time - first_failed_round_->start_time >= timeout);
   };
   waiter_.wait_until(is_decided, host_.get_time() + timeout,
                      [this, number, callback = std::move(callback)](bool) {
-                       callback(confirmed_round_number_ >= number);
+                       callback(confirmed_round_.number >= number);
                      });
 }
 
@@ -64,6 +66,13 @@ std::optional<log::Position> MapConfirmer::find_reportable_position() const {
 
 MonotonicTime MapConfirmer::poll(MonotonicTime now) {
   confirm_reached_targets();
+  // After a suspension, the first sign of it is that the members have closed their connections.
+  const auto unreachable_count =
+      std::ranges::count(system_log_.get_session().get_status().members,
+                         log::MemberHealth::kUnreachable, &log::MemberStatus::health);
+  if (std::exchange(unreachable_member_count_, unreachable_count) != unreachable_count) {
+    requested_round_number_ = last_round_.number + 1;
+  }
   const MonotonicTime waiter_deadline = waiter_.poll(now);
   if (now >= get_next_round_time()) {
     last_round_ = {last_round_.number + 1, now};
@@ -87,7 +96,30 @@ MonotonicTime MapConfirmer::get_next_round_time() const {
   return last_round_.start_time + interval;
 }
 
-void MapConfirmer::handle_log_end(const Result<log::Position>& end) {
+void MapConfirmer::account_for_missed_time(const std::map<std::string, MonotonicTime>& node_times) {
+  const MonotonicTime now = host_.get_time();
+  Duration missed_duration{};
+  for (const auto& [node, node_time] : node_times) {
+    const ClockSample sample{node_time, last_round_.start_time};
+    const ClockSample previous =
+        std::exchange(clock_samples_.try_emplace(node, sample).first->second, sample);
+    // The local interval encloses the log node's, and the clocks' rates may differ by 10%.
+    const Duration local_duration = now - previous.request_time;
+    const Duration excess = node_time - previous.node_time - local_duration;
+    if (excess > local_duration / 8) missed_duration = std::max(missed_duration, excess);
+  }
+  if (missed_duration == Duration::zero()) return;
+  reach_injection_point("control_local_clock_missed_time");
+  last_round_.start_time -= missed_duration;
+  for (auto& [position, round] : targets_) round.start_time -= missed_duration;
+  if (confirmed_round_.number == 0) return;
+  confirmed_round_.start_time -= missed_duration;
+  host_.publish_confirmation(confirmed_round_.start_time);
+}
+
+void MapConfirmer::handle_log_end(const log::LogEnd& log_end) {
+  account_for_missed_time(log_end.node_times);
+  const Result<log::Position>& end = log_end.position;
   has_log_quorum_ = end.has_value();
   if (end) {
     last_log_end_ = *end;
@@ -149,8 +181,8 @@ void MapConfirmer::confirm_reached_targets() {
     if (position.lsn > 0) system_log_.mark_loaded();
     if (round.number > newest_round.number) newest_round = round;
   }
-  if (newest_round.number <= confirmed_round_number_) return;
-  confirmed_round_number_ = newest_round.number;
+  if (newest_round.number <= confirmed_round_.number) return;
+  confirmed_round_ = newest_round;
   host_.publish_confirmation(newest_round.start_time);
 }
 

@@ -44,8 +44,15 @@ class MapConfirmer {
     MonotonicTime start_time = MonotonicTime::min();
   };
 
+  struct ClockSample {
+    MonotonicTime node_time;
+    MonotonicTime request_time;  // This is by the local clock.
+  };
+
   MonotonicTime get_next_round_time() const;
-  void handle_log_end(const Result<log::Position>& end);
+  void handle_log_end(const log::LogEnd& log_end);
+  // Shortens the lease by the time that the local clock has missed, as that of a suspended VM does.
+  void account_for_missed_time(const std::map<std::string, MonotonicTime>& node_times);
   void query_data_nodes();
   // Ends the query of `last_round_`, with the position that this node must apply.
   void finish_query(std::optional<log::Position> target);
@@ -62,7 +69,9 @@ class MapConfirmer {
   // The newest round that waits for each position.
   std::map<log::Position, Round> targets_;
   std::uint64_t requested_round_number_ = 0;
-  std::uint64_t confirmed_round_number_ = 0;
+  Round confirmed_round_;
+  std::map<std::string, ClockSample> clock_samples_;
+  std::ptrdiff_t unreachable_member_count_ = 0;
   // The first and the last of the rounds that have failed since one found a target.
   std::optional<Round> first_failed_round_;
   Round last_failed_round_;

@@ -145,7 +145,7 @@ def test_connections_do_not_outlive_what_an_isolated_node_missed(cluster, connec
     assert get_error_code(former_user, "PING") == "closed"
 
 
-@pytest.mark.parametrize("fault", ["isolated", "paused"])
+@pytest.mark.parametrize("fault", ["isolated", "paused", "paused_with_stopped_clock"])
 def test_revocation_reaches_a_node_that_is_cut_off(start_cluster, connect, fault):
     cluster = start_cluster(has_clock_shim=True)
     administrator = connect(cluster, "a")
@@ -165,10 +165,16 @@ def test_revocation_reaches_a_node_that_is_cut_off(start_cluster, connect, fault
     cluster.isolate_site("c")
     if fault != "isolated":
         cluster.pause_nodes("data-c1")
+    if fault == "paused_with_stopped_clock":
+        cluster.get_clocks("data-c1").elapsed.stop()
     assert administrator.execute("ACL", "DELUSER", "user") == 1
     time.sleep(USER_LEASE_S)
     if fault != "isolated":
+        cluster.get_clocks("data-c1").elapsed.resume()
         cluster.resume_nodes("data-c1")
+    if fault == "paused_with_stopped_clock":
+        # The node learns from log-c1 how long it was suspended, long before its own clock would.
+        wait_until(lambda: get_error_code(reader, "GET", "key"), "the lease ends", USER_LEASE_S / 2)
 
     assert get_error_code(reader, "GET", "key") in ("MOVED", "CLUSTERDOWN")
     assert get_error_code(reader, "PUBLISH", "channel", "message") == "CLUSTERDOWN"

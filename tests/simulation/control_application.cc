@@ -267,6 +267,7 @@ class SimulatedClient {
   }
 
   void submit_change(const commands::CommandSpec& spec, commands::Arguments arguments) {
+    submission_lsn_ = run_.history.get_last_lsn();
     const auto check_reply =
         [this, name = authorization_.get_user_name()](const Result<RequestResult>& result) {
           if (result) {
@@ -286,9 +287,8 @@ class SimulatedClient {
 
   void check_change(const std::string& user_name, const RequestResult& result) {
     reach_injection_point("simulation_change_checked");
-    if (result.lsn < start_lsn_) return report("was decided against outdated state");
-    const bool has_record = result.change_count > 0;
-    ModelState state = run_.history.get_state(result.lsn - (has_record ? 1 : 0));
+    if (result.lsn <= submission_lsn_) return report("was answered without a commit of its own");
+    ModelState state = run_.history.get_state(result.lsn - 1);
     if (!may_run_commands(state, user_name)) report("was executed for a revoked user");
     const std::size_t deleted_count = state.apply_request(request_);
     if (state != run_.history.get_state(result.lsn)) report("had another effect than in the model");
@@ -312,6 +312,7 @@ class SimulatedClient {
   Request request_;
   std::string unique_value_;  // What only this request writes, if anything.
   Lsn start_lsn_ = 0;         // The acknowledged LSN when the request was sent.
+  Lsn submission_lsn_ = 0;    // The committed LSN when the change went to the controller.
   // These describe the last successful authentication.
   std::string password_;
   Lsn authentication_lsn_ = 0;

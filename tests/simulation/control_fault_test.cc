@@ -30,10 +30,11 @@ TEST_P(ControlBugs, IsFoundByTheModel) {
 
 INSTANTIATE_TEST_SUITE_P(
     Deliberate, ControlBugs,
-    testing::Values("bug_skip_authorization_on_controller", "bug_resend_uncertain_request",
-                    "bug_acknowledge_edit_on_minority", "bug_read_log_end_from_one_member",
-                    "bug_confirm_before_applying", "bug_count_restarted_data_node",
-                    "bug_skip_user_lease", "bug_ignore_user_id", "bug_keep_unconfirmed_credential"),
+    testing::Values("bug_answer_request_without_commit", "bug_skip_authorization_on_controller",
+                    "bug_resend_uncertain_request", "bug_acknowledge_edit_on_minority",
+                    "bug_read_log_end_from_one_member", "bug_confirm_before_applying",
+                    "bug_count_restarted_data_node", "bug_skip_user_lease", "bug_ignore_user_id",
+                    "bug_keep_unconfirmed_credential"),
     [](const auto& test) { return test.param; });
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -37,10 +38,17 @@ struct LogClientOptions {
   std::uint64_t max_retained_bytes = 8 * kMiB;
 };
 
+// The outcome of LogClient::query_log_end.
+struct LogEnd {
+  Result<Position> position;
+  // The elapsed-time clock of each log node that answered, also if they were no quorum.
+  std::map<std::string, MonotonicTime> node_times;
+};
+
 class LogClient : public Endpoint {
  public:
   using StatusCallback = std::function<void(Status status)>;
-  using PositionCallback = std::function<void(const Result<Position>& position)>;
+  using PositionCallback = std::function<void(const LogEnd& end)>;
 
   // `random_seed` must differ among all clients that ever exist. `environment` and `lease_table`
   // must outlive the result, and the result must outlive its sessions.

@@ -26,7 +26,9 @@ LogEndQuery::LogEndQuery(ClientContext& context, ShardId shard_id,
 void LogEndQuery::handle_status_result(ConnectionId connection, const StatusResult& result) {
   if (result.request_id != request_id_ || is_finished()) return;
   for (Target& target : targets_) {
-    if (target.connection.get_id() == connection) target.status = result.status;
+    if (target.connection.get_id() != connection) continue;
+    target.status = result.status;
+    node_times_[target.node.name] = result.node_time;
   }
   if (const std::optional<Position> end = find_quorum_end()) result_ = *end;
 }

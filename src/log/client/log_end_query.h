@@ -19,7 +19,7 @@ class LogEndQuery {
   MonotonicTime poll(MonotonicTime now);
 
   bool is_finished() const { return result_.has_value(); }
-  void run_callback() { callback_(*result_); }
+  void run_callback() { callback_({*result_, node_times_}); }
 
  private:
   struct Target {
@@ -37,6 +37,7 @@ class LogEndQuery {
   const std::uint64_t request_id_;
   const MonotonicTime deadline_;
   std::vector<Target> targets_;
+  std::map<std::string, MonotonicTime> node_times_;
   MonotonicTime next_send_time_ = MonotonicTime::min();
   std::optional<Result<Position>> result_;
 };

@@ -47,7 +47,8 @@ void HostedLog::handle_message(ConnectionId connection, const Message& message) 
                  [&](const ReadRequest& body) { handle_read(connection, body); },
                  [&](const StatusRequest& body) {
                    context_.sender.send(connection, shard_id_,
-                                        StatusResult{body.request_id, make_status()});
+                                        StatusResult{body.request_id, make_status(),
+                                                     context_.environment.get_time()});
                  },
                  [&](const CreateLog& body) {
                    acceptor_.create_log(body.membership);

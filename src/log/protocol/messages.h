@@ -74,6 +74,7 @@ struct StatusResult {
   static constexpr std::string_view kSchema = "keelkv.schema.StatusResult";
   std::uint64_t request_id = 0;
   LogStatus status;
+  MonotonicTime node_time = {};  // The log node's elapsed-time clock when it answered.
 };
 
 // The last journal record that a log node has reported as synced.

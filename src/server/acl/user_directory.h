@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/clock.h"
@@ -22,9 +23,10 @@ class UserDirectory {
   // The caller then calls ClientAuthorization::refresh_user() for each client.
   void set_users(std::shared_ptr<const UserTable> users) { users_ = std::move(users); }
 
-  // The users have every change that was acknowledged before `time`.
+  // The users have every change that was acknowledged before `time`. A time before the previous one
+  // shortens the lease.
   void record_confirmation(MonotonicTime time) {
-    confirmed_time_ = time;
+    confirmed_time_ = std::max(confirmed_time_, time);
     lease_end_ = time + lease_duration_;
   }
   MonotonicTime get_confirmed_time() const { return confirmed_time_; }
