@@ -117,6 +117,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged files. Check its disk."
+      - alert: KeelKVCommittedWritesLost
+        expr: keelkv_log_quarantined_logs > 0 or keelkv_shard_commit_loss == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows of writes that a log has lost. Run keelkv cluster status."
       - alert: KeelKVSlowLogSync
         expr: histogram_quantile(0.99, rate(keelkv_log_sync_seconds_bucket[5m])) > 0.01
         for: 5m

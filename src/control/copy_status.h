@@ -48,6 +48,8 @@ struct CopyStatus {
   // The last slot move for which this shard has committed the source's scripts and functions.
   std::uint64_t latest_import_move_id = 0;
 
+  log::CommitLoss commit_loss;  // From log::SessionStatus.
+
   bool operator==(const CopyStatus&) const = default;
 };
 

@@ -49,6 +49,15 @@ bool lacks_witnesses(const ClusterState& state) {
   return incomplete_sites.size() > log::kMemberCount - log::kQuorumSize;
 }
 
+// Returns the committed position that blocks the shard's election, or {0, 0}.
+log::Position find_missing_commit(const ClusterView& view, ShardId shard_id) {
+  log::Position commit;
+  for (const LocatedCopy& copy : view.list_copies(shard_id)) {
+    commit = std::max(commit, copy.status->commit_loss.missing);
+  }
+  return commit;
+}
+
 class Diagnosis {
  public:
   explicit Diagnosis(const ClusterState& state) : state_(state), view_(state.view) {}
@@ -191,6 +200,15 @@ class Diagnosis {
   }
 
   void check_log(ShardId id) {
+    for (const auto& [node, copy] : view_.list_copies(id)) {
+      if (copy->commit_loss.discarded.lsn == 0) continue;
+      add_shard_problem(id,
+                        fmt::format("the log has lost committed writes up to LSN {}, which {} had "
+                                    "applied",
+                                    copy->commit_loss.discarded.lsn, node),
+                        "look for them with `keelkv quarantine list` and in the backup; restarting "
+                        "that data node clears this report");
+    }
     const std::vector<log::MemberStatus> members = list_log_members(view_, id);
     if (!view_.find_primary(id)) return explain_missing_primary(id, members);
     for (const log::MemberStatus& member : members) {
@@ -224,6 +242,15 @@ class Diagnosis {
     if (members.empty()) {
       descriptions = {"none found"};
       advice = "start the log nodes; if all three have lost the log, restore a backup";
+    } else if (const Lsn lsn = find_missing_commit(view_, id).lsn; lsn > 0) {
+      descriptions.back() +=
+          fmt::format("; LSN {} has committed, and no reachable member has it", lsn);
+      advice = missing_nodes.empty()
+                   ? "restore the log nodes' current disks"
+                   : fmt::format("start or reconnect {}", fmt::join(missing_nodes, " and "));
+      advice +=
+          ", and keep the data nodes running; only if that is impossible, see `keelkv cluster "
+          "force-recover`";
     } else if (nodes[MemberHealth::kVoting].size() < log::kQuorumSize && !missing_nodes.empty()) {
       advice = fmt::format(
           "start or reconnect {}; only if that is impossible, see `keelkv cluster "
@@ -287,6 +314,7 @@ bool needs_forced_recovery(const ClusterState& state, ShardId shard_id) {
   const ClusterView& view = state.view;
   const std::vector<log::MemberStatus> members = list_log_members(view, shard_id);
   if (members.empty() || view.find_primary(shard_id)) return false;
+  if (find_missing_commit(view, shard_id).lsn > 0) return true;
   std::map<MemberHealth, std::size_t> counts;
   for (const log::MemberStatus& member : members) {
     // A copy that has just started has yet to hear from this member.

@@ -85,7 +85,8 @@ CopyStatus SystemLog::make_status() const {
           .commit_lsn = session_->get_commit_lsn(),
           .snapshot_lsn = status.snapshot.lsn,
           .log_bytes = status.log_bytes,
-          .log_members = status.members};
+          .log_members = status.members,
+          .commit_loss = status.commit_loss};
 }
 
 void SystemLog::apply_entry(const log::EntryView& entry, bool /*is_own*/) {

@@ -41,6 +41,8 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
             status.role == control::CopyRole::kLoading);
   add_gauge("keelkv_shard_problem", "1 if `cluster status` shows a problem of this copy.",
             !status.problem.empty());
+  add_gauge("keelkv_shard_commit_loss", "1 if the log nodes lack a write that has committed.",
+            status.commit_loss != log::CommitLoss{});
   add_gauge("keelkv_shard_epoch", "Highest epoch that this copy knows.", status.epoch);
   add_gauge("keelkv_shard_commit_lsn", "Last committed record in this copy.", status.commit_lsn);
   add_gauge("keelkv_shard_lag_records", "Committed records that this copy has not applied.",

@@ -94,6 +94,7 @@ control::CopyStatus ShardCopy::get_status() {
     status.load_percent = std::min<Lsn>(99, 100 * status.applied_lsn / log_status.known_commit_lsn);
   }
   status.log_members = log_status.members;
+  status.commit_loss = log_status.commit_loss;
   status.owned_slots = slots.owned_slots;
   status.finished_move_id = slots.finished.attempt.move_id;
   status.latest_import_move_id = slots.latest_import.move_id;

@@ -128,6 +128,13 @@ class SnapshotRun {
   std::map<ShardId, Target> targets_;
 };
 
+// Returns the highest `field` of the objects in `array`, or 0.
+Lsn find_max_lsn(const Json& array, const char* field) {
+  Lsn lsn = 0;
+  for (const Json& object : array) lsn = std::max(lsn, object.at(field).get<Lsn>());
+  return lsn;
+}
+
 std::string describe_possible_loss(const std::string& shard_name, const Json& members) {
   std::vector<std::string> parts;
   for (const Json& member : members) {
@@ -222,6 +229,7 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
   }
   // The other shards follow once the nodes can confirm their users again.
   if (recovers_system) shard_names = {kSystemShardName};
+  for (const Json& shard : shards) KEELKV_RETURN_IF_ERROR(save_replica_state(shard));
   KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.
@@ -343,6 +351,36 @@ Status ClusterOperations::wait_for_handovers(const Json& reply) {
                            handover.at("node").get<std::string>()));
   }
   return {};
+}
+
+// A forced recovery adopts a snapshot that is newer than every log, so this keeps the committed
+// writes that only a replica's memory holds.
+Status ClusterOperations::save_replica_state(const Json& shard) {
+  const Lsn applied_lsn = find_max_lsn(shard.at("replicas"), "applied_lsn");
+  if (has_primary(shard) || applied_lsn <= find_max_lsn(shard.at("log_members"), "last_lsn")) {
+    return {};
+  }
+  const ShardId id = shard.at("id");
+  constexpr int kMaxAttemptCount = 3;
+  int attempt_count = 0;
+  MonotonicTime retry_time;
+  return wait_until_done([&](const Json& status) -> std::string {
+    const Json* current = find_shard_status(status, id);
+    if (current == nullptr || has_primary(*current) || current->at("snapshot_lsn") >= applied_lsn ||
+        find_max_lsn(current->at("replicas"), "applied_lsn") < applied_lsn) {
+      return {};
+    }
+    if (!current->at("is_taking_snapshot") && MonotonicClock::now() >= retry_time) {
+      if (attempt_count++ == kMaxAttemptCount) {
+        print_text(fmt::format("The log nodes did not store the replica of shard {}.\n", id));
+        return {};
+      }
+      retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
+      // A failure is retried, and its cause is among the problems in the status.
+      std::ignore = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+    }
+    return fmt::format("saving a replica of shard {}", id);
+  });
 }
 
 Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names) {

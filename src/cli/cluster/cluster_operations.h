@@ -42,6 +42,7 @@ class ClusterOperations {
   Status wait_for_handovers(const Json& reply);
   // Returns whether any selected shard needed it.
   Result<bool> recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss);
+  Status save_replica_state(const Json& shard);
   Status recover_shards(const std::vector<std::string>& shard_names);
 
   AdminClient client_;

@@ -90,6 +90,35 @@ Result<std::vector<SegmentRange>> BulkSession::handle_request(const ListSegments
   return resources_.catalog.list_segments(request);
 }
 
+Result<std::vector<QuarantineExtent>> BulkSession::handle_request(
+    const ListQuarantinedLogs& /*request*/) {
+  return resources_.catalog.list_quarantined_logs();
+}
+
+Result<SnapshotIndex> BulkSession::handle_request(const OpenQuarantinedLog& request) {
+  KEELKV_ASSIGN_OR_RETURN(const LogManifest log,
+                          resources_.catalog.get_quarantined_log(request.id));
+  quarantine_reader_.emplace(resources_.file_system, log);
+  if (!log.snapshot) return SnapshotIndex{};
+  open_shard_ = log.shard;
+  open_snapshot_ = std::make_shared<SnapshotDescriptor>(*log.snapshot);
+  KEELKV_ASSIGN_OR_RETURN(
+      reader_, SnapshotFileReader::open(*resources_.rebuild_files, log.shard, *log.snapshot));
+  return reader_->get_index();
+}
+
+Result<std::string> BulkSession::handle_request(const ReadQuarantinedEntries& /*request*/) {
+  if (!quarantine_reader_)
+    return make_sequence_error("ReadQuarantinedEntries", "OpenQuarantinedLog");
+  return quarantine_reader_->read_entries(kMiB);
+}
+
+Result<std::monostate> BulkSession::handle_request(const DiscardQuarantinedLog& request) {
+  resources_.catalog.discard_quarantined_log(request.id);
+  KEELKV_RETURN_IF_ERROR(resources_.catalog.wait_until_synced());
+  return std::monostate();
+}
+
 std::unexpected<Error> BulkSession::report_read_error(const Error& error) {
   if (error.code != ErrorCode::kInvalidArgument) {
     resources_.catalog.report_corrupt_snapshot(open_shard_, open_snapshot_->file_id, error);

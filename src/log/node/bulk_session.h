@@ -4,6 +4,7 @@
 
 #include "log/node/snapshot_receiver.h"
 #include "log/snapshot/bulk_messages.h"
+#include "log/storage/log_file_reader.h"
 
 namespace keelkv::log {
 
@@ -27,6 +28,10 @@ class BulkSession {
   Result<std::monostate> handle_request(const HoldTrimming& request);
   static Result<UnixMilliseconds> handle_request(const ReadWallClock& request);
   Result<std::vector<SegmentRange>> handle_request(const ListSegments& request);
+  Result<std::vector<QuarantineExtent>> handle_request(const ListQuarantinedLogs& request);
+  Result<SnapshotIndex> handle_request(const OpenQuarantinedLog& request);
+  Result<std::string> handle_request(const ReadQuarantinedEntries& request);
+  Result<std::monostate> handle_request(const DiscardQuarantinedLog& request);
 
   std::unexpected<Error> report_read_error(const Error& error);
 
@@ -35,6 +40,7 @@ class BulkSession {
   ShardId open_shard_ = 0;
   SnapshotHandle open_snapshot_;
   std::optional<SnapshotFileReader> reader_;
+  std::optional<LogFileReader> quarantine_reader_;
 };
 
 }  // namespace keelkv::log

@@ -247,6 +247,40 @@ Status LogCatalog::replace_segment(ShardId shard, std::uint64_t file_id,
   });
 }
 
+std::vector<QuarantineExtent> LogCatalog::list_quarantined_logs() {
+  return run_on_loop([this] {
+    std::vector<QuarantineExtent> extents;
+    for (const auto& [id, contents] : storage_.get_quarantined_logs()) {
+      const LogManifest& log = contents->get_manifest();
+      extents.push_back({.id = id,
+                         .shard = log.shard,
+                         .snapshot_lsn = log.snapshot ? log.snapshot->position.lsn : 0,
+                         .first_lsn = log.start.lsn + 1,
+                         .last_lsn = log.end.lsn,
+                         .commit_lsn = log.commit_hint});
+    }
+    return extents;
+  });
+}
+
+Result<LogManifest> LogCatalog::get_quarantined_log(QuarantineId id) {
+  return run_on_loop([&]() -> Result<LogManifest> {
+    const auto log = storage_.get_quarantined_logs().find(id);
+    if (log == storage_.get_quarantined_logs().end()) {
+      return make_error(ErrorCode::kNotFound, "there is no quarantined log {}", id);
+    }
+    if (log->second->get_tail().get_first_unwritten_lsn()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "quarantined log {} is still being written; try again", id);
+    }
+    return log->second->get_manifest();
+  });
+}
+
+void LogCatalog::discard_quarantined_log(QuarantineId id) {
+  run_on_loop([&] { storage_.discard_quarantined_log(id); });
+}
+
 void LogCatalog::discard_file(std::string name) {
   loop_.post([this, name = std::move(name)]() mutable { storage_.discard_file(std::move(name)); });
 }

@@ -72,6 +72,11 @@ class LogCatalog {
   Status replace_segment(ShardId shard, std::uint64_t file_id,
                          const SegmentDescriptor& replacement);
 
+  std::vector<QuarantineExtent> list_quarantined_logs();
+  // Fails with kUnavailable until the log's entries are in its segment files.
+  Result<LogManifest> get_quarantined_log(QuarantineId id);
+  void discard_quarantined_log(QuarantineId id);
+
   // Does not block.
   void discard_file(std::string name);
 

@@ -230,6 +230,7 @@ class LogNode final : private Endpoint {
         .damaged_file_count = repairer_->get_damaged_count(),
         .shards = service_->list_logs(),
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
+    status.quarantined_log_count = storage_->get_quarantined_logs().size();
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();

@@ -19,6 +19,8 @@ void add_storage_metrics(io::MetricSet& metrics, const MetricSources& sources) {
                     statistics.is_disk_full);
   metrics.add_gauge("keelkv_log_damaged_files", "Segments and snapshots that wait for repair.",
                     sources.status.damaged_file_count);
+  metrics.add_gauge("keelkv_log_quarantined_logs", "Kept logs with writes that their shards lost.",
+                    sources.status.quarantined_log_count);
   metrics.add_gauge("keelkv_log_tail_cache_bytes", "Memory of the cached entries.",
                     statistics.cached_bytes);
   metrics.add_gauge("keelkv_log_journal_used_bytes", "Journal bytes since the last checkpoint.",
@@ -45,6 +47,8 @@ void add_protocol_metrics(io::MetricSet& metrics, const LogServiceCounters& coun
                       counters.catch_up_bytes);
   metrics.add_counter("keelkv_log_malformed_messages_total", "Messages that did not decode.",
                       counters.malformed_message_count);
+  metrics.add_counter("keelkv_log_reverts_total", "Times that this machine was found reverted.",
+                      counters.revert_count);
 }
 
 void add_background_metrics(io::MetricSet& metrics, const BackgroundCounters& counters) {

@@ -27,6 +27,7 @@ struct LogNodeStatus {
   std::vector<ShardId> shards;
   std::vector<ShardId> held_shards;  // A backup has yet to read these logs to their end.
   UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
+  std::uint64_t quarantined_log_count = 0;
 };
 
 }  // namespace keelkv::log

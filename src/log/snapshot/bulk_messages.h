@@ -143,9 +143,46 @@ struct ListSegments {
   std::uint64_t max_count = 0;
 };
 
-using BulkRequest =
-    std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot, ListLogs,
-                 ReadEntries, HoldTrimming, ListSegments, ReadSections, ReadWallClock>;
+// What a node has kept of a log that continued without these records.
+struct QuarantineExtent {
+  static constexpr std::string_view kSchema = "keelkv.schema.QuarantineExtent";
+  std::uint64_t id = 0;
+  ShardId shard = 0;
+  Lsn snapshot_lsn = 0;  // 0 unless a snapshot holds lost records that the entries do not.
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
+  Lsn commit_lsn = 0;  // Later records may have been acknowledged too.
+};
+
+struct ListQuarantinedLogs {
+  static constexpr std::string_view kSchema = "keelkv.schema.ListQuarantinedLogs";
+  using Response = std::vector<QuarantineExtent>;
+};
+
+// Selects a quarantined log for ReadQuarantinedEntries, and its snapshot for ReadSections. The
+// index has no section if there is no snapshot.
+struct OpenQuarantinedLog {
+  static constexpr std::string_view kSchema = "keelkv.schema.OpenQuarantinedLog";
+  using Response = SnapshotIndex;
+  std::uint64_t id = 0;
+};
+
+// Returns the next encoded entries of the selected log.
+struct ReadQuarantinedEntries {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReadQuarantinedEntries";
+  using Response = std::string;
+};
+
+struct DiscardQuarantinedLog {
+  static constexpr std::string_view kSchema = "keelkv.schema.DiscardQuarantinedLog";
+  using Response = std::monostate;
+  std::uint64_t id = 0;
+};
+
+using BulkRequest = std::variant<BeginUpload, UploadSection, StoreUpload, TrimLog, OpenSnapshot,
+                                 ListLogs, ReadEntries, HoldTrimming, ListSegments, ReadSections,
+                                 ReadWallClock, ListQuarantinedLogs, OpenQuarantinedLog,
+                                 ReadQuarantinedEntries, DiscardQuarantinedLog>;
 
 template <typename Response>
 std::string encode_response(const Result<Response>& response) {

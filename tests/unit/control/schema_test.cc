@@ -87,7 +87,8 @@ void check_round_trips(const std::variant<Messages...>& /*message*/) {
 TEST(SchemaTest, EveryMessageRoundTrips) {
   check_round_trips(log::MessageBody());
   check_round_trips(log::BulkRequest());
-  check_round_trips(std::variant<log::LogExtent, log::SegmentRange, log::LogNodeStatus>());
+  check_round_trips(
+      std::variant<log::LogExtent, log::SegmentRange, log::QuarantineExtent, log::LogNodeStatus>());
   check_round_trips(control::ClientMessage());
   check_round_trips(control::ServerMessage());
   check_round_trip<control::MapChange>("keelkv.schema.MapChange");
@@ -95,7 +96,7 @@ TEST(SchemaTest, EveryMessageRoundTrips) {
 }
 
 TEST(SchemaTest, WritesTheProtobufWireFormat) {
-  EXPECT_EQ(encode(log::Watch{.feed_id = 150, .position = {1, 2}}),
+  EXPECT_EQ(encode(log::ReadRequest{.epoch = 150, .previous = {1, 2}}),
             "\x09\x08\x96\x01\x12\x04\x08\x01\x10\x02");
 }
 
