@@ -293,15 +293,15 @@ void FaultInjector::interrupt_adoption() {
   SimulatedDataNode* leader = cluster_.find_leader(shard_id);
   const std::optional<log::Membership> membership = cluster_.find_membership(shard_id);
   if (leader == nullptr || !membership) return;
-  const std::size_t donor_index = scheduler_.draw_index(log::kMemberCount);
+  const std::size_t source_index = scheduler_.draw_index(log::kMemberCount);
   const auto get_member = [&](std::size_t offset) {
     return &cluster_.find_log_node(
-        (*membership)[(donor_index + offset) % log::kMemberCount].node.name);
+        (*membership)[(source_index + offset) % log::kMemberCount].node.name);
   };
-  SimulatedLogNode* donor = get_member(0);
+  SimulatedLogNode* source_member = get_member(0);
   SimulatedLogNode* promiser = get_member(1);
   SimulatedLogNode* third_member = get_member(2);
-  scheduler_.trace("fault: only {} stores the entries of {}", donor->get_address().name,
+  scheduler_.trace("fault: only {} stores the entries of {}", source_member->get_address().name,
                    leader->get_name());
   promiser->kill();
   third_member->kill();
@@ -310,7 +310,7 @@ void FaultInjector::interrupt_adoption() {
       leader->kill();
       restart_later(*leader);
       adoption_observer_ = [=, this] {
-        discard_adopted_entries(*donor, *promiser);
+        discard_adopted_entries(*source_member, *promiser);
         scheduler_.schedule(kAdoptionStallDuration, [third_member] { third_member->start(); });
       };
     }
@@ -319,14 +319,16 @@ void FaultInjector::interrupt_adoption() {
   });
 }
 
-// The winner gets its lease but no second copy. Then the next election runs without the donor.
-void FaultInjector::discard_adopted_entries(SimulatedLogNode& donor, SimulatedLogNode& promiser) {
+// The winner gets its lease but no second copy. Then the next election runs without the source
+// member.
+void FaultInjector::discard_adopted_entries(SimulatedLogNode& source_member,
+                                            SimulatedLogNode& promiser) {
   promiser.stall_disk_for(kAdoptionStallDuration + 1ms);
-  scheduler_.schedule(kAdoptionStallDuration, [this, &donor, &promiser] {
+  scheduler_.schedule(kAdoptionStallDuration, [this, &source_member, &promiser] {
     if (!is_active_) return;
     scheduler_.trace("fault: {} loses the adopted entries", promiser.get_address().name);
-    donor.kill();
-    scheduler_.schedule(2s, [&donor] { donor.start(); });
+    source_member.kill();
+    scheduler_.schedule(2s, [&source_member] { source_member.start(); });
     promiser.kill();
     promiser.start();
     for (const auto& node : cluster_.get_data_nodes()) {

@@ -56,7 +56,7 @@ class FaultInjector {
   void isolate_data_node();
   void cut_one_path();
   void interrupt_adoption();
-  void discard_adopted_entries(SimulatedLogNode& donor, SimulatedLogNode& promiser);
+  void discard_adopted_entries(SimulatedLogNode& source_member, SimulatedLogNode& promiser);
   void reset_connection();
   void inject_message_faults();
   void shift_wall_clock();

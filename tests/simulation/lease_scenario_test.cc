@@ -154,6 +154,16 @@ TEST(Revocation, CrashCostsOneElection) {
   }
 }
 
+TEST(Revocation, CandidateDoesNotWaitForCommitThatOnlyConfirmerHasLearned) {
+  LoadedCluster run;
+  for (const char* name : {"log-b1", "log-c1"}) run.cluster.get_network().cut_path("data-a1", name);
+  run.run_for(5ms);
+  run.primary.kill();
+  run.run_for(1s);
+  EXPECT_LT(to_milliseconds(run.history.longest_write_outage), 35);
+  EXPECT_EQ(run.find_violation(), "");
+}
+
 TEST(Revocation, DoesNotApplyToLeaseReads) {
   LoadedCluster run({.client = {.read_mode = ReadMode::kLease}});
   run.primary.kill();

@@ -217,7 +217,7 @@ Membership Election::get_elected_membership() const {
   return membership;
 }
 
-std::size_t Election::get_donor_index() const {
+std::size_t Election::get_source_index() const {
   const MemberReports logs = get_usable_logs();
   const auto get_end = [this](const LogStatus* status) {
     return status ? std::optional(get_usable_end(*status)) : std::nullopt;
@@ -226,20 +226,20 @@ std::size_t Election::get_donor_index() const {
 }
 
 Position Election::get_adopted_end() const {
-  const LogStatus* donor = get_usable_logs()[get_donor_index()];
-  return donor ? get_usable_end(*donor) : Position{};
+  const LogStatus* source_member = get_usable_logs()[get_source_index()];
+  return source_member ? get_usable_end(*source_member) : Position{};
 }
 
 bool Election::adopts_snapshot() const {
-  const LogStatus* donor = get_usable_logs()[get_donor_index()];
-  return donor != nullptr && get_usable_end(*donor) != donor->end;
+  const LogStatus* source_member = get_usable_logs()[get_source_index()];
+  return source_member != nullptr && get_usable_end(*source_member) != source_member->end;
 }
 
 EpochHistory Election::get_adopted_history() const {
   const Position end = get_adopted_end();
   EpochHistory history{{{end.epoch, end.lsn}}};
   // A log that was reset to a snapshot has a short history, which another promiser may complete.
-  history.extend_backwards(histories_[get_donor_index()]);
+  history.extend_backwards(histories_[get_source_index()]);
   for (const EpochHistory& other : histories_) history.extend_backwards(other);
   return history;
 }

@@ -89,7 +89,7 @@ class Election {
   // The following require the outcome kWon.
   Membership get_elected_membership() const;
   // The promiser with the most recent log, which the winner adopts, and that log's end.
-  std::size_t get_donor_index() const;
+  std::size_t get_source_index() const;
   Position get_adopted_end() const;
   // The adopted end is a snapshot, and the entries before it cannot be read.
   bool adopts_snapshot() const;

@@ -90,6 +90,14 @@ Watch FeedReader::make_watch(ConnectionId connection, Position applied) const {
   return watch;
 }
 
+bool FeedReader::has_source_committed_after(Lsn lsn) const {
+  return std::ranges::any_of(*members_.get_membership(), [&](const Member& member) {
+    const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
+    return peer != nullptr && is_source(peer->connection.get_id()) && peer->status &&
+           peer->status->commit_lsn > lsn;
+  });
+}
+
 // Prefers a member that hears from the leader, then the own site, then the current source.
 const MemberTracker::Peer* FeedReader::choose_source(Lsn applied_lsn, bool is_stopped,
                                                      MonotonicTime now) const {

@@ -26,6 +26,7 @@ class FeedReader {
 
   Watch make_watch(ConnectionId connection, Position applied) const;
   bool is_source(ConnectionId connection) const { return source_ == connection; }
+  bool has_source_committed_after(Lsn lsn) const;
   // When the feed last started or delivered entries.
   MonotonicTime get_progress_time() const { return progress_time_; }
 

@@ -8,8 +8,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-constexpr Duration kRaiseTimeout = 500ms;
-constexpr Duration kMinRaiseInterval = 20ms;
+constexpr Duration kReconfigurationTimeout = 500ms;
+constexpr Duration kMinReconfigurationInterval = 20ms;
 constexpr Duration kStartStallTimeout = 2s;
 // A leader without a majority answers nothing, but it outlasts a short outage with its backlog.
 constexpr int kIsolationTimeoutInLeases = 4;
@@ -68,18 +68,19 @@ void Leadership::discard_former_member(NodeAddress node) {
 
 void Leadership::handle_prepare_result(ConnectionId connection, const PrepareResult& result,
                                        MonotonicTime now) {
-  if (!raise_) return;
-  raise_->handle_prepare_result(connection, result);
-  const Election::Outcome outcome = raise_->get_election().get_outcome();
+  if (!reconfiguration_) return;
+  reconfiguration_->handle_prepare_result(connection, result);
+  const Election::Outcome outcome = reconfiguration_->get_election().get_outcome();
   if (outcome == Election::Outcome::kPending) return;
-  if (outcome == Election::Outcome::kWon) finish_raise(now);
-  if (raise_->get_election().get_objecting_witness()) failure_ = "its log has moved";
-  if (outcome == Election::Outcome::kLost && raise_->get_election().find_missing_commit()) {
+  if (outcome == Election::Outcome::kWon) finish_reconfiguration(now);
+  if (reconfiguration_->get_election().get_objecting_witness()) failure_ = "its log has moved";
+  if (outcome == Election::Outcome::kLost &&
+      reconfiguration_->get_election().find_missing_commit()) {
     failure_ = "the log nodes have lost committed records";
   }
-  raise_.reset();
-  next_raise_time_ = now + kMinRaiseInterval;
-  next_check_time_ = next_raise_time_;
+  reconfiguration_.reset();
+  next_reconfiguration_time_ = now + kMinReconfigurationInterval;
+  next_check_time_ = next_reconfiguration_time_;
 }
 
 MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
@@ -91,23 +92,24 @@ MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
   }
   MonotonicTime deadline = next_check_time_;
   // Members that have promised the raised epoch would reject the appends.
-  if (replicator_ && !raise_) deadline = std::min(deadline, replicator_->poll(now));
+  if (replicator_ && !reconfiguration_) deadline = std::min(deadline, replicator_->poll(now));
   return std::min(deadline, read_confirmer_.poll(now));
 }
 
 void Leadership::release(const std::string& successor_name) {
   if (replicator_) replicator_->announce_commit();
-  if (raise_) raise_->release_promises();
+  if (reconfiguration_) reconfiguration_->release_promises();
   const MessageBody release = Release{last_used_epoch_, proposer_, successor_name};
   for (const ConnectionHandle& connection : connections_) {
     context_.send(connection.get_id(), shard_id_, release);
   }
 }
 
-// A raise keeps new records in the open entry, and one raise can follow another.
+// A reconfiguration keeps new records in the open entry, and one reconfiguration can follow
+// another.
 bool Leadership::is_waiting_for_commit() const {
   const EntryBuffer& buffer = replicator_->get_buffer();
-  const Lsn end_lsn = raise_ ? buffer.get_last_lsn() : buffer.get_sealed_end().lsn;
+  const Lsn end_lsn = reconfiguration_ ? buffer.get_last_lsn() : buffer.get_sealed_end().lsn;
   return replicator_->get_commit_position().lsn < end_lsn;
 }
 
@@ -126,19 +128,20 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
              now - replicator_->get_progress_time() > kCommitStallTimeout) {
     failure_ = "its records do not commit";
   }
-  if (raise_ &&
-      now - raise_->get_start_time() > extend_timeout(kRaiseTimeout, raise_timeout_count_)) {
-    ++raise_timeout_count_;
+  if (reconfiguration_ &&
+      now - reconfiguration_->get_start_time() >
+          extend_timeout(kReconfigurationTimeout, reconfiguration_timeout_count_)) {
+    ++reconfiguration_timeout_count_;
     reach_injection_point("log_raise_timed_out");
-    raise_.reset();
+    reconfiguration_.reset();
   }
 }
 
 void Leadership::check_members(MonotonicTime now, bool is_serving) {
-  if (raise_) return raise_->query_witnesses();
+  if (reconfiguration_) return reconfiguration_->query_witnesses();
   if (!members_.get_membership()) return;
   const Epoch epoch = replicator_->get_epoch();
-  bool needs_raise = false;
+  bool needs_reconfiguration = false;
   for (const Member& member : membership_) {
     const LogStatus* status = members_.find_status(member.node.name);
     if (status == nullptr) continue;
@@ -147,22 +150,25 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
       failure_ = "another copy has been elected";
       return;
     }
-    needs_raise |= status->incarnation != member.incarnation ||
-                   status->state.promised_epoch > epoch || status->latest_commit.epoch > epoch;
+    needs_reconfiguration |= status->incarnation != member.incarnation ||
+                             status->state.promised_epoch > epoch ||
+                             status->latest_commit.epoch > epoch;
   }
   if (is_serving) {
     const bool is_move_ready = update_move();
-    needs_raise |= last_used_epoch_ > epoch;
-    if (needs_raise || is_move_ready) start_raise(needs_raise, is_move_ready, now);
-  } else if (needs_raise && now - replicator_->get_progress_time() > kStartStallTimeout) {
-    // Before the first epoch record has committed, a raise would be a new election.
+    needs_reconfiguration |= last_used_epoch_ > epoch;
+    if (needs_reconfiguration || is_move_ready)
+      start_reconfiguration(needs_reconfiguration, is_move_ready, now);
+  } else if (needs_reconfiguration && now - replicator_->get_progress_time() > kStartStallTimeout) {
+    // Before the first epoch record has committed, a reconfiguration would be a new election.
     failure_ = "a member changed during its election";
   }
 }
 
-void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime now) {
-  if (now < next_raise_time_) {
-    next_check_time_ = std::min(next_check_time_, next_raise_time_);
+void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_ready,
+                                       MonotonicTime now) {
+  if (now < next_reconfiguration_time_) {
+    next_check_time_ = std::min(next_check_time_, next_reconfiguration_time_);
     return;
   }
   ElectionInput input{.proposer = proposer_,
@@ -183,10 +189,10 @@ void Leadership::start_raise(bool needs_raise, bool is_move_ready, MonotonicTime
     move_input.replacement_status = members_.find_status(incoming_node_->name);
     election = Election::plan(move_input);
   }
-  if (!election && needs_raise) election = Election::plan(input);
+  if (!election && needs_reconfiguration) election = Election::plan(input);
   if (!election) return;
   last_used_epoch_ = election->get_epoch();
-  raise_.emplace(context_, shard_id_, *std::move(election), now);
+  reconfiguration_.emplace(context_, shard_id_, *std::move(election), now);
 }
 
 // Advances a member move. Returns whether the incoming node is ready to take over.
@@ -229,8 +235,8 @@ bool Leadership::delete_former_copy(const NodeAddress& node) {
   return false;
 }
 
-void Leadership::finish_raise(MonotonicTime now) {
-  const Election& election = raise_->get_election();
+void Leadership::finish_reconfiguration(MonotonicTime now) {
+  const Election& election = reconfiguration_->get_election();
   // Memory is still valid only if no other leader has written since this one's last epoch.
   if (election.get_adopted_end().epoch > replicator_->get_epoch()) {
     reach_injection_point("log_raise_found_later_leader");
@@ -238,7 +244,7 @@ void Leadership::finish_raise(MonotonicTime now) {
     return;
   }
   reach_injection_point("log_epoch_raised");
-  raise_timeout_count_ = 0;
+  reconfiguration_timeout_count_ = 0;
   const Membership previous_membership =
       std::exchange(membership_, election.get_elected_membership());
   std::vector<ConnectionHandle> connections;

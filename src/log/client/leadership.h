@@ -1,5 +1,5 @@
 // The state of a proposer from a won election until it steps down: its lease, its replication, and
-// the raises of its own epoch that install new incarnations and move members.
+// the reconfigurations, which raise its epoch to install new incarnations and move members.
 #pragma once
 
 #include <memory>
@@ -48,10 +48,10 @@ class Leadership {
   bool is_waiting_for_commit() const;
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
-  void start_raise(bool needs_raise, bool is_move_ready, MonotonicTime now);
+  void start_reconfiguration(bool needs_reconfiguration, bool is_move_ready, MonotonicTime now);
   bool update_move();
   bool delete_former_copy(const NodeAddress& node);
-  void finish_raise(MonotonicTime now);
+  void finish_reconfiguration(MonotonicTime now);
 
   ClientContext& context_;
   const ShardId shard_id_;
@@ -67,9 +67,9 @@ class Leadership {
   MonotonicTime next_check_time_ = MonotonicTime::min();
   MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
 
-  std::optional<Candidacy> raise_;
-  MonotonicTime next_raise_time_;
-  int raise_timeout_count_ = 0;
+  std::optional<Candidacy> reconfiguration_;
+  MonotonicTime next_reconfiguration_time_;
+  int reconfiguration_timeout_count_ = 0;
   std::optional<NodeAddress> incoming_node_;  // Of a member move, before the switch.
   std::set<NodeAddress> former_nodes_;        // Until their copies are deleted.
 };

@@ -36,7 +36,7 @@ Session::~Session() {
 
 void Session::handle_message(ConnectionId connection, const Message& message) {
   request_poll();
-  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to stand");
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
   is_interrupted_ = false;
   std::visit(
       Overloaded{
@@ -64,7 +64,7 @@ void Session::request_poll() {
 
 MonotonicTime Session::poll(MonotonicTime now) {
   is_poll_scheduled_ = false;
-  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to stand");
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
   is_interrupted_ = false;
   if (now >= next_watch_time_) [[unlikely]] {
     next_watch_time_ = get_next_tick(now, kWatchInterval);
@@ -73,11 +73,11 @@ MonotonicTime Session::poll(MonotonicTime now) {
   }
   if (members_.update()) [[unlikely]] {
     is_status_stale_ = true;
-    next_review_time_ = {};
+    next_election_check_time_ = {};
     if (leadership_) leadership_->handle_members_changed();
   }
   if (members_.observe_leases(now)) [[unlikely]] {
-    next_review_time_ = {};
+    next_election_check_time_ = {};
   }
   if (is_status_stale_) [[unlikely]]
     update_status();
@@ -148,11 +148,11 @@ void Session::release_leadership(std::string successor_name) {
 void Session::set_eligible(bool is_eligible) {
   if (std::exchange(is_eligible_, is_eligible) == is_eligible) return;
   if (!is_eligible && role_ != Role::kFollower) interrupt();
-  request_review();
+  schedule_election_check();
 }
 
 void Session::set_election_rank(std::uint32_t election_rank) {
-  if (std::exchange(election_rank_, election_rank) != election_rank) request_review();
+  if (std::exchange(election_rank_, election_rank) != election_rank) schedule_election_check();
 }
 
 void Session::set_seeds(std::vector<NodeAddress> seeds) {
@@ -167,7 +167,7 @@ void Session::pause_feed() {
 
 void Session::resume_feed() {
   is_paused_ = false;
-  request_review();
+  schedule_election_check();
 }
 
 void Session::restart_from(Position position) {
@@ -197,7 +197,7 @@ void Session::force_recover() {
   force_end_ = context_.get_environment().get_time() + kForceDuration;
   // A candidacy that waits for witnesses could outlast that time.
   if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
-  request_review();
+  schedule_election_check();
 }
 
 void Session::update_status() {
@@ -230,8 +230,8 @@ void Session::update_status() {
   listener_.handle_status_changed();
 }
 
-void Session::request_review() {
-  next_review_time_ = {};
+void Session::schedule_election_check() {
+  next_election_check_time_ = {};
   request_poll();
 }
 

@@ -65,7 +65,7 @@ class Session final : public LogSession {
   enum class Role : std::uint8_t {
     kFollower,
     kCandidate,  // Waits for promises.
-    kAdopting,   // Has won, and reads the rest of the adopted log from the donor.
+    kAdopting,   // Has won, and reads the rest of the adopted log from the source member.
     kStarting,   // Waits for its epoch record to commit.
     kLeader,
   };
@@ -80,7 +80,7 @@ class Session final : public LogSession {
   void handle_feed_data(ConnectionId connection, const FeedData& data, std::string_view entries);
   bool apply_entry(const EntryView& entry);
   void require_snapshot(bool has_diverged);
-  bool can_stand() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
+  bool can_campaign() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
   MonotonicTime consider_election(MonotonicTime now);
   Duration get_election_delay() const;
   void interrupt();
@@ -97,7 +97,7 @@ class Session final : public LogSession {
 
   void report_confirmation(MonotonicTime now);
   void update_status();
-  void request_review();
+  void schedule_election_check();
 
   ClientContext& context_;
   SessionOwner& owner_;
@@ -113,7 +113,7 @@ class Session final : public LogSession {
   bool is_poll_scheduled_ = false;
   bool is_status_stale_ = false;
   MonotonicTime next_watch_time_;
-  MonotonicTime next_review_time_;  // When a follower next checks its feed and the lease.
+  MonotonicTime next_election_check_time_;  // When a follower next checks its feed and the lease.
 
   bool is_eligible_;
   std::uint32_t election_rank_;
@@ -125,9 +125,10 @@ class Session final : public LogSession {
   bool is_interrupted_ = false;
 
   const MonotonicTime open_time_;
-  MonotonicTime vacancy_time_ = MonotonicTime::max();  // Since when an election has been possible.
+  MonotonicTime leaderless_since_ =
+      MonotonicTime::max();  // Since when an election has been possible.
   MonotonicTime backoff_end_;
-  MonotonicTime force_end_;  // Of force_recover().
+  MonotonicTime force_end_;  // force_recover() is in effect until this time.
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;
   Epoch last_used_epoch_ = 0;

@@ -1,4 +1,4 @@
-// The part of Session that follows the log and decides when to stand.
+// The part of Session that follows the log and decides when to campaign.
 #include <algorithm>
 
 #include "base/injection.h"
@@ -7,7 +7,7 @@
 namespace keelkv::log {
 namespace {
 
-constexpr Duration kLagReviewInterval = 50ms;
+constexpr Duration kLagCheckInterval = 50ms;
 constexpr Duration kPromiseTimeout = 500ms;
 // Enough for the previous rank's promises to become visible: two round trips and a sync.
 constexpr Duration kRankDelay = 15ms;
@@ -16,33 +16,33 @@ constexpr Duration kSuccessorDelay = 150ms;
 // When a cluster starts, its data nodes do not start at the same moment.
 constexpr Duration kStartupRankDelay = 250ms;
 constexpr Duration kNewLogRankDelay = 1s;
-// A follower that lags stands once its feed has delivered nothing for this long.
+// A follower that lags campaigns once its feed has delivered nothing for this long.
 constexpr Duration kFeedWaitTimeout = 100ms;
 
 }  // namespace
 
 MonotonicTime Session::poll_follower(MonotonicTime now) {
-  if (now < next_review_time_) [[likely]]
-    return next_review_time_;
-  next_review_time_ = MonotonicTime::max();
-  if (is_paused_ || is_waiting_for_snapshot_) return next_review_time_;
+  if (now < next_election_check_time_) [[likely]]
+    return next_election_check_time_;
+  next_election_check_time_ = MonotonicTime::max();
+  if (is_paused_ || is_waiting_for_snapshot_) return next_election_check_time_;
 
   // Loading a snapshot is faster than replaying the entries that it covers.
   const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;
   if (prefers_snapshot || !feed_.update_source(applied_, now)) {
     require_snapshot(false);
-    return next_review_time_;
+    return next_election_check_time_;
   }
-  if (applied_.lsn < status_.known_commit_lsn) next_review_time_ = now + kLagReviewInterval;
-  next_review_time_ =
-      std::min({next_review_time_, consider_election(now), guard_.get_next_change_time(now)});
-  return next_review_time_;
+  if (applied_.lsn < status_.known_commit_lsn) next_election_check_time_ = now + kLagCheckInterval;
+  next_election_check_time_ = std::min(
+      {next_election_check_time_, consider_election(now), guard_.get_next_change_time(now)});
+  return next_election_check_time_;
 }
 
 void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
                                std::string_view entries) {
   if (!feed_.accept_data(connection, data, applied_.lsn)) {
-    if (!feed_.is_source(connection)) request_review();
+    if (!feed_.is_source(connection)) schedule_election_check();
     return;
   }
   const MonotonicTime now = context_.get_environment().get_time();
@@ -65,7 +65,7 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
   if (data.state != FeedState::kCurrent) return;
   has_reached_feed_end_ = true;
   is_status_stale_ |= !is_caught_up_;
-  if (vacancy_time_ != MonotonicTime::max()) request_review();
+  if (leaderless_since_ != MonotonicTime::max()) schedule_election_check();
 }
 
 // Returns false if the listener has paused or restarted the feed.
@@ -86,14 +86,14 @@ void Session::require_snapshot(bool has_diverged) {
   if (force_end_ > context_.get_environment().get_time()) force_end_ = MonotonicTime::max();
   members_.update();
   update_status();
-  request_review();
+  schedule_election_check();
   listener_.handle_snapshot_required(has_diverged);
 }
 
-// Stands if it is this copy's turn. Otherwise returns when that will be.
+// Campaigns if it is this copy's turn. Otherwise returns when that will be.
 MonotonicTime Session::consider_election(MonotonicTime now) {
   std::optional<Election> election;
-  if (can_stand() && members_.get_membership()) {
+  if (can_campaign() && members_.get_membership()) {
     ElectionInput input{.proposer = proposer_,
                         .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
                         .membership = *members_.get_membership(),
@@ -107,24 +107,25 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
-    vacancy_time_ = MonotonicTime::max();
-    return vacancy_time_;
+    leaderless_since_ = MonotonicTime::max();
+    return leaderless_since_;
   }
-  vacancy_time_ = std::min(vacancy_time_, now);
+  leaderless_since_ = std::min(leaderless_since_, now);
 
   const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
-  MonotonicTime stand_time =
-      std::max({backoff_end_, vacancy_time_ + get_election_delay(),
+  MonotonicTime campaign_time =
+      std::max({backoff_end_, leaderless_since_ + get_election_delay(),
                 open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
-  if (applied_.lsn < status_.known_commit_lsn) {
-    stand_time =
-        std::max(stand_time, feed_.get_progress_time() + kFeedWaitTimeout + get_election_delay());
+  // What only another member knows as committed arrives with the adopted log instead.
+  if (feed_.has_source_committed_after(applied_.lsn)) {
+    campaign_time = std::max(campaign_time,
+                             feed_.get_progress_time() + kFeedWaitTimeout + get_election_delay());
   }
-  if (now < stand_time) return stand_time;
+  if (now < campaign_time) return campaign_time;
 
   feed_.stop();
   role_ = Role::kCandidate;
-  vacancy_time_ = MonotonicTime::max();
+  leaderless_since_ = MonotonicTime::max();
   last_used_epoch_ = election->get_epoch();
   candidacy_.emplace(context_, shard_id_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
@@ -145,7 +146,7 @@ void Session::interrupt() {
   if (is_leader()) return;
   is_interrupted_ = true;
   feed_.stop();
-  request_review();
+  schedule_election_check();
 }
 
 }  // namespace keelkv::log

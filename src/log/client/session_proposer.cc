@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kBackoffStep = 10ms;
 constexpr int kMaxBackoffSteps = 20;
-// After a handover, or after losing its majority, a former leader lets the others stand first.
+// After a handover, or after losing its majority, a former leader lets the others campaign first.
 constexpr Duration kFormerLeaderDelay = 100ms;
 
 }  // namespace
@@ -80,7 +80,7 @@ void Session::continue_adoption(MonotonicTime now) {
     return require_snapshot(false);
   }
   if (end.lsn < adopted_end.lsn) {
-    context_.send(candidacy_->get_connection(election.get_donor_index()), shard_id_,
+    context_.send(candidacy_->get_connection(election.get_source_index()), shard_id_,
                   ReadRequest{election.get_epoch(), end, adopted_end.lsn});
     candidacy_deadline_ = now + extend_timeout(kReadTimeout, election_timeout_count_);
     return;
@@ -108,7 +108,7 @@ void Session::handle_read_result(ConnectionId connection, const ReadResult& resu
     return adopted_entries_ ? adopted_entries_->get_buffer().get_last_lsn() : applied_.lsn;
   };
   if (result.epoch != election.get_epoch() || result.previous_lsn != get_end_lsn() ||
-      connection != candidacy_->get_connection(election.get_donor_index())) {
+      connection != candidacy_->get_connection(election.get_source_index())) {
     return;
   }
   if (result.outcome != ReadOutcome::kSucceeded) {
@@ -154,7 +154,7 @@ void Session::start_serving() {
   std::string_view entries = buffer.read_after(applied_.lsn, std::string_view::npos).bytes;
   while (const std::optional<EntryView> entry = parse_entry(entries)) {
     entries.remove_prefix(entry->bytes.size());
-    if (!apply_entry(*entry)) return become_follower("it was told not to stand");
+    if (!apply_entry(*entry)) return become_follower("it was told not to campaign");
   }
   log_info("shard {} is led by this node in epoch {} from lsn {}", shard_id_,
            replicator_->get_epoch(), applied_.lsn);
@@ -192,10 +192,10 @@ void Session::become_follower(std::string_view reason, const std::string& succes
   candidacy_.reset();
   adopted_entries_.reset();
   handover_.reset();
-  // A proposer that can send but not receive must not stand again on old statuses.
+  // A proposer that can send but not receive must not campaign again on old statuses.
   members_.invalidate_statuses();
   status_.has_live_leader &= !was_leader;
-  request_review();
+  schedule_election_check();
   if (was_leader) listener_.handle_leadership_ended();
 }
 

@@ -68,7 +68,7 @@ TEST_F(ElectionTest, AdoptsLatestEpochRatherThanLongestLog) {
   Election election = *plan("vvv");
   promise(election, 0);
   ASSERT_EQ(promise(election, 2), Election::Outcome::kWon);
-  EXPECT_EQ(election.get_donor_index(), 2);
+  EXPECT_EQ(election.get_source_index(), 2);
   EXPECT_EQ(election.get_adopted_end(), (Position{3, 50}));
 }
 
