@@ -31,7 +31,7 @@ Admission Shard::admit_script_command(const Request& request) {
     return Admission::kExecute;
   }
   reach_injection_point("shard_script_postponed");
-  if (!reach_injection_point("bug_keep_writes_of_postponed_script")) postponed_request_ = request;
+  if (!reach_injection_point("bug_fail_script_on_frozen_slot")) postponed_request_ = request;
   return Admission::kWait;
 }
 

@@ -62,6 +62,8 @@ def test_script_that_copies_and_renames_between_slots_does_not_stall_a_move(clus
     """
     with cluster.create_client() as client:
         client.execute("HSET", KEPT_KEY, "count", 0)
+        # Every attempt to move this overlaps with the script.
+        client.execute("SETRANGE", f"{{{MOVED_KEY}}}large", 10_000_000, "x")
         commands = [("EVAL", script, 1, KEPT_KEY, MOVED_KEY)] * 10
         assert reshard_under_writes(cluster, commands, 4) == {"ERR"}
         counts = [int(client.execute("HGET", key, "count")) for key in (KEPT_KEY, MOVED_KEY)]

@@ -1,3 +1,5 @@
+#include "commands/scripting/stored_code.h"
+#include "store/record_limit.h"
 #include "unit/shard/scripted_log.h"
 
 namespace keelkv::shard {
@@ -22,7 +24,9 @@ class SlotMoveTest : public testing::Test {
   void exchange_messages() {
     source_.shard.start_slot_move({1, 1, {{moved_slot_, moved_slot_}}});
     for (ScriptedCopy* copy : {&source_, &target_}) {
-      copy->session->commit();
+      for (const std::string& record : copy->session->commit()) {
+        EXPECT_LE(record.size(), log::kMaxRecordBytes);
+      }
       copy->advance_time(20ms);
       ScriptedCopy& peer = copy == &source_ ? target_ : source_;
       for (const std::string& message : std::exchange(copy->sent_messages, {})) {
@@ -110,6 +114,117 @@ TEST_F(SlotMoveTest, TargetThatLostChunksDoesNotTakeOwnership) {
   fail_over(target_);
   expect_move_to_finish();
 }
+
+class SaturatedMoveTest : public SlotMoveTest, public testing::WithParamInterface<std::size_t> {};
+
+// Each round offers 2 MiB of writes, and the target takes at most 256 KiB or one value.
+TEST_P(SaturatedMoveTest, WritesAreThrottledUntilTheSlotsFreeze) {
+  const std::string value(GetParam(), 'x');
+  int waiting_round_count = 0;
+  exchange_until([&] {
+    if (!source_.shard.get_slot_ownership().is_served(moved_slot_)) return true;
+    Admission admission = Admission::kExecute;
+    for (std::size_t size = 0; size < 2 * kMiB && admission == Admission::kExecute;
+         size += value.size()) {
+      admission = source_client_.set("{moved}0", value);
+    }
+    if (admission == Admission::kWait) ++waiting_round_count;
+    EXPECT_NE(admission, Admission::kUnavailable);
+    EXPECT_EQ(source_client_.get("{moved}1"), Admission::kExecute);
+    EXPECT_EQ(source_client_.set("kept", "kept"), Admission::kExecute);
+    return false;
+  });
+  EXPECT_GT(waiting_round_count, 0);
+  expect_move_to_finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(ValueSizes, SaturatedMoveTest,
+                         testing::Values(10'000, 300'000, 2'000'000));
+
+TEST_F(SlotMoveTest, MoveWithoutProgressIsReportedUntilItContinues) {
+  exchange_messages();
+  EXPECT_EQ(source_.shard.describe_move_problem(), "");
+  for (int second = 0; second < 11; ++second) {
+    source_.session->commit();
+    source_.advance_time(1s);
+    source_.sent_messages.clear();
+  }
+  EXPECT_TRUE(source_.shard.describe_move_problem().ends_with("the target does not respond"));
+  expect_move_to_finish();
+  EXPECT_EQ(source_.shard.describe_move_problem(), "");
+}
+
+TEST_F(SlotMoveTest, ScriptsThatTogetherExceedOneRecordMove) {
+  for (const char digit : {'1', '2', '3'}) {
+    source_client_.run({}, [&](store::Transaction& transaction) {
+      commands::scripting::CompiledScript script;
+      script.sha.assign(commands::scripting::kShaSize, digit);
+      script.source.assign(log::kMaxRecordBytes / 3, ' ');
+      commands::scripting::store_loaded_script(transaction, script);
+      return "OK";
+    });
+  }
+  expect_move_to_finish();
+  target_client_.run({}, [](store::Transaction& transaction) {
+    return std::to_string(commands::scripting::list_stored_scripts(transaction).size());
+  });
+  EXPECT_EQ(target_client_.take_replies(), "3 ");
+}
+
+class LargestElementTest : public SlotMoveTest,
+                           public testing::WithParamInterface<store::ValueType> {
+ protected:
+  static std::string write_element(store::Transaction& transaction, std::string_view name) {
+    const std::string element(store::kMaxEffectsBytes - 1, 'e');
+    store::Key key = transaction.open(name);
+    transaction.delete_key(key);
+    switch (GetParam()) {
+      case store::ValueType::kString:
+        transaction.set_string(key, element);
+        break;
+      case store::ValueType::kList:
+        transaction.push_element(key, store::ListEnd::kBack, element);
+        break;
+      case store::ValueType::kSet:
+        transaction.add_member(key, element);
+        break;
+      case store::ValueType::kHash:
+        transaction.set_field(key, "", element);
+        break;
+      default:
+        if (GetParam() == store::ValueType::kStream) transaction.create_stream(key);
+        transaction.set_score(key, element, 0.5);
+    }
+    return "OK";
+  }
+};
+
+TEST_P(LargestElementTest, MovesAndIsWrittenAgainUnderTheLongestName) {
+  std::string name = "{moved}";
+  // A string moves in many pieces that each repeat the name, which would take too long.
+  name.resize(GetParam() == store::ValueType::kString ? kMiB : store::kMaxEffectsBytes - 1, 'n');
+  source_client_.run({}, [](auto& transaction) { return write_element(transaction, "{moved}0"); });
+  source_client_.run({}, [&](store::Transaction& transaction) {
+    store::Key source = transaction.open("{moved}0");
+    store::Key destination = transaction.open(name);
+    transaction.rename_key(source, destination);
+    return "OK";
+  });
+  source_.session->commit();
+  ASSERT_EQ(source_client_.take_replies(), "OK OK ");
+  expect_move_to_finish();
+
+  const std::uint64_t digest = target_.shard.get_database().get_digest();
+  target_client_.run({}, [&](auto& transaction) { return write_element(transaction, name); });
+  target_.session->commit();
+  EXPECT_EQ(target_client_.take_replies(), "OK ");
+  EXPECT_EQ(target_.shard.get_database().get_digest(), digest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, LargestElementTest,
+                         testing::Values(store::ValueType::kString, store::ValueType::kList,
+                                         store::ValueType::kSet, store::ValueType::kHash,
+                                         store::ValueType::kSortedSet, store::ValueType::kStream));
 
 }  // namespace
 }  // namespace keelkv::shard

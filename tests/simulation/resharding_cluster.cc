@@ -1,0 +1,306 @@
+#include "simulation/resharding_cluster.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "commands/script_engine.h"
+#include "server/executor/client_executor.h"
+#include "server/executor/transaction_commands.h"
+#include "unit/shard/scripted_log.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr std::size_t kMaxListedShardCount = 4;
+constexpr Duration kMaxRunDuration = 10min;
+
+bool is_refusal(const resp::Reply& reply) {
+  return reply.is_error() &&
+         (reply.text.starts_with("MOVED") || reply.text.starts_with("CLUSTERDOWN") ||
+          reply.text.starts_with("EXECABORT"));
+}
+
+}  // namespace
+
+struct ReshardingCluster::Services {
+  commands::CommandTable commands{server::get_transaction_commands()};
+  server::RuntimeSettings settings{
+      .slow_log_threshold = 1h, .max_memory_bytes = kGiB, .max_request_bytes = kGiB};
+  server::SharedState state{.topology = std::make_shared<control::Topology>(),
+                            .users = std::make_shared<server::UserTable>(
+                                server::UserCodec(commands, "").decode_users({}))};
+  commands::ScriptEngine script_engine;
+  std::atomic<std::int64_t> data_bytes = 0;
+};
+
+class ReshardingCluster::Copy final : public server::PortExecutor {
+ public:
+  Copy(Services& services, ShardId id, const SlotSet& slots, Duration time)
+      : PortExecutor({services.commands, services.state, services.settings, services.script_engine,
+                      services.data_bytes, "self"},
+                     {}, {}),
+        log(id, make_slot_ranges(slots)) {
+    log.now += time;
+    set_shard(&log.shard);
+  }
+  ~Copy() override { set_shard(nullptr); }
+
+  MonotonicTime read_clock() const override { return log.now; }
+
+  shard::ScriptedCopy log;
+
+ private:
+  void schedule_deferred_work() override {}
+  void schedule_deferred_work_at(MonotonicTime /*time*/) override {}
+  void handle_write() override {}
+  void send_messages(std::vector<server::Message> /*messages*/) override {}
+};
+
+class ReshardingCluster::Client final : public server::ClientExecutor {
+ public:
+  explicit Client(Copy& copy) : ClientExecutor(copy, 1) { reset_execution_state(); }
+
+  void wake() override {}
+  bool is_leaving() const override { return false; }
+  void receive_message(const server::Message& /*message*/,
+                       const std::string* /*pattern*/) override {}
+};
+
+struct ReshardingCluster::ShardGroup {
+  ShardGroup(Services& services, ShardId id, const SlotSet& slots, Duration time)
+      : mapped_slots(slots),
+        primary(std::make_unique<Copy>(services, id, slots, time)),
+        replica(std::make_unique<Copy>(services, id, slots, time)) {
+    start_term();
+  }
+
+  void start_term() const {
+    primary->log.session->become_leader();
+    replica->log.session->announce_leader("other");
+    replica->log.session->deliver({""}, /*is_own=*/false);
+  }
+
+  void feed_replica() {
+    if (!unfed_records.empty())
+      replica->log.session->deliver(std::exchange(unfed_records, {}), false);
+  }
+
+  const shard::SlotState& get_slot_state() const {
+    return primary->log.shard.get_slot_ownership().get_state();
+  }
+
+  SlotSet mapped_slots;
+  std::unique_ptr<Copy> primary;
+  std::unique_ptr<Copy> replica;
+  std::vector<std::string> unfed_records;
+};
+
+ReshardingCluster::ReshardingCluster(std::uint64_t seed)
+    : random_(seed), has_faults_(draw(4) != 0), services_(std::make_unique<Services>()) {
+  groups_.push_back(std::make_unique<ShardGroup>(*services_, 0, SlotSet().set(), time_));
+}
+
+ReshardingCluster::~ReshardingCluster() = default;
+
+void ReshardingCluster::run_for(Duration duration) {
+  for (const Duration end_time = time_ + duration; time_ < end_time;) run_step();
+}
+
+resp::Reply ReshardingCluster::execute_on_primary(ShardId shard_id,
+                                                  const std::vector<Command>& commands) {
+  for (;; run_step()) {
+    resp::Reply reply = execute_once(*groups_[shard_id]->primary, commands, false);
+    if (!is_refusal(reply)) return reply;
+  }
+}
+
+resp::Reply ReshardingCluster::execute_on_owner(Slot slot, const std::vector<Command>& commands) {
+  for (;; run_step()) {
+    resp::Reply reply = execute_once(*groups_[get_mapped_owner(slot)]->primary, commands, false);
+    if (!is_refusal(reply)) return reply;
+  }
+}
+
+resp::Reply ReshardingCluster::execute_on_replica(ShardId shard_id,
+                                                  const std::vector<Command>& commands) {
+  return execute_once(*groups_[shard_id]->replica, commands, true);
+}
+
+resp::Reply ReshardingCluster::execute_once(Copy& copy, const std::vector<Command>& commands,
+                                            bool is_read_only) {
+  Client client(copy);
+  client.set_read_only(is_read_only);
+  resp::Reply reply;
+  for (const Command& command : commands) {
+    const std::vector<std::string_view> arguments(command.begin(), command.end());
+    const commands::CommandSpec* spec = services_->commands.resolve_command(arguments);
+    for (;; run_step()) {
+      copy.refresh_shard_time();
+      MonotonicTime now = copy.read_clock();
+      if (client.execute_request(spec, arguments, nullptr, now)) break;
+    }
+    slots_at_last_execution_ = copy.log.shard.get_slot_ownership().get_owned_slots();
+    std::string output;
+    for (;; run_step()) {
+      client.get_output().get_gate().release_replies(output);
+      if (!output.empty()) break;
+    }
+    reply = {};
+    if (resp::parse_reply(output, reply).byte_count != output.size()) {
+      throw ReshardingViolation(fmt::format("{} has not one reply, but {:?}", command[0], output));
+    }
+  }
+  return reply;
+}
+
+ShardId ReshardingCluster::get_mapped_owner(Slot slot) const {
+  const auto is_owner = [slot](const auto& group) { return group->mapped_slots.test(slot); };
+  return std::ranges::find_if(groups_, is_owner) - groups_.begin();
+}
+
+std::vector<ShardId> ReshardingCluster::list_shards() const {
+  std::vector<ShardId> shard_ids;
+  for (ShardId id = 0; id < groups_.size(); ++id) {
+    const bool is_importing =
+        is_moving_ && groups_[id]->get_slot_state().latest_import.move_id == moves_.size();
+    if (is_importing || groups_[id]->mapped_slots.any()) shard_ids.push_back(id);
+  }
+  return shard_ids;
+}
+
+ShardId ReshardingCluster::get_newest_target_since(Duration time) const {
+  ShardId shard_id = 0;
+  for (auto move = moves_.rbegin(); move != moves_.rend(); ++move) {
+    shard_id = std::max(shard_id, move->target);
+    if (move->start_time <= time) break;
+  }
+  return shard_id;
+}
+
+bool ReshardingCluster::is_undisturbed_for(Duration duration) const {
+  const auto is_recent = [&](Duration time) { return time_ - time < duration; };
+  return !is_recent(last_fault_time_) && (!is_moving_ || is_recent(moves_.back().start_time));
+}
+
+void ReshardingCluster::settle() {
+  has_faults_ = false;
+  is_settling_ = true;
+  while (is_moving_) run_step();
+  run_for(1s);
+  for (const auto& group : groups_) {
+    group->feed_replica();
+    if (group->primary->log.session->uncommitted_records.empty() &&
+        group->primary->log.shard.get_database().get_digest() !=
+            group->replica->log.shard.get_database().get_digest()) {
+      throw ReshardingViolation("a replica differs from its primary");
+    }
+  }
+}
+
+void ReshardingCluster::run_step() {
+  if (time_ > kMaxRunDuration) throw ReshardingViolation("a request or a move does not finish");
+  const Duration duration = 1ms * static_cast<int>(1 + draw(6));
+  time_ += duration;
+  for (const auto& group : groups_) advance_shard(*group, duration);
+  for (; !messages_.empty() && messages_.front().arrival_time <= time_; messages_.pop_front()) {
+    const ShardGroup& group = *groups_[messages_.front().destination];
+    (draw_fault(3000) ? group.replica : group.primary)
+        ->log.shard.handle_move_message(messages_.front().bytes);
+  }
+  if (is_moving_) {
+    advance_move();
+  } else if (!is_settling_) {
+    plan_move();
+  }
+}
+
+bool ReshardingCluster::draw_fault(std::uint64_t rarity) {
+  if (!has_faults_ || draw(rarity) != 0) return false;
+  last_fault_time_ = time_;
+  return true;
+}
+
+void ReshardingCluster::advance_shard(ShardGroup& group, Duration duration) {
+  for (Copy* copy : {group.primary.get(), group.replica.get()}) {
+    copy->log.advance_time(duration);
+    for (std::string& bytes : copy->log.sent_messages) send_message(std::move(bytes));
+    copy->log.sent_messages.clear();
+  }
+  const bool is_changing_owner = !group.primary->log.shard.get_slot_ownership().is_served({});
+  if (draw_fault(is_changing_owner ? 50 : 2000)) fail_over(group);
+  if (draw(3) != 0) {
+    std::ranges::move(group.primary->log.session->commit(draw(2) == 0 ? SIZE_MAX : draw(4)),
+                      std::back_inserter(group.unfed_records));
+  }
+  if (draw(4) == 0) group.feed_replica();
+}
+
+// The successor commits a random prefix of the uncommitted records.
+void ReshardingCluster::fail_over(ShardGroup& group) {
+  group.feed_replica();
+  shard::ScriptedSession& session = *group.primary->log.session;
+  std::copy_n(session.uncommitted_records.begin(), draw(session.uncommitted_records.size() + 1),
+              std::back_inserter(group.unfed_records));
+  group.primary->handle_shard_state_change();
+  session.depose();
+  group.primary->handle_shard_state_change();
+  if (!group.unfed_records.empty()) session.deliver(group.unfed_records, /*is_own=*/true);
+  group.feed_replica();
+  std::swap(group.primary, group.replica);
+  group.start_term();
+}
+
+void ReshardingCluster::send_message(std::string bytes) {
+  const auto message = decode<shard::SlotMoveMessage>(bytes).value();
+  const ShardId destination = std::visit(
+      Overloaded{
+          [&](const shard::ImportReply& reply) { return moves_[reply.attempt.move_id - 1].source; },
+          [&](const auto& request) { return moves_[request.transfer.attempt.move_id - 1].target; }},
+      message);
+  const auto* reply = std::get_if<shard::ImportReply>(&message);
+  if (reply != nullptr && last_fault_time_ < 0s &&
+      (reply->outcome == shard::ImportOutcome::kInterrupted ||
+       reply->outcome == shard::ImportOutcome::kRefused)) {
+    throw ReshardingViolation("the target failed an attempt without a fault");
+  }
+  const bool is_about_outcome = reply != nullptr
+                                    ? reply->outcome >= shard::ImportOutcome::kOwned
+                                    : std::holds_alternative<shard::ImportFinish>(message);
+  if (draw_fault(is_about_outcome ? 8 : 1000)) return;
+  messages_.push_back({time_ + 1ms * static_cast<int>(draw(8)), destination, std::move(bytes)});
+  if (has_faults_ && draw(50) == 0) messages_.push_back(messages_[draw(messages_.size())]);
+}
+
+// Moves all or half of a shard's slots to a listed shard or to a new one.
+void ReshardingCluster::plan_move() {
+  const std::vector<ShardId> shard_ids = list_shards();
+  Move move{.source = shard_ids[draw(shard_ids.size())],
+            .target = shard_ids[draw(shard_ids.size())],
+            .start_time = time_};
+  if (move.source == move.target) {
+    if (shard_ids.size() == kMaxListedShardCount || draw(2) == 0) return;
+    move.target = groups_.size();
+    groups_.push_back(std::make_unique<ShardGroup>(*services_, move.target, SlotSet(), time_));
+  }
+  move.slots = groups_[move.source]->mapped_slots;
+  std::size_t kept_count = draw(4) == 0 ? 0 : move.slots.count() / 2;
+  for (Slot slot = 0; kept_count > 0; ++slot) {
+    if (move.slots[slot]) --kept_count;
+    move.slots.reset(slot);
+  }
+  moves_.push_back(move);
+  is_moving_ = true;
+}
+
+void ReshardingCluster::advance_move() {
+  if (draw(4) != 0) return;
+  const Move& move = moves_.back();
+  ShardGroup& source = *groups_[move.source];
+  source.primary->log.shard.start_slot_move(
+      {moves_.size(), move.target, make_slot_ranges(move.slots)});
+  if (source.get_slot_state().finished.attempt.move_id < moves_.size()) return;
+  source.mapped_slots &= ~move.slots;
+  groups_[move.target]->mapped_slots |= move.slots;
+  is_moving_ = false;
+}
+
+}  // namespace keelkv::simulation
