@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <set>
+
 #include "base/overloaded.h"
 #include "base/random.h"
 #include "base/types.h"
@@ -16,6 +18,7 @@ constexpr std::size_t kMaxBatchCommandCount = 8192;
 constexpr std::size_t kMaxBatchBytes = 8 * kMiB;
 // A larger value is sent in pieces, so that no command stalls its worker or exceeds a log record.
 constexpr std::size_t kMaxRestoredMemoryBytes = 1 * kMiB;
+constexpr std::size_t kMaxRestoredPendingBytes = 16 * kMiB;
 constexpr std::size_t kMaxPieceArgumentCount = 1024;
 constexpr std::size_t kMaxPieceBytes = 1 * kMiB;
 
@@ -35,6 +38,30 @@ std::string make_temporary_name(Slot slot) {
 
 std::string format_id(store::StreamId id) {
   return fmt::format("{}-{}", id.milliseconds, id.sequence);
+}
+
+std::size_t estimate_pending_bytes(const store::StreamReader& stream) {
+  constexpr std::size_t kRecordOverheadBytes = 40;
+  std::size_t size_bytes = 0;
+  for (const store::StreamGroup& group : stream.list_groups()) {
+    for (const store::StreamConsumer& consumer : stream.list_consumers(group.name)) {
+      // The group and the consumer each have a record of a pending entry.
+      size_bytes += 2 * stream.count_pending({group.name, consumer.name}) *
+                    (kRecordOverheadBytes + group.name.size() + consumer.name.size());
+    }
+  }
+  return size_bytes;
+}
+
+std::set<store::StreamId> list_deleted_pending_ids(const store::StreamReader& stream) {
+  std::set<store::StreamId> ids;
+  for (const store::StreamGroup& group : stream.list_groups()) {
+    stream.visit_pending({group.name}, {}, [&](const store::PendingEntry& pending) {
+      if (!stream.find_entry({pending.id, pending.id})) ids.insert(pending.id);
+      return true;
+    });
+  }
+  return ids;
 }
 
 // Builds one value under a new key. It sends no command twice, and stops at the first error.
@@ -74,18 +101,19 @@ class PieceWriter {
     });
   }
 
-  // Only RESTORE can recreate consumers and pending entries exactly.
+  // Only RESTORE recreates the idle times of consumers, but it must fit in one record.
   void write_value(const store::StreamReader& stream) {
+    const bool restores_pending = estimate_pending_bytes(stream) <= kMaxRestoredPendingBytes;
     std::string groups;
     Encoder encoder(groups);
     encoder.write_type(Type::kStream3);
-    write_stream_groups_only(encoder, stream);
+    write_stream_groups_only(encoder, stream, restores_pending);
     add_command("RESTORE", {"0", seal_payload(std::move(groups), kCommonVersion)});
-    stream.visit_entries({}, false, [&](const store::StreamEntry& entry) {
-      if (!add_command("XADD", {format_id(entry.id)})) return false;
-      entry.visit_strings([&](std::string_view string) { append_argument(string); });
-      return true;
-    });
+    if (restores_pending) {
+      add_entries(stream, {});
+    } else {
+      add_entries_and_pending(stream);
+    }
     const store::StreamMetadata metadata = stream.get_metadata();
     add_command("XSETID",
                 {format_id(metadata.last_id), "ENTRIESADDED", std::to_string(metadata.added_count),
@@ -111,6 +139,43 @@ class PieceWriter {
   }
 
  private:
+  void add_entries(const store::StreamReader& stream, store::StreamIdRange range) {
+    stream.visit_entries(range, false, [&](const store::StreamEntry& entry) {
+      if (!add_command("XADD", {format_id(entry.id)})) return false;
+      entry.visit_strings([&](std::string_view string) { append_argument(string); });
+      return true;
+    });
+  }
+
+  // XCLAIM needs an entry that exists, so a deleted one gets a placeholder until it is claimed.
+  void add_entries_and_pending(const store::StreamReader& stream) {
+    const std::set<store::StreamId> deleted_ids = list_deleted_pending_ids(stream);
+    store::StreamId first_id;
+    for (const store::StreamId id : deleted_ids) {
+      add_entries(stream, {std::exchange(first_id, id), id});
+      add_command("XADD", {format_id(id), "", ""});
+    }
+    add_entries(stream, {first_id});
+    for (const store::StreamGroup& group : stream.list_groups()) {
+      stream.visit_pending({group.name}, {}, [&](const store::PendingEntry& pending) {
+        return add_command("XCLAIM", {group.name, pending.consumer, "0", format_id(pending.id),
+                                      "TIME", std::to_string(pending.delivery_ms), "RETRYCOUNT",
+                                      std::to_string(pending.delivery_count), "FORCE", "JUSTID"});
+      });
+    }
+    // XDEL sets the maximum deleted ID, and XSETID cannot reset that for a stream that was only
+    // trimmed.
+    if (stream.count_entries() == 0) {
+      add_command("XTRIM", {"MAXLEN", "0"});
+      return;
+    }
+    first_id = stream.get_first_id();
+    add_command("XTRIM", {"MINID", format_id(first_id)});
+    for (auto id = deleted_ids.upper_bound(first_id); id != deleted_ids.end(); ++id) {
+      add_elements("XDEL", {format_id(*id)});
+    }
+  }
+
   void append_argument(std::string_view argument) {
     batch_.back().command.emplace_back(argument);
     piece_bytes_ += argument.size();

@@ -261,21 +261,24 @@ void write_pending(Encoder& encoder, const store::StreamReader& stream,
   });
 }
 
-void write_groups(Encoder& encoder, const store::StreamReader& stream) {
+void write_groups(Encoder& encoder, const store::StreamReader& stream, bool includes_pending) {
+  const store::SortedSet no_records;
+  const store::StreamReader pending_source =
+      includes_pending ? stream : store::StreamReader(no_records);
   const std::vector<store::StreamGroup> groups = stream.list_groups();
   encoder.write_length(groups.size());
   for (const store::StreamGroup& group : groups) {
     encoder.write_string(group.name);
     write_id(encoder, group.last_delivered_id);
     encoder.write_length(group.read_count.value_or(-1));
-    write_pending(encoder, stream, {group.name});
+    write_pending(encoder, pending_source, {group.name});
     const std::vector<store::StreamConsumer> consumers = stream.list_consumers(group.name);
     encoder.write_length(consumers.size());
     for (const store::StreamConsumer& consumer : consumers) {
       encoder.write_string(consumer.name);
       encoder.write_fixed(consumer.seen_ms);
       encoder.write_fixed(consumer.active_ms);
-      write_pending(encoder, stream, {group.name, consumer.name});
+      write_pending(encoder, pending_source, {group.name, consumer.name});
     }
   }
 }
@@ -297,14 +300,15 @@ store::SortedSet read_stream(Decoder& decoder, Type type) {
 
 bool write_stream(Encoder& encoder, const store::StreamReader& stream) {
   const bool has_ambiguous_size = write_entries_and_metadata(encoder, stream);
-  write_groups(encoder, stream);
+  write_groups(encoder, stream, /*includes_pending=*/true);
   return has_ambiguous_size;
 }
 
-void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream) {
+void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream,
+                              bool includes_pending) {
   const store::SortedSet no_records;
   write_entries_and_metadata(encoder, store::StreamReader(no_records));
-  write_groups(encoder, stream);
+  write_groups(encoder, stream, includes_pending);
 }
 
 }  // namespace keelkv::rdb

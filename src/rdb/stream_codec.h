@@ -13,6 +13,7 @@ store::SortedSet read_stream(Decoder& decoder, Type type);
 // write_stream() returns ListpackBuilder::has_ambiguous_size() of any of its nodes.
 bool write_stream(Encoder& encoder, const store::StreamReader& stream);
 // Writes a stream that never had an entry, with the groups of `stream`.
-void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream);
+void write_stream_groups_only(Encoder& encoder, const store::StreamReader& stream,
+                              bool includes_pending);
 
 }  // namespace keelkv::rdb
