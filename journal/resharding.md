@@ -72,6 +72,26 @@ freezes of three game runs were 28, 38 and 39 ms, the slowest requests 45-66 ms,
 Not built: postponing snapshots during a move. Each move's deletion cancels the source's snapshot, and
 the target's is soon outdated, but a long resharding must still trim its logs.
 
+## A saturated shard
+
+All of this pacing gave clients priority, so a move could lose the race against writes to its own slots. It then
+restarted at 256 MiB of backlog, forever, and nothing reported it. Four connections that pipeline `ZADD` into
+one set of 100,000 or 1 million members kept 9d4fcc2 from finishing within the test's 60 s.
+
+A larger share for the move only moves the rate at which this happens, and freezing with a large backlog stops
+the slots for seconds. Writes to the moving slots are instead limited to half of what the target commits, after an
+allowance of 16 MiB during the scan. The backlog then shrinks whatever the load. Reads and other slots do not wait,
+and nothing waits for a target that has been silent for 0.5 s. The test with 1 million members now takes 12 s,
+including the cluster's start and the loading (one run, on a busy machine).
+
+The first draft counted only unsent bytes. With values of 300 KB, one would be in flight and one waiting at
+every acknowledgement, so the move would never freeze. The throttle counts both.
+
+A script's `COPY` or `RENAME` between slots logs only the two names, and the target has only one of the keys, so
+every attempt failed. The exporter now sends the destination's value. It serializes that value at once, which
+stalls the worker for a very large one. The first test of this passed on the old code: a small slot moved between
+two scripts.
+
 ## Wrong measurements
 
 - The first leaderboard experiment doubled the shard count until the sorted set moved, and ran out of

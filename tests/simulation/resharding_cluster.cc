@@ -28,6 +28,7 @@ struct ReshardingCluster::Services {
   server::SharedState state{.topology = std::make_shared<control::Topology>(),
                             .users = std::make_shared<server::UserTable>(
                                 server::UserCodec(commands, "").decode_users({}))};
+  server::UserDirectory users{state.users, 24h};
   commands::ScriptEngine script_engine;
   std::atomic<std::int64_t> data_bytes = 0;
 };
@@ -35,8 +36,8 @@ struct ReshardingCluster::Services {
 class ReshardingCluster::Copy final : public server::PortExecutor {
  public:
   Copy(Services& services, ShardId id, const SlotSet& slots, Duration time)
-      : PortExecutor({services.commands, services.state, services.settings, services.script_engine,
-                      services.data_bytes, "self"},
+      : PortExecutor({services.commands, services.state, services.users, services.settings,
+                      services.script_engine, services.data_bytes, "self"},
                      {}, {}),
         log(id, make_slot_ranges(slots)) {
     log.now += time;
@@ -51,6 +52,7 @@ class ReshardingCluster::Copy final : public server::PortExecutor {
  private:
   void schedule_deferred_work() override {}
   void schedule_deferred_work_at(MonotonicTime /*time*/) override {}
+  void confirm_users(std::uint64_t /*client_id*/, Duration /*timeout*/) override {}
   void handle_write() override {}
   void send_messages(std::vector<server::Message> /*messages*/) override {}
 };
@@ -96,6 +98,7 @@ struct ReshardingCluster::ShardGroup {
 
 ReshardingCluster::ReshardingCluster(std::uint64_t seed)
     : random_(seed), has_faults_(draw(4) != 0), services_(std::make_unique<Services>()) {
+  services_->users.record_confirmation({});
   groups_.push_back(std::make_unique<ShardGroup>(*services_, 0, SlotSet().set(), time_));
 }
 
