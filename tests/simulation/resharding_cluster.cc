@@ -1,6 +1,9 @@
 #include "simulation/resharding_cluster.h"
 
+#include <fmt/ranges.h>
+
 #include "base/codec.h"
+#include "base/logging.h"
 #include "base/overloaded.h"
 #include "commands/script_engine.h"
 #include "server/executor/client_executor.h"
@@ -147,6 +150,8 @@ resp::Reply ReshardingCluster::execute_once(Copy& copy, const std::vector<Comman
       client.get_output().get_gate().release_replies(output);
       if (!output.empty()) break;
     }
+    log_debug("{:.3f} s, shard {}: {} returns {:?}", to_seconds(time_), copy.log.shard.get_id(),
+              command, output);
     reply = {};
     if (resp::parse_reply(output, reply).byte_count != output.size()) {
       throw ReshardingViolation(fmt::format("{} has not one reply, but {:?}", command[0], output));
@@ -291,6 +296,7 @@ void ReshardingCluster::plan_move() {
     move.slots.reset(slot);
   }
   moves_.push_back(move);
+  log_debug("{:.3f} s: move from shard {} to {}", to_seconds(time_), move.source, move.target);
   is_moving_ = true;
 }
 

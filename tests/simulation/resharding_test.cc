@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 
-#include "base/logging.h"
 #include "commands/scripting/sandbox.h"
 #include "commands/scripting/script_header.h"
 #include "simulation/resharding_cluster.h"
@@ -243,7 +242,6 @@ class ModelClient {
 };
 
 RunResult run_resharding(std::uint64_t seed) {
-  set_log_level(LogLevel::kError);
   ReshardingCluster cluster(seed);
   ModelClient client(cluster);
   try {
