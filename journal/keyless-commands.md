@@ -109,3 +109,9 @@ entries were restored in one command.
 
 `tests/simulation/resharding_test.cc` runs one client against up to four listed shards that never stop moving
 slots, with lost, duplicated and misdelivered messages, and failovers at any record. Its model is a single shard.
+It finds each of nine deliberate bugs within 13 seeds.
+
+The first 3,000 seeds had 35 failures, all a script that survived `SCRIPT FLUSH`. The merge rules were the
+obvious suspect, and were right. The flush had waited for a freeze, its primary was deposed, and it then succeeded
+on the replica: the new executor had lost the call that refuses it. `tests/clients/test_keyless_handover.py`
+covers that call, but had last run before the executor was merged.
