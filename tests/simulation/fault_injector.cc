@@ -70,6 +70,12 @@ void FaultInjector::exceed_fault_model() {
   force_recovery(draw_data_node());
 }
 
+bool FaultInjector::reserve_redundancy() {
+  std::erase(faults_, &FaultInjector::lose_disk);
+  std::erase(faults_, &FaultInjector::move_member);
+  return !is_redundancy_spent_;
+}
+
 void FaultInjector::force_recovery(SimulatedDataNode& node) {
   scheduler_.schedule(1s, [this, &node] {
     force_recovery(node);

@@ -22,6 +22,8 @@ class FaultInjector {
   // Wipes two members of shard 0, unless a member has lost data already, and from then on forces a
   // recovery on one copy of each shard that has no leader.
   void exceed_fault_model();
+  // Stops losing disks and moving members. Returns false if a member has yet to recover from that.
+  bool reserve_redundancy();
   // Ends the faults, and restarts every node. Pauses and disk stalls run out by themselves.
   void stop();
 

@@ -22,8 +22,20 @@ RunResult run_record_application(std::uint64_t seed) {
 
 TEST(LogFaults, CopiesConvergeAfterForcedRecovery) {
   expect_seeds_pass({.first = 0, .count = 30}, [](std::uint64_t seed) {
-    return run_with_faults(seed, make_record_application, true);
+    return run_with_faults(seed, make_record_application, DoubleFault::kTwoWipedDisks);
   });
+}
+
+RunResult run_with_reverted_machine(std::uint64_t seed) {
+  return run_with_faults(seed, make_record_application, DoubleFault::kRevertedMachine);
+}
+
+TEST(LogFaults, RevertedCommitsAreKeptOrQuarantined) {
+  expect_seeds_pass({.first = 0, .count = 30}, run_with_reverted_machine);
+}
+
+TEST(LogFaults, DeletionOfConflictingLogIsFound) {
+  expect_bug_is_found("bug_delete_conflicting_log", 500, run_with_reverted_machine);
 }
 
 TEST(LogFaults, HistoryIsConsistentAndRecovers) {

@@ -10,6 +10,7 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "simulation/fault_injector.h"
+#include "simulation/machine_revert.h"
 
 namespace keelkv::simulation {
 namespace {
@@ -104,7 +105,7 @@ bool InjectionScope::handle_point(std::string_view name) {
 }
 
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          bool exceeds_fault_model) {
+                          DoubleFault double_fault) {
   Cluster cluster(seed, draw_cluster_options(seed));
   Scheduler& scheduler = cluster.get_scheduler();
   cluster.get_network().conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
@@ -121,14 +122,16 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
   current_injector = &injector;
   injector.start();
   scheduler.run_until(scheduler.draw_duration(2s, 8s));
-  if (exceeds_fault_model) {
-    injector.exceed_fault_model();
-    scheduler.run_until(scheduler.draw_duration(1s, 4s));
-  }
+  MachineRevert revert(cluster);
+  if (double_fault == DoubleFault::kTwoWipedDisks) injector.exceed_fault_model();
+  if (double_fault == DoubleFault::kRevertedMachine && injector.reserve_redundancy())
+    revert.inject();
+  if (double_fault != DoubleFault::kNone) scheduler.run_until(scheduler.draw_duration(1s, 4s));
   scheduler.trace("the faults end");
   current_injector = nullptr;
   injector.stop();
   check_recovery(cluster);
+  revert.check_commits_are_kept();
   cluster.stop();
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }

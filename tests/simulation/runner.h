@@ -23,21 +23,29 @@ class InjectionScope {
   explicit InjectionScope(std::string enabled_bug = {});
   ~InjectionScope();
 
+  void enable_bug(std::string bug) { enabled_bug_ = std::move(bug); }
+
   // How often each point was reached.
   const std::map<std::string, std::uint64_t, std::less<>>& get_counts() const { return counts_; }
 
  private:
   static bool handle_point(std::string_view name);
 
-  const std::string enabled_bug_;
+  std::string enabled_bug_;
   std::map<std::string, std::uint64_t, std::less<>> counts_;
+};
+
+// A loss of committed records that follows the random faults.
+enum class DoubleFault {
+  kNone,
+  kTwoWipedDisks,   // An operator then forces a recovery.
+  kRevertedMachine  // The only other holder of its records is down, and returns later.
 };
 
 // Draws a cluster from `seed` and runs the application under random faults. Then it ends the faults
 // and requires that the application is available again, all members vote and all copies converge.
-// With `exceeds_fault_model`, two disks are also lost at once, and an operator forces a recovery.
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
-                          bool exceeds_fault_model = false);
+                          DoubleFault double_fault = DoubleFault::kNone);
 
 // Requires what run_with_faults requires after its faults.
 void check_recovery(Cluster& cluster);

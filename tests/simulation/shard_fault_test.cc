@@ -1,6 +1,7 @@
 // Shards and their clients under random faults. scripts/simulate runs many more seeds.
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "simulation/runner.h"
 #include "simulation/shard_application.h"
 
@@ -16,9 +17,48 @@ TEST(ShardFaults, RepliesAreLinearizableAndCopiesConverge) {
   expect_seeds_pass({.first = 0, .count = 100}, run_shard_application);
 }
 
-// The only snapshot is on a former member, which the restarted copies reach first.
+// Leaves the only snapshot on a former member, which a restarted copy reaches first and which then
+// stops. Returns false if the application has taken another snapshot meanwhile.
+bool lose_snapshot_during_load(Cluster& cluster) {
+  Scheduler& scheduler = cluster.get_scheduler();
+  scheduler.run_until(3s, [&] { return cluster.find_leader(0) != nullptr; }, 1ms);
+  SimulatedDataNode& data_node = *cluster.find_leader(0);
+  SimulatedLogNode& former_member = cluster.find_log_node("log-b1");
+  const log::Position position = data_node.get_application().get_session(0).get_commit_position();
+  former_member.kill();
+  data_node.get_application().get_session(0).replace_member(
+      cluster.find_log_node("log-b2").get_address());
+  scheduler.run_until(3s, [&] { return cluster.are_all_members_voting(); });
+  if (cluster.download_snapshot(data_node, 0)) return false;
+
+  cluster.stop();
+  former_member.start();
+  // The first record is empty, so its snapshot has no section.
+  cluster.publish_snapshot(data_node, 0, {{position.epoch, 1}, encode(std::vector<std::string>{})});
+  data_node.start(cluster.get_application());
+  const log::SessionStatus& status = data_node.get_application().get_session(0).get_status();
+  const bool knows_snapshot =
+      scheduler.run_until(1s, [&] { return status.snapshot.lsn > 0; }, 10us);
+  scheduler.run_until(500us);
+  former_member.kill();
+  return knows_snapshot;
+}
+
 TEST(ShardFaults, CopyRecoversWhenItsSnapshotVanishes) {
-  expect_seeds_pass({.first = 46632, .count = 1}, run_shard_application);
+  const InjectionScope scope;
+  int loss_count = 0;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Cluster cluster(seed, {.log_nodes_per_site = 2});
+    ShardApplication application(cluster);
+    cluster.start(application);
+    loss_count += lose_snapshot_during_load(cluster) ? 1 : 0;
+    for (const char* name : {"log-a1", "log-b2", "log-c1"}) cluster.find_log_node(name).start();
+    for (const auto& node : cluster.get_data_nodes()) node->start(application);
+    check_recovery(cluster);
+    EXPECT_EQ(cluster.get_scheduler().get_violation(), "") << "seed " << seed;
+    cluster.stop();
+  }
+  EXPECT_GT(loss_count, 0);
 }
 
 TEST(ShardFaults, SameSeedGivesSameRun) {

@@ -134,6 +134,20 @@ void SimulatedLogNode::restore_disk(const log::SimulatedFileSystem& image) {
   limit_disk(std::nullopt);
 }
 
+void SimulatedLogNode::restore_machine(const MachineImage& image) {
+  restore_disk(image.disk);
+  proof_->incarnation = image.incarnation;
+  proof_->run_number = image.run_number;
+  proof_->synced_sequence = image.synced_sequence;
+}
+
+bool SimulatedLogNode::has_quarantined(ShardId shard_id, log::Position position) const {
+  return is_running() &&
+         std::ranges::any_of(process_->storage->get_quarantined_logs(), [&](const auto& log) {
+           return log.second->get_manifest().shard == shard_id && log.second->contains(position);
+         });
+}
+
 log::LogService* SimulatedLogNode::get_service() const {
   return is_running() ? process_->service.get() : nullptr;
 }

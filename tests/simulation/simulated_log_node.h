@@ -11,6 +11,14 @@
 
 namespace keelkv::simulation {
 
+// A snapshot of a running virtual machine: its disk, and the restart proof in its memory.
+struct MachineImage {
+  log::SimulatedFileSystem disk;
+  std::uint64_t incarnation = 0;
+  std::uint64_t run_number = 0;
+  std::uint64_t synced_sequence = 0;
+};
+
 class SimulatedLogNode {
  public:
   SimulatedLogNode(Scheduler& scheduler, Network& network, log::NodeAddress address,
@@ -45,11 +53,16 @@ class SimulatedLogNode {
   // Each of these stops the node first.
   void wipe_disk();
   void restore_disk(const log::SimulatedFileSystem& image);
+  void restore_machine(const MachineImage& image);
   log::SimulatedFileSystem copy_disk() const { return disk_; }
+  MachineImage copy_machine() const {
+    return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence};
+  }
 
   // Null while the node is stopped.
   log::LogService* get_service() const;
   log::DiskLog* find_log(ShardId shard_id) const;
+  bool has_quarantined(ShardId shard_id, log::Position position) const;
   // True if the node is running and has synced all its mutations.
   bool is_synced() const;
   // Of the write sequence; only comparable while get_start_count() stays the same.

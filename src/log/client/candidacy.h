@@ -63,6 +63,20 @@ class Candidacy {
     return renewal_time_ + interval;
   }
 
+  // Makes a member whose committed records conflict with the adopted log quarantine them, so that
+  // no copy loads them again. Precondition: the election is won.
+  void announce_adopted_log() {
+    Lead lead{.epoch = election_.get_epoch(),
+              .proposer = election_.get_prepare().proposer,
+              .leader_name = context_.get_options().node_name,
+              .membership = election_.get_elected_membership(),
+              .history = election_.get_adopted_history()};
+    lead.history.append_epoch({lead.epoch, election_.get_adopted_end().lsn + 1});
+    for (const ConnectionHandle& connection : connections_) {
+      context_.send(connection.get_id(), shard_id_, lead);
+    }
+  }
+
   // Frees the promisers for other candidates. This ends all of the proposer's leases.
   void release_promises() {
     const Release release{election_.get_epoch(), election_.get_prepare().proposer};

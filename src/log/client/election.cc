@@ -277,8 +277,13 @@ Position Election::get_usable_end(const LogStatus& status) const {
 
 Lsn Election::get_known_commit_lsn() const {
   Lsn commit_lsn = 0;
-  for (const LogStatus* status : get_usable_logs()) {
-    if (status) commit_lsn = std::max(commit_lsn, status->commit_lsn);
+  const MemberReports logs = get_usable_logs();
+  const EpochHistory history = get_adopted_history();
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (logs[index] == nullptr) continue;
+    // The commit LSN of a conflicting log says nothing about the adopted records.
+    const Lsn common_lsn = history.find_common_lsn(histories_[index], logs[index]->end.lsn);
+    commit_lsn = std::max(commit_lsn, std::min(logs[index]->commit_lsn, common_lsn));
   }
   return commit_lsn;
 }

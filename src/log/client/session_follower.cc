@@ -71,7 +71,10 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
 // Returns false if the listener has paused or restarted the feed.
 bool Session::apply_entry(const EntryView& entry) {
   applied_ = entry.get_end();
-  const bool is_own = !own_checksums_.empty() && own_checksums_.back() == entry.header.checksum;
+  const bool is_own =
+      !own_checksums_.empty() && (own_checksums_.back() == entry.header.checksum ||
+                                  (entry.header.epoch == last_used_epoch_ &&
+                                   reach_injection_point("bug_identify_own_entry_by_epoch")));
   is_own ? own_checksums_.pop_back() : own_checksums_.clear();
   listener_.apply_entry(entry, is_own);
   return !is_interrupted_;

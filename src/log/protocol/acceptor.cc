@@ -249,12 +249,13 @@ void Acceptor::write_state(const AcceptorState& state) {
 }
 
 // Discards the log if the leader's log does not continue it. Returns false if the leader has to be
-// refused instead: this member must not help it to commit over records that are committed here.
+// refused instead, because its election would have adopted this log and it has committed nothing.
 bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
   if (!is_obsolete) {
     const std::optional<Position> conflict = find_conflicting_commit(*log_, lead.history);
     if (!conflict) return true;
-    if (lead.commit < *conflict && !was_forced_after(lead.membership, conflict->epoch)) {
+    if (std::max(lead.commit, lead.history.get_previous_end()) < *conflict &&
+        !was_forced_after(lead.membership, conflict->epoch)) {
       reach_injection_point("log_lead_refused_by_conflict");
       return false;
     }
@@ -287,12 +288,10 @@ void Acceptor::discard_log(const Membership& leader_membership,
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                               Epoch followed_epoch) {
-  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch >= state_.followed_epoch,
+  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch >= state_.followed_epoch &&
+                   followed_epoch <= epoch,
                "shard {} would promise epoch {} and follow epoch {} after epochs {} and {}",
                shard_id_, epoch, followed_epoch, state_.promised_epoch, state_.followed_epoch);
-  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch <= epoch,
-               "shard {} would promise epoch {} after {}, following {}", shard_id_, epoch,
-               state_.promised_epoch, followed_epoch);
   lease_.bind_confirmer(epoch, {});
   if (proposer != state_.promised_proposer) {
     term_start_epoch_ = epoch;

@@ -30,6 +30,11 @@ Lsn EpochHistory::find_common_lsn(const EpochHistory& other, Lsn other_end_lsn) 
   return 0;
 }
 
+Position EpochHistory::get_previous_end() const {
+  if (starts.size() < 2) return {};
+  return {starts.end()[-2].epoch, starts.back().first_lsn - 1};
+}
+
 void EpochHistory::append_epoch(EpochStart start) {
   KEELKV_CHECK(starts.empty() ||
                    (start.epoch > starts.back().epoch && start.first_lsn > starts.back().first_lsn),

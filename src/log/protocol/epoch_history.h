@@ -31,6 +31,9 @@ struct EpochHistory {
   // and ends at `other_end_lsn`.
   Lsn find_common_lsn(const EpochHistory& other, Lsn other_end_lsn) const;
 
+  // Returns the position that precedes the last epoch, or {0, 0} if it is unknown.
+  Position get_previous_end() const;
+
   void append_epoch(EpochStart start);
   // Adds the earlier epochs of `other`, if that log shares this history's first epoch.
   void extend_backwards(const EpochHistory& other);
