@@ -92,7 +92,7 @@ def test_user_can_be_limited_to_status(shared_cluster, tmp_path):
     (tmp_path / "password").write_text("secret")
     credentials = ("--user", "monitor", "--password-file", tmp_path / "password")
     assert "3 of 3 shards serve" in shared_cluster.run_cluster("status", *credentials).stdout
-    for arguments in [("reshard", "--shards", 4), ("failover", "--shard", 0)]:
+    for arguments in [("reshard", "--shards", 4), ("failover", "--shard", 0), ("snapshot",)]:
         assert "NOPERM" in shared_cluster.run_cluster(*arguments, *credentials, check=False).stderr
 
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <deque>
+#include <ranges>
 
 #include "base/injection.h"
 #include "server/acl/client_authorization.h"
@@ -112,7 +113,24 @@ class SimulatedClient {
     });
   }
 
+  // Returns a recovery authentication that the node's users accept, however outdated they are.
+  std::optional<Request> find_accepted_authentication() {
+    const std::string name = draw_user_name();
+    const server::User* const user = worker_.directory.find_user(name);
+    if (user == nullptr) return std::nullopt;
+    for (const std::string& password : run_.passwords_by_user[name] | std::views::reverse) {
+      if (user->accepts_password_hash(server::hash_password(password))) {
+        return Request{"KEELKV", "AUTH", name, password};
+      }
+    }
+    return std::nullopt;
+  }
+
   Request draw_request() {
+    if (!is_administrator_ && !worker_.directory.has_lease(get_time()) &&
+        scheduler_.draw_chance(0.5)) {
+      if (std::optional<Request> request = find_accepted_authentication()) return *request;
+    }
     if (authorization_.get_user() == nullptr ||
         scheduler_.draw_chance(is_default_user() ? 0.2 : 0.05)) {
       return draw_authentication();
@@ -382,17 +400,21 @@ class ControlApplication final : public Application {
   }
 
  private:
-  // Cuts a random group of data nodes off from all other nodes, and restarts some of them.
+  // Cuts a random group of data nodes off from all other nodes, and restarts or suspends some.
   void schedule_partition() {
-    scheduler_.schedule(scheduler_.draw_duration(500ms, 2s), [this] {
+    scheduler_.schedule(scheduler_.draw_duration(500ms, 4s), [this] {
       if (faults_end_time_ > Duration::zero()) return;
       schedule_partition();
       std::vector<SimulatedDataNode*> group;
       std::vector<std::string> others;
       for (const auto& node : cluster_.get_log_nodes()) others.push_back(node->get_address().name);
+      // Half of the partitions leave a single data node with the log.
+      const double member_probability = scheduler_.draw_chance(0.5) ? 1 : 0.5;
+      const std::size_t excluded_index = scheduler_.draw_index(cluster_.get_data_nodes().size());
       for (const auto& node : cluster_.get_data_nodes()) {
-        scheduler_.draw_chance(0.5) ? group.push_back(node.get())
-                                    : others.push_back(node->get_name());
+        const bool is_member =
+            node->get_index() != excluded_index && scheduler_.draw_chance(member_probability);
+        is_member ? group.push_back(node.get()) : others.push_back(node->get_name());
       }
       const auto change_paths = [this, group, others](auto change_path) {
         for (const SimulatedDataNode* node : group) {
@@ -403,12 +425,18 @@ class ControlApplication final : public Application {
         }
       };
       change_paths(&Network::cut_path);
-      scheduler_.schedule(scheduler_.draw_duration(100ms, 2s),
+      scheduler_.schedule(scheduler_.draw_duration(100ms, 4s),
                           [change_paths] { change_paths(&Network::restore_path); });
       for (SimulatedDataNode* node : group) {
-        if (!node->is_running() || scheduler_.draw_chance(0.7)) continue;
-        node->kill();
-        node->start(*this);
+        if (!node->is_running() || scheduler_.draw_chance(0.5)) continue;
+        if (scheduler_.draw_chance(0.6)) {
+          node->kill();
+          node->start(*this);
+        } else {
+          const Duration duration = scheduler_.draw_duration(100ms, 2s);
+          node->pause_for(duration);
+          node->get_clock().stop_for(duration);
+        }
       }
     });
   }

@@ -87,7 +87,7 @@ class SnapshotRun {
     for (const Json& shard : shards) targets_[shard.at("id")] = {};
   }
 
-  std::string advance(const Json& status) {
+  Result<std::string> advance(const Json& status) {
     for (const Json& shard : status.at("shards")) {
       const auto target = targets_.find(shard.at("id"));
       if (target != targets_.end() && target->second.lsn == kUnknownLsn && has_primary(shard)) {
@@ -109,8 +109,11 @@ class SnapshotRun {
       if (++running_count > kMaxConcurrentSnapshots) break;
       if (shard->at("is_taking_snapshot") || MonotonicClock::now() < target.retry_time) continue;
       target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
-      // A failure is retried, and its cause is among the problems in the status.
-      std::ignore = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+      // Any other failure is retried, and its cause is among the problems in the status.
+      const Result<Json> reply = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+      if (!reply && reply.error().code == ErrorCode::kPermissionDenied) {
+        return std::unexpected(reply.error());
+      }
     }
     return describe_pending(targets_.size(), "logs are not trimmed yet");
   }
@@ -364,7 +367,7 @@ Status ClusterOperations::save_replica_state(const Json& shard) {
   constexpr int kMaxAttemptCount = 3;
   int attempt_count = 0;
   MonotonicTime retry_time;
-  return wait_until_done([&](const Json& status) -> std::string {
+  return wait_until_done([&](const Json& status) -> Result<std::string> {
     const Json* current = find_shard_status(status, id);
     if (current == nullptr || has_primary(*current) || current->at("snapshot_lsn") >= applied_lsn ||
         find_max_lsn(current->at("replicas"), "applied_lsn") < applied_lsn) {
@@ -376,8 +379,11 @@ Status ClusterOperations::save_replica_state(const Json& shard) {
         return {};
       }
       retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
-      // A failure is retried, and its cause is among the problems in the status.
-      std::ignore = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+      // Any other failure is retried, and its cause is among the problems in the status.
+      const Result<Json> reply = client_.execute_command({"SNAPSHOT", std::to_string(id)});
+      if (!reply && reply.error().code == ErrorCode::kPermissionDenied) {
+        return std::unexpected(reply.error());
+      }
     }
     return fmt::format("saving a replica of shard {}", id);
   });
