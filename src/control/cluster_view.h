@@ -26,6 +26,7 @@ struct NodeView {
   std::uint64_t capacity_bytes = 0;      // Memory of a data node, disk of a log node.
   std::uint64_t disk_used_bytes = 0;     // Log nodes only.
   std::vector<ShardId> stored_logs;      // Log nodes only.
+  std::vector<ShardId> held_logs;        // A backup has yet to read these to their end.
   std::map<ShardId, CopyStatus> copies;  // Includes the system shard. Kept while unreachable.
 
   // Log nodes only, from the MemberLagMonitor.

@@ -164,8 +164,10 @@ void Controller::delete_orphaned_logs() {
   const ClusterMap& map = dependencies_.system_log.get_map();
   for (const auto& [name, node] : map.nodes) {
     if (!dependencies_.view.is_available(name)) continue;
-    for (const ShardId id : dependencies_.view.get_node(name).stored_logs) {
+    const NodeView& view = dependencies_.view.get_node(name);
+    for (const ShardId id : view.stored_logs) {
       if (id >= map.cluster.next_shard_id || map.logs.contains(id)) continue;
+      if (std::ranges::count(view.held_logs, id) > 0) continue;
       if (auto callback = begin_operation({id, name})) {
         dependencies_.log_client.delete_log(id, make_node_address(node), std::move(callback));
       }
