@@ -36,6 +36,11 @@ it. Pairing flushes by count or by nearness in time looked more live, but a loop
 pairs the wrong ones. The price is that the order source, target also waits 5 s. The count is logged, so a
 failover keeps it; `FLUSHALL` of an empty shard is therefore now a write.
 
+A loop of writes and fan-outs showed that this alone starves the usual order, target then source: the client reaches
+the source before the count does. From 2 to 1 shards, 12 of 16 moves finished in 60 s, against all in 7 s in the other
+order. Moving slots that are empty when the count arrives now also cover it, which is exact too. Both orders
+then took 6 s (one run each, on a busy machine).
+
 Refusing at the end would discard a gigabyte of transfer, and waiting at the end would keep the slots frozen.
 So the source asks before it freezes, and the target delays its commands without keys from its permission on.
 It checks again when it takes the slots. Writing this exposed one more window: the target served `FLUSHALL`

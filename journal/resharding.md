@@ -88,8 +88,8 @@ The first draft counted only unsent bytes. With values of 300 KB, one would be i
 every acknowledgement, so the move would never freeze. The throttle counts both.
 
 A script's `COPY` or `RENAME` between slots logs only the two names, and the target has only one of the keys, so
-every attempt failed. The exporter now sends the destination's value. It serializes that value at once, which
-stalls the worker for a very large one. The first test of this passed on the old code: a small slot moved between
+every attempt failed. The exporter now sends the destination's value, in steps if it is large, since a
+`RENAME` takes constant time and must not stall the worker. The first test of this passed on the old code: a small slot moved between
 two scripts.
 
 ## Wrong measurements

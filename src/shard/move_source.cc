@@ -31,6 +31,19 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kProblemTimeout = 10s;
 constexpr Duration kAttemptRetryDelay = 100ms;
 constexpr Duration kOutcomeRequestInterval = 100ms;
+// One message carries all scripts and functions.
+constexpr std::size_t kMaxCodeBytes = 1 * kGiB;
+constexpr std::string_view kOversizedCodeReason =
+    "the scripts and functions exceed 1 GiB; run SCRIPT FLUSH";
+
+bool has_keys(store::Transaction& transaction, const std::vector<SlotRange>& ranges) {
+  for (const SlotRange range : ranges) {
+    for (Slot slot = range.first; slot <= range.last; ++slot) {
+      if (transaction.count_keys_in_slot(slot) > 0) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -129,9 +142,9 @@ void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
               reason);
   reach_injection_point("move_source_abandoned");
   set_writes_paused(false);
+  next_attempt_time_ = std::max(now + kAttemptRetryDelay, attempt_->next_code_time);
   attempt_.reset();
   progress_->obstacle = reason;
-  next_attempt_time_ = now + kAttemptRetryDelay;
 }
 
 void MoveSource::set_writes_paused(bool is_paused) {
@@ -143,6 +156,10 @@ bool MoveSource::stream_chunks(MonotonicTime now) {
   Attempt& attempt = *attempt_;
   store::SlotExporter& exporter = *attempt.exporter;
   if (!attempt.unsent_code && now >= attempt.next_code_time) export_changed_code(now);
+  if (attempt.code_bytes > kMaxCodeBytes) {
+    abandon_attempt(now, kOversizedCodeReason);
+    return false;
+  }
   if (attempt.unsent_code && attempt.is_code_committed) send_chunk({});
   if (attempt.sent_chunk_count == 0 || attempt.in_flight_bytes >= kMaxInFlightBytes) return false;
   if (!exporter.is_scan_complete() && exporter.get_pending_bytes() == 0) exporter.run_step();
@@ -214,6 +231,11 @@ void MoveSource::update_flush_counts(const FlushCounts& target_flushes) {
           progress.target_flushes.*count =
               std::max(progress.target_flushes.*count, target_flushes.*count);
         }
+        // Slots that are empty now can only get keys that are newer than the known flushes.
+        if (progress.repeated_flushes.key_flush_count < progress.target_flushes.key_flush_count &&
+            !has_keys(transaction, move_->slots)) {
+          progress.repeated_flushes.key_flush_count = progress.target_flushes.key_flush_count;
+        }
       },
       nullptr);
 }
@@ -268,11 +290,12 @@ void MoveSource::handle_chunks_received(const ImportReply& reply, MonotonicTime 
 }
 
 void MoveSource::freeze_slots(MonotonicTime now) {
+  // The request for the outcome carries it, after the freeze has committed.
+  export_changed_code(now);
+  if (attempt_->code_bytes > kMaxCodeBytes) return abandon_attempt(now, kOversizedCodeReason);
   freeze_time_ = now;
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
-  // The request for the outcome carries it, after the freeze has committed.
-  export_changed_code(now);
   attempt_->digest = context_.get_database().get_digest(make_slot_set(move_->slots));
 
   SlotState state = context_.get_slot_ownership().get_state();

@@ -12,6 +12,7 @@ namespace {
 
 // The target applies a chunk without interruption, in about half a millisecond.
 constexpr std::size_t kChunkBytes = 16 * kKiB;
+constexpr std::size_t kMaxImmediateValueBytes = 256 * kKiB;
 
 // Returns the key whose value a rename or a copy reads.
 std::optional<std::string_view> find_source_name(const Effect& any_effect) {
@@ -19,6 +20,34 @@ std::optional<std::string_view> find_source_name(const Effect& any_effect) {
   if (const auto* copy = std::get_if<effect::CopyFrom>(&any_effect)) return copy->source;
   return std::nullopt;
 }
+
+// Consecutive effects of the backlog. A large value that is being copied in steps ends a segment.
+struct BacklogSegment {
+  SectionQueue queue;
+  SectionBuilder builder{0, kChunkBytes, queue};
+  std::unique_ptr<ValueCapture> capture;
+  std::size_t uncaptured_bytes = 0;  // An estimate, which is positive while there is a capture.
+
+  std::size_t get_written_bytes() const {
+    return queue.size_bytes + builder.get_unfinished_bytes();
+  }
+
+  // Returns an empty string once the segment is exhausted.
+  std::string take_chunk() {
+    while (capture && queue.sections.empty()) {
+      const std::size_t previous_bytes = get_written_bytes();
+      if (capture->run_step()) capture.reset();
+      uncaptured_bytes -= std::min(uncaptured_bytes - 1, get_written_bytes() - previous_bytes);
+    }
+    if (!capture) uncaptured_bytes = 0;
+    if (queue.sections.empty()) builder.finish_section();
+    if (queue.sections.empty()) return {};
+    std::string chunk = std::move(queue.sections.front().effects);
+    queue.sections.pop_front();
+    queue.size_bytes -= chunk.size();
+    return chunk;
+  }
+};
 
 }  // namespace
 
@@ -43,7 +72,11 @@ class SlotExporter::Implementation final : public MutationListener {
   bool is_invalid() const { return is_invalid_ || writer_.is_aborted(); }
 
   std::size_t get_backlog_bytes() const {
-    return backlog_.size_bytes + backlog_builder_.get_unfinished_bytes();
+    std::size_t size_bytes = 0;
+    for (const BacklogSegment& segment : backlog_) {
+      size_bytes += segment.get_written_bytes() + segment.uncaptured_bytes;
+    }
+    return size_bytes;
   }
 
   std::size_t get_pending_bytes() const {
@@ -54,12 +87,19 @@ class SlotExporter::Implementation final : public MutationListener {
     if (std::optional<SnapshotSection> section = writer_.take_section()) {
       return std::move(section->effects);
     }
-    if (!writer_.is_complete() || get_backlog_bytes() == 0) return {};
-    if (backlog_.sections.empty()) backlog_builder_.finish_section();
-    std::string chunk = std::move(backlog_.sections.front().effects);
-    backlog_.sections.pop_front();
-    backlog_.size_bytes -= chunk.size();
-    return chunk;
+    if (!writer_.is_complete()) return {};
+    for (;; backlog_.pop_front()) {
+      std::string chunk = backlog_.front().take_chunk();
+      if (!chunk.empty() || backlog_.size() == 1) return chunk;
+    }
+  }
+
+  void before_value_change(const Value& value, const Effect& change) override {
+    for (const BacklogSegment& segment : backlog_) {
+      if (segment.capture && &segment.capture->get_value() == &value) {
+        segment.capture->before_change(change);
+      }
+    }
   }
 
   void after_transaction(std::string_view effects) override {
@@ -75,7 +115,10 @@ class SlotExporter::Implementation final : public MutationListener {
     if (undo_sequence < exported_undo_sequence_) is_invalid_ = true;
   }
 
-  void detach() override { state_ = nullptr; }
+  void detach() override {
+    backlog_.clear();
+    state_ = nullptr;
+  }
 
  private:
   bool is_exported(std::size_t table) const {
@@ -101,14 +144,15 @@ class SlotExporter::Implementation final : public MutationListener {
         if (has_key) {
           outdated_names_.insert(keyed.name);
         } else if (std::holds_alternative<effect::RenameFrom>(keyed.effect)) {
-          backlog_builder_.write(source_table, *source, effect::DeleteKey{});
+          backlog_.back().builder.write(source_table, *source, effect::DeleteKey{});
         }
         return;
       }
     }
     if (!has_key) return;
-    std::visit([&](const auto& effect) { backlog_builder_.write(keyed.table, keyed.name, effect); },
-               keyed.effect);
+    std::visit(
+        [&](const auto& effect) { backlog_.back().builder.write(keyed.table, keyed.name, effect); },
+        keyed.effect);
   }
 
   void export_cleared_tables(const effect::ClearTables& cleared) {
@@ -116,40 +160,44 @@ class SlotExporter::Implementation final : public MutationListener {
     writer.write_without_key(cleared);
     std::string filtered = filter_effects(writer.get_bytes(), slots_).value();
     if (filtered.empty()) return;
-    backlog_builder_.finish_section();
-    backlog_.size_bytes += filtered.size();
-    backlog_.sections.push_back({.effects = std::move(filtered)});
+    BacklogSegment& segment = backlog_.back();
+    segment.builder.finish_section();
+    segment.queue.size_bytes += filtered.size();
+    segment.queue.sections.push_back({.effects = std::move(filtered)});
   }
 
   // Replaces whatever the target has under `name` with the current state of that key.
   void export_key(std::string_view name) {
     const KeyLocation location = locate_key(name);
     const auto write = [&](const auto& effect) {
-      backlog_builder_.write(location.table, name, effect);
+      backlog_.back().builder.write(location.table, name, effect);
     };
     const Entry* entry = state_->keyspace.find(location);
     if (entry == nullptr) {
       write(effect::SetString{});  // DeleteKey needs a key that exists.
       write(effect::DeleteKey{});
-    } else if (entry->get_type() == ValueType::kString) {
-      const std::string_view bytes = entry->get_string();
-      write(effect::SetString{bytes.substr(0, kChunkBytes), entry->get_deadline()});
-      for (std::size_t offset = kChunkBytes; offset < bytes.size(); offset += kChunkBytes) {
-        write(effect::WriteRange{offset, bytes.substr(offset, kChunkBytes)});
-      }
-    } else {
-      write(effect::CreateValue{entry->get_type(), entry->get_value()->get_size()});
-      if (entry->has_deadline()) write(effect::SetDeadline{entry->get_deadline()});
-      entry->get_value()->visit_as_changes(write);
+      return;
     }
+    if (entry->is_inline())
+      return write(effect::SetString{entry->get_string(), entry->get_deadline()});
+    Value& value = *entry->get_value();
+    write(effect::CreateValue{value.get_type(), value.get_size()});
+    if (entry->has_deadline()) write(effect::SetDeadline{entry->get_deadline()});
+    if (value.get_memory_bytes() <= kMaxImmediateValueBytes || value.get_size() == 0) {
+      return value.visit_as_changes(write);
+    }
+    BacklogSegment& segment = backlog_.back();
+    segment.capture = ValueCapture::create(location, value, state_->allocator, segment.builder);
+    segment.uncaptured_bytes = value.get_memory_bytes();
+    backlog_.emplace_back();
   }
 
   // Null after detach().
   DatabaseState* state_;
   const SlotSet slots_;
   SnapshotWriter writer_;
-  SectionQueue backlog_;
-  SectionBuilder backlog_builder_{0, kChunkBytes, backlog_};
+  // New effects go to the last segment. Empty only after detach().
+  std::deque<BacklogSegment> backlog_ = std::deque<BacklogSegment>(1);
   // The exported keys that the current transaction has filled from a key that the target lacks.
   std::set<std::string_view> outdated_names_;
   // The undo records before this one belong to finished transactions.

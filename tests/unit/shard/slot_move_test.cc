@@ -1,5 +1,7 @@
+#include "base/injection.h"
 #include "commands/scripting/stored_code.h"
 #include "store/record_limit.h"
+#include "store/types/sorted_set.h"
 #include "unit/shard/scripted_log.h"
 
 namespace keelkv::shard {
@@ -140,6 +142,45 @@ TEST_P(SaturatedMoveTest, WritesAreThrottledUntilTheSlotsFreeze) {
 
 INSTANTIATE_TEST_SUITE_P(ValueSizes, SaturatedMoveTest,
                          testing::Values(10'000, 300'000, 2'000'000));
+
+TEST_F(SlotMoveTest, SaturatedMoveDoesNotFreezeWithoutTheThrottle) {
+  injection_handler = [](std::string_view name) { return name == "bug_move_without_throttle"; };
+  for (int round = 0; round < 200; ++round) {
+    for (int index = 0; index < 100; ++index)
+      source_client_.set("{moved}0", std::string(10'000, 'x'));
+    exchange_messages();
+  }
+  injection_handler = nullptr;
+  EXPECT_TRUE(source_.shard.get_slot_ownership().is_served(moved_slot_));
+}
+
+TEST_F(SlotMoveTest, LargeValueThatIsRenamedIntoTheSlotMovesWhileItChanges) {
+  int member_count = 0;
+  const auto add_members = [&](std::string_view name, int count) {
+    source_client_.run({Access::kWrite, get_key_slot(name)}, [&](store::Transaction& transaction) {
+      store::Key key = transaction.open(name);
+      for (; count > 0; --count) transaction.set_score(key, std::to_string(++member_count), 1);
+      transaction.remove_ranks(key, key.get_sorted_set()->size() - 1, 1);
+      return "OK";
+    });
+  };
+  add_members("board", 200'000);
+  exchange_messages();
+  source_client_.run({}, [](store::Transaction& transaction) {
+    store::Key source = transaction.open("board");
+    store::Key destination = transaction.open("{moved}0");
+    transaction.rename_key(source, destination);
+    return "OK";
+  });
+  exchange_until([&] {
+    add_members("{moved}0", 2);
+    return !source_.shard.get_slot_ownership().is_served(moved_slot_);
+  });
+  const std::uint64_t digest = source_.shard.get_database().get_digest(SlotSet().set(moved_slot_));
+  expect_move_to_finish();
+  EXPECT_EQ(target_.shard.get_database().get_digest(SlotSet().set(moved_slot_)), digest);
+  EXPECT_EQ(target_.shard.get_slot_ownership().get_state().finished.attempt.sequence, 1);
+}
 
 TEST_F(SlotMoveTest, MoveWithoutProgressIsReportedUntilItContinues) {
   exchange_messages();
