@@ -137,6 +137,7 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     session.get_port().refresh_shard_time();
   }
   const MonotonicTime deadline = now + kMaxTurnDuration;
+  shard::TimeWait& time_wait = session.get_output().get_gate().get_time_wait();
   std::size_t index = turn.first_request_index;
   for (; index < turn.end_request_index && now < deadline && session.can_execute(); ++index) {
     if (index >= prefetched_request_count_) prefetch_keys(index);
@@ -144,7 +145,11 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                         request.argument_count);
     const store::KeyLocation* location = request.location ? &*request.location : nullptr;
+    const bool is_marked = session.get_input().is_marked(request.byte_count);
+    if (!is_marked) time_wait.forget_arrival_time();
     if (!arguments.empty() && !session.execute_request(request.spec, arguments, location, now)) {
+      // Clock samples that are requested from now on also serve the requests behind this one.
+      if (!is_marked) session.get_input().mark_bytes();
       break;
     }
     session.get_input().consume(request.byte_count);

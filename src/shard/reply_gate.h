@@ -9,6 +9,7 @@
 
 #include "base/slot.h"
 #include "shard/commit_tracker.h"
+#include "shard/time_wait.h"
 
 namespace keelkv::shard {
 
@@ -36,6 +37,7 @@ class ReplyGate {
   explicit ReplyGate(Owner& owner) : reply_waiter_(owner), admission_waiter_(owner) {}
 
   std::string& get_buffer() { return buffer_; }
+  TimeWait& get_time_wait() { return time_wait_; }
   std::size_t get_held_bytes() const { return buffer_.size() - released_bytes_; }
   std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
   bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
@@ -113,6 +115,7 @@ class ReplyGate {
   std::shared_ptr<CommitTracker> tracker_;
   OwnerWaiter reply_waiter_;
   OwnerWaiter admission_waiter_;
+  TimeWait time_wait_;
 };
 
 }  // namespace keelkv::shard

@@ -34,12 +34,9 @@ Shard::~Shard() {
   host_.dispose_database(std::move(database_));
 }
 
-void Shard::refresh_time() {
-  now_ = host_.read_monotonic_clock();
-  now_ms_ = host_.read_wall_clock();
-}
-
 Admission Shard::admit_otherwise(ReplyGate& gate, const Request& request) {
+  if (request.wait_reason != store::WaitReason::kNone)
+    return wait_for_time(gate, request.wait_reason);
   if (gate.holds_reply_of_ended_term(*tracker_)) {
     tracker_->wait_for_state_change(gate.admission_waiter_);
     return Admission::kWait;
@@ -79,16 +76,9 @@ store::TransactionMode Shard::select_mode(const ReplyGate& gate, const Request& 
              : store::TransactionMode::kLatest;
 }
 
-store::Transaction& Shard::begin_transaction(store::TransactionMode mode,
-                                             const store::KeyLocation* located_key) {
-  return database_->begin({.mode = mode,
-                           .now_ms = now_ms_,
-                           .lsn = session_->get_last_lsn() + 1,
-                           .located_key = located_key});
-}
-
 bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                            store::Transaction& transaction, Dependency& dependency) {
+  command_transaction_ = nullptr;
   if (postponed_request_) [[unlikely]] {
     transaction.roll_back();
     std::ignore = transaction.finish();
@@ -112,6 +102,13 @@ bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t 
     gate.get_buffer().resize(reply_begin);
     return false;
   }
+  if (result.wait_reason != store::WaitReason::kNone) [[unlikely]] {
+    gate.get_buffer().resize(reply_begin);
+    postponed_request_ = {
+        .access = request.access, .slot = request.slot, .wait_reason = result.wait_reason};
+    return true;
+  }
+  gate.time_wait_.record_completed_attempt();
   if (role_ != Role::kPrimary) return true;
 
   log_transaction(result, dependency);
@@ -140,10 +137,7 @@ void Shard::tick() {
     if (divergence_.take_digest_turn(session_->get_last_lsn(), now_)) {
       session_->append(encode_digest_record(database_->get_digest()));
     }
-    if (database_->may_have_expired_keys(now_ms_)) {
-      is_expiry_due_ = true;
-      host_.schedule_background_work();
-    }
+    schedule_expiry();
   }
   if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
   tick_moves();
@@ -153,22 +147,10 @@ void Shard::tick() {
 bool Shard::run_background_step() {
   gated_actions_.run_released();
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
-  is_expiry_due_ = is_expiry_due_ && expire_keys();
+  const bool is_expiring = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
   const bool is_streaming = run_move_step();
-  return is_expiry_due_ || is_streaming || database_->has_background_work();
-}
-
-// Returns whether more keys are likely to have expired.
-bool Shard::expire_keys() {
-  if (!is_accepting_commands_ || session_->is_backlog_full()) return false;
-  refresh_time();
-  store::Transaction& transaction = begin_transaction(store::TransactionMode::kLatest);
-  const bool has_more = transaction.expire_keys();
-  Dependency dependency;
-  log_transaction(transaction.finish(), dependency);
-  if (dependency.wrote_record) host_.handle_expiry(dependency);
-  return has_more;
+  return is_expiring || is_streaming || database_->has_background_work();
 }
 
 void Shard::schedule_database_work() {

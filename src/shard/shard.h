@@ -45,6 +45,8 @@ struct Request {
   // may then be executed twice. False for anything that keeps state: WATCH, EXEC, blocking.
   bool may_read_committed = false;
   const store::KeyLocation* located_key = nullptr;  // See store::TransactionOptions.
+  // Only a postponed request has a reason: its transaction could not complete.
+  store::WaitReason wait_reason = store::WaitReason::kNone;
 };
 
 // Only kExecute lets the command run. After the others it is not and never will be in the log.
@@ -110,9 +112,14 @@ class Shard final : private log::SessionListener, private MoveContext {
 
   // Reads the clocks for the commands that follow. Call it after those commands were received.
   void refresh_time();
+  // Returns how far the shard's time is ahead of the local wall clock. Inside execute(), this
+  // counts as a use of the transaction's time.
+  std::chrono::milliseconds get_clock_correction() const;
+  // Returns the shard's time now, for a timestamp.
+  UnixMilliseconds read_unix_time() const;
 
   Admission admit(ReplyGate& gate, const Request& request) {
-    if (is_accepting_commands_ &&
+    if (is_accepting_commands_ && request.wait_reason == store::WaitReason::kNone &&
         slots_.is_admitted(request.slot, request.access == Access::kWrite) &&
         !gate.holds_reply_of_ended_term(*tracker_) &&
         (request.access != Access::kWrite || !session_->is_backlog_full())) [[likely]] {
@@ -129,7 +136,7 @@ class Shard final : private log::SessionListener, private MoveContext {
     store::TransactionMode mode = select_mode(gate, request);
     Dependency dependency;
     while (true) {
-      store::Transaction& transaction = begin_transaction(mode, request.located_key);
+      store::Transaction& transaction = begin_command(gate, request, mode);
       command(transaction);
       if (finish_command(gate, request, reply_begin, transaction, dependency)) return dependency;
       mode = store::TransactionMode::kLatest;
@@ -139,8 +146,9 @@ class Shard final : private log::SessionListener, private MoveContext {
   // Admits a command that a script calls inside execute(), whose keys admit() could not know. After
   // kWait, execute() undoes the whole request and holds no reply; see take_postponed_request().
   Admission admit_script_command(const Request& request);
-  // Returns the script's command for which the last execute() was undone, if any. Pass it to
-  // admit(), which does not return kExecute, and after kWait execute the whole request again.
+  // Returns the request, or the script's command, for which the last execute() was undone, if any.
+  // Pass it to admit(), which does not return kExecute, and after kWait execute the whole request
+  // again.
   std::optional<Request> take_postponed_request() { return std::exchange(postponed_request_, {}); }
   bool has_postponed_request() const { return postponed_request_.has_value(); }
 
@@ -219,6 +227,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   void handle_confirmation() override;
   void handle_leadership_ended() override;
   void handle_snapshot_required(bool has_diverged) override;
+  void handle_clock_sample() override;
   void handle_status_changed() override { update_role(); }
 
   // MoveContext
@@ -232,14 +241,19 @@ class Shard final : private log::SessionListener, private MoveContext {
   Admission admit_otherwise(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
   store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
-  store::Transaction& begin_transaction(store::TransactionMode mode,
-                                        const store::KeyLocation* located_key = nullptr);
+  Admission wait_for_time(ReplyGate& gate, store::WaitReason reason);
+  store::Transaction& begin_command(ReplyGate& gate, const Request& request,
+                                    store::TransactionMode mode);
+  // Begins a transaction of the primary that never has to wait.
+  store::Transaction& begin_internal_transaction();
   // Returns false if the command must be executed again. These two set the fields of a default
   // `dependency`, because copying a returned one would stall on its narrower stores.
   bool finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                       store::Transaction& transaction, Dependency& dependency);
   void log_transaction(const store::TransactionResult& result, Dependency& dependency);
+  void schedule_expiry();
   bool expire_keys();
+  bool run_expiry_step();
   void tick_moves();
   bool run_move_step();
   void process_next_move_message();
@@ -271,6 +285,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   std::deque<std::string> move_messages_;
   MonotonicTime next_move_message_time_;
   std::optional<Request> postponed_request_;
+  store::Transaction* command_transaction_ = nullptr;  // This is null outside execute().
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.
@@ -278,13 +293,16 @@ class Shard final : private log::SessionListener, private MoveContext {
   bool is_backlog_blocking_ = false;
   bool must_rebuild_after_term_ = false;
   bool is_expiry_due_ = false;
+  bool is_waiting_for_clock_sample_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
   Lsn applied_lsn_ = 0;      // Of the committed state.
   Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt.
   Epoch announced_epoch_ = 0;
   std::string primary_node_;
   MonotonicTime now_;
-  UnixMilliseconds now_ms_ = 0;
+  UnixMilliseconds wall_time_ = 0;
+  log::ShardTime time_;
+  store::TimeBounds time_bounds_;
   MonotonicTime next_rebuild_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> unavailable_since_;
   std::optional<MonotonicTime> frozen_since_;

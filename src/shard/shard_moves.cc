@@ -103,8 +103,7 @@ void Shard::process_move_message(std::string_view bytes) {
 
 Dependency Shard::execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                                    const SlotState* slot_state) {
-  refresh_time();
-  store::Transaction& transaction = begin_transaction(store::TransactionMode::kLatest);
+  store::Transaction& transaction = begin_internal_transaction();
   write(transaction);
   if (slot_state != nullptr) slots_.write(transaction, *slot_state, session_->get_last_lsn() + 1);
   Dependency dependency;

@@ -14,6 +14,7 @@ constexpr Duration kMinRebuildInterval = 1s;
 
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   if (rebuild_state_ != RebuildState::kNone) return;
+  const UnixMilliseconds watermark = database_->get_expiry_watermark();
   if (const Status status = apply_records(entry); !status) {
     report_corruption(status.error());
     return;
@@ -27,6 +28,7 @@ void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
     tracker_->seal_term();
   }
   if (role_ == Role::kLoading) update_role();
+  if (database_->get_expiry_watermark() != watermark) tracker_->wake_state_waiters();
   schedule_database_work();
 }
 
@@ -67,6 +69,7 @@ void Shard::handle_commit(Lsn commit_lsn) {
   tracker_->advance_commit(commit_lsn);
   unavailable_since_.reset();
   if (std::exchange(is_backlog_blocking_, false)) tracker_->wake_state_waiters();
+  if (is_expiry_due_) host_.schedule_background_work();
   if (latency_sample_ && latency_sample_->lsn <= commit_lsn) {
     commit_latency_.record((host_.read_monotonic_clock() - latency_sample_->executed_at).count());
     latency_sample_.reset();

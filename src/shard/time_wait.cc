@@ -17,8 +17,9 @@ constexpr std::int64_t kMinUnsampledLifetimeMs = 60'000;
 // If more attempts take no time at all, the elapsed-time clock has stopped and no timeout will
 // come.
 constexpr int kMaxInstantAttemptCount = 8;
-// A longer wait uses the periodic samples, so that a skewed clock causes no busy loop.
+// A longer wait asks for samples only at intervals, so that a skewed clock causes no busy loop.
 constexpr Duration kMaxEagerSamplingDuration = 5ms;
+constexpr Duration kSampleRequestInterval = 10ms;
 
 }  // namespace
 
@@ -34,12 +35,12 @@ store::TimeBounds compute_time_bounds(const log::ShardTime& time, bool is_primar
           kMinUnsampledLifetimeMs};
 }
 
-store::TimeBounds TimeWait::tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time,
-                                           MonotonicTime now) const {
-  if (!arrival_time_ || !has_fresh_sample(time)) return bounds;
-  // The request may take effect as of its arrival. That time is fixed, so the confirmed time and
-  // the watermark reach it even if other keys keep expiring.
-  bounds.future_from_ms = time.now_ms - ((now - *arrival_time_) / 1ms);
+store::TimeBounds TimeWait::tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time) {
+  if (!has_fresh_sample(time)) return bounds;
+  // The request takes effect as of its first fresh sample. That time is fixed, so the confirmed
+  // time and the watermark reach it even if other keys keep expiring.
+  effective_time_ms_ = std::min(effective_time_ms_.value_or(time.now_ms), time.now_ms);
+  bounds.future_from_ms = *effective_time_ms_;
   bounds.min_lifetime_ms = 0;
   return bounds;
 }
@@ -64,9 +65,11 @@ TimeWait::Action TimeWait::record_failed_attempt(store::WaitReason reason,
     return Action::kRefuse;
   }
   if (!is_primary && has_fresh_sample(time)) return Action::kWait;
-  const bool is_answered = time.sample_request_time >= sample_request_time_;
-  if (attempt_count_ > 1 && (!is_answered || waited > kMaxEagerSamplingDuration))
+  const bool is_eager =
+      time.sample_request_time >= sample_request_time_ && waited <= kMaxEagerSamplingDuration;
+  if (attempt_count_ > 1 && !is_eager && now < sample_request_time_ + kSampleRequestInterval) {
     return Action::kWaitForSamples;
+  }
   sample_request_time_ = now;
   return Action::kRequestSamples;
 }

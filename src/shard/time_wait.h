@@ -36,8 +36,7 @@ class TimeWait {
   }
 
   // Tightens `bounds` if `time` has a sample that was requested after the request arrived.
-  store::TimeBounds tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time,
-                                   MonotonicTime now) const;
+  store::TimeBounds tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time);
 
   Action record_failed_attempt(store::WaitReason reason, const log::ShardTime& time,
                                MonotonicTime now, bool is_primary, Duration primary_timeout);
@@ -49,6 +48,7 @@ class TimeWait {
   }
 
   std::optional<MonotonicTime> arrival_time_;
+  std::optional<UnixMilliseconds> effective_time_ms_;
   // These three describe the request that is waiting.
   MonotonicTime first_attempt_time_;
   MonotonicTime sample_request_time_;

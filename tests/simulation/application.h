@@ -27,6 +27,9 @@ class Application {
 
   virtual std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) = 0;
 
+  // If this returns true, the fault injector leaves all clocks to the application.
+  virtual bool controls_clocks() const { return false; }
+
   // A forced recovery may lose acknowledged writes from now on.
   virtual void allow_data_loss() = 0;
 

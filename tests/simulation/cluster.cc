@@ -124,6 +124,18 @@ bool Cluster::are_all_members_voting() {
   return true;
 }
 
+std::vector<Clock*> Cluster::list_clocks(MachineId machine_id) {
+  std::vector<Clock*> clocks;
+  const auto add_clocks = [&](const auto& nodes) {
+    for (const auto& node : nodes) {
+      if (node->get_machine_id() == machine_id) clocks.push_back(&node->get_clock());
+    }
+  };
+  add_clocks(get_log_nodes());
+  add_clocks(get_data_nodes());
+  return clocks;
+}
+
 void Cluster::set_site_isolated(const std::string& site, bool is_isolated) {
   std::vector<std::string> inside;
   std::vector<std::string> outside;

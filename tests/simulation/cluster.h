@@ -49,6 +49,7 @@ class Cluster {
   SimulatedLogNode& get_log_node(std::size_t index) { return *log_nodes_[index]; }
   SimulatedDataNode& get_data_node(std::size_t index) { return *data_nodes_[index]; }
   SimulatedLogNode& find_log_node(std::string_view name);
+  std::vector<Clock*> list_clocks(MachineId machine_id);
 
   // Every data node holds a copy of every shard, with these options.
   log::SessionOptions make_session_options(const SimulatedDataNode& node, ShardId shard_id) const;

@@ -9,7 +9,13 @@
 namespace keelkv::simulation {
 namespace {
 
-KeyKind get_key_kind(std::size_t key_index) { return static_cast<KeyKind>(key_index % 5); }
+KeyKind get_key_kind(std::size_t key_index) { return static_cast<KeyKind>(key_index % 7); }
+
+bool is_expiring(std::size_t key_index) {
+  return get_key_kind(key_index) >= KeyKind::kExpiringString;
+}
+
+std::int64_t get_lifetime_ms(Token token) { return 1 + (token % 300); }
 
 Token decode_token(std::string_view bytes) { return decode<Token>(bytes).value(); }
 
@@ -37,6 +43,43 @@ TokenSequence read_tokens(store::Transaction& transaction, std::string_view name
   return tokens;
 }
 
+TokenSequence execute_expiring_operation(store::Transaction& transaction, std::string_view name,
+                                         KeyKind kind, Token token) {
+  // A request hides this many fields instead of deleting them.
+  constexpr std::size_t kExpiringFieldCount = 70;
+  const auto get_field_name = [](std::size_t index) {
+    return std::string(store::kMaxSharedNameBytes, 'f') + encode(index);
+  };
+  const auto open_key = [&] {
+    return kind == KeyKind::kIdempotencyToken ? transaction.open_token(get_key_slot(name), name)
+                                              : transaction.open(name);
+  };
+  std::string_view stored_value;
+  if (kind == KeyKind::kExpiringFields) {
+    stored_value = transaction.open_hash(name).find_value(get_field_name(1)).value_or("");
+  } else {
+    stored_value = kind == KeyKind::kExpiringString ? transaction.open_string(name).get_string()
+                                                    : open_key().get_string();
+  }
+  if (!stored_value.empty()) return decode<TokenSequence>(stored_value).value();
+  if (token == 0) return {};
+
+  const UnixMilliseconds deadline =
+      transaction.get_lifetime_start(get_lifetime_ms(token)) + get_lifetime_ms(token);
+  const TokenSequence value{token, static_cast<Token>(deadline - kUnixOrigin)};
+  if (transaction.must_wait()) return value;
+  store::Key key = open_key();
+  if (kind == KeyKind::kExpiringFields) {
+    for (std::size_t index = 0; index <= kExpiringFieldCount; ++index) {
+      transaction.set_field(key, get_field_name(index), encode(value),
+                            index == 0 ? store::kNoDeadline : deadline);
+    }
+  } else {
+    transaction.set_string(key, encode(value), deadline);
+  }
+  return value;
+}
+
 }  // namespace
 
 std::string get_key_name(std::size_t key_index) { return fmt::format("key:{}", key_index); }
@@ -44,8 +87,11 @@ std::string get_key_name(std::size_t key_index) { return fmt::format("key:{}", k
 TokenSequence execute_operation(store::Transaction& transaction, const Operation& operation) {
   const std::string name = get_key_name(operation.key_index);
   const KeyKind kind = get_key_kind(operation.key_index);
+  if (is_expiring(operation.key_index)) {
+    return execute_expiring_operation(transaction, name, kind, operation.token);
+  }
   TokenSequence tokens = read_tokens(transaction, name, kind);
-  if (operation.token == 0 || (kind == KeyKind::kExpiring && !tokens.empty())) return tokens;
+  if (operation.token == 0) return tokens;
 
   store::Key key = transaction.open(name);
   const std::string token = encode(operation.token);
@@ -62,11 +108,8 @@ TokenSequence execute_operation(store::Transaction& transaction, const Operation
     case KeyKind::kSortedSet:
       transaction.set_score(key, token, static_cast<double>(tokens.size()));
       break;
-    case KeyKind::kList:
+    default:
       transaction.push_element(key, store::ListEnd::kBack, token);
-      break;
-    case KeyKind::kExpiring:
-      transaction.set_string(key, token, transaction.get_now_ms() + 1 + operation.token % 300);
       break;
   }
   tokens.push_back(operation.token);
@@ -75,6 +118,8 @@ TokenSequence execute_operation(store::Transaction& transaction, const Operation
 
 Operation ReplyChecker::invoke(std::size_t key_index, bool is_write) {
   const KeyHistory& history = histories_[key_index];
+  if (is_write && is_expiring(key_index))
+    invocation_times_[last_token_ + 1] = scheduler_.get_time();
   return {.key_index = key_index,
           .token = is_write ? ++last_token_ : 0,
           .invocation_time = scheduler_.get_time(),
@@ -88,8 +133,12 @@ std::string ReplyChecker::check_reply(const Operation& operation, const TokenSeq
   if (operation.token != 0) {
     history.last_write_time = std::max(history.last_write_time, operation.invocation_time);
   }
-  if (get_key_kind(operation.key_index) == KeyKind::kExpiring) {
-    return check_expiring_reply(operation, reply.empty() ? 0 : reply.front());
+  if (is_expiring(operation.key_index)) {
+    const Token token = reply.empty() ? 0 : reply.front();
+    const auto connection_token = static_cast<Token>(std::exchange(connection_size, token));
+    return check_expiring_reply(operation, token) +
+           check_deadline(operation, reply,
+                          operation.may_be_stale ? connection_token : operation.previous_token);
   }
   TokenSequence& longest = history.longest_sequence;
   const auto [in_reply, in_longest] = std::ranges::mismatch(reply, longest);
@@ -124,6 +173,32 @@ std::string ReplyChecker::check_expiring_reply(const Operation& operation, Token
     history.expiry_reply_times.emplace(operation.previous_token, scheduler_.get_time());
   }
   if (token != 0) history.latest_token = token;
+  return {};
+}
+
+// The reply cannot show a state before that with `previous_token`.
+std::string ReplyChecker::check_deadline(const Operation& operation, const TokenSequence& reply,
+                                         Token previous_token) {
+  // The shard's time may be this much too early before a clock counts as wrong.
+  constexpr Duration kTolerance = 5ms;
+  if (!checks_deadlines_) return {};
+  const Token token = reply.empty() ? 0 : reply.front();
+  if (previous_token != 0 && token != previous_token &&
+      scheduler_.get_time() < deadlines_.at(previous_token)) {
+    return fmt::format("write {} expired {:.1f} ms early", previous_token,
+                       to_milliseconds(deadlines_.at(previous_token) - scheduler_.get_time()));
+  }
+  if (token == 0) return {};
+  const Duration deadline = deadlines_[token] = static_cast<std::int32_t>(reply.back()) * 1ms;
+  const Duration min_deadline = invocation_times_.at(token) + get_lifetime_ms(token) * 1ms;
+  if (deadline + kTolerance < min_deadline) {
+    return fmt::format("the lifetime of write {} is {:.1f} ms too short", token,
+                       to_milliseconds(min_deadline - deadline));
+  }
+  if (deadline + kTolerance < operation.invocation_time) {
+    return fmt::format("write {} is visible {:.1f} ms after its deadline", token,
+                       to_milliseconds(operation.invocation_time - deadline));
+  }
   return {};
 }
 

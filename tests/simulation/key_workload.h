@@ -3,6 +3,7 @@
 //
 // Most keys hold a sequence to which each write appends a unique token, and every reply shows the
 // whole sequence. An expiring key holds one token, which a write sets only while the key is absent.
+// Its replies have the token and its deadline, in milliseconds since kUnixOrigin.
 #pragma once
 
 #include <map>
@@ -18,9 +19,17 @@ namespace keelkv::simulation {
 using Token = std::uint32_t;
 using TokenSequence = std::vector<Token>;
 
-enum class KeyKind : std::uint8_t { kString, kHash, kSortedSet, kList, kExpiring };
+enum class KeyKind : std::uint8_t {
+  kString,
+  kHash,
+  kSortedSet,
+  kList,
+  kExpiringString,
+  kExpiringFields,
+  kIdempotencyToken
+};
 
-inline constexpr std::size_t kKeyCount = 10;
+inline constexpr std::size_t kKeyCount = 12;
 
 std::string get_key_name(std::size_t key_index);
 
@@ -42,9 +51,13 @@ class ReplyChecker {
  public:
   explicit ReplyChecker(Scheduler& scheduler) : scheduler_(scheduler) {}
 
+  // Requires that each key expires at its deadline, by the true time.
+  void enable_deadline_checks() { checks_deadlines_ = true; }
+
   Operation invoke(std::size_t key_index, bool is_write);
 
-  // `connection_size` is the longest sequence of this key that the connection has seen.
+  // `connection_size` is the longest sequence of this key that the connection has seen, or the last
+  // token of an expiring key.
   std::string check_reply(const Operation& operation, const TokenSequence& reply,
                           std::size_t& connection_size);
   std::string check_refusal(const Operation& operation);
@@ -61,12 +74,17 @@ class ReplyChecker {
   };
 
   std::string check_expiring_reply(const Operation& operation, Token token);
+  std::string check_deadline(const Operation& operation, const TokenSequence& reply,
+                             Token previous_token);
 
   Scheduler& scheduler_;
   std::vector<KeyHistory> histories_{kKeyCount};
   std::set<Token> visible_tokens_;
   std::set<Token> refused_tokens_;
   Token last_token_ = 0;
+  bool checks_deadlines_ = false;
+  std::map<Token, Duration> invocation_times_;
+  std::map<Token, Duration> deadlines_;
 };
 
 }  // namespace keelkv::simulation

@@ -58,7 +58,7 @@ void LeaseFaults::suspend_primary(SimulatedDataNode& primary, Duration duration)
 void LeaseFaults::stop_clock(MachineId machine_id, const SimulatedDataNode& primary,
                              Duration duration) {
   scheduler_.trace("fault: a clock stops for {:.1f} ms", to_milliseconds(duration));
-  for (Clock* clock : list_clocks(machine_id)) clock->stop_for(duration);
+  for (Clock* clock : cluster_.list_clocks(machine_id)) clock->stop_for(duration);
   isolate_site(primary.get_site(), duration + get_lease_duration());
 }
 
@@ -101,21 +101,9 @@ void LeaseFaults::isolate_after_reconnection(SimulatedDataNode& primary) {
   }
 }
 
-std::vector<Clock*> LeaseFaults::list_clocks(MachineId machine_id) {
-  std::vector<Clock*> clocks;
-  const auto add_clocks = [&](const auto& nodes) {
-    for (const auto& node : nodes) {
-      if (node->get_machine_id() == machine_id) clocks.push_back(&node->get_clock());
-    }
-  };
-  add_clocks(cluster_.get_log_nodes());
-  add_clocks(cluster_.get_data_nodes());
-  return clocks;
-}
-
 void LeaseFaults::jump_clock(MachineId machine_id, Duration duration) {
   scheduler_.trace("fault: a clock jumps by {:.1f} ms", to_milliseconds(duration));
-  for (Clock* clock : list_clocks(machine_id)) clock->jump_by(duration);
+  for (Clock* clock : cluster_.list_clocks(machine_id)) clock->jump_by(duration);
 }
 
 void LeaseFaults::isolate_site(const std::string& site, Duration duration) {

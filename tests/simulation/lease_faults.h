@@ -30,7 +30,6 @@ class LeaseFaults {
   void isolate_after_reconnection(SimulatedDataNode& primary);
 
  private:
-  std::vector<Clock*> list_clocks(MachineId machine_id);
   void jump_clock(MachineId machine_id, Duration duration);
   void isolate_site(const std::string& site, Duration duration);
   void cut_paths(const SimulatedDataNode& data_node, const SimulatedLogNode& log_node,

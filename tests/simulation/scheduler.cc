@@ -87,7 +87,12 @@ Duration Clock::get_delay_until(MonotonicTime time) const {
 }
 
 UnixMilliseconds Clock::get_unix_time() const {
-  return unix_origin_ + std::chrono::duration_cast<Duration>(scheduler_.get_time() * rate_) / 1ms;
+  return kUnixOrigin + (std::max(scheduler_.get_time(), unix_stop_end_) + unix_offset_) / 1ms;
+}
+
+void Clock::stop_unix_time_for(Duration duration) {
+  unix_stop_end_ = std::max(unix_stop_end_, scheduler_.get_time()) + duration;
+  unix_offset_ -= duration;
 }
 
 void Thread::schedule(Duration delay, Action action) {

@@ -77,6 +77,9 @@ class Scheduler {
   std::string violation_;
 };
 
+// The true Unix time at which a run starts.
+inline constexpr UnixMilliseconds kUnixOrigin = 1'800'000'000'000;
+
 // A machine's clocks. The monotonic one has an arbitrary origin, and a constant rate between its
 // faults.
 class Clock {
@@ -92,7 +95,9 @@ class Clock {
   void jump_by(Duration duration) { fault_offset_ += duration; }
 
   UnixMilliseconds get_unix_time() const;
-  void shift_unix_time(UnixMilliseconds offset) { unix_origin_ += offset; }
+  void shift_unix_time(UnixMilliseconds offset) { unix_offset_ += offset * 1ms; }
+  void stop_unix_time_for(Duration duration);
+  void reset_unix_time() { unix_offset_ = unix_stop_end_ = {}; }
 
  private:
   Duration get_remaining_stop() const {
@@ -104,7 +109,8 @@ class Clock {
   double rate_;
   Duration fault_offset_{};  // Includes the whole of a stop that is in progress.
   Duration stop_end_{};
-  UnixMilliseconds unix_origin_ = 1'800'000'000'000;
+  Duration unix_offset_{};
+  Duration unix_stop_end_{};
 };
 
 // One thread of a simulated process. Its actions wait while it is paused, and are dropped once it

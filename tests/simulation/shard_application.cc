@@ -57,17 +57,28 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
       const shard::Request request{.access = is_write ? shard::Access::kWrite : read_access_,
                                    .slot = get_key_slot(get_key_name(operation.key_index)),
                                    .may_read_committed = !is_write && scheduler_.draw_chance(0.5)};
-      const shard::Admission admission = shard_.admit(gate_, request);
-      if (admission == shard::Admission::kWait) break;
-      if (admission != shard::Admission::kExecute) continue;
-      operation.may_be_stale = shard_.get_role() != shard::Role::kPrimary;
-      shard_.execute(gate_, request, [&](store::Transaction& transaction) {
-        gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
-      });
-      unanswered_.push_back(operation);
+      if (marked_count_ == 0) gate_.get_time_wait().forget_arrival_time();
+      const shard::Admission admission = execute_request(request, operation);
+      if (admission == shard::Admission::kWait) {
+        if (marked_count_ == 0) marked_count_ = unexecuted_.size();
+        break;
+      }
+      if (marked_count_ > 0) --marked_count_;
+      if (admission == shard::Admission::kExecute) unanswered_.push_back(operation);
     }
     // The process can be paused between executing a command and releasing its reply.
     if (!gate_.is_empty()) node_.get_worker().schedule(20us, [this] { receive_replies(); });
+  }
+
+  shard::Admission execute_request(const shard::Request& request, Operation& operation) {
+    const shard::Admission admission = shard_.admit(gate_, request);
+    if (admission != shard::Admission::kExecute) return admission;
+    operation.may_be_stale = shard_.get_role() != shard::Role::kPrimary;
+    shard_.execute(gate_, request, [&](store::Transaction& transaction) {
+      gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
+    });
+    const std::optional<shard::Request> postponed = shard_.take_postponed_request();
+    return postponed ? shard_.admit(gate_, *postponed) : admission;
   }
 
   void receive_replies() {
@@ -107,6 +118,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
   const shard::Access read_access_;
   shard::ReplyGate gate_{*this};
   std::deque<Operation> unexecuted_;
+  std::size_t marked_count_ = 0;  // That many of them had arrived when the first began to wait.
   std::deque<Operation> unanswered_;
   std::array<std::size_t, kKeyCount> seen_sizes_{};
   bool is_wakeup_scheduled_ = false;

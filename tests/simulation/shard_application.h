@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "shard/move_source.h"
+#include "simulation/clock_faults.h"
 #include "simulation/cluster.h"
 #include "simulation/key_workload.h"
 
@@ -14,9 +15,19 @@ class ShardApplication final : public Application {
  public:
   explicit ShardApplication(Cluster& cluster);
 
+  // Limits the clock faults to one machine, and checks every reply against the true time.
+  void enable_deadline_checks() {
+    clock_faults_.emplace(cluster_);
+    checker_.enable_deadline_checks();
+  }
+  bool controls_clocks() const override { return clock_faults_.has_value(); }
+
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
-  void handle_faults_ended() override { faults_end_time_ = cluster_.get_scheduler().get_time(); }
+  void handle_faults_ended() override {
+    faults_end_time_ = cluster_.get_scheduler().get_time();
+    if (clock_faults_) clock_faults_->stop();
+  }
   bool is_available() override;
   void stop_workload() override { is_workload_running_ = false; }
   bool has_converged() override;
@@ -32,6 +43,7 @@ class ShardApplication final : public Application {
 
   Cluster& cluster_;
   ReplyChecker checker_;
+  std::optional<ClockFaults> clock_faults_;
   const Duration mean_request_interval_;
   const bool takes_snapshots_;
   const bool moves_slots_;

@@ -57,11 +57,17 @@ void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& c
   has_unsent_claims_ = true;
 }
 
+void ClientContext::request_clock_sample(ConnectionId connection) {
+  connections_.at(connection).needs_clock_sample = true;
+  has_unsent_claims_ = true;
+}
+
 void ClientContext::send_lease_claims() {
   if (!std::exchange(has_unsent_claims_, false)) return;
   const MonotonicTime now = environment_.get_time();
   const ReadRound round = close_read_round();
   for (auto& [id, connection] : connections_) {
+    if (std::exchange(connection.needs_clock_sample, false)) send(id, 0, LeaseRequest{now});
     if (connection.unsent_claims.empty()) continue;
     send(id, 0, LeaseRequest{now, std::exchange(connection.unsent_claims, {}), round});
   }

@@ -59,6 +59,8 @@ class ClientContext {
 
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
+  // Adds one request without claims for all sessions. Its result has the node's wall clock.
+  void request_clock_sample(ConnectionId connection);
   void send_lease_claims();
 
   // Returns the round of a read that has arrived by now.
@@ -83,6 +85,7 @@ class ClientContext {
   struct Connection {
     std::size_t user_count = 0;
     bool is_connected = false;
+    bool needs_clock_sample = false;
     std::vector<LeaseClaim> unsent_claims;
   };
 

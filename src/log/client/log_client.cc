@@ -66,6 +66,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (const auto* confirmation = std::get_if<ConfirmationResult>(&message->body)) {
       handle_confirmation(connection, *confirmation);
     } else if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
+      if (leases->claims.empty()) distribute_clock_sample(connection, *leases);
       context_.get_lease_table().record_grants(*leases);
       for (const LeaseClaim& claim : leases->claims) {
         if (Session* session = find_session(claim.shard_id)) session->request_poll();
@@ -127,6 +128,16 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   void update_connection(ConnectionId connection, bool is_connected) {
     context_.set_connected(connection, is_connected);
     for (const auto& [shard_id, slot] : slots_) slot.session->handle_connection_change(connection);
+  }
+
+  void distribute_clock_sample(ConnectionId connection, const LeaseResult& result) {
+    const Environment& environment = context_.get_environment();
+    const WallClockSample sample{result.machine_id, result.unix_time, result.send_time,
+                                 environment.get_time()};
+    const UnixMilliseconds wall_time = environment.get_unix_time();
+    for (const auto& [shard_id, slot] : slots_) {
+      slot.session->handle_clock_sample(connection, sample, wall_time);
+    }
   }
 
   void schedule_due_sessions(MonotonicTime now) {

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/read_mode.h"
+#include "log/client/shard_clock.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/membership.h"
 
@@ -48,6 +49,9 @@ class SessionListener {
 
   // get_status() has changed.
   virtual void handle_status_changed() {}
+
+  // get_clock() has received a sample.
+  virtual void handle_clock_sample() {}
 };
 
 enum class MemberHealth : std::uint8_t {
@@ -147,6 +151,11 @@ class LogSession {
   // Confirms `round`, and keeps trying until that succeeds or leadership ends. This is cheap,
   // because the requests of all sessions in one iteration share their messages.
   virtual void request_confirmation(ReadRound round) = 0;
+
+  // Every copy samples the wall clocks of the members periodically.
+  virtual const ShardClock& get_clock() const = 0;
+  // Samples them now. All requests of one iteration share a message to each member.
+  virtual void request_clock_samples() = 0;
 
   // Starts a planned handover. The caller has stopped executing commands. Leadership ends once the
   // appended records have committed, or after one lease. The copy on data node `successor_name`, if

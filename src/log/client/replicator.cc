@@ -22,9 +22,10 @@ constexpr Duration kAnnouncementInterval = 4ms;
 
 }  // namespace
 
-Replicator::Replicator(ClientContext& context, ShardId shard_id, ProposerId proposer,
-                       Position commit)
+Replicator::Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id,
+                       ProposerId proposer, Position commit)
     : context_(context),
+      clock_(clock),
       shard_id_(shard_id),
       proposer_(proposer),
       buffer_(commit),
@@ -56,7 +57,9 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership, Monotoni
 
 void Replicator::seal_entry() {
   if (buffer_.get_open_entry_bytes() == 0) return;
-  buffer_.seal_entry(epoch_, context_.get_environment().get_unix_time());
+  const Environment& environment = context_.get_environment();
+  const MonotonicTime now = environment.get_time();
+  buffer_.seal_entry(epoch_, clock_.compute_time(now, environment.get_unix_time()).now_ms);
 }
 
 std::vector<std::uint64_t> Replicator::list_uncommitted_checksums() const {

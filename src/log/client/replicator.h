@@ -13,7 +13,8 @@ namespace keelkv::log {
 class Replicator {
  public:
   // `commit` is the end of the committed entries that the leader has applied.
-  Replicator(ClientContext& context, ShardId shard_id, ProposerId proposer, Position commit);
+  Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id, ProposerId proposer,
+             Position commit);
 
   const EntryBuffer& get_buffer() const { return buffer_; }
   Epoch get_epoch() const { return epoch_; }
@@ -111,6 +112,7 @@ class Replicator {
   bool advance_commit();
 
   ClientContext& context_;
+  const ShardClock& clock_;
   const ShardId shard_id_;
   const ProposerId proposer_;
   EntryBuffer buffer_;

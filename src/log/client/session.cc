@@ -8,6 +8,9 @@ namespace {
 
 // Repeating the watches refreshes the members' positions, and repairs lost messages.
 constexpr Duration kWatchInterval = 1s;
+// A leader's samples bound how late the background expiry is.
+constexpr Duration kLeaderClockSampleInterval = 50ms;
+constexpr Duration kFollowerClockSampleInterval = ShardClock::kMaxSampleAge / 2;
 constexpr Duration kForceDuration = 10s;
 
 }  // namespace
@@ -72,6 +75,7 @@ MonotonicTime Session::poll(MonotonicTime now) {
     if (replicator_ != nullptr) replicator_->run_maintenance();
   }
   if (members_.update()) [[unlikely]] {
+    next_clock_sample_time_ = {};
     is_status_stale_ = true;
     next_election_check_time_ = {};
     if (leadership_) leadership_->handle_members_changed();
@@ -81,11 +85,40 @@ MonotonicTime Session::poll(MonotonicTime now) {
   }
   if (is_status_stale_) [[unlikely]]
     update_status();
+  if (now >= next_clock_sample_time_) [[unlikely]] {
+    sample_clocks(now);
+  }
 
   const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
   members_.send_watches(
       [this](ConnectionId connection) { return feed_.make_watch(connection, applied_); });
-  return std::min({deadline, next_watch_time_, members_.get_next_observation_time()});
+  return std::min(
+      {deadline, next_watch_time_, next_clock_sample_time_, members_.get_next_observation_time()});
+}
+
+void Session::request_clock_samples() {
+  next_clock_sample_time_ = {};
+  request_poll();
+}
+
+void Session::sample_clocks(MonotonicTime now) {
+  next_clock_sample_time_ =
+      get_next_tick(now, leadership_ ? kLeaderClockSampleInterval : kFollowerClockSampleInterval);
+  const std::optional<Membership>& membership = members_.get_membership();
+  for (std::size_t index = 0; membership && index < kMemberCount; ++index) {
+    const MemberTracker::Peer* peer = members_.find_peer((*membership)[index].node.name);
+    const ConnectionId connection = peer == nullptr ? 0 : peer->connection.get_id();
+    sampled_connections_[index] = connection;
+    if (context_.is_connected(connection)) context_.request_clock_sample(connection);
+  }
+}
+
+void Session::handle_clock_sample(ConnectionId connection, const WallClockSample& sample,
+                                  UnixMilliseconds wall_time) {
+  const auto member = std::ranges::find(sampled_connections_, connection);
+  if (member == sampled_connections_.end()) return;
+  clock_.record_sample(member - sampled_connections_.begin(), sample, wall_time);
+  listener_.handle_clock_sample();
 }
 
 Lsn Session::get_last_lsn() const {

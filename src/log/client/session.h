@@ -34,6 +34,8 @@ class Session final : public LogSession {
   void handle_message(ConnectionId connection, const Message& message);
   void handle_connection_change(ConnectionId connection);
   void handle_confirmation_result(MonotonicTime now);
+  void handle_clock_sample(ConnectionId connection, const WallClockSample& sample,
+                           UnixMilliseconds wall_time);
   void request_poll();
   // Returns when to call it again.
   MonotonicTime poll(MonotonicTime now);
@@ -50,6 +52,8 @@ class Session final : public LogSession {
   ReadRound get_read_round() const override { return context_.get_read_round(); }
   ReadRound get_confirmed_round(MonotonicTime now) override;
   void request_confirmation(ReadRound round) override;
+  const ShardClock& get_clock() const override { return clock_; }
+  void request_clock_samples() override;
   void release_leadership(std::string successor_name) override;
   void set_eligible(bool is_eligible) override;
   void set_election_rank(std::uint32_t election_rank) override;
@@ -97,6 +101,7 @@ class Session final : public LogSession {
 
   void report_confirmation(MonotonicTime now);
   void update_status();
+  void sample_clocks(MonotonicTime now);
   void schedule_election_check();
 
   ClientContext& context_;
@@ -108,6 +113,9 @@ class Session final : public LogSession {
   FeedReader feed_;
   ElectionGuard guard_{context_, shard_id_, members_};
   SessionStatus status_;
+  ShardClock clock_{context_.get_options().machine_id};
+  std::array<ConnectionId, kMemberCount> sampled_connections_{};
+  MonotonicTime next_clock_sample_time_;
   Role role_ = Role::kFollower;
   Position applied_;
   bool is_poll_scheduled_ = false;

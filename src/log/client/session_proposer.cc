@@ -90,7 +90,8 @@ void Session::continue_adoption(MonotonicTime now) {
     return require_snapshot(true);
   }
   if (!adopted_entries_) {
-    adopted_entries_ = std::make_unique<Replicator>(context_, shard_id_, proposer_, applied_);
+    adopted_entries_ =
+        std::make_unique<Replicator>(context_, clock_, shard_id_, proposer_, applied_);
   }
   adopted_entries_->adopt_history(election.get_adopted_history());
   leadership_->start_epoch(std::move(adopted_entries_), now);
@@ -128,7 +129,8 @@ void Session::handle_read_result(ConnectionId connection, const ReadResult& resu
     }
     reach_injection_point("log_uncommitted_entry_adopted");
     if (!adopted_entries_) {
-      adopted_entries_ = std::make_unique<Replicator>(context_, shard_id_, proposer_, applied_);
+      adopted_entries_ =
+          std::make_unique<Replicator>(context_, clock_, shard_id_, proposer_, applied_);
     }
     adopted_entries_->adopt_entry(*entry);
   }

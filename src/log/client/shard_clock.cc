@@ -13,8 +13,6 @@ using std::chrono::milliseconds;
 
 // Differences up to this come from rounding to milliseconds.
 constexpr std::int64_t kToleranceMs = 2;
-// The rates of two clocks may differ by one part in this many.
-constexpr int kRateErrorDivisor = 8;
 // A clock that is this far from the shard's time is the faulty one, and its jumps mean nothing.
 constexpr std::int64_t kFaultyOffsetMs = 250;
 
@@ -65,7 +63,8 @@ void ShardClock::record_sample(std::size_t member_index, const WallClockSample& 
   if (sample.machine_id != local_machine_id_) {
     if (collect_votes(now - kMaxSampleAge).empty()) {
       third_clock_deadline_ = now + kThirdClockTimeout;
-    } else if (is_discontinuous(member_index, sample, compute_time(now, wall_time))) {
+    } else if (is_discontinuous(member_index, sample, compute_time(now, wall_time)) &&
+               !reach_injection_point("bug_keep_samples_after_clock_jump")) {
       // Either that clock has jumped, or the local one has and every extrapolated sample is
       // wrong. Only new samples can tell.
       reach_injection_point("clock_samples_discarded");
@@ -93,10 +92,8 @@ bool ShardClock::is_discontinuous(std::size_t member_index, const WallClockSampl
     return time.is_known && sample.compute_offset(now, now_ms) > kToleranceMs;
   }
   const std::int64_t previous_offset_ms = previous->compute_offset(now, now_ms);
-  const std::int64_t drift_ms = (now - previous->request_time) / kRateErrorDivisor / 1ms;
   return std::abs(previous_offset_ms) <= kFaultyOffsetMs &&
-         std::abs(sample.compute_offset(now, now_ms + previous_offset_ms)) >
-             kToleranceMs + drift_ms;
+         std::abs(sample.compute_offset(now, now_ms + previous_offset_ms)) > kToleranceMs;
 }
 
 // Returns the newest sample of each other machine, unless it was requested too early.

@@ -103,8 +103,10 @@ void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& repl
   reply.write_ok();
 }
 
-void execute_time(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
-  const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
+void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  auto elapsed = std::chrono::system_clock::now().time_since_epoch();
+  if (const shard::Shard* shard = session.get_port().find_shard())
+    elapsed += shard->get_clock_correction();
   reply.write_array_header(2);
   reply.write_bulk_integer(elapsed / 1s);
   reply.write_bulk_integer(elapsed % 1s / 1us);

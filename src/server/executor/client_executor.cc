@@ -227,9 +227,7 @@ bool ClientExecutor::execute_data_command(const CommandSpec& spec, Arguments arg
                                           shard::Request& request) {
   const std::optional<Slot>& slot = request.slot;
   request.access = select_access(spec.flags, slot.has_value());
-  if (spec.has_flag(commands::kAllowReplica) && port_.get_role() == shard::Role::kReplica) {
-    request.access = shard::Access::kReplicaRead;
-  }
+  if (!slot && may_run_on_replica(spec, arguments)) request.access = shard::Access::kReplicaRead;
   if (!admit(request)) [[unlikely]] {
     return false;
   }
@@ -293,7 +291,7 @@ bool ClientExecutor::check_watches(store::Transaction& transaction) {
   // Opening a key deletes it if it has expired, and makes the reply depend on its last write.
   for (const std::string& key : watches_.get_keys()) {
     if (get_shard().get_slot_ownership().is_served(get_key_slot(key))) {
-      transaction.open(key);
+      if (transaction.open(key).has_hidden_data()) watches_.invalidate();
     } else {
       watches_.invalidate();
     }

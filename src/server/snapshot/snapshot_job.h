@@ -34,7 +34,7 @@ class SnapshotJob {
   shard::Shard& shard_;
   const Callback callback_;
   const MonotonicTime start_time_ = MonotonicClock::now();
-  const UnixMilliseconds timestamp_ = get_unix_milliseconds();
+  const UnixMilliseconds timestamp_ = shard_.read_unix_time();
   const log::Position position_;
   const Epoch epoch_at_cut_;
   bool is_cut_committed_;

@@ -11,7 +11,12 @@ namespace keelkv::shard {
 
 class ScriptedSession final : public log::LogSession {
  public:
-  explicit ScriptedSession(log::SessionListener& listener) : listener_(listener) {}
+  explicit ScriptedSession(log::SessionListener& listener) : listener_(listener) {
+    // The members are on this copy's machine, so the shard's time is exactly the host's.
+    for (std::size_t index = 0; index < log::kMemberCount; ++index) {
+      clock_.record_sample(index, {.machine_id = kMachineId}, 0);
+    }
+  }
 
   void become_leader() {
     ++status.leader_epoch;
@@ -89,6 +94,8 @@ class ScriptedSession final : public log::LogSession {
   void set_eligible(bool /*is_eligible*/) override {}
   void set_election_rank(std::uint32_t /*election_rank*/) override {}
   void set_seeds(std::vector<log::NodeAddress> /*seeds*/) override {}
+  const log::ShardClock& get_clock() const override { return clock_; }
+  void request_clock_samples() override {}
   void pause_feed() override {}
   void resume_feed() override {}
   void replace_member(log::NodeAddress /*node*/) override {}
@@ -102,7 +109,10 @@ class ScriptedSession final : public log::LogSession {
   bool was_confirmation_requested = false;
 
  private:
+  static constexpr MachineId kMachineId = 1;
+
   log::SessionListener& listener_;
+  log::ShardClock clock_{kMachineId};
   bool is_leader_ = false;
   log::Position commit_position_;
   Lsn last_lsn_ = 0;

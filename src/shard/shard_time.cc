@@ -1,0 +1,106 @@
+// Connects a Shard to its time: the bounds of its transactions, their waits, and background expiry.
+#include "base/injection.h"
+#include "shard/shard.h"
+
+namespace keelkv::shard {
+namespace {
+
+// Background expiry pauses above this backlog, because clients' writes commit behind it.
+constexpr std::uint64_t kMaxExpiryBacklogBytes = 128 * kKiB;
+// A watermark this far ahead of the shard's time comes from several clocks that were wrong at once.
+constexpr std::int64_t kMaxWatermarkLeadMs = 1000;
+
+}  // namespace
+
+void Shard::refresh_time() {
+  now_ = host_.read_monotonic_clock();
+  wall_time_ = host_.read_wall_clock();
+  time_ = session_->get_clock().compute_time(now_, wall_time_);
+  time_bounds_ = compute_time_bounds(time_, role_ == Role::kPrimary);
+}
+
+std::chrono::milliseconds Shard::get_clock_correction() const {
+  if (command_transaction_ != nullptr)
+    return (command_transaction_->get_now_ms() - wall_time_) * 1ms;
+  return (std::max(time_.now_ms, database_->get_expiry_watermark()) - wall_time_) * 1ms;
+}
+
+UnixMilliseconds Shard::read_unix_time() const {
+  const MonotonicTime now = host_.read_monotonic_clock();
+  return session_->get_clock().compute_time(now, host_.read_wall_clock()).now_ms;
+}
+
+store::Transaction& Shard::begin_command(ReplyGate& gate, const Request& request,
+                                         store::TransactionMode mode) {
+  const store::TimeBounds* bounds = &time_bounds_;
+  std::optional<store::TimeBounds> tighter_bounds;
+  if (gate.time_wait_.has_arrival_time()) [[unlikely]] {
+    bounds = &tighter_bounds.emplace(gate.time_wait_.tighten_bounds(time_bounds_, time_));
+  }
+  command_transaction_ = &database_->begin({.mode = mode,
+                                            .now_ms = time_.now_ms,
+                                            .lsn = session_->get_last_lsn() + 1,
+                                            .located_key = request.located_key,
+                                            .time_bounds = bounds});
+  return *command_transaction_;
+}
+
+store::Transaction& Shard::begin_internal_transaction() {
+  refresh_time();
+  const store::TimeBounds bounds{time_.confirmed_ms, time_.confirmed_ms};
+  return database_->begin(
+      {.now_ms = time_.now_ms, .lsn = session_->get_last_lsn() + 1, .time_bounds = &bounds});
+}
+
+Admission Shard::wait_for_time(ReplyGate& gate, store::WaitReason reason) {
+  const bool is_primary = role_ == Role::kPrimary;
+  const TimeWait::Action action = gate.time_wait_.record_failed_attempt(
+      reason, time_, now_, is_primary, options_.reply_timeout);
+  if (action == TimeWait::Action::kRefuse) {
+    reach_injection_point("shard_time_wait_refused");
+    return is_primary || primary_node_.empty() ? Admission::kUnavailable : Admission::kNotPrimary;
+  }
+  if (action == TimeWait::Action::kRequestSamples) session_->request_clock_samples();
+  is_waiting_for_clock_sample_ |= action != TimeWait::Action::kWait;
+  tracker_->wait_for_state_change(gate.admission_waiter_);
+  return Admission::kWait;
+}
+
+void Shard::handle_clock_sample() {
+  if (std::exchange(is_waiting_for_clock_sample_, false)) tracker_->wake_state_waiters();
+}
+
+void Shard::schedule_expiry() {
+  const UnixMilliseconds watermark = database_->get_expiry_watermark();
+  if (database_->may_have_expired_keys(std::max(time_.confirmed_ms, watermark))) {
+    // One step runs whatever the backlog, so that constant writes cannot stop the expiry.
+    if (run_expiry_step()) host_.schedule_background_work();
+  } else if (time_.is_known && watermark > time_.now_ms + kMaxWatermarkLeadMs &&
+             slots_.is_served(std::nullopt)) {
+    reach_injection_point("shard_watermark_lowered");
+    execute_internal(
+        [this](store::Transaction& transaction) {
+          transaction.set_expiry_watermark(time_.confirmed_ms);
+        },
+        nullptr);
+  }
+}
+
+// Returns whether to call it again at once. Otherwise a commit or a tick continues the expiry.
+bool Shard::expire_keys() {
+  is_expiry_due_ &= is_accepting_commands_;
+  return is_expiry_due_ && !session_->is_backlog_full() &&
+         session_->get_backlog_bytes() < kMaxExpiryBacklogBytes && run_expiry_step();
+}
+
+// Returns whether more keys are likely to have expired.
+bool Shard::run_expiry_step() {
+  store::Transaction& transaction = begin_internal_transaction();
+  is_expiry_due_ = transaction.expire_keys();
+  Dependency dependency;
+  log_transaction(transaction.finish(), dependency);
+  if (dependency.wrote_record) host_.handle_expiry(dependency);
+  return is_expiry_due_;
+}
+
+}  // namespace keelkv::shard

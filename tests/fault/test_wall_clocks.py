@@ -1,0 +1,211 @@
+"""One machine's wrong clock changes no answer, and no replica shows what has expired."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness import Connection, ReplyError, wait_until
+
+HOUR_S = 3600
+# Covers rounding, and the delay of a clock sample on a busy machine.
+CLOCK_ERROR_MS = 1000
+
+
+def read_time_ms():
+    return time.time_ns() // 1_000_000
+
+
+def sleep_until(time_ms):
+    time.sleep(max(0, time_ms + 1 - read_time_ms()) / 1000)
+
+
+def assert_uses_real_time(read_server_time_ms):
+    earliest_ms = read_time_ms() - CLOCK_ERROR_MS
+    assert earliest_ms <= read_server_time_ms() <= read_time_ms() + CLOCK_ERROR_MS
+
+
+def list_clock_problems(cluster):
+    return [str(problem) for problem in cluster.get_status()["problems"] if "clock" in str(problem)]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(has_clock_shim=True)
+
+
+@pytest.mark.parametrize("role", ["data", "log"])
+def test_clock_that_is_briefly_ahead_expires_nothing(cluster, role):
+    clock = cluster.get_clocks(cluster.wait_for_primary()["node"].replace("data", role)).wall
+    with cluster.connect_to_primary() as primary:
+        primary.execute("SET", "session", 1, "EX", 1800)
+        primary.execute("HSETEX", "items", "EX", 1800, "FIELDS", 1, "boost", 1)
+        payment = ("IDEMPOTENT", "{gold}payment", "INCR", "gold")
+        assert primary.execute(*payment) == 1
+        for change_clock in (lambda: clock.shift_by(HOUR_S), clock.reset):
+            change_clock()
+            end_time = time.monotonic() + 0.5
+            while time.monotonic() < end_time:
+                assert primary.execute("GET", "session") == "1"
+                assert primary.execute("HGET", "items", "boost") == "1"
+                assert primary.execute(*payment) == 1
+
+
+@pytest.mark.parametrize("offset_s", [HOUR_S, -HOUR_S])
+def test_commands_take_no_time_from_a_wrong_clock(cluster, offset_s):
+    cluster.get_clocks(cluster.wait_for_primary()["node"]).wall.shift_by(offset_s)
+    with cluster.connect_to_primary() as primary:
+        execute = primary.execute
+
+        def read_lifetime_start(lifetime_s):
+            execute("SET", "key", 1, "EX", lifetime_s)
+            return execute("PEXPIRETIME", "key") - 1000 * lifetime_s
+
+        def convert_to_ms(reply):
+            return int(reply[0]) * 1000 + int(reply[1]) // 1000
+
+        assert_uses_real_time(lambda: read_lifetime_start(30))
+        assert_uses_real_time(lambda: read_lifetime_start(1800))
+        assert_uses_real_time(lambda: execute("PEXPIRETIME", "key") - execute("PTTL", "key"))
+        assert_uses_real_time(lambda: int(execute("XADD", "events", "*", "f", 1).split("-")[0]))
+        assert_uses_real_time(lambda: convert_to_ms(execute("TIME")))
+        assert_uses_real_time(
+            lambda: convert_to_ms(execute("EVAL", "return redis.call('TIME')", 0))
+        )
+        execute("SET", "offer", 1, "PXAT", read_time_ms() + 600_000)
+        assert execute("GET", "offer") == "1"
+
+
+@pytest.mark.parametrize("fault", ["stop", "behind", "ahead"])
+def test_key_expires_at_its_deadline_whatever_the_primary_clock_shows(cluster, fault):
+    clock = cluster.get_clocks(cluster.wait_for_primary()["node"]).wall
+    if fault == "stop":
+        clock.stop()
+    else:
+        clock.shift_by(HOUR_S if fault == "ahead" else -HOUR_S)
+    with cluster.connect_to_primary() as primary:
+        deadline_ms = read_time_ms() + 500
+        primary.execute("SET", "lock", 1, "PXAT", deadline_ms)
+        while read_time_ms() <= deadline_ms + 2:
+            assert primary.execute("GET", "lock") == "1" or read_time_ms() >= deadline_ms
+        assert primary.execute("GET", "lock") is None
+
+
+def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster):
+    node = cluster.wait_for_primary()["node"]
+    clocks = cluster.get_clocks(node)
+    pid = cluster.get_node(node)["pid"]
+
+    def suspend_primary():
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.13)
+        clocks.wall.shift_by(-0.12)
+        clocks.elapsed.shift_by(-0.12)
+        os.kill(pid, signal.SIGCONT)
+
+    with cluster.create_client() as client:
+        deadline_ms = read_time_ms() + 500
+        client.execute("SET", "old lock", 1, "PXAT", deadline_ms)
+        sleep_until(deadline_ms - 100)
+        suspend_primary()
+        assert client.execute("GET", "old lock") is None
+        time.sleep(0.2)
+        suspend_primary()
+        start_ms = read_time_ms()
+        client.execute("SET", "new lock", 1, "PX", 30_000)
+        assert client.execute("PEXPIRETIME", "new lock") >= start_ms + 30_000 - 2
+
+
+EXPIRED_READS = [
+    [("GET", "{a}session")],
+    [("EXISTS", "{a}session")],
+    [("PTTL", "{a}session")],
+    [("MGET", "{a}profile", "{a}session")],
+    [("HGET", "{a}items", "boost")],
+    [("HGETALL", "{a}items")],
+    [("KEYS", "*")],
+    [("SCAN", 0, "COUNT", 100)],
+    [("EVAL_RO", "return redis.pcall('GET', '{a}session')", 1, "{a}profile")],
+    [("MULTI",), ("GET", "{a}profile"), ("GET", "{a}session"), ("EXEC",)],
+]
+
+
+def write_expiring_data(cluster, lifetime_ms):
+    """Returns the deadline of the key {a}session, and of the field boost of {a}items."""
+    deadline_ms = read_time_ms() + lifetime_ms
+    with cluster.connect_to_primary() as primary:
+        primary.execute("SET", "{a}profile", "kept")
+        primary.execute("SET", "{a}session", 1, "PXAT", deadline_ms)
+        primary.execute("HSET", "{a}items", "sword", 1, "boost", 1)
+        primary.execute("HPEXPIREAT", "{a}items", deadline_ms, "FIELDS", 1, "boost")
+    cluster.wait_until_replicated()
+    return deadline_ms
+
+
+@pytest.mark.parametrize("fault", ["none", "behind", "ahead", "suspended"])
+def test_isolated_replica_gives_no_answer_about_a_passed_deadline(cluster, fault):
+    write_expiring_data(cluster, 1000 * HOUR_S)
+    node = cluster.get_shard()["replicas"][0]["node"]
+    with cluster.connect_to_replica() as replica:
+        assert replica.execute("GET", "{a}session") == "1"
+        cluster.isolate_site(cluster.get_site(node))
+        # Two hours pass on every machine whose clock is right.
+        offsets_s = {"none": 2 * HOUR_S, "behind": -HOUR_S, "ahead": 9 * HOUR_S, "suspended": 0}
+        for other in cluster.get_status()["nodes"]:
+            offset_s = offsets_s[fault] if other["name"] == node else 2 * HOUR_S
+            cluster.get_clocks(other["name"]).wall.shift_by(offset_s)
+        if fault == "suspended":
+            cluster.get_clocks(node).wall.stop()
+            cluster.get_clocks(node).elapsed.stop()
+        for *queued_commands, last_command in EXPIRED_READS:
+            for command in queued_commands:
+                replica.execute(*command)
+            with pytest.raises(ReplyError, match="^(MOVED|CLUSTERDOWN|READONLY)"):
+                replica.execute(*last_command)
+        assert replica.execute("GET", "{a}profile") == "kept"
+
+
+@pytest.mark.parametrize("offset_s", [HOUR_S, -HOUR_S])
+def test_connected_replica_with_a_wrong_clock_follows_the_log(cluster, offset_s):
+    cluster.get_clocks(cluster.get_shard()["replicas"][0]["node"]).wall.shift_by(offset_s)
+    with cluster.connect_to_primary() as primary:
+        primary.execute("SET", "{a}offer", "kept", "EX", 1800)
+    sleep_until(write_expiring_data(cluster, 300) + 2)
+    with cluster.connect_to_replica() as replica:
+
+        def read_unless_redirected():
+            try:
+                return [sorted(replica.execute("KEYS", "*")), replica.execute("HKEYS", "{a}items")]
+            except ReplyError:
+                return None
+
+        replies = wait_until(read_unless_redirected, "the replica answers")
+        assert replies == [["{a}items", "{a}offer", "{a}profile"], ["sword"]]
+
+
+def test_transaction_that_waits_for_clock_samples_applies_once(cluster):
+    with cluster.connect_to_primary() as primary, Connection(primary.address) as subscriber:
+        subscriber.execute("SUBSCRIBE", "events")
+        primary.execute("WATCH", "{a}count")
+        primary.execute("MULTI")
+        primary.execute("INCR", "{a}count")
+        primary.execute("PUBLISH", "events", "counted")
+        primary.execute("SET", "{a}lock", 1, "EX", 30)
+        assert primary.execute("EXEC")[0] == 1
+        primary.execute("PUBLISH", "events", "end")
+        assert [subscriber.read_reply()[2] for _ in range(2)] == ["counted", "end"]
+
+
+def test_expiry_resumes_after_all_clocks_were_ahead(cluster):
+    clocks = [cluster.get_clocks(node["name"]).wall for node in cluster.get_status()["nodes"]]
+    with cluster.connect_to_primary() as primary:
+        primary.execute("SET", "session", 1, "EX", 1800)
+        for clock in clocks:
+            clock.shift_by(HOUR_S)
+        wait_until(lambda: primary.execute("DBSIZE") == 0, "the session expires")
+        for clock in clocks:
+            clock.reset()
+        wait_until(lambda: int(primary.execute("TIME")[0]) <= time.time(), "the time returns")
+        primary.execute("SET", "lock", 1, "PX", 50)
+        wait_until(lambda: primary.execute("GET", "lock") is None, "the lock expires")
