@@ -37,6 +37,21 @@ void MachineRevert::inject() {
   }
   reverted.start();
   lagging.start();
+  force_recovery_of_damaged_logs();
+}
+
+// Plays the operator. A member that quarantines its log is damaged, as the reverted one may be.
+void MachineRevert::force_recovery_of_damaged_logs() {
+  cluster_.get_scheduler().schedule(1s, [this] { force_recovery_of_damaged_logs(); });
+  SimulatedDataNode& node = cluster_.get_data_node(0);
+  if (!node.is_running() || node.get_worker().is_paused()) return;
+  for (ShardId shard_id = 0; shard_id < cluster_.get_options().shard_count; ++shard_id) {
+    log::LogSession& session = node.get_application().get_session(shard_id);
+    if (std::ranges::count(session.get_status().members, log::MemberHealth::kDamaged,
+                           &log::MemberStatus::health) > 1) {
+      session.force_recover();
+    }
+  }
 }
 
 void MachineRevert::check_commits_are_kept() {

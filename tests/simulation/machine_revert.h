@@ -16,6 +16,8 @@ class MachineRevert {
   void check_commits_are_kept();
 
  private:
+  void force_recovery_of_damaged_logs();
+
   Cluster& cluster_;
   SimulatedLogNode* holder_ = nullptr;
   log::Position commit_;

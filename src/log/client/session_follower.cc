@@ -46,7 +46,12 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
     return;
   }
   const MonotonicTime now = context_.get_environment().get_time();
-  if (data.state == FeedState::kDiverged) return require_snapshot(true);
+  if (data.state == FeedState::kDiverged) {
+    // Until an election has quarantined the lost records, a rebuild could load them again. The
+    // member repeats its report after each watch.
+    if (status_.has_live_leader) require_snapshot(true);
+    return;
+  }
   bool has_failed = data.state == FeedState::kTrimmed || data.state == FeedState::kUnreadable;
 
   const std::size_t payload_bytes = entries.size();

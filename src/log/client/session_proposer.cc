@@ -86,6 +86,7 @@ void Session::continue_adoption(MonotonicTime now) {
     return;
   }
   if (end != adopted_end) {
+    candidacy_->announce_adopted_log();
     become_follower("its state is not a prefix of the adopted log");
     return require_snapshot(true);
   }
@@ -113,6 +114,7 @@ void Session::handle_read_result(ConnectionId connection, const ReadResult& resu
     return;
   }
   if (result.outcome != ReadOutcome::kSucceeded) {
+    if (result.outcome != ReadOutcome::kUnavailable) candidacy_->announce_adopted_log();
     become_follower("it cannot read the adopted log");
     if (result.outcome == ReadOutcome::kUnavailable) return;
     return require_snapshot(result.outcome == ReadOutcome::kDiverged);
