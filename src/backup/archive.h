@@ -23,6 +23,7 @@ struct LogObject {
   TimeRange get_window(const Catalog& catalog) const {
     return window.value_or(TimeRange{0, catalog.version1_end_time});
   }
+  bool operator==(const LogObject&) const = default;
 };
 
 // The objects that hold a range of entries, in order, and the entries that no object holds.

@@ -35,38 +35,51 @@ void limit_version1_times(Catalog& catalog, UnixMilliseconds now) {
   }
 }
 
+// A removed shard's log may end with an entry that never commits, so the wait for it is limited.
+bool is_log_needed(const ShardArchive& shard, UnixMilliseconds now) {
+  if (shard.spans.empty()) return false;
+  return !shard.removal_time || (shard.spans.back().complete_until < *shard.removal_time - 1 &&
+                                 1ms * (now - *shard.removal_time) < log::kTrimHoldDuration);
+}
+
 }  // namespace
 
 Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions options)
     : archive_(archive),
       log_nodes_(log_nodes),
       options_(std::move(options)),
-      reader_id_(generate_random_integer()),
+      id_(generate_random_integer()),
       verifier_(archive),
       background_threads_("archive", kBackgroundThreadCount),
       verification_thread_("verify", 1) {}
 
 Archiver::~Archiver() {
   stop_source_.request_stop();
-  if (has_held_trimming_) release_trim_hold(log_nodes_, list_log_nodes(), reader_id_);
+  if (has_held_trimming_) release_trim_hold(log_nodes_, list_log_nodes(), id_);
 }
 
 Status Archiver::run_round() {
   KEELKV_RETURN_IF_ERROR(check_stored_catalog());
   collect_background_results();
+  const Status cluster_status = archive_cluster();
+  KEELKV_RETURN_IF_ERROR(is_cluster_identified_ ? write_catalog() : cluster_status);
+  // Verification continues while the cluster is unavailable, which is when the archive matters.
+  const Status background_status = start_background_work();
+  KEELKV_RETURN_IF_ERROR(cluster_status);
+  KEELKV_RETURN_IF_ERROR(background_status);
+  return check_no_damage(catalog_, DamageScope::kAfterNewestSnapshot);
+}
+
+Status Archiver::archive_cluster() {
   has_held_trimming_ |= is_archive_writable_;
   KEELKV_ASSIGN_OR_RETURN(ClusterExtents cluster,
                           query_extents(log_nodes_, list_log_nodes(), make_trim_hold()));
   round_time_ = cluster.start_time;
-  if (catalog_.revision == 0) limit_version1_times(catalog_, cluster.start_time);
+  if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
   KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));
-  const Status shard_status = archive_shards(cluster);
+  Status status = archive_shards(cluster);
   apply_retention(cluster.confirmed_time);
-  KEELKV_RETURN_IF_ERROR(write_catalog());
-  const Status background_status = start_background_work();
-  KEELKV_RETURN_IF_ERROR(shard_status);
-  KEELKV_RETURN_IF_ERROR(background_status);
-  return check_no_damage(catalog_, DamageScope::kAfterNewestSnapshot);
+  return status;
 }
 
 bool Archiver::has_background_work() const {
@@ -81,23 +94,23 @@ void Archiver::wait_for_background_work() const {
 
 // Writing to an archive that was moved or replaced would claim objects that it does not have.
 Status Archiver::check_stored_catalog() {
-  const bool is_first_read = expected_revisions_.empty();
+  const bool is_first_read = expected_writer_ids_.empty();
   Result<Catalog> stored =
       is_first_read ? read_verified_catalog(archive_) : archive_.read_catalog();
-  if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.revision != 0) {
+  if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.writer_id != 0) {
     log_warning("{}; it will be rewritten", stored.error().message);
     return {};
   }
   if (!stored && stored.error().code != ErrorCode::kNotFound) {
     return std::unexpected(stored.error());
   }
-  const auto revision = stored ? std::optional(stored->revision) : std::nullopt;
+  const auto writer_id = stored ? std::optional(stored->writer_id) : std::nullopt;
   if (is_first_read) {
-    expected_revisions_ = {revision};
+    expected_writer_ids_ = {writer_id};
     is_archive_writable_ = stored.has_value();
     catalog_ = durable_catalog_ = std::move(stored).value_or(Catalog());
   }
-  if (expected_revisions_.contains(revision)) return {};
+  if (expected_writer_ids_.contains(writer_id)) return {};
   if (!stored) {
     return make_error(ErrorCode::kNotFound,
                       "the archive's catalog has disappeared; move the archive back, or restart "
@@ -109,12 +122,12 @@ Status Archiver::check_stored_catalog() {
 }
 
 Status Archiver::write_catalog() {
-  catalog_.revision = generate_random_integer();
-  expected_revisions_.insert(catalog_.revision);
+  catalog_.writer_id = id_;
+  expected_writer_ids_.insert(catalog_.writer_id);
   is_archive_writable_ = false;
   KEELKV_RETURN_IF_ERROR(archive_.write_catalog(catalog_));
   is_archive_writable_ = true;
-  expected_revisions_ = {catalog_.revision};
+  expected_writer_ids_ = {catalog_.writer_id};
   durable_catalog_ = catalog_;
   return {};
 }
@@ -123,7 +136,8 @@ void Archiver::collect_background_results() {
   for (auto& [id, archiver] : shard_archivers_) archiver.collect_background_results();
   if (auto report = verification_.take_result().value_or(std::nullopt)) {
     ShardArchive& shard = catalog_.shards.at(report->shard);
-    if (shard.pruned_lsn == report->pruned_lsn) shard.damage = std::move(report->damage);
+    shard.damage = std::move(report->damage);
+    shard.damage.erase_expired(shard.pruned_lsn);
   }
 }
 
@@ -139,14 +153,11 @@ std::set<io::PeerAddress> Archiver::list_log_nodes() const {
 
 std::optional<log::HoldTrimming> Archiver::make_trim_hold() const {
   if (!is_archive_writable_) return std::nullopt;
-  log::HoldTrimming hold{.reader_id = reader_id_};
+  log::HoldTrimming hold{.reader_id = id_};
   for (const auto& [id, shard] : durable_catalog_.shards) {
-    // The log of a removed shard is needed for one round after its removal.
-    const bool is_finished =
-        shard.spans.empty() ||
-        (shard.removal_time && *shard.removal_time <= durable_catalog_.complete_until);
-    hold.archived_lsns[id] =
-        is_finished ? log::HoldTrimming::kWholeLog : shard.spans.back().end.lsn;
+    hold.archived_lsns[id] = is_log_needed(shard, durable_catalog_.complete_until)
+                                 ? shard.spans.back().end.lsn
+                                 : log::HoldTrimming::kWholeLog;
   }
   return hold;
 }
@@ -184,6 +195,7 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
     return make_error(ErrorCode::kAlreadyExists, "the archive is of cluster {:?}, not of {:?}",
                       catalog_.cluster_id, map_.cluster.id);
   }
+  is_cluster_identified_ = true;
   update_shard_list(catalog_, map_, {catalog_.complete_until, cluster.end_time + 1});
   return map_watermark_.advance_time(extents, cluster.start_time, map_position_.lsn,
                                      catalog_.complete_until);

@@ -41,6 +41,7 @@ class Archiver {
  private:
   Status check_stored_catalog();
   Status write_catalog();
+  Status archive_cluster();
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
   std::optional<log::HoldTrimming> make_trim_hold() const;
@@ -53,13 +54,14 @@ class Archiver {
   Archive& archive_;
   LogNodes& log_nodes_;
   const ArchiverOptions options_;
-  const std::uint64_t reader_id_;
+  const std::uint64_t id_;  // It is random, and identifies the trim hold and the catalog's writer.
 
   Catalog catalog_;
   Catalog durable_catalog_;
-  // The revisions that the stored catalog may have: a write that failed may still have happened.
+  // The writers that the stored catalog may have: a write that failed may still have happened.
   // std::nullopt stands for no catalog. The set is empty until the catalog is loaded.
-  std::set<std::optional<std::uint64_t>> expected_revisions_;
+  std::set<std::optional<std::uint64_t>> expected_writer_ids_;
+  bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
   bool has_held_trimming_ = false;
   UnixMilliseconds round_time_ = 0;

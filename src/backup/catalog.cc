@@ -30,11 +30,15 @@ void prune_shard(ShardArchive& shard, Lsn lsn) {
   std::erase_if(shard.snapshots, [lsn](const auto& snapshot) { return snapshot.lsn < lsn; });
   std::erase_if(shard.spans, [lsn](const LogSpan& span) { return span.end.lsn < lsn; });
   if (!shard.spans.empty()) shard.spans.front().base_lsn = lsn;
-  std::erase_if(shard.damage.entries, [lsn](const auto& lost) { return lost.last_lsn <= lsn; });
-  std::erase_if(shard.damage.snapshot_lsns, [lsn](Lsn lost_lsn) { return lost_lsn < lsn; });
+  shard.damage.erase_expired(lsn);
 }
 
 }  // namespace
+
+void ShardDamage::erase_expired(Lsn pruned_lsn) {
+  std::erase_if(entries, [&](const LostEntries& lost) { return lost.last_lsn <= pruned_lsn; });
+  std::erase_if(snapshot_lsns, [&](Lsn lsn) { return lsn < pruned_lsn; });
+}
 
 std::vector<ReplayBase> list_replay_bases(const ShardArchive& shard) {
   std::vector<ReplayBase> bases;

@@ -45,6 +45,8 @@ struct ShardDamage {
   std::set<Lsn> snapshot_lsns;
 
   bool is_empty() const { return entries.empty() && snapshot_lsns.empty(); }
+  // Forgets the objects that retention has deleted. See ShardArchive::pruned_lsn.
+  void erase_expired(Lsn pruned_lsn);
 };
 
 struct ShardArchive {
@@ -66,8 +68,7 @@ struct Catalog {
   static constexpr std::string_view kSchema = "keelkv.schema.ArchiveCatalog";
 
   std::string cluster_id;
-  // Each write has a new random value, by which the archiver recognizes its own catalog.
-  std::uint64_t revision = 0;
+  std::uint64_t writer_id = 0;         // It identifies the process that wrote the catalog.
   UnixMilliseconds creation_time = 0;  // The cluster's, or 0 if it is unknown.
   UnixMilliseconds expired_before = 0;
   // `shards` has every shard that existed before this time.

@@ -25,7 +25,7 @@ Result<Lsn> find_cut_lsn(Archive& archive, const Catalog& catalog, const ReplayP
                          UnixMilliseconds time) {
   Lsn min_lsn = plan.base.get_lsn();
   Lsn max_lsn = plan.base.last_lsn;
-  for (const LogObject& object : plan.objects) {
+  for (const LogObject& object : find_coverage(plan.objects, min_lsn, max_lsn).objects) {
     const TimeRange window = object.get_window(catalog);
     if (window.latest < time) min_lsn = std::clamp(object.last_lsn, min_lsn, max_lsn);
     if (window.earliest >= time) max_lsn = std::clamp(object.first_lsn - 1, min_lsn, max_lsn);
@@ -70,9 +70,8 @@ Result<ReplayPlan> plan_replay(Archive& archive, const Catalog& catalog, ShardId
     return make_error(ErrorCode::kNotFound, "shard {} is not archived at {}", shard,
                       format_timestamp(time));
   }
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<LogObject> objects, archive.list_log_objects(shard));
-  ReplayPlan plan{shard, state.initial_slots, *base,
-                  find_coverage(objects, base->get_lsn(), base->last_lsn).objects};
+  ReplayPlan plan{shard, state.initial_slots, *base};
+  KEELKV_ASSIGN_OR_RETURN(plan.objects, archive.list_log_objects(shard));
   KEELKV_ASSIGN_OR_RETURN(plan.cut_lsn, find_cut_lsn(archive, catalog, plan, time));
   // Once the cut is an LSN, the choice of the snapshot depends on no timestamp.
   for (const ReplayBase& candidate : bases) {
@@ -92,8 +91,18 @@ Status visit_entries(Archive& archive, ShardId shard, std::span<const LogObject>
   });
   Lsn visited_lsn = base_lsn;
   for (const LogObject& object : coverage.objects) {
-    KEELKV_ASSIGN_OR_RETURN(const std::string entries, reads.take_next());
-    for (std::string_view rest = entries; const auto entry = log::take_verified_entry(rest);) {
+    const Result<std::string> entries = reads.take_next();
+    if (!entries) {
+      // After an interrupted round, other objects may hold the same entries.
+      std::vector<LogObject> others(objects.begin(), objects.end());
+      std::erase(others, object);
+      if (!is_damage(entries.error()) ||
+          !check_coverage(shard, find_coverage(others, visited_lsn, last_lsn))) {
+        return std::unexpected(entries.error());
+      }
+      return visit_entries(archive, shard, others, visited_lsn, last_lsn, visit);
+    }
+    for (std::string_view rest = *entries; const auto entry = log::take_verified_entry(rest);) {
       if (entry->get_last_lsn() <= visited_lsn) continue;
       if (entry->header.first_lsn != visited_lsn + 1) break;
       KEELKV_RETURN_IF_ERROR(visit(*entry, object));

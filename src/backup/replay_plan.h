@@ -13,7 +13,7 @@ struct ReplayPlan {
   ShardId shard = 0;
   std::vector<SlotRange> initial_slots;
   ReplayBase base;
-  std::vector<LogObject> objects;  // They hold the entries from the base up to base.last_lsn.
+  std::vector<LogObject> objects;  // These are all of the shard's log objects.
   Lsn cut_lsn = 0;                 // The last LSN before the time.
 };
 

@@ -17,9 +17,11 @@ namespace {
 
 namespace scripting = commands::scripting;
 
-struct FrozenSlots {
+struct PlannedHandover {
   const ReplayPlan* plan = nullptr;
-  RebuiltShard::Freeze freeze;
+  RebuiltShard::Handover handover;
+
+  shard::MoveId get_move_id() const { return handover.move_id; }
 };
 
 // Returns `requested_time` or the latest restorable time, or says why that is not restorable.
@@ -70,8 +72,8 @@ class Restore {
     KEELKV_RETURN_IF_ERROR(
         run_in_parallel(plans_.size(), options_.concurrent_shard_count,
                         [this](std::size_t index) { return restore_served_slots(plans_[index]); }));
-    KEELKV_RETURN_IF_ERROR(restore_frozen_slots());
-    for (const ReplayPlan& plan : plans_) KEELKV_RETURN_IF_ERROR(restore_arriving_slots(plan));
+    KEELKV_RETURN_IF_ERROR(restore_departing_slots());
+    KEELKV_RETURN_IF_ERROR(restore_arriving_slots());
     if (!restored_slots_.all()) {
       return make_error(ErrorCode::kNotFound, "no archived shard owns slot {} at {}",
                         make_slot_ranges(~restored_slots_).front().first,
@@ -86,6 +88,9 @@ class Restore {
     KEELKV_ASSIGN_OR_RETURN(const Catalog catalog, read_verified_catalog(archive_));
     KEELKV_ASSIGN_OR_RETURN(summary_.time, choose_time(catalog, options_.time));
     for (const auto& [id, shard] : catalog.shards) {
+      if (shard.removal_time && *shard.removal_time <= summary_.time) {
+        finished_move_ids_[id] = std::numeric_limits<shard::MoveId>::max();
+      }
       if (!shard.exists_at(summary_.time)) continue;
       KEELKV_ASSIGN_OR_RETURN(plans_.emplace_back(),
                               plan_replay(archive_, catalog, id, summary_.time));
@@ -98,7 +103,9 @@ class Restore {
                             RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn));
     {
       const std::lock_guard lock(mutex_);
-      for (const auto& freeze : shard.get_freezes()) frozen_slots_.push_back({&plan, freeze});
+      for (const auto& departure : shard.get_departures())
+        departures_.push_back({&plan, departure});
+      finished_move_ids_[plan.shard] = shard.get_finished_move_id();
     }
     shard.read_database([this](store::Transaction& transaction) {
       collect_code(transaction);
@@ -107,28 +114,38 @@ class Restore {
     return write_slots(plan.shard, shard, shard.get_served_slots());
   }
 
-  Status restore_frozen_slots() {
-    if (reach_injection_point("bug_restore_only_served_slots")) return {};
-    std::ranges::sort(frozen_slots_, std::greater(),
-                      [](const FrozenSlots& frozen) { return frozen.freeze.attempt; });
-    for (const auto& [plan, freeze] : frozen_slots_) {
-      if ((freeze.slots & ~restored_slots_).none()) continue;
-      KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
-                              RebuiltShard::rebuild_to(archive_, *plan, freeze.lsn));
-      KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, freeze.slots));
-    }
-    return {};
+  // A source's copy of a slot is current until the target has finished the move.
+  Status restore_departing_slots() {
+    std::erase_if(departures_, [this](const PlannedHandover& departure) {
+      return finished_move_ids_[departure.handover.target] >= departure.get_move_id() &&
+             !reach_injection_point("bug_restore_superseded_departure");
+    });
+    std::ranges::sort(departures_, std::greater(), &PlannedHandover::get_move_id);
+    return restore_handovers(departures_);
   }
 
-  // If the source's snapshot is later than its freeze, the slots are taken from their target.
-  Status restore_arriving_slots(const ReplayPlan& plan) {
+  // If the source's snapshot is later than the move, the slots are taken from their next owner.
+  Status restore_arriving_slots() {
     if (restored_slots_.all()) return {};
-    KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
-                            RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn));
-    while (!restored_slots_.all()) {
-      KEELKV_RETURN_IF_ERROR(shard.replay_to(plan.base.last_lsn, ~restored_slots_));
-      if ((shard.get_served_slots() & ~restored_slots_).none()) break;
-      KEELKV_RETURN_IF_ERROR(write_slots(plan.shard, shard, shard.get_served_slots()));
+    std::vector<PlannedHandover> arrivals;
+    for (const ReplayPlan& plan : plans_) {
+      KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
+                              RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn));
+      KEELKV_ASSIGN_OR_RETURN(const auto handovers, shard.find_arrivals(~restored_slots_));
+      for (const RebuiltShard::Handover& handover : handovers)
+        arrivals.push_back({&plan, handover});
+    }
+    std::ranges::sort(arrivals, std::less(), &PlannedHandover::get_move_id);
+    return restore_handovers(arrivals);
+  }
+
+  // Takes each missing slot from the first of `handovers` that has it.
+  Status restore_handovers(const std::vector<PlannedHandover>& handovers) {
+    for (const auto& [plan, handover] : handovers) {
+      if ((handover.slots & ~restored_slots_).none()) continue;
+      KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
+                              RebuiltShard::rebuild_to(archive_, *plan, handover.lsn));
+      KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, handover.slots));
     }
     return {};
   }
@@ -192,7 +209,8 @@ class Restore {
   std::mutex mutex_;
   RestoreSummary summary_;
   SlotSet restored_slots_;
-  std::vector<FrozenSlots> frozen_slots_;
+  std::vector<PlannedHandover> departures_;
+  std::map<ShardId, shard::MoveId> finished_move_ids_;
   std::map<std::string, std::string> libraries_;
   std::set<std::string> scripts_;
 };

@@ -17,16 +17,17 @@ Status apply_system_entry(const log::EntryView& entry, control::ClusterMap& map)
 void update_shard_list(Catalog& catalog, const control::ClusterMap& map, TimeRange window) {
   // Ids are consecutive, so this also finds a shard that was both created and removed in `window`.
   for (ShardId id = 0; id < map.cluster.next_shard_id; ++id) {
-    ShardArchive new_shard{.creation_time = window.earliest};
+    ShardArchive new_shard{.spans = {LogSpan()}, .creation_time = window.earliest};
     const auto record = map.shards.find(id);
     if (record == map.shards.end()) {
       if (!catalog.shards.contains(id) && reach_injection_point("bug_ignore_unseen_shard"))
         continue;
+      // Unless the shard is known to be a later one, its initial slots are unknown.
+      if (window.earliest == 0) new_shard.spans.clear();
       ShardArchive& shard = catalog.shards.try_emplace(id, new_shard).first->second;
       shard.removal_time = shard.removal_time.value_or(window.latest);
       continue;
     }
-    new_shard.spans.emplace_back();
     new_shard.initial_slots = record->second.initial_slots;
     const bool is_initial_shard = !new_shard.initial_slots.empty();
     if (is_initial_shard) new_shard.creation_time = 0;

@@ -42,6 +42,17 @@ Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan
   return shard;
 }
 
+Result<std::vector<RebuiltShard::Handover>> RebuiltShard::find_arrivals(SlotSet slots) {
+  std::vector<Handover> arrivals;
+  while (slots.any() && applied_lsn_ < plan_.base.last_lsn) {
+    KEELKV_RETURN_IF_ERROR(replay_to(plan_.base.last_lsn, slots));
+    arrivals.push_back(
+        {get_finished_move_id(), plan_.shard, get_served_slots() & slots, applied_lsn_});
+    slots &= ~get_served_slots();
+  }
+  return arrivals;
+}
+
 Status RebuiltShard::replay_to(Lsn lsn, const SlotSet& awaited_slots) {
   const bool awaits_slots = awaited_slots.any();
   bool owns_awaited_slot = false;
@@ -75,9 +86,10 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
 
 void RebuiltShard::load_ownership() {
   if (!read_database([this](auto& transaction) { return ownership_.load(transaction); })) return;
-  for (Freeze& freeze : freezes_) freeze.slots &= ~get_served_slots();
+  for (Handover& departure : departures_) departure.slots &= ~get_served_slots();
   if (const auto& frozen = ownership_.get_state().frozen) {
-    freezes_.push_back({frozen->attempt, make_slot_set(frozen->slots), applied_lsn_});
+    departures_.push_back(
+        {frozen->attempt.move_id, frozen->peer_shard, make_slot_set(frozen->slots), applied_lsn_});
   }
 }
 

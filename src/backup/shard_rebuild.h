@@ -9,9 +9,10 @@ namespace keelkv::backup {
 // One shard's data, rebuilt in memory from an archive.
 class RebuiltShard {
  public:
-  // A move froze `slots`, and the shard's state at `lsn` has their final contents.
-  struct Freeze {
-    shard::MoveAttempt attempt;
+  // The shard's state at `lsn` has the contents with which a move hands `slots` over to `target`.
+  struct Handover {
+    shard::MoveId move_id = 0;
+    ShardId target = 0;
     SlotSet slots;
     Lsn lsn = 0;
   };
@@ -19,13 +20,16 @@ class RebuiltShard {
   // Rebuilds the state at `lsn`. `archive` and `plan` must outlive the result.
   static Result<RebuiltShard> rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn);
 
-  // Applies further entries, up to `lsn` or until the shard owns one of `awaited_slots`.
-  Status replay_to(Lsn lsn, const SlotSet& awaited_slots = {});
-
   const SlotSet& get_served_slots() const { return ownership_.get_served_slots(); }
+  shard::MoveId get_finished_move_id() const {
+    return ownership_.get_state().finished.attempt.move_id;
+  }
 
-  // Returns the replayed freezes, except those of moves that their target refused.
-  const std::vector<Freeze>& get_freezes() const { return freezes_; }
+  // Returns the replayed moves from this shard, except those that their target refused.
+  const std::vector<Handover>& get_departures() const { return departures_; }
+
+  // Applies the following entries, and returns the first arrival of each of `slots`.
+  Result<std::vector<Handover>> find_arrivals(SlotSet slots);
 
   // Calls `function` in a read-only transaction that expires nothing.
   template <typename Function>
@@ -41,6 +45,8 @@ class RebuiltShard {
  private:
   RebuiltShard(Archive& archive, const ReplayPlan& plan, std::unique_ptr<store::Database> database);
 
+  // Stops early once the shard serves one of `awaited_slots`.
+  Status replay_to(Lsn lsn, const SlotSet& awaited_slots = {});
   Status apply_entry(const log::EntryView& entry);
   void load_ownership();
 
@@ -50,7 +56,7 @@ class RebuiltShard {
   Lsn applied_lsn_;
   Lsn digest_mismatch_lsn_ = 0;
   shard::SlotOwnership ownership_;
-  std::vector<Freeze> freezes_;
+  std::vector<Handover> departures_;
 };
 
 }  // namespace keelkv::backup

@@ -62,18 +62,16 @@ Status add_missing_objects(Archive& archive, Catalog& catalog) {
 }  // namespace
 
 Result<Catalog> read_verified_catalog(Archive& archive) {
-  while (true) {
-    KEELKV_ASSIGN_OR_RETURN(Catalog catalog, archive.read_catalog());
-    KEELKV_RETURN_IF_ERROR(add_missing_objects(archive, catalog));
-    if (check_no_damage(catalog)) return catalog;
-    // An object is not missing if a running backup has expired it during the listing.
-    KEELKV_ASSIGN_OR_RETURN(Catalog newer_catalog, archive.read_catalog());
-    const bool has_expired_more = std::ranges::any_of(catalog.shards, [&](const auto& item) {
-      const auto& [id, state] = item;
-      return !state.damage.is_empty() && newer_catalog.shards[id].pruned_lsn != state.pruned_lsn;
-    });
-    if (!has_expired_more) return catalog;
+  KEELKV_ASSIGN_OR_RETURN(Catalog catalog, archive.read_catalog());
+  KEELKV_RETURN_IF_ERROR(add_missing_objects(archive, catalog));
+  if (check_no_damage(catalog)) return catalog;
+  // An object is not missing if a running backup has expired it during the listing.
+  KEELKV_ASSIGN_OR_RETURN(Catalog newer_catalog, archive.read_catalog());
+  for (auto& [id, state] : newer_catalog.shards) {
+    merge_damage(state.damage, catalog.shards[id].damage);
+    state.damage.erase_expired(state.pruned_lsn);
   }
+  return newer_catalog;
 }
 
 Result<std::optional<Verifier::Report>> Verifier::run_step(const Catalog& catalog) {
@@ -93,7 +91,7 @@ Result<std::optional<Verifier::Report>> Verifier::run_step(const Catalog& catalo
     byte_count += size.value_or(0);
     turn.unread_names.pop_front();
   }
-  Report report{shard_, turn.state.pruned_lsn,
+  Report report{shard_,
                 find_missing_objects(shard_, turn.state, turn.log_objects, turn.snapshot_names)};
   turn_.reset();
   return report;

@@ -16,7 +16,6 @@ class Verifier {
  public:
   struct Report {
     ShardId shard = 0;
-    Lsn pruned_lsn = 0;  // The report is obsolete if retention has since deleted more.
     ShardDamage damage;
   };
 

@@ -1,84 +1,32 @@
 """`keelkv backup` and `keelkv restore` against running clusters."""
 
 import math
-import os
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import datetime, timezone
+from datetime import datetime
 from threading import Event
 
 import pytest
 
-from harness import KEELKV, PortRange, ReplyError, run_keelkv, wait_until
-from harness.metrics import read_metrics
-from harness.resp import is_listening
+from harness import ReplyError, run_keelkv, wait_until
+from harness.backup import (
+    count_keys,
+    format_time,
+    make_backup_arguments,
+    read_restorable_range,
+    restore_archive,
+    run_backup,
+    run_tool,
+    wait_until_archived,
+    write_keys,
+)
 from harness.s3_server import S3_CREDENTIALS, start_s3_server
 
 LIBRARY = "#!lua name=game\nredis.register_function('answer', function() return 42 end)"
 # In 2100.
 DEADLINE_MS = 4_102_444_800_000
 WRITER_COUNT = 4
-
-
-def format_time(unix_seconds):
-    return datetime.fromtimestamp(unix_seconds, timezone.utc).isoformat(timespec="milliseconds")
-
-
-def run_tool(*arguments, check=True):
-    return run_keelkv(*arguments, environment=S3_CREDENTIALS, check=check)
-
-
-def make_backup_arguments(cluster, archive):
-    return ["backup", "run", "--config", cluster.directory / "keelkv.toml", *archive]
-
-
-@contextmanager
-def run_backup(cluster, archive, *options):
-    """Runs a continuous backup, and yields the address of its metrics."""
-    with PortRange() as ports:
-        address = f"127.0.0.1:{ports.base_port}"
-        arguments = [*make_backup_arguments(cluster, archive), "--metrics-address", address]
-        command = [str(part) for part in (KEELKV, *arguments, "--interval", "100ms", *options)]
-        with subprocess.Popen(command, env=os.environ | S3_CREDENTIALS) as process:
-            try:
-                wait_until(lambda: is_listening(address), "the backup listens")
-                yield address
-            finally:
-                process.terminate()
-        assert process.returncode == 0
-
-
-def read_restorable_range(archive):
-    """Returns {"earliest", "latest"} in Unix seconds, or an empty dictionary."""
-    lines = run_tool("backup", "status", *archive, check=False).stdout.splitlines()[1:]
-    return {name: datetime.fromisoformat(text).timestamp() for name, text in map(str.split, lines)}
-
-
-def wait_until_archived(archive):
-    now = time.time()
-    wait_until(lambda: read_restorable_range(archive).get("latest", 0) > now, "now is archived")
-
-
-def restore(archive, target, unix_seconds=None, *options, check=True):
-    time_option = ["--time", format_time(unix_seconds)] if unix_seconds else []
-    arguments = [*archive, "--address", target.address, *time_option, *options]
-    return run_tool("restore", *arguments, check=check)
-
-
-def write_keys(cluster, prefix, count=20):
-    with cluster.create_client() as client:
-        for index in range(count):
-            client.execute("SET", f"{prefix}:{index}", index)
-
-
-def count_keys(cluster):
-    count = 0
-    for shard in cluster.get_status()["shards"]:
-        with cluster.connect_to_primary(shard["id"]) as connection:
-            count += connection.execute("DBSIZE")
-    return count
 
 
 @contextmanager
@@ -175,7 +123,7 @@ def test_restore_to_just_before_flushall(start_cluster, request, archive_fixture
     assert not list_unanswered_keys(writes)
 
     target = start_cluster(shard_count=3)
-    restore(archive, target, restore_time, "--parallel", 2)
+    restore_archive(archive, target, restore_time, "--parallel", 2)
     check_restored_writes(target, writes, restore_time)
     with target.create_client() as client:
         assert client.execute("HGET", "inventory", "sword") == "1"
@@ -206,7 +154,7 @@ def test_backup_follows_resharding_and_a_lost_site(start_cluster, directory_arch
 
     target = start_cluster()
     for restore_time in (resharding_time, end_time):
-        restore(directory_archive, target, restore_time, "--replace")
+        restore_archive(directory_archive, target, restore_time, "--replace")
         check_restored_writes(target, writes, restore_time)
 
 
@@ -214,13 +162,13 @@ def test_unreachable_archive_raises_an_alert_and_blocks_nothing(cluster, tmp_pat
     obstacle = tmp_path / "mount"
     obstacle.touch()
     archive = ["--archive", obstacle / "archive"]
-    with run_backup(cluster, archive) as address:
-        wait_until(lambda: read_metrics(address)["keelkv_backup_failing"], "the backup fails")
+    with run_backup(cluster, archive) as backup:
+        wait_until(lambda: backup.read_metric("failing"), "the backup fails")
         write_keys(cluster, "during")
         cluster.run_cluster("snapshot")
         obstacle.unlink()
         wait_until_archived(archive)
-        wait_until(lambda: not read_metrics(address)["keelkv_backup_failing"], "it works again")
+        wait_until(lambda: not backup.read_metric("failing"), "it works again")
     assert "has 20 keys" in run_tool("restore", *archive, "--check").stdout
 
 
@@ -235,27 +183,30 @@ def test_retention_deletes_what_only_older_times_need(cluster, directory_archive
         wait_until(lambda: not first_object.exists(), "the first log object is deleted")
     assert read_restorable_range(directory_archive)["earliest"] > old_time
     assert "has 40 keys" in run_tool("restore", *directory_archive, "--check").stdout
-    assert "expired" in restore(directory_archive, cluster, old_time, check=False).stderr
+    assert "expired" in restore_archive(directory_archive, cluster, old_time, check=False).stderr
 
 
 def test_unusable_requests_are_refused_and_change_nothing(start_cluster, directory_archive):
     source, target = start_cluster(), start_cluster()
-    assert "catalog" in restore(directory_archive, target, check=False).stderr
+    assert "catalog" in restore_archive(directory_archive, target, check=False).stderr
     write_keys(source, "key")
     run_tool(*make_backup_arguments(source, directory_archive), "--once")
 
     other_backup = run_tool(*make_backup_arguments(target, directory_archive), check=False)
     assert "the archive is of cluster" in other_backup.stderr
-    assert "only until" in restore(directory_archive, target, time.time() + 60, check=False).stderr
-    assert "no shard" in restore(directory_archive, target, 1, check=False).stderr
-    assert restore(directory_archive, source, check=False).returncode == 1
+    assert (
+        "only until"
+        in restore_archive(directory_archive, target, time.time() + 60, check=False).stderr
+    )
+    assert "no shard" in restore_archive(directory_archive, target, 1, check=False).stderr
+    assert restore_archive(directory_archive, source, check=False).returncode == 1
 
     log_object = min(directory_archive[1].glob("shard-0/log/*"))
     original = log_object.read_bytes()
     log_object.write_bytes(original[:-1])
-    assert "checksum mismatch" in restore(directory_archive, target, check=False).stderr
+    assert "checksum mismatch" in restore_archive(directory_archive, target, check=False).stderr
     assert count_keys(target) == 0
 
     log_object.write_bytes(original)
-    restore(directory_archive, target)
+    restore_archive(directory_archive, target)
     assert count_keys(target) == 20

@@ -75,6 +75,13 @@ TEST_F(ArchiveTest, OverlappingObjectsOfAnInterruptedRoundReplayOnce) {
   EXPECT_THAT(replay(55).value(), ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(ArchiveTest, CorruptObjectIsSkippedIfAnotherHoldsItsEntries) {
+  write_entries(1, 2);
+  write_entries(1, 3);
+  bucket_.objects.begin()->second.clear();
+  EXPECT_THAT(replay(35).value(), ElementsAre(1, 2, 3));
+}
+
 TEST_F(ArchiveTest, TimesOnBothSidesOfAGapAreRestorable) {
   write_entries(1, 3);
   write_entries(7, 8);

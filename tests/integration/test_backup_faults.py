@@ -1,0 +1,249 @@
+"""A time that a backup has reported stays restorable, or the backup reports why it is not."""
+
+import signal
+import tarfile
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
+
+import pytest
+
+from harness import REPOSITORY_ROOT, run_keelkv, wait_until
+from harness.backup import (
+    count_archived_keys,
+    count_keys,
+    make_backup_arguments,
+    read_restorable_range,
+    restore_archive,
+    run_backup,
+    run_backup_once,
+    run_tool,
+    wait_until_archived,
+    write_keys,
+)
+from harness.clocks import SETTING_BYTES, NodeClocks, create_shim_environment
+
+HOUR_S = 3600
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def archive(directory):
+    return ["--archive", directory]
+
+
+def get_next_millisecond():
+    """Returns a time that follows every earlier write, also after rounding."""
+    time.sleep(0.002)
+    return time.time()
+
+
+def make_wrong_clock_environment(clock_directory, offset_s):
+    environment = create_shim_environment(clock_directory) | {"KEELKV_CLOCK_NAME": "tool"}
+    (clock_directory / "tool").write_bytes(bytes(2 * SETTING_BYTES))
+    NodeClocks(clock_directory / "tool").wall.shift_by(offset_s)
+    return environment
+
+
+@contextmanager
+def pause_backup(backup, archive):
+    # The second round is the first that holds the trimming.
+    wait_until_archived(archive)
+    wait_until_archived(archive)
+    backup.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        backup.process.send_signal(signal.SIGCONT)
+
+
+def extract_released_archive(name, directory):
+    path = REPOSITORY_ROOT / "tests" / "released_formats" / "archives" / f"{name}.tar.xz"
+    with tarfile.open(path) as files:
+        files.extractall(directory)
+
+
+def test_earlier_run_stays_restorable_after_a_trim(start_cluster, archive):
+    cluster = start_cluster(shard_count=2)
+    write_keys(cluster, "first")
+    run_backup_once(cluster, archive)
+    first_range = read_restorable_range(archive)
+    write_keys(cluster, "second")
+    gap_time = time.time()
+    cluster.run_cluster("snapshot")
+    run_backup_once(cluster, archive)
+
+    assert count_archived_keys(archive, first_range["latest"]) == 20
+    assert count_archived_keys(archive) == 40
+    assert "has a gap" in restore_archive(archive, cluster, gap_time, check=False).stderr
+    times = read_restorable_range(archive)
+    assert (times["oldest"], times["gap-start"]) == (first_range["earliest"], first_range["latest"])
+    with run_backup(cluster, archive) as backup:
+        wait_until(lambda: backup.read_metric("gaps") == 1, "a metric shows the gap")
+        gap_end = backup.read_metric("gap_end_timestamp_seconds")
+    assert gap_end == pytest.approx(times["gap-end"], abs=0.001)
+
+
+def test_time_after_the_archive_is_refused_without_a_shard_id(cluster, archive):
+    run_backup_once(cluster, archive)
+    error = restore_archive(archive, cluster, time.time() + 60, check=False).stderr
+    assert "the cluster is archived only until" in error
+
+
+def test_primary_with_a_clock_that_is_ahead_loses_nothing(start_cluster, archive):
+    cluster = start_cluster(has_clock_shim=True)
+    clock = cluster.get_clocks(cluster.wait_for_primary(0)["node"]).wall
+    write_keys(cluster, "before")
+    clock.shift_by(HOUR_S)
+    write_keys(cluster, "ahead", 1)
+    clock.reset()
+    write_keys(cluster, "after")
+    run_backup_once(cluster, archive)
+    assert count_archived_keys(archive) == 41
+
+
+def test_released_archive_with_a_wrong_timestamp_loses_nothing(cluster, directory, archive):
+    """It has 200 keys, then one whose entry is an hour ahead, then 100 more."""
+    extract_released_archive("wrong-timestamp", directory)
+    restore_archive(archive, cluster)
+    assert count_keys(cluster) == 301
+
+
+def test_released_archive_with_a_gap_and_a_removed_shard_is_restored(directory, archive):
+    """Its file `key-counts` has times at which the release restored it, and the results."""
+    extract_released_archive("gap-and-resharding", directory)
+    lines = (directory / "key-counts").read_text().splitlines()
+    assert len(lines) == 4
+    for unix_seconds, key_count in map(str.split, lines):
+        assert count_archived_keys(archive, float(unix_seconds)) == int(key_count)
+
+
+@pytest.mark.parametrize("offset_s", [-1000 * HOUR_S, 1000 * HOUR_S])
+def test_wrong_clock_of_the_backup_expires_and_loses_nothing(cluster, archive, tmp_path, offset_s):
+    environment = make_wrong_clock_environment(tmp_path / "clocks", offset_s)
+    write_keys(cluster, "first")
+    first_time = get_next_millisecond()
+    write_keys(cluster, "second")
+    run_backup_once(cluster, archive)
+    cluster.run_cluster("snapshot")
+    write_keys(cluster, "third")
+    options = ["--once", "--retention", "168h", "--snapshot-interval", "1ms"]
+    run_keelkv(*make_backup_arguments(cluster, archive), *options, environment=environment)
+
+    assert count_archived_keys(archive, first_time) == 20
+    assert count_archived_keys(archive) == 60
+    assert first_time < read_restorable_range(archive)["latest"] <= time.time()
+
+
+def test_wrong_clock_of_the_restore_skips_no_key(start_cluster, archive, tmp_path):
+    source, target = start_cluster(), start_cluster()
+    with source.create_client() as client:
+        client.execute("SET", "session", "token", "EX", HOUR_S // 2)
+    run_backup_once(source, archive)
+    environment = make_wrong_clock_environment(tmp_path / "clocks", HOUR_S)
+    run_keelkv("restore", *archive, "--address", target.address, environment=environment)
+    assert count_keys(target) == 1
+
+
+def test_moved_archive_is_reported_and_continued_once_it_is_back(cluster, directory, archive):
+    with run_backup(cluster, archive) as backup:
+        write_keys(cluster, "before")
+        wait_until_archived(archive)
+        moved_directory = directory.rename(directory.with_name("moved"))
+        write_keys(cluster, "after")
+        wait_until(lambda: backup.read_metric("failing"), "the backup fails")
+        assert run_tool("backup", "status", *archive, check=False).returncode == 1
+        moved_directory.rename(directory)
+        wait_until_archived(archive)
+        wait_until(lambda: not backup.read_metric("failing"), "the backup works again")
+    assert count_archived_keys(archive) == 40
+
+
+@pytest.mark.parametrize("is_deleted", [True, False], ids=["deleted", "corrupt"])
+def test_damaged_log_object_is_reported_until_it_is_repaired(
+    cluster, directory, archive, is_deleted
+):
+    with run_backup(cluster, archive) as backup:
+        write_keys(cluster, "key")
+        wait_until_archived(archive)
+        path = min(directory.glob("shard-0/log/*"))
+        contents = path.read_bytes()
+        if is_deleted:
+            path.unlink()
+        else:
+            path.write_bytes(contents[::-1])
+        wait_until(lambda: backup.read_metric("failing"), "the backup fails")
+        assert "missing or corrupt" in run_tool("backup", "status", *archive, check=False).stderr
+        assert "missing or corrupt" in run_tool("restore", *archive, "--check", check=False).stderr
+
+        cluster.run_cluster("snapshot")
+        wait_until_archived(archive)
+        assert count_archived_keys(archive) == 20
+        assert backup.read_metric("damaged_shards") == 1
+
+        path.write_bytes(contents)
+        wait_until(lambda: backup.read_metric("damaged_shards") == 0, "the damage is gone")
+
+
+def test_damaged_snapshot_is_copied_again(cluster, directory, archive):
+    write_keys(cluster, "key")
+    cluster.run_cluster("snapshot")
+    with run_backup(cluster, archive):
+        wait_until_archived(archive)
+        path = min(directory.glob("shard-0/snapshots/*"))
+        path.unlink()
+        wait_until(path.exists, "the object is written again")
+        wait_until_archived(archive)
+    assert count_archived_keys(archive) == 20
+
+
+def test_second_backup_causes_no_gap_in_the_first(cluster, archive, tmp_path):
+    with run_backup(cluster, archive) as backup, ThreadPoolExecutor() as executor:
+        with pause_backup(backup, archive):
+            write_keys(cluster, "first")
+            first_time = get_next_millisecond()
+            write_keys(cluster, "second")
+            run_backup_once(cluster, ["--archive", tmp_path / "other"])
+            snapshot = executor.submit(cluster.run_cluster, "snapshot")
+            # The command returns once the log is trimmed, which the paused backup must delay.
+            wait([snapshot], timeout=3)
+        snapshot.result()
+        wait_until_archived(archive)
+        assert count_archived_keys(archive, first_time) == 20
+        assert backup.read_metric("gaps") == 0
+
+
+def test_backup_stops_writing_once_another_has_written_its_archive(cluster, archive):
+    with run_backup(cluster, archive) as first, run_backup(cluster, archive) as second:
+        wait_until(
+            lambda: first.read_metric("failing") + second.read_metric("failing"), "one backup fails"
+        )
+        write_keys(cluster, "key")
+        wait_until_archived(archive)
+    assert count_archived_keys(archive) == 20
+
+
+def test_shard_that_is_added_and_removed_between_two_rounds_leaves_no_gap(cluster, archive):
+    with run_backup(cluster, archive) as backup:
+        with pause_backup(backup, archive):
+            cluster.run_cluster("reshard", "--shards", 2)
+            write_keys(cluster, "first")
+            first_time = get_next_millisecond()
+            write_keys(cluster, "second")
+            cluster.run_cluster("reshard", "--shards", 1)
+        wait_until_archived(archive)
+        wait_until_archived(archive)
+        assert count_archived_keys(archive, first_time) == 20
+        assert "gap-start" not in read_restorable_range(archive)
+
+
+def test_sighup_does_not_stop_the_backup(cluster, archive):
+    with run_backup(cluster, archive) as backup:
+        backup.process.send_signal(signal.SIGHUP)
+        write_keys(cluster, "key")
+        assert backup.process.poll() is None
+        wait_until_archived(archive)
