@@ -19,9 +19,10 @@ constexpr std::uint64_t kMaxSystemLogBytes = 4 * kMiB;
 constexpr Duration kRefreshTimeout = 250ms;
 
 log::LogClientOptions make_client_options(const config::LogSettings& settings,
-                                          const NodeRecord& self) {
+                                          const config::NodeConfiguration& self) {
   return {.node_name = self.name,
           .site = self.site,
+          .machine_id = config::get_machine_id(self),
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout};
 }
@@ -126,7 +127,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
                 .handle_command = std::bind_front(&ControlNode::execute_command, this),
                 .handle_broadcast = std::bind_front(&DataNodeHost::deliver_broadcast, &host)}),
       peers_(loop, context, view_, [this] { schedule_update(); }),
-      log_client_(loop, context, make_client_options(configuration_.log, self_), lease_table),
+      log_client_(loop, context, make_client_options(configuration_.log, node), lease_table),
       snapshots_(loop, context),
       system_shard_(
           {.node_name = self_.name,

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/slot.h"
 #include "base/types.h"
+#include "log/client/clock_offsets.h"
 #include "log/client/log_session.h"
 
 namespace keelkv::control {
@@ -16,6 +17,8 @@ enum class CopyRole : std::uint8_t {
   kReplica,
   kPrimary,
 };
+
+inline constexpr Duration kMinReportedClockOffset = 500ms;
 
 // What a worker reports about one shard copy. Data nodes exchange these.
 struct CopyStatus {
@@ -48,7 +51,8 @@ struct CopyStatus {
   // The last slot move for which this shard has committed the source's scripts and functions.
   std::uint64_t latest_import_move_id = 0;
 
-  log::CommitLoss commit_loss;  // From log::SessionStatus.
+  log::CommitLoss commit_loss;                 // From log::SessionStatus.
+  std::vector<log::ClockOffset> wrong_clocks;  // These are off by kMinReportedClockOffset or more.
 
   bool operator==(const CopyStatus&) const = default;
 };

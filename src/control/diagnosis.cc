@@ -64,6 +64,7 @@ class Diagnosis {
 
   std::vector<Problem> run() {
     for (const NodeRecord& node : state_.nodes) check_node(node);
+    check_clocks();
     if (state_.map.is_initialized()) {
       check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
@@ -97,6 +98,22 @@ class Diagnosis {
   void add_groups(std::string_view noun, const ProblemGroups& groups) {
     for (const auto& [problem, names] : groups) {
       add_problem(describe_group(noun, names) + ": " + problem.first, problem.second);
+    }
+  }
+
+  void check_clocks() {
+    std::map<std::string, std::int64_t> offsets_ms;
+    for (const auto& [id, shard] : state_.map.shards) {
+      for (const auto& [reporter, copy] : view_.list_copies(id)) {
+        for (const auto& [node, offset_ms] : copy->wrong_clocks) offsets_ms[node] = offset_ms;
+      }
+    }
+    for (const auto& [node, offset_ms] : offsets_ms) {
+      add_node_problem(
+          node,
+          fmt::format("its clock is {:.1f} s {}", to_seconds(std::abs(offset_ms) * 1ms),
+                      offset_ms > 0 ? "ahead" : "behind"),
+          "repair its time synchronization; a second wrong clock could expire keys early");
     }
   }
 

@@ -60,6 +60,12 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
   add_gauge("keelkv_shard_commit_p99_seconds", "99th percentile of the commit wait, over 5 s.",
             to_seconds(status.commit_latency_p99));
   add_gauge("keelkv_shard_connections", "Client connections.", port.get_sessions().size());
+  for (const auto& [node, offset_ms] :
+       log::measure_clock_offsets(log_session, shard.get_options().node_name)) {
+    metrics.add_gauge(
+        "keelkv_clock_offset_seconds", "How far a node's clock is ahead of the shard's time.",
+        to_seconds(offset_ms * 1ms), {{"shard", fmt::to_string(status.shard_id)}, {"clock", node}});
+  }
   metrics.add_counter("keelkv_shard_commands_total", "Executed commands.", status.command_count,
                       labels);
 }

@@ -1,4 +1,6 @@
 // Connects a Shard to its time: the bounds of its transactions, their waits, and background expiry.
+#include <limits>
+
 #include "base/injection.h"
 #include "shard/shard.h"
 
@@ -71,6 +73,10 @@ void Shard::handle_clock_sample() {
 }
 
 void Shard::schedule_expiry() {
+  // These samples confirm the next tick's expiry, and reveal a suspension of this machine soon.
+  if (database_->may_have_expired_keys(std::numeric_limits<UnixMilliseconds>::max())) {
+    session_->request_clock_samples();
+  }
   const UnixMilliseconds watermark = database_->get_expiry_watermark();
   if (database_->may_have_expired_keys(std::max(time_.confirmed_ms, watermark))) {
     // One step runs whatever the backlog, so that constant writes cannot stop the expiry.

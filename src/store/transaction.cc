@@ -180,7 +180,7 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
 
   wait_for_locks(first_slot, cursor == 0 ? end_slot : (cursor >> kCursorPositionBits) + 1);
   append_live_keys(entries, keys);
-  return cursor;
+  return must_wait() ? 0 : cursor;
 }
 
 std::optional<std::string_view> Transaction::find_random_key() {

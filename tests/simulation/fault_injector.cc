@@ -36,6 +36,10 @@ FaultInjector::FaultInjector(Cluster& cluster)
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
+  if (cluster.get_application().controls_clocks()) {
+    std::erase(faults_, &Self::shift_wall_clock);
+    std::erase(faults_, &Self::inject_lease_fault);
+  }
 }
 
 void FaultInjector::handle_injection_point(std::string_view name) {
@@ -368,8 +372,12 @@ void FaultInjector::inject_message_faults() {
 }
 
 void FaultInjector::shift_wall_clock() {
-  draw_data_node().get_clock().shift_unix_time(
-      static_cast<UnixMilliseconds>(scheduler_.draw_index(4000)) - 2000);
+  const auto offset_ms = static_cast<UnixMilliseconds>(scheduler_.draw_index(4000)) - 2000;
+  if (scheduler_.draw_chance(0.5)) return draw_data_node().get_clock().shift_unix_time(offset_ms);
+  // What has expired must stay gone even if the time of the shard moves backwards.
+  scheduler_.trace("fault: all wall clocks jump by {} ms", offset_ms);
+  for (const auto& node : cluster_.get_log_nodes()) node->get_clock().shift_unix_time(offset_ms);
+  for (const auto& node : cluster_.get_data_nodes()) node->get_clock().shift_unix_time(offset_ms);
 }
 
 void FaultInjector::inject_lease_fault() { lease_faults_.inject_random_fault(draw_shard()); }

@@ -327,8 +327,9 @@ TEST_F(LogScenario, IdleShardsSendFewMessages) {
   const std::uint64_t message_count = cluster_->get_network().get_message_count();
   run_for(10s);
   // Per second: 21 for each shard, and 40 for each pair of a data node and a log node.
+  // Each pair of a data node and a log node also exchanges two clock samples a second.
   EXPECT_LE(cluster_->get_network().get_message_count() - message_count,
-            10 * (21 * kShardCount + 40 * 9));
+            10 * (21 * kShardCount + (40 + 4) * 9));
   application_->set_workload_running(true);
 }
 

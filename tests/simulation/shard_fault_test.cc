@@ -68,6 +68,32 @@ TEST(ShardFaults, SameSeedGivesSameRun) {
   }
 }
 
+RunResult run_with_one_wrong_clock(std::uint64_t seed) {
+  return run_with_faults(seed, [](Cluster& cluster) {
+    auto application = std::make_unique<ShardApplication>(cluster);
+    application->enable_deadline_checks();
+    return application;
+  });
+}
+
+TEST(ShardFaults, OneWrongClockMovesNoDeadline) {
+  expect_seeds_pass({.first = 0, .count = 60}, run_with_one_wrong_clock);
+}
+
+class ClockBugs : public testing::TestWithParam<const char*> {};
+
+TEST_P(ClockBugs, IsFoundThroughClientReplies) {
+  expect_bug_is_found(GetParam(), 1000, run_with_one_wrong_clock);
+}
+
+INSTANTIATE_TEST_SUITE_P(Deliberate, ClockBugs,
+                         testing::Values("bug_trust_own_wall_clock",
+                                         "bug_expire_by_extrapolated_time",
+                                         "bug_skip_fresh_clock_sample",
+                                         "bug_keep_samples_after_clock_jump",
+                                         "bug_replica_ignores_deadlines"),
+                         [](const auto& test) { return test.param; });
+
 class ShardBugs : public testing::TestWithParam<const char*> {};
 
 TEST_P(ShardBugs, IsFoundThroughClientReplies) {
@@ -78,7 +104,8 @@ INSTANTIATE_TEST_SUITE_P(Deliberate, ShardBugs,
                          testing::Values("bug_commit_on_one_site", "bug_acknowledge_before_sync",
                                          "bug_skip_dirty_check", "bug_skip_lease_check",
                                          "bug_serve_before_epoch_commit",
-                                         "bug_skip_record_on_replica"),
+                                         "bug_skip_record_on_replica",
+                                         "bug_hide_without_watermark"),
                          [](const auto& test) { return test.param; });
 
 }  // namespace

@@ -8,9 +8,7 @@ namespace {
 
 // Repeating the watches refreshes the members' positions, and repairs lost messages.
 constexpr Duration kWatchInterval = 1s;
-// A leader's samples bound how late the background expiry is.
-constexpr Duration kLeaderClockSampleInterval = 50ms;
-constexpr Duration kFollowerClockSampleInterval = ShardClock::kMaxSampleAge / 2;
+constexpr Duration kClockSampleInterval = ShardClock::kMaxSampleAge / 2;
 constexpr Duration kForceDuration = 10s;
 
 }  // namespace
@@ -75,7 +73,7 @@ MonotonicTime Session::poll(MonotonicTime now) {
     if (replicator_ != nullptr) replicator_->run_maintenance();
   }
   if (members_.update()) [[unlikely]] {
-    next_clock_sample_time_ = {};
+    update_sampled_connections();
     is_status_stale_ = true;
     next_election_check_time_ = {};
     if (leadership_) leadership_->handle_members_changed();
@@ -102,14 +100,20 @@ void Session::request_clock_samples() {
 }
 
 void Session::sample_clocks(MonotonicTime now) {
-  next_clock_sample_time_ =
-      get_next_tick(now, leadership_ ? kLeaderClockSampleInterval : kFollowerClockSampleInterval);
+  next_clock_sample_time_ = get_next_tick(now, kClockSampleInterval);
+  for (const ConnectionId connection : sampled_connections_) {
+    if (context_.is_connected(connection)) context_.request_clock_sample(connection);
+  }
+}
+
+// A member that has just become reachable is sampled at once.
+void Session::update_sampled_connections() {
   const std::optional<Membership>& membership = members_.get_membership();
   for (std::size_t index = 0; membership && index < kMemberCount; ++index) {
     const MemberTracker::Peer* peer = members_.find_peer((*membership)[index].node.name);
-    const ConnectionId connection = peer == nullptr ? 0 : peer->connection.get_id();
-    sampled_connections_[index] = connection;
-    if (context_.is_connected(connection)) context_.request_clock_sample(connection);
+    const ConnectionId connection = peer != nullptr && peer->status ? peer->connection.get_id() : 0;
+    if (std::exchange(sampled_connections_[index], connection) != connection)
+      next_clock_sample_time_ = {};
   }
 }
 

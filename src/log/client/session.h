@@ -102,6 +102,7 @@ class Session final : public LogSession {
   void report_confirmation(MonotonicTime now);
   void update_status();
   void sample_clocks(MonotonicTime now);
+  void update_sampled_connections();
   void schedule_election_check();
 
   ClientContext& context_;
