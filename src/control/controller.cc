@@ -48,7 +48,7 @@ void log_planned_change(const ClusterMap& map, const MapChange& change) {
 
 }  // namespace
 
-Controller::Controller(Dependencies dependencies) : dependencies_(std::move(dependencies)) {
+Controller::Controller(const Dependencies& dependencies) : dependencies_(dependencies) {
   schedule_step();
 }
 

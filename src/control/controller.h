@@ -26,7 +26,7 @@ class Controller {
     const SharedStatePolicy& policy;
   };
 
-  explicit Controller(Dependencies dependencies);
+  explicit Controller(const Dependencies& dependencies);
 
   // Authorizes and decides `request` against the committed map. Every answer, a refusal too, waits
   // for a commit, which proves that no other controller has changed that map.

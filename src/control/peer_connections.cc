@@ -136,6 +136,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   if (!status) return log_warning("status from {}: {}", node, status.error().message);
   NodeView& view = view_.nodes[node];
   view.disk_used_bytes = status->disk_used_bytes;
+  view.stored_bytes = status->stored_bytes;
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);
   view.certificate_expiry_time = status->certificate_expiry_time;

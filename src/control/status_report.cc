@@ -13,17 +13,19 @@ using Json = nlohmann::ordered_json;
 
 Json describe_node(const ClusterState& state, const NodeRecord& node) {
   const NodeView& view = state.view.get_node(node.name);
-  Json json = {{"name", node.name},
-               {"role", config::get_role_name(node.role)},
-               {"site", node.site},
-               {"peer_address", io::format_endpoint({node.host, node.peer_port})},
-               {"is_reachable", view.is_reachable},
-               {"state_age_seconds", to_seconds(state.now - view.change_time)},
-               {"is_leaving", node.is_leaving},
-               {"is_safe_to_restart", is_safe_to_restart(state, node)},
-               {"capacity_bytes", view.capacity_bytes}};
+  Json json = {
+      {"name", node.name},
+      {"role", config::get_role_name(node.role)},
+      {"site", node.site},
+      {"peer_address", io::format_endpoint({node.host, node.peer_port})},
+      {"is_reachable", view.is_reachable},
+      {"state_age_seconds", to_seconds(state.now - view.change_time)},
+      {"is_leaving", node.is_leaving},
+      {"is_safe_to_restart", is_safe_to_restart(state, node)},
+      {"capacity_bytes", view.capacity_bytes},
+      {"free_bytes", view.capacity_bytes - std::min(view.capacity_bytes, view.get_used_bytes())}};
   if (node.role == config::NodeRole::kLog) {
-    json["used_bytes"] = view.disk_used_bytes;
+    json["used_bytes"] = view.stored_bytes;
     json["stored_log_count"] = view.stored_logs.size();
     json["shard_count"] = std::ranges::count_if(state.map.logs, [&node](const auto& entry) {
       return entry.first != kSystemShardId && std::ranges::count(entry.second.nodes, node.name) > 0;

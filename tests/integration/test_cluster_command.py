@@ -1,12 +1,15 @@
 """`keelkv cluster`, and deployment from a configuration file."""
 
 import json
+import os
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 from harness import KEELKV, PortRange, run_keelkv, wait_until
+from harness.metrics import fetch_page, get_metrics_address
 from harness.paths import REPOSITORY_ROOT
 
 
@@ -94,6 +97,29 @@ def test_user_can_be_limited_to_status(shared_cluster, tmp_path):
     assert "3 of 3 shards serve" in shared_cluster.run_cluster("status", *credentials).stdout
     for arguments in [("reshard", "--shards", 4), ("failover", "--shard", 0), ("snapshot",)]:
         assert "NOPERM" in shared_cluster.run_cluster(*arguments, *credentials, check=False).stderr
+
+
+def test_status_shows_the_disk_use_of_a_log_node_alone(cluster):
+    def get_used_bytes():
+        nodes = json.loads(cluster.run_cluster("status", "--json").stdout)["nodes"]
+        return next(node["used_bytes"] for node in nodes if node["name"] == "log-a1")
+
+    directory = Path(cluster.get_node("log-a1")["directory"])
+    file_bytes = sum(path.stat().st_size for path in directory.iterdir())
+    initial_bytes = get_used_bytes()
+    assert file_bytes / 2 < initial_bytes < file_bytes * 2
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "key", os.urandom(1_000_000))
+    wait_until(lambda: get_used_bytes() >= initial_bytes + 1_000_000, "the value is counted")
+
+
+def test_removed_nodes_are_not_ready(start_cluster):
+    cluster = start_cluster(up_arguments=("--data-nodes", 2, "--log-nodes", 2))
+    for name, cause in [("data-a1", "not in the cluster map"), ("log-a1", "moved away")]:
+        address = get_metrics_address(cluster, name)
+        assert fetch_page(address, "/ready") in ("ready\n", "ok\n")
+        cluster.run_cluster("remove-node", "--name", name)
+        wait_until(lambda: cause in fetch_page(address, "/ready"), f"{name} is not ready")
 
 
 def test_example_configuration_is_valid():

@@ -231,8 +231,11 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
                       "nothing was changed; repeat with --accept-data-loss to proceed");
   }
   // The other shards follow once the nodes can confirm their users again.
-  if (recovers_system) shard_names = {kSystemShardName};
-  for (const Json& shard : shards) KEELKV_RETURN_IF_ERROR(save_replica_state(shard));
+  if (recovers_system) {
+    shard_names = {kSystemShardName};
+  } else {
+    for (const Json& shard : shards) KEELKV_RETURN_IF_ERROR(save_replica_state(shard));
+  }
   KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.

@@ -65,7 +65,7 @@ std::string format_node_table(const Json& status) {
   std::ranges::stable_sort(nodes, {},
                            [](const Json& node) { return format_value(node.at("site")); });
   std::vector<TableRow> rows = {{"SITE", "NODE", "ROLE", "STATE", "ADDRESS", "SHARDS", "PRIMARIES",
-                                 "USED", "CAPACITY", "VERSION", "SAFE TO RESTART"}};
+                                 "USED", "FREE", "CAPACITY", "VERSION", "SAFE TO RESTART"}};
   for (const Json& node : nodes) {
     const std::string state =
         node.at("is_reachable")
@@ -76,8 +76,8 @@ std::string format_node_table(const Json& status) {
          format_value(node.at("role")), node.at("is_leaving") ? state + ", leaving" : state,
          format_value(node.value("address", node.at("peer_address"))),
          format_value(node.at("shard_count")), format_value(node.value("primary_count", Json())),
-         format_size(node.at("used_bytes")), format_size(node.at("capacity_bytes")),
-         format_value(node.value("version", Json())),
+         format_size(node.at("used_bytes")), format_size(node.at("free_bytes")),
+         format_size(node.at("capacity_bytes")), format_value(node.value("version", Json())),
          node.at("is_safe_to_restart") ? "yes" : "NO"});
   }
   return format_table(rows);

@@ -221,6 +221,18 @@ class LogNode final : private Endpoint {
          .handle_close = [this, item](const Error&) { status_channels_.erase(item); }});
   }
 
+  std::uint64_t count_stored_bytes() const {
+    std::uint64_t stored_bytes = configuration_.log.journal_bytes;
+    for (const ShardId shard : storage_->list_logs()) {
+      const LogContents& log = storage_->find_log(shard)->get_contents();
+      stored_bytes += log.get_size_bytes();
+      if (const SnapshotHandle& snapshot = log.get_snapshot()) {
+        stored_bytes += snapshot->section_bytes + snapshot->index_bytes;
+      }
+    }
+    return stored_bytes;
+  }
+
   LogNodeStatus get_status() {
     const StorageStatistics statistics = storage_->get_statistics();
     LogNodeStatus status{
@@ -231,6 +243,7 @@ class LogNode final : private Endpoint {
         .shards = service_->list_logs(),
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
+    status.stored_bytes = count_stored_bytes();
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();
@@ -254,6 +267,10 @@ class LogNode final : private Endpoint {
   io::HttpResponse check_readiness() {
     const LogNodeStatus status = get_status();
     if (status.is_disk_full) return {503, "the disk is full\n"};
+    // A removed node keeps only the tombstones of its logs, and no data node asks for its status.
+    if (status.shards.empty() && !storage_->list_logs().empty() && status_channels_.empty()) {
+      return {503, "its logs have moved away, and no data node uses it\n"};
+    }
     const auto recovering_count = std::ranges::count_if(
         status.shards, [this](ShardId shard) { return !service_->is_voting(shard); });
     if (recovering_count == 0) return {.body = "ok\n"};

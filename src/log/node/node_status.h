@@ -28,6 +28,8 @@ struct LogNodeStatus {
   std::vector<ShardId> held_shards;  // A backup has yet to read these logs to their end.
   UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
   std::uint64_t quarantined_log_count = 0;
+  // The journal, segments and snapshots. `disk_used_bytes` includes all else on the file system.
+  std::uint64_t stored_bytes = 0;
 };
 
 }  // namespace keelkv::log
