@@ -130,6 +130,7 @@ struct CommandSpec {
 
   // Returns whether any bit of `mask` is set.
   bool has_flag(std::uint32_t mask) const { return (flags & mask) != 0; }
+  bool may_write() const { return has_flag(kWrite | kMayWrite); }
   bool has_keys() const { return keys.first != 0 || has_movable_keys(); }
   bool has_movable_keys() const { return keys.count_index != 0 || keys.find_keys != nullptr; }
   bool accepts_argument_count(std::size_t argument_count) const {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "commands/command_spec.h"
 
 namespace keelkv::commands {
@@ -73,7 +74,13 @@ class Environment {
 
   virtual const CommandTable& get_command_table() const = 0;
 
-  // Returns the engine of the current thread.
+  // The time limit of scripts uses this clock.
+  virtual MonotonicTime read_clock() const { return MonotonicClock::now(); }
+
+  // Names the client and the command in the node's log, for commands that operators must know of.
+  virtual void log_command(std::string_view /*name*/) {}
+
+  // Returns the engine of the shard copy.
   virtual ScriptEngine& get_script_engine() = 0;
 
   // Queues an event, to be published once the transaction commits. Called only for enabled classes.

@@ -112,10 +112,15 @@ void execute_swapdb(CommandContext& /*context*/) {
 std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
                                  const ScanOptions& options, std::size_t& key_count) {
   std::vector<store::ScannedKey> keys;
+  if (options.count > kKeysBatchSize) {
+    context.add_work(std::min<std::size_t>(options.count, context.transaction.count_keys()));
+  }
   cursor = context.transaction.scan_keys(
       cursor, options.count, keys,
       options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
   for (const store::ScannedKey& key : keys) {
+    // Matching can take a step for each pair of bytes.
+    context.add_work(2 + (key.name.size() * options.pattern.value_or("").size() / 256));
     if (options.type.value_or(key.type) == key.type && options.matches_pattern(key.name)) {
       context.reply.write_bulk_string(key.name);
       ++key_count;
@@ -169,6 +174,7 @@ void execute_flushall(CommandContext& context) {
   ArgumentReader reader(context.arguments, 1);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   reader.expect_end();
+  context.environment.use_session([](Environment& session) { session.log_command("FLUSHALL"); });
   context.transaction.delete_all_keys();
   count_shard_event(context.transaction, ShardEvent::kKeyFlush);
   context.reply.write_ok();

@@ -3,22 +3,23 @@
 #include <sys/socket.h>
 
 #include "base/logging.h"
+#include "server/worker_offload_thread.h"
 
 namespace keelkv::server {
 namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 
-ExecutorContext make_executor_context(Worker& worker) {
+ExecutorContext make_executor_context(Worker& worker, OffloadThread* offload_thread) {
   const NodeContext& node = worker.get_node();
   return {.commands = node.commands,
           .state = worker.get_state(),
           .users = worker.get_user_directory(),
           .settings = worker.get_settings(),
-          .script_engine = worker.get_script_engine(),
           .data_bytes = node.data_bytes,
           .node_name = node.self.name,
-          .reads_committed_version = node.configuration.server.read_committed_version};
+          .reads_committed_version = node.configuration.server.read_committed_version,
+          .offload_thread = offload_thread};
 }
 
 control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_index) {
@@ -29,9 +30,14 @@ control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_inde
 }  // namespace
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index)
-    : PortExecutor(make_executor_context(worker), make_endpoint(worker.get_node(), port_index),
-                   MonotonicClock::now()),
+    : ClientPort(worker, port_index, std::make_unique<WorkerOffloadThread>(worker.get_loop())) {}
+
+ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
+                       std::unique_ptr<OffloadThread> offload_thread)
+    : PortExecutor(make_executor_context(worker, offload_thread.get()),
+                   make_endpoint(worker.get_node(), port_index), MonotonicClock::now()),
       worker_(worker),
+      offload_thread_(std::move(offload_thread)),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
       deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
       period_start_(MonotonicClock::now()) {}

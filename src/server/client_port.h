@@ -71,6 +71,9 @@ class ClientPort final : public PortExecutor {
   std::uint64_t get_commands_per_second() const { return commands_per_second_; }
 
  private:
+  ClientPort(Worker& worker, std::uint16_t port_index,
+             std::unique_ptr<OffloadThread> offload_thread);
+
   // PortExecutor
   MonotonicTime read_clock() const override { return MonotonicClock::now(); }
   void schedule_deferred_work() override { deferred_work_hook_.schedule(); }
@@ -89,6 +92,7 @@ class ClientPort final : public PortExecutor {
   void unsubscribe_from_moved_channels();
 
   Worker& worker_;
+  const std::unique_ptr<OffloadThread> offload_thread_;
   std::unique_ptr<ShardCopy> copy_;
   bool has_had_copy_ = false;
   bool is_closing_ = false;

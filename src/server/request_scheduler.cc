@@ -62,7 +62,7 @@ void RequestScheduler::run_ready_sessions(Duration max_duration) {
     while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
       parse_next_turn(ready_sessions_);
     }
-    execute_batch(now);
+    execute_batch(ready_sessions_, deadline, now);
     if (!ready_sessions_.empty()) start_confirmation();
   }
 }
@@ -82,19 +82,35 @@ void RequestScheduler::run_keyless_sessions() {
        turn_count < kMaxKeylessTurnCount && !keyless_sessions_.empty() && now < deadline;
        ++turn_count) {
     parse_next_turn(keyless_sessions_);
-    execute_batch(now);
+    execute_batch(keyless_sessions_, deadline, now);
   }
 }
 
-void RequestScheduler::execute_batch(MonotonicTime& now) {
+void RequestScheduler::execute_batch(ReadyList& sessions, MonotonicTime deadline,
+                                     MonotonicTime& now) {
   prefetched_request_count_ = 0;
   refreshed_port_ = nullptr;
   now = MonotonicClock::now();
-  for (const Turn& turn : turns_) execute_turn(turn, now);
+  // Short requests finish their batch, which is cheaper than parsing them again.
+  deadline = std::max(deadline, now + kMaxTurnDuration);
+  auto turn = turns_.begin();
+  for (; turn != turns_.end() && now < deadline; ++turn) execute_turn(*turn, now);
+  if (turn != turns_.end()) [[unlikely]] {
+    postpone_turns({turn, turns_.end()}, sessions);
+  }
   turns_.clear();
   requests_.clear();
   arguments_.clear();
   if (arguments_.capacity() > kMaxRetainedArgumentCount) arguments_.shrink_to_fit();
+}
+
+// The sessions keep their order, at the front of the queue.
+void RequestScheduler::postpone_turns(std::span<const Turn> turns, ReadyList& sessions) {
+  for (auto turn = turns.rbegin(); turn != turns.rend(); ++turn) {
+    turn->session->get_input().rewind();
+    turn->session->ready_hook.unlink();
+    sessions.push_front(*turn->session);
+  }
 }
 
 void RequestScheduler::parse_next_turn(ReadyList& sessions) {
@@ -104,7 +120,6 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   RequestBuffer& input = session.get_input();
   input.prefetch();
   shard::Shard* const shard = session.get_port().find_shard();
-  store::Database* const database = shard == nullptr ? nullptr : &shard->get_database();
   // AUTH raises the size limits of the requests that follow it.
   std::size_t remaining_count = session.get_user() == nullptr ? 1 : kMaxTurnRequestCount;
   if (!session.can_execute()) remaining_count = 0;
@@ -122,7 +137,7 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
     request.argument_count = arguments.size();
     request.byte_count = result.byte_count;
     if (spec != nullptr && spec->keys.first == 1 && spec->handler != nullptr) {
-      request.database = database;
+      request.shard = shard;
       request.location = store::locate_key(arguments[1]);
     }
   }
@@ -138,6 +153,10 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   }
   const MonotonicTime deadline = now + kMaxTurnDuration;
   shard::TimeWait& time_wait = session.get_output().get_gate().get_time_wait();
+  if (session.is_blocked()) [[unlikely]] {
+    session.continue_blocked_command();
+    now = MonotonicClock::now();
+  }
   std::size_t index = turn.first_request_index;
   for (; index < turn.end_request_index && now < deadline && session.can_execute(); ++index) {
     if (index >= prefetched_request_count_) prefetch_keys(index);
@@ -168,19 +187,19 @@ void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
   const std::span<Request> window(requests_.begin() + first_request_index,
                                   requests_.begin() + prefetched_request_count_);
   for (const Request& first_request : window) {
-    store::Database* const database = first_request.database;
-    if (database == nullptr) continue;
+    shard::Shard* const shard = first_request.shard;
+    if (shard == nullptr || shard->is_offloaded()) continue;
     std::size_t lookup_count = 0;
     for (Request& request : window) {
-      if (request.database != database) continue;
-      request.database = nullptr;
+      if (request.shard != shard) continue;
+      request.shard = nullptr;
       const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                           request.argument_count);
       store::KeyLookup& lookup = lookups_[lookup_count++];
       lookup.location = *request.location;
       guess_member(*request.spec, arguments, lookup);
     }
-    if (lookup_count > 1) database->prefetch({lookups_.data(), lookup_count});
+    if (lookup_count > 1) shard->get_database().prefetch({lookups_.data(), lookup_count});
   }
 }
 

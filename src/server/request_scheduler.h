@@ -60,7 +60,7 @@ class RequestScheduler {
 
   struct Request {
     const commands::CommandSpec* spec = nullptr;
-    store::Database* database = nullptr;  // Null if there is nothing to prefetch.
+    shard::Shard* shard = nullptr;  // Null if there is nothing to prefetch.
     std::size_t first_argument_index = 0;
     std::size_t argument_count = 0;
     std::size_t byte_count = 0;
@@ -81,7 +81,8 @@ class RequestScheduler {
   void run_ready_sessions(Duration max_duration);
   void start_confirmation();
   void run_keyless_sessions();
-  void execute_batch(MonotonicTime& now);
+  void execute_batch(ReadyList& sessions, MonotonicTime deadline, MonotonicTime& now);
+  static void postpone_turns(std::span<const Turn> turns, ReadyList& sessions);
   void parse_next_turn(ReadyList& sessions);
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);

@@ -23,19 +23,6 @@ void Session::reset() {
   reset_execution_state();
 }
 
-void Session::refresh_user(bool must_authenticate_again) {
-  if (get_user() == nullptr) return;
-  reload_user(must_authenticate_again);
-  const auto may_stay_subscribed = [this](SubscriptionKind kind) {
-    return std::ranges::all_of(get_subscriptions(kind), [&](const std::string& name) {
-      return get_user()->may_use_channel(name, kind == SubscriptionKind::kPattern);
-    });
-  };
-  if (get_user() == nullptr || !std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed)) {
-    close_after_replies();
-  }
-}
-
 void Session::refresh_input_limits() {
   const RuntimeSettings& settings = port_.get_settings();
   input_.set_limits(get_user() == nullptr
@@ -79,9 +66,8 @@ bool Session::handle_end_of_input() {
 void Session::wake() { port_.get_worker().get_scheduler().schedule_wakeup(*this); }
 
 void Session::handle_wakeup() {
-  continue_blocked_command();
   release_replies();
-  if (has_waiting_requests_ || has_input_ended_) {
+  if (has_waiting_requests_ || has_input_ended_ || has_due_retry()) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
   }
   update_flow_control(!has_waiting_requests_);

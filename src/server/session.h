@@ -69,8 +69,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Discards the pending replies. The session is destroyed after the running callback.
   void abort();
 
-  // Follows a change of the port's users or settings.
-  void refresh_user(bool must_authenticate_again);
+  // Follows a change of the user or of the port's settings.
   void refresh_input_limits();
 
   // --- For command handlers ---

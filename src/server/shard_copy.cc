@@ -50,7 +50,9 @@ void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
 
 void ShardCopy::tick(MonotonicTime now) {
   shard_.tick();
-  account_memory(static_cast<std::int64_t>(shard_.get_database().get_memory_bytes()));
+  if (!shard_.is_offloaded()) {
+    account_memory(static_cast<std::int64_t>(shard_.get_database().get_memory_bytes()));
+  }
   if (now - latency_window_start_ < kLatencyWindow) return;
   latency_window_start_ = now;
   commit_latency_p99_ = {};
@@ -61,6 +63,7 @@ void ShardCopy::tick(MonotonicTime now) {
 }
 
 const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
+  if (shard_.is_offloaded()) return committed_statistics_;
   const store::Database& database = shard_.get_database();
   const UncommittedStatistics current{shard_.get_applied_lsn(),
                                       {database.get_statistics(), database.get_memory_bytes()}};

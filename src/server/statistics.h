@@ -57,6 +57,8 @@ struct PortStatistics {
   std::uint64_t buffer_limit_disconnection_count = 0;
   std::uint64_t authentication_failure_count = 0;
   std::uint64_t replayed_token_count = 0;
+  std::uint64_t offloaded_request_count = 0;
+  std::uint64_t stopped_request_count = 0;  // These exceeded the time limit.
   std::uint64_t error_count = 0;
   // The database's own counters cannot be reset.
   std::uint64_t expired_key_count_at_reset = 0;

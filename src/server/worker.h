@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/histogram.h"
-#include "commands/script_engine.h"
 #include "control/control_plane.h"
 #include "io/event_loop.h"
 #include "log/client/network_log_client.h"
@@ -60,7 +59,6 @@ class Worker {
   log::LogClient& get_log_client() { return log_client_.get_client(); }
   ConnectionExchange& get_exchange() { return exchange_; }
   RequestScheduler& get_scheduler() { return scheduler_; }
-  commands::ScriptEngine& get_script_engine() { return script_engine_; }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
   // The address is stable, and the value follows get_state().
@@ -88,7 +86,6 @@ class Worker {
   log::NetworkLogClient log_client_;
   ConnectionExchange exchange_;
   RequestScheduler scheduler_;
-  commands::ScriptEngine script_engine_;
   io::Timer tick_timer_;
   MonotonicTime next_report_time_;
   MonotonicTime last_tick_time_ = MonotonicClock::now();

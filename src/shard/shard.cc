@@ -34,9 +34,10 @@ Shard::~Shard() {
   host_.dispose_database(std::move(database_));
 }
 
-Admission Shard::admit_otherwise(ReplyGate& gate, const Request& request) {
+Admission Shard::admit_slow_path(ReplyGate& gate, const Request& request) {
   if (request.wait_reason != store::WaitReason::kNone)
     return wait_for_time(gate, request.wait_reason);
+  if (is_offloaded()) return wait_for_offload(gate);
   if (gate.holds_reply_of_ended_term(*tracker_)) {
     tracker_->wait_for_state_change(gate.admission_waiter_);
     return Admission::kWait;
@@ -133,6 +134,10 @@ void Shard::log_transaction(const store::TransactionResult& result, Dependency& 
 void Shard::tick() {
   refresh_time();
   tracker_->expire_waiters(now_);
+  if (is_offloaded()) {
+    offload_->has_deferred_tick = true;
+    return;
+  }
   if (is_accepting_commands_ && !session_->is_backlog_full()) {
     if (divergence_.take_digest_turn(session_->get_last_lsn(), now_)) {
       session_->append(encode_digest_record(database_->get_digest()));
@@ -145,6 +150,7 @@ void Shard::tick() {
 }
 
 bool Shard::run_background_step() {
+  if (is_offloaded()) return false;
   gated_actions_.run_released();
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
   const bool is_expiring = is_expiry_due_ && expire_keys();
@@ -160,12 +166,13 @@ void Shard::schedule_database_work() {
 void Shard::hand_over(std::string successor_node) {
   if (std::exchange(is_accepting_commands_, false)) {
     session_->release_leadership(std::move(successor_node));
+    if (is_offloaded()) host_.handle_state_change();
   }
 }
 
 void Shard::set_key_observer(store::KeyObserver* observer) {
   key_observer_ = observer;
-  database_->set_observer(observer);
+  if (!is_offloaded()) database_->set_observer(observer);
 }
 
 }  // namespace keelkv::shard

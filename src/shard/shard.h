@@ -24,6 +24,7 @@
 #include "shard/gated_actions.h"
 #include "shard/move_source.h"
 #include "shard/move_target.h"
+#include "shard/offload_state.h"
 #include "shard/reply_gate.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
@@ -113,19 +114,20 @@ class Shard final : private log::SessionListener, private MoveContext {
   // Reads the clocks for the commands that follow. Call it after those commands were received.
   void refresh_time();
   // Returns how far the shard's time is ahead of the local wall clock. Inside execute(), this
-  // counts as a use of the transaction's time.
+  // counts as a use of the transaction's time. While is_offloaded(), only that request may call it.
   std::chrono::milliseconds get_clock_correction() const;
   // Returns the shard's time now, for a timestamp.
   UnixMilliseconds read_unix_time() const;
 
   Admission admit(ReplyGate& gate, const Request& request) {
-    if (is_accepting_commands_ && request.wait_reason == store::WaitReason::kNone &&
+    if (is_accepting_commands_ && !is_offloaded() &&
+        request.wait_reason == store::WaitReason::kNone &&
         slots_.is_admitted(request.slot, request.access == Access::kWrite) &&
         !gate.holds_reply_of_ended_term(*tracker_) &&
         (request.access != Access::kWrite || !session_->is_backlog_full())) [[likely]] {
       return Admission::kExecute;
     }
-    return admit_otherwise(gate, request);
+    return admit_slow_path(gate, request);
   }
 
   // Runs `command(store::Transaction&)`, which appends its reply to the gate's buffer, and logs its
@@ -159,6 +161,23 @@ class Shard final : private log::SessionListener, private MoveContext {
                          std::move_only_function<void()> action) override {
     gated_actions_.add(dependency, std::move(action));
   }
+
+  // --- Executing a command on another thread ---
+
+  // Opens a transaction like execute(), and gives the database to the thread that will use it.
+  // Commands and background work then wait. `observer` stands in for the key observer.
+  store::Transaction& begin_offload(ReplyGate& gate, const Request& request,
+                                    store::KeyObserver& observer);
+  // While this holds, get_database() and the database's snapshot writers must not be used.
+  bool is_offloaded() const { return database_ == nullptr; }
+  // Returns false once the transaction can no longer be logged.
+  bool may_finish_offload() const;
+  // Both take the database back. The reply is in the gate's buffer from `reply_begin`. An abandoned
+  // transaction has been rolled back.
+  Dependency finish_offload(ReplyGate& gate, const Request& request, std::size_t reply_begin);
+  void abandon_offload();
+  // Follows one of those two, and handles what has arrived from the log meanwhile.
+  void resume_after_offload();
 
   // --- Maintenance ---
 
@@ -228,7 +247,9 @@ class Shard final : private log::SessionListener, private MoveContext {
   void handle_leadership_ended() override;
   void handle_snapshot_required(bool has_diverged) override;
   void handle_clock_sample() override;
-  void handle_status_changed() override { update_role(); }
+  void handle_status_changed() override {
+    if (!is_offloaded()) update_role();
+  }
 
   // MoveContext
   bool is_accepting_commands() const override { return is_accepting_commands_; }
@@ -238,7 +259,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   void pause_keyless_commands(bool is_paused) override;
   void send_message(ShardId destination, const SlotMoveMessage& message) override;
 
-  Admission admit_otherwise(ReplyGate& gate, const Request& request);
+  Admission admit_slow_path(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
   store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
   Admission wait_for_time(ReplyGate& gate, store::WaitReason reason);
@@ -259,6 +280,14 @@ class Shard final : private log::SessionListener, private MoveContext {
   void process_next_move_message();
   void process_move_message(std::string_view bytes);
 
+  Admission wait_for_offload(ReplyGate& gate);
+  void reclaim_database();
+  void defer_event(std::move_only_function<void()> event);
+  void defer_entry(const log::EntryView& entry, bool is_own);
+  void defer_commit(Lsn commit_lsn);
+  void defer_leadership_end();
+  void pause_feed_during_offload();
+
   Status apply_records(const log::EntryView& entry);
   void schedule_rebuild();
   void start_rebuild();
@@ -273,6 +302,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   const ShardOptions options_;
   ShardHost& host_;
   std::unique_ptr<store::Database> database_;
+  std::unique_ptr<OffloadState> offload_;
   store::KeyObserver* key_observer_ = nullptr;
   std::shared_ptr<CommitTracker> tracker_;
   GatedActions gated_actions_;

@@ -13,6 +13,7 @@ constexpr Duration kMinRebuildInterval = 1s;
 }  // namespace
 
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
+  if (is_offloaded()) return defer_entry(entry, is_own);
   if (rebuild_state_ != RebuildState::kNone) return;
   const UnixMilliseconds watermark = database_->get_expiry_watermark();
   if (const Status status = apply_records(entry); !status) {
@@ -53,6 +54,10 @@ Status Shard::apply_records(const log::EntryView& entry) {
 }
 
 void Shard::handle_leadership_started() {
+  if (is_offloaded()) {
+    defer_event([this] { handle_leadership_started(); });
+    return host_.handle_state_change();
+  }
   if (std::exchange(has_unresolved_term_, false)) tracker_->seal_term();
   applied_lsn_ = session_->get_commit_lsn();
   is_accepting_commands_ = true;
@@ -63,6 +68,7 @@ void Shard::handle_leadership_started() {
 }
 
 void Shard::handle_commit(Lsn commit_lsn) {
+  if (is_offloaded()) return defer_commit(commit_lsn);
   applied_lsn_ = commit_lsn;
   database_->mark_committed(commit_lsn);
   if (slots_.commit(commit_lsn)) handle_slot_change();
@@ -80,6 +86,7 @@ void Shard::handle_commit(Lsn commit_lsn) {
 void Shard::handle_confirmation() { tracker_->advance_confirmation(); }
 
 void Shard::handle_leadership_ended() {
+  if (is_offloaded()) return defer_leadership_end();
   is_accepting_commands_ = false;
   has_unresolved_term_ = true;
   move_source_.end_term();
@@ -94,6 +101,7 @@ void Shard::handle_leadership_ended() {
 }
 
 void Shard::report_corruption(const Error& cause) {
+  if (is_offloaded()) return defer_event([this, cause] { report_corruption(cause); });
   log_error("shard {}: rebuilding this copy: {}", get_id(), cause.message);
   divergence_.report_rebuild(cause);
   if (session_->is_leader()) {
@@ -105,6 +113,7 @@ void Shard::report_corruption(const Error& cause) {
 }
 
 void Shard::handle_snapshot_required(bool has_diverged) {
+  if (is_offloaded()) return defer_event([=, this] { handle_snapshot_required(has_diverged); });
   schedule_rebuild();
   if (has_diverged) min_serving_lsn_ = 0;
 }

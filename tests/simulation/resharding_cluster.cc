@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "base/overloaded.h"
-#include "commands/script_engine.h"
 #include "server/executor/client_executor.h"
 #include "server/executor/transaction_commands.h"
 #include "unit/shard/scripted_log.h"
@@ -32,7 +31,6 @@ struct ReshardingCluster::Services {
                             .users = std::make_shared<server::UserTable>(
                                 server::UserCodec(commands, "").decode_users({}))};
   server::UserDirectory users{state.users, 24h};
-  commands::ScriptEngine script_engine;
   std::atomic<std::int64_t> data_bytes = 0;
 };
 
@@ -40,7 +38,7 @@ class ReshardingCluster::Copy final : public server::PortExecutor {
  public:
   Copy(Services& services, ShardId id, const SlotSet& slots, Duration time)
       : PortExecutor({services.commands, services.state, services.users, services.settings,
-                      services.script_engine, services.data_bytes, "self"},
+                      services.data_bytes, "self"},
                      {}, {}),
         log(id, make_slot_ranges(slots)) {
     log.now += time;

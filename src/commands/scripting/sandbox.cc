@@ -225,7 +225,7 @@ bool Sandbox::may_grow_heap(std::size_t byte_count) {
 void Sandbox::check_limits() {
   if (is_aborted()) return;
   traversed_bytes_ = 0;
-  const MonotonicTime now = MonotonicClock::now();
+  const MonotonicTime now = environment_->read_clock();
   if (!start_time_) start_time_ = now;
   const Duration duration = now - *start_time_;
   try {

@@ -68,7 +68,7 @@ void execute_replicas(Session& session, Arguments arguments, ReplyWriter& reply)
 
 // A copy also holds the keys of slots that are being moved in or deleted, which it must not show.
 bool is_slot_served(const CommandContext& context, Slot slot) {
-  return get_session(context).get_port().owns_slot(slot);
+  return query_port(context, [slot](const ClientPort& port) { return port.owns_slot(slot); });
 }
 
 void execute_countkeysinslot(CommandContext& context) {
@@ -80,6 +80,7 @@ void execute_countkeysinslot(CommandContext& context) {
 void execute_getkeysinslot(CommandContext& context) {
   const Slot slot = parse_slot(context.arguments[2]);
   const std::size_t count = parse_count(context.arguments[3], "ERR Invalid number of keys");
+  context.add_work(4 * std::min<std::size_t>(count, context.transaction.count_keys_in_slot(slot)));
   std::vector<store::ScannedKey> keys;
   for (std::uint64_t cursor = 0; is_slot_served(context, slot) && keys.size() < count;) {
     cursor = context.transaction.scan_keys(cursor, count - keys.size(), keys, slot);

@@ -105,8 +105,11 @@ void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& repl
 
 void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   auto elapsed = std::chrono::system_clock::now().time_since_epoch();
-  if (const shard::Shard* shard = session.get_port().find_shard())
-    elapsed += shard->get_clock_correction();
+  if (const shard::Shard* shard = session.get_port().find_shard()) {
+    const bool is_busy_for_other_client = shard->is_offloaded() && !session.is_suspended();
+    elapsed += is_busy_for_other_client ? (shard->read_unix_time() - get_unix_milliseconds()) * 1ms
+                                        : shard->get_clock_correction();
+  }
   reply.write_array_header(2);
   reply.write_bulk_integer(elapsed / 1s);
   reply.write_bulk_integer(elapsed % 1s / 1us);
@@ -145,7 +148,7 @@ std::size_t wait_for_writes(CommandContext& context) {
   // A script continues before its own writes have reached any other node.
   if (context.is_script_call) return 0;
   context.transaction.depend_on_all_writes();
-  return list_replicas(get_session(context).get_port()).size();
+  return query_port(context, list_replicas).size();
 }
 
 void execute_wait(CommandContext& context) {

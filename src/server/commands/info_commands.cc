@@ -93,9 +93,8 @@ void add_memory_fields(ClientPort& port, InfoText& info) {
   info.add_field("used_memory", statistics.memory_bytes);
   info.add_field("used_memory_human", format_size(statistics.memory_bytes));
   info.add_field("used_memory_rss", read_resident_bytes());
-  info.add_field("used_memory_lua", port.get_worker().get_script_engine().get_heap_bytes());
-  info.add_field("number_of_cached_scripts",
-                 port.get_worker().get_script_engine().get_script_count());
+  info.add_field("used_memory_lua", port.get_script_statistics().heap_bytes);
+  info.add_field("number_of_cached_scripts", port.get_script_statistics().script_count);
   info.add_field("maxmemory", port.get_settings().max_memory_bytes);
   info.add_field("maxmemory_human", format_size(port.get_settings().max_memory_bytes));
   info.add_field("maxmemory_policy", "noeviction");
@@ -145,6 +144,8 @@ void add_statistics_fields(ClientPort& port, InfoText& info) {
                  statistics.buffer_limit_disconnection_count);
   info.add_field("acl_access_denied_auth", statistics.authentication_failure_count);
   info.add_field("replayed_idempotency_tokens", statistics.replayed_token_count);
+  info.add_field("offloaded_requests", statistics.offloaded_request_count);
+  info.add_field("stopped_requests", statistics.stopped_request_count);
 }
 
 void add_replication_fields(ClientPort& port, InfoText& info) {

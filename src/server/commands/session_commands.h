@@ -20,8 +20,14 @@ using commands::is_keyword;
 using commands::throw_error;
 using resp::ReplyWriter;
 
-inline Session& get_session(const commands::CommandContext& context) {
-  return static_cast<Session&>(context.environment);
+// Returns `query(ClientPort&)`. The handler of a data command may be running on another thread.
+template <typename Query>
+auto query_port(const commands::CommandContext& context, Query query) {
+  std::invoke_result_t<Query, ClientPort&> result{};
+  context.environment.use_session([&](commands::Environment& session) {
+    result = query(static_cast<Session&>(session).get_port());
+  });
+  return result;
 }
 
 inline void reply_ok(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {

@@ -1,5 +1,8 @@
 #include "server/executor/atomic_request.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "commands/command_error.h"
@@ -90,7 +93,39 @@ struct RequestRun {
   RequestEnvironment& environment;
 };
 
+std::string describe_command(const commands::CommandSpec& spec, commands::Arguments arguments) {
+  constexpr std::size_t kMaxArgumentBytes = 64;
+  std::string description = absl::AsciiStrToUpper(std::string(spec.name));
+  const auto append_argument = [&](std::size_t index) {
+    description += fmt::format(" {:?}", arguments[index].substr(0, kMaxArgumentBytes));
+  };
+  if ((spec.categories & commands::kScriptingCategory) != 0 && spec.has_keys()) append_argument(1);
+  const commands::KeyIndexes indexes = commands::get_key_indexes(spec, arguments);
+  if (!indexes.empty()) append_argument(indexes.front());
+  return description;
+}
+
 }  // namespace
+
+bool AtomicRequest::is_repeatable() const {
+  return std::ranges::none_of(block, [](const QueuedCommand& command) {
+    const commands::CommandSpec& queued = *command.spec;
+    return queued.handler == nullptr && queued.has_flag(commands::kNoScript) &&
+           (queued.categories & commands::kTransactionCategory) == 0;
+  });
+}
+
+std::string describe_request(const AtomicRequest& request) {
+  if (!request.is_block()) return describe_command(*request.spec, request.arguments);
+  constexpr std::size_t kMaxNamedCount = 3;
+  std::vector<std::string> names;
+  for (const QueuedCommand& command :
+       request.block.first(std::min(request.block.size(), kMaxNamedCount))) {
+    names.push_back(describe_command(*command.spec, command.arguments.get()));
+  }
+  return fmt::format("EXEC with {} commands ({}{})", request.block.size(), fmt::join(names, ", "),
+                     request.block.size() > kMaxNamedCount ? ", ..." : "");
+}
 
 void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,
                         resp::ReplyWriter& reply, RequestEnvironment& environment) {

@@ -15,6 +15,13 @@ inline constexpr std::string_view kOutOfMemoryError =
 
 struct AtomicRequest {
   bool is_block() const { return spec == nullptr; }
+  bool is_single_command() const { return !is_block() && token == nullptr; }
+  // Scripts and blocks can contain any amount of work, so they have a time limit.
+  bool has_time_limit() const {
+    return is_block() || (spec->categories & commands::kScriptingCategory) != 0;
+  }
+  // Returns false for a block with a command such as CLIENT SETNAME, which no rollback undoes.
+  bool is_repeatable() const;
 
   // The single command, or null for a MULTI block.
   const commands::CommandSpec* spec = nullptr;
@@ -22,6 +29,8 @@ struct AtomicRequest {
   // The commands of a MULTI block, without its IDEMPOTENT.
   std::span<const QueuedCommand> block = {};
   const TokenRequest* token = nullptr;
+  // This owns `block`.
+  const CommandQueue* queue = nullptr;
 };
 
 // The services that an AtomicRequest needs beyond those of its handlers.
@@ -45,6 +54,9 @@ class RequestEnvironment : public commands::Environment {
 // Permissions and admission have been checked.
 void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,
                         resp::ReplyWriter& reply, RequestEnvironment& environment);
+
+// Names the commands, scripts and first keys of `request` for the log. It includes no value.
+std::string describe_request(const AtomicRequest& request);
 
 // Returns the error of an EXEC that executed nothing.
 std::string describe_discarded_block(std::string_view cause);

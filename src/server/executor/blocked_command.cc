@@ -42,23 +42,33 @@ BlockedCommand::~BlockedCommand() {
 
 // The null reply states that the keys are empty, so it has to pass the gate like any read.
 void BlockedCommand::time_out() {
-  has_timed_out_ = needs_retry_ = true;
+  has_timed_out_ = true;
+  schedule_retry();
+}
+
+void BlockedCommand::schedule_retry() {
+  needs_retry_ = true;
   client_.wake();
 }
 
 BlockedCommand::RetryResult BlockedCommand::retry() {
   if (client_.is_leaving()) return RetryResult::kNotAttempted;
-  PortExecutor& port = client_.get_port_executor();
-  resp::ReplyWriter& reply = client_.get_reply();
-  const std::size_t reply_begin = reply.get_position();
-  port.refresh_shard_time();
-  const bool must_block = client_.execute_blocked_command(spec_, arguments_.get(), slot_);
-  needs_retry_ = client_.take_deferral();
+  needs_retry_ = client_.is_suspended();
   if (needs_retry_) return RetryResult::kNotAttempted;
+  const std::size_t reply_begin = client_.get_reply().get_position();
+  client_.get_port_executor().refresh_shard_time();
+  client_.execute_blocked_command(spec_, arguments_.get(), slot_);
+  needs_retry_ = client_.take_deferral();
+  return needs_retry_ ? RetryResult::kNotAttempted : conclude_retry(reply_begin);
+}
+
+BlockedCommand::RetryResult BlockedCommand::conclude_retry(std::size_t reply_begin) {
   client_.wake();
-  if (must_block && !has_timed_out_) return RetryResult::kStillBlocked;
-  if (reply.get_bytes_since(reply_begin).starts_with('-')) {
-    port.get_statistics().record_failure(spec_.index, reply.get_bytes_since(reply_begin));
+  needs_retry_ = has_timed_out_;
+  if (std::exchange(client_.blocking_request_, nullptr)) return RetryResult::kStillBlocked;
+  if (const std::string_view reply = client_.get_reply().get_bytes_since(reply_begin);
+      reply.starts_with('-')) {
+    client_.get_port_executor().get_statistics().record_failure(spec_.index, reply);
   }
   client_.finish_blocked_command(reply_begin);
   return RetryResult::kFinished;

@@ -26,6 +26,9 @@ class BlockedCommand {
 
   // Executes the command again. After kFinished, this object no longer exists.
   RetryResult retry();
+  // Ends a retry whose reply, if any, starts at `reply_begin`.
+  RetryResult conclude_retry(std::size_t reply_begin);
+  void schedule_retry();
   // Returns whether retry() must be called at the client's next wakeup.
   bool needs_retry() const { return needs_retry_; }
 

@@ -38,33 +38,38 @@ void BlockingRegistry::mark_key_ready(std::string_view key) {
   if (!ready_key_set_.contains(key)) ready_key_set_.insert(ready_keys_.emplace_back(key));
 }
 
-void BlockingRegistry::serve_ready_keys() {
+void BlockingRegistry::serve_ready_keys(absl::FunctionRef<bool()> has_time) {
   while (!ready_keys_.empty()) {
     ready_key_set_.erase(ready_keys_.front());
     const std::string key = std::move(ready_keys_.front());
     ready_keys_.pop_front();
     for (const Kind kind : {Kind::kList, Kind::kSortedSet, Kind::kStream, Kind::kStreamGroup}) {
-      serve_waiters(key, kind);
+      serve_waiters(key, kind, has_time);
     }
   }
 }
 
-void BlockingRegistry::serve_waiters(std::string_view key, Kind kind) {
+void BlockingRegistry::serve_waiters(std::string_view key, Kind kind,
+                                     absl::FunctionRef<bool()> has_time) {
   for (std::uint64_t sequence = 0;;) {
     const auto waiter = waiters_.upper_bound({key, kind, sequence});
     if (waiter == waiters_.end()) return;
     const auto [waiter_key, waiter_kind, waiter_sequence] = waiter->first;
     if (waiter_key != key || waiter_kind != kind) return;
     sequence = waiter_sequence;
+    if (!has_time()) {
+      waiter->second->schedule_retry();
+      continue;
+    }
     const BlockedCommand::RetryResult result = waiter->second->retry();
     if (result == BlockedCommand::RetryResult::kStillBlocked && kind < Kind::kStream) return;
   }
 }
 
-void BlockingRegistry::serve_all_commands() {
+void BlockingRegistry::schedule_all_retries() {
   std::map<std::uint64_t, BlockedCommand*> commands;
   for (const auto& [id, command] : waiters_) commands.emplace(std::get<std::uint64_t>(id), command);
-  for (const auto& [sequence, command] : commands) command->retry();
+  for (const auto& [sequence, command] : commands) command->schedule_retry();
 }
 
 MonotonicTime BlockingRegistry::get_next_deadline() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -41,9 +43,9 @@ class BlockingRegistry {
   void mark_key_ready(std::string_view key);
   bool has_ready_keys() const { return !ready_keys_.empty(); }
 
-  // Both execute blocked commands again.
-  void serve_ready_keys();
-  void serve_all_commands();
+  // Executes blocked commands again while `has_time` holds, and schedules that for the others.
+  void serve_ready_keys(absl::FunctionRef<bool()> has_time);
+  void schedule_all_retries();
 
   // Returns MonotonicTime::max() if no command has a timeout.
   MonotonicTime get_next_deadline() const;
@@ -52,7 +54,7 @@ class BlockingRegistry {
  private:
   using WaiterId = std::tuple<std::string_view, Kind, std::uint64_t>;
 
-  void serve_waiters(std::string_view key, Kind kind);
+  void serve_waiters(std::string_view key, Kind kind, absl::FunctionRef<bool()> has_time);
 
   std::deque<std::string> ready_keys_;
   std::set<std::string_view> ready_key_set_;  // Points into `ready_keys_`.

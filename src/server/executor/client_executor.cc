@@ -1,6 +1,9 @@
 #include "server/executor/client_executor.h"
 
+#include "base/injection.h"
+#include "base/logging.h"
 #include "commands/command_error.h"
+#include "commands/interruption.h"
 #include "commands/script_engine.h"
 
 namespace keelkv::server {
@@ -11,6 +14,8 @@ using commands::CommandSpec;
 namespace {
 
 constexpr std::uint32_t kWriteFlags = commands::kWrite | commands::kMayWrite;
+// Encoding a reply costs this many times as much as copying it.
+constexpr std::size_t kReplyCostFactor = 4;
 
 bool has_single_key(const CommandSpec& spec) {
   return spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys();
@@ -38,9 +43,13 @@ ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id)
       watches_(port.get_watches(), id),
       info_{.created_at = last_request_time_} {
   port_.clients_.emplace_hint(port_.clients_.end(), id, this);
+  if (port.get_context().offload_thread != nullptr) set_inline();
 }
 
-ClientExecutor::~ClientExecutor() { port_.clients_.erase(id_); }
+ClientExecutor::~ClientExecutor() {
+  port_.get_offloader().detach_client(*this);
+  port_.clients_.erase(id_);
+}
 
 void ClientExecutor::reset_execution_state() {
   command_queue_.reset();
@@ -102,6 +111,10 @@ std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot)
 
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
                                      const store::KeyLocation* first_key, MonotonicTime& now) {
+  if (offloaded_duration_) [[unlikely]] {
+    record_duration(*spec, arguments, *std::exchange(offloaded_duration_, {}));
+    return true;
+  }
   is_request_deferred_ = false;
   const std::size_t reply_begin = get_reply().get_position();
   last_request_time_ = now;
@@ -109,10 +122,10 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   const bool was_executed =
       spec == nullptr ? reject_request(nullptr, get_command_table().describe_rejection(arguments))
                       : dispatch_request(*spec, arguments, first_key);
+  now = port_.read_clock();
   if (is_request_deferred_) [[unlikely]] {
     return false;
   }
-  now = port_.read_clock();
   if (was_executed) [[likely]] {
     record_call(*spec, arguments, reply_begin, now - last_request_time_);
   } else if (get_reply().get_bytes_since(reply_begin).starts_with('-')) {
@@ -165,6 +178,7 @@ bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments argumen
 }
 
 bool ClientExecutor::reject_request(const CommandSpec* spec, std::string_view error) {
+  is_request_slow_ = false;
   if (command_queue_ && spec != nullptr && spec->has_flag(kExecutesQueue)) {
     command_queue_.reset();
     watches_.clear();
@@ -242,32 +256,103 @@ bool ClientExecutor::execute_data_command(const CommandSpec& spec, Arguments arg
       port_.get_context().reads_committed_version;
   execute_atomically(request, {.spec = &spec, .arguments = arguments});
   if (blocking_request_) [[unlikely]] {
-    blocked_command_ = std::make_unique<BlockedCommand>(*this, spec, arguments, slot,
-                                                        *std::exchange(blocking_request_, nullptr));
+    start_blocking({.spec = &spec, .arguments = arguments}, slot);
   }
   return true;
 }
 
 void ClientExecutor::execute_atomically(const shard::Request& shard_request,
                                         const AtomicRequest& request) {
+  if (is_request_slow_ || (request.is_block() && is_inline() && !request.is_repeatable()))
+      [[unlikely]] {
+    return offload_request(shard_request, request);
+  }
+  bool is_too_slow = false;
   const auto run_request = [&](store::Transaction& transaction) {
     const std::size_t reply_begin = get_reply().get_position();
-    if (request.is_block() || request.token != nullptr) {
-      run_atomic_request(request, transaction, get_reply(), *this);
-    } else {
-      run_handler(*request.spec, request.arguments, transaction);
+    is_too_slow = false;
+    set_remaining_work(get_settings().max_inline_work);
+    try {
+      if (request.is_single_command()) [[likely]] {
+        run_handler(*request.spec, request.arguments, transaction);
+      } else {
+        run_atomic_request(request, transaction, get_reply(), *this);
+      }
+    } catch (const commands::WorkLimitExceeded&) {
+      transaction.roll_back();
+      get_reply().truncate(reply_begin);
+      discard_attempt();
+      is_too_slow = true;
     }
     if (output_.get_mode() != ReplyMode::kOn) [[unlikely]] {
       discard_muted_reply(reply_begin);
     }
   };
-  finish_transaction(get_shard().execute(output_.get_gate(), shard_request, run_request));
+  if (finish_transaction(get_shard().execute(output_.get_gate(), shard_request, run_request)) &&
+      is_too_slow) [[unlikely]] {
+    offload_request(shard_request, request);
+  }
+}
+
+void ClientExecutor::handle_work_limit(std::size_t /*unit_count*/) {
+  if (is_inline() && !reach_injection_point("bug_ignore_work_limit"))
+    throw commands::WorkLimitExceeded();
+}
+
+void ClientExecutor::discard_attempt() {
+  port_.get_outbox().discard_messages(0);
+  port_.nested_calls_.clear();
+  blocking_request_.reset();
+  is_in_nested_command_ = false;
+}
+
+void ClientExecutor::offload_request(const shard::Request& shard_request,
+                                     const AtomicRequest& request) {
+  is_request_deferred_ = is_request_slow_ = true;
+  is_suspended_ = port_.get_offloader().try_start(*this, shard_request, request);
+}
+
+void ClientExecutor::finish_offloaded_request(const shard::Request& shard_request,
+                                              const AtomicRequest& request, std::string& reply,
+                                              Duration duration) {
+  is_suspended_ = false;
+  watches_.set_ignores_writes(false);
+  wake();
+  std::string& buffer = output_.get_gate().get_buffer();
+  const std::size_t reply_begin = buffer.size();
+  buffer.empty() ? buffer.swap(reply) : void(buffer += reply);
+  if (output_.get_mode() != ReplyMode::kOn) discard_muted_reply(reply_begin);
+  is_request_deferred_ = false;
+  finish_transaction(get_shard().finish_offload(output_.get_gate(), shard_request, reply_begin));
+  is_request_slow_ = is_request_deferred_;
+  get_shard().resume_after_offload();
+  if (blocked_command_) {
+    if (!take_deferral()) blocked_command_->conclude_retry(reply_begin);
+  } else if (!is_request_deferred_) {
+    offloaded_duration_ = duration;
+    port_.get_statistics().record_call(last_command_->index,
+                                       get_reply().get_bytes_since(reply_begin), duration);
+    if (request.is_block()) {
+      command_queue_.reset();
+      watches_.clear();
+    }
+    if (blocking_request_) start_blocking(request, shard_request.slot);
+    finish_request(reply_begin);
+  }
+  port_.serve_blocked_clients();
+}
+
+void ClientExecutor::repeat_offloaded_request() {
+  is_suspended_ = false;
+  watches_.set_ignores_writes(false);
+  discard_attempt();
+  wake();
 }
 
 void ClientExecutor::run_handler(const CommandSpec& spec, Arguments arguments,
                                  store::Transaction& transaction) {
   if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
-  first_command_message_index_ = port_.get_outbox().get_message_count();
+  begin_command_messages();
   commands::CommandContext context{transaction, arguments, get_reply(), *this};
   commands::execute_command(spec, context);
 }
@@ -282,17 +367,33 @@ void ClientExecutor::execute_nested_command(const CommandSpec& spec, Arguments a
     commands::execute_session_command(spec, *this, arguments, get_reply());
   }
   is_in_nested_command_ = false;
-  // The enclosing command is timed as a whole.
-  port_.get_statistics().record_call(spec.index, get_reply().get_bytes_since(reply_begin),
-                                     Duration::zero());
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+  if (transaction == nullptr) return port_.get_statistics().record_call(spec.index, reply, {});
+  record_nested_call(spec, reply);
+  std::size_t byte_count = kReplyCostFactor * reply.size();
+  for (const std::string_view argument : arguments) byte_count += argument.size();
+  add_work(1 + (byte_count / commands::kBytesPerWorkUnit));
+}
+
+// The call is counted once it is certain that the request is not executed again.
+void ClientExecutor::record_nested_call(const CommandSpec& spec, std::string_view reply) {
+  port_.nested_calls_.push_back(spec.index);
+  if (reply.starts_with('-')) port_.get_statistics().record_failure(spec.index, reply);
+}
+
+// The enclosing command is timed as a whole.
+void ClientExecutor::count_nested_calls() {
+  for (const std::uint32_t index : port_.nested_calls_) {
+    port_.get_statistics().record_call(index, {}, Duration::zero());
+  }
+  port_.nested_calls_.clear();
 }
 
 bool ClientExecutor::check_watches(store::Transaction& transaction) {
   // Opening a key deletes it if it has expired, and makes the reply depend on its last write.
   for (const std::string& key : watches_.get_keys()) {
-    if (get_shard().get_slot_ownership().is_served(get_key_slot(key))) {
-      if (transaction.open(key).has_hidden_data()) watches_.invalidate();
-    } else {
+    if (!get_shard().get_slot_ownership().is_served(get_key_slot(key)) ||
+        transaction.open(key).has_hidden_data()) {
       watches_.invalidate();
     }
   }
@@ -344,7 +445,9 @@ bool ClientExecutor::admit(const shard::Request& request) {
     }
     is_request_deferred_ = admission == shard::Admission::kWait;
   }
-  if (!is_request_deferred_) get_reply().write_error(describe_refusal(request.slot));
+  if (is_request_deferred_) return false;
+  is_request_slow_ = false;
+  get_reply().write_error(describe_refusal(request.slot));
   return false;
 }
 
@@ -354,18 +457,19 @@ void ClientExecutor::write_refusal(std::string& output, std::optional<Slot> slot
   resp::ReplyWriter(output).write_error(error);
 }
 
-void ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
+bool ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
   if (get_shard().has_postponed_request()) [[unlikely]] {
-    port_.get_outbox().discard_messages(0);
-    blocking_request_.reset();
+    discard_attempt();
     admit(*get_shard().take_postponed_request());
-    return;
+    return false;
   }
   if (dependency.wrote_record) port_.handle_write();
   output_.add_dependency(dependency);
+  if (!port_.nested_calls_.empty()) count_nested_calls();
   if (!port_.get_outbox().is_empty()) [[unlikely]] {
     output_.add_message_bytes(port_.publish_messages(dependency));
   }
+  return true;
 }
 
 void ClientExecutor::finish_request(std::size_t reply_begin) {
@@ -386,10 +490,15 @@ void ClientExecutor::record_call(const CommandSpec& spec, Arguments arguments,
                                  std::size_t reply_begin, Duration duration) {
   port_.get_statistics().record_call(spec.index, get_reply().get_bytes_since(reply_begin),
                                      duration);
-  const RuntimeSettings& settings = port_.get_settings();
-  if (duration < settings.slow_log_threshold) [[likely]] {
-    return;
+  if (duration >= port_.get_settings().slow_log_threshold) [[unlikely]] {
+    record_duration(spec, arguments, duration);
   }
+}
+
+void ClientExecutor::record_duration(const CommandSpec& spec, Arguments arguments,
+                                     Duration duration) {
+  const RuntimeSettings& settings = port_.get_settings();
+  if (duration < settings.slow_log_threshold) return;
   // The arguments of a command flagged kSkipSlowLog can hold a password.
   const Arguments logged_arguments =
       spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
@@ -402,12 +511,20 @@ void ClientExecutor::record_call(const CommandSpec& spec, Arguments arguments,
 
 bool ClientExecutor::request_blocking(commands::BlockingRequest request) {
   if (is_in_nested_command_) return false;
-  blocking_request_ = std::make_unique<commands::BlockingRequest>(std::move(request));
-  if (is_blocked() && blocked_command_->has_timed_out()) get_reply().write_null_array();
+  if (blocked_command_ && blocked_command_->has_timed_out()) {
+    get_reply().write_null_array();
+  } else {
+    blocking_request_ = std::make_unique<commands::BlockingRequest>(std::move(request));
+  }
   return true;
 }
 
-bool ClientExecutor::execute_blocked_command(const CommandSpec& spec, Arguments arguments,
+void ClientExecutor::start_blocking(const AtomicRequest& request, std::optional<Slot> slot) {
+  blocked_command_ = std::make_unique<BlockedCommand>(*this, *request.spec, request.arguments, slot,
+                                                      *std::exchange(blocking_request_, nullptr));
+}
+
+void ClientExecutor::execute_blocked_command(const CommandSpec& spec, Arguments arguments,
                                              std::optional<Slot> slot) {
   const shard::Request request = make_shard_request(spec.flags, slot);
   if (const auto error = check_permissions(spec, arguments)) {
@@ -417,7 +534,6 @@ bool ClientExecutor::execute_blocked_command(const CommandSpec& spec, Arguments 
   } else if (admit(request)) {
     execute_atomically(request, {.spec = &spec, .arguments = arguments});
   }
-  return std::exchange(blocking_request_, nullptr) != nullptr;
 }
 
 void ClientExecutor::finish_blocked_command(std::size_t reply_begin) {
@@ -426,7 +542,7 @@ void ClientExecutor::finish_blocked_command(std::size_t reply_begin) {
 }
 
 void ClientExecutor::continue_blocked_command() {
-  if (!is_blocked() || !blocked_command_->needs_retry()) return;
+  if (!has_due_retry()) return;
   blocked_command_->retry();
   port_.serve_blocked_clients();
 }
@@ -479,8 +595,16 @@ std::optional<std::string> ClientExecutor::check_script_command(const CommandSpe
       !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     return std::string(commands::kNonLocalKeyError);
   }
-  port_.get_statistics().record_call(spec.index, {}, Duration::zero());
+  record_nested_call(spec, {});
   return std::nullopt;
+}
+
+std::string ClientExecutor::describe_for_log() const {
+  return fmt::format("client {} at {} (user {:?})", id_, info_.address, get_user_name());
+}
+
+void ClientExecutor::log_command(std::string_view name) {
+  log_warning("shard {}: executing {} for {}", get_shard().get_id(), name, describe_for_log());
 }
 
 bool ClientExecutor::is_memory_limit_reached() const {

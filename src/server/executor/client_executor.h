@@ -5,6 +5,9 @@
 //   Deferred:  it has had no effect, and the caller submits it again after wake().
 //   Blocked:   it waits for a key, and is executed again when that key changes.
 //   Suspended: its handler has started other work, whose completion calls resume_request().
+//
+// A slow request is both deferred and suspended while the RequestOffloader runs it. If it finishes
+// there, submitting it again only consumes it.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -55,12 +58,13 @@ class ClientExecutor : public RequestEnvironment,
   bool execute_request(const commands::CommandSpec* spec, commands::Arguments arguments,
                        const store::KeyLocation* first_key, MonotonicTime& now);
 
-  bool has_pending_request() const { return is_blocked() || is_suspended_; }
+  bool has_pending_request() const { return blocked_command_ || is_suspended_; }
   bool is_request_deferred() const { return is_request_deferred_; }
   // The handler must then return without a reply or a side effect.
   void defer_request() { is_request_deferred_ = true; }
 
-  bool is_blocked() const { return blocked_command_ != nullptr; }
+  bool is_blocked() const { return blocked_command_ && !is_suspended_; }
+  bool has_due_retry() const { return is_blocked() && blocked_command_->needs_retry(); }
   void continue_blocked_command();
   // Ends the blocked command as if it had timed out, or with `error` if that is not empty.
   void unblock(std::string_view error = {});
@@ -82,14 +86,23 @@ class ClientExecutor : public RequestEnvironment,
   // Returns whether execute_atomically() may follow. Otherwise it has written the refusal or has
   // deferred the request.
   bool admit(const shard::Request& request);
-  // Executes `request` as one record, and writes its reply.
+  // Executes `request` as one record and writes its reply, or defers it.
   void execute_atomically(const shard::Request& shard_request, const AtomicRequest& request);
   bool is_in_nested_command() const { return is_in_nested_command_; }
 
+  // The RequestOffloader calls one of these, the second after undoing the request.
+  void finish_offloaded_request(const shard::Request& shard_request, const AtomicRequest& request,
+                                std::string& reply, Duration duration);
+  void repeat_offloaded_request();
+  // Marks the start of the messages that discard_command_messages() drops.
+  void begin_command_messages() {
+    first_command_message_index_ = port_.get_outbox().get_message_count();
+  }
+
   // The queue is null outside MULTI.
   const CommandQueue* find_command_queue() const { return command_queue_.get(); }
-  std::unique_ptr<CommandQueue> take_command_queue() { return std::move(command_queue_); }
-  void set_command_queue(std::unique_ptr<CommandQueue> queue) { command_queue_ = std::move(queue); }
+  std::shared_ptr<CommandQueue> take_command_queue() { return std::move(command_queue_); }
+  void set_command_queue(std::shared_ptr<CommandQueue> queue) { command_queue_ = std::move(queue); }
   WatchSet& get_watches() { return watches_; }
   const WatchSet& get_watches() const { return watches_; }
 
@@ -105,6 +118,7 @@ class ClientExecutor : public RequestEnvironment,
   const resp::ReplyWriter& get_reply() const { return output_.get_writer(); }
   MonotonicTime get_last_request_time() const { return last_request_time_; }
   const commands::CommandSpec* get_last_command() const { return last_command_; }
+  std::string describe_for_log() const;
   bool has_used_key() const { return has_used_key_; }
   bool is_read_only() const { return is_read_only_; }
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
@@ -124,11 +138,13 @@ class ClientExecutor : public RequestEnvironment,
   const commands::CommandTable& get_command_table() const final {
     return port_.get_context().commands;
   }
-  commands::ScriptEngine& get_script_engine() final { return port_.get_context().script_engine; }
+  commands::ScriptEngine& get_script_engine() final { return port_.get_script_engine(); }
+  MonotonicTime read_clock() const final { return port_.read_clock(); }
+  void log_command(std::string_view name) final;
   void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
                               std::string_view key) final;
   bool request_blocking(commands::BlockingRequest request) final;
-  bool is_blocking_retry() const final { return is_blocked(); }
+  bool is_blocking_retry() const final { return blocked_command_ != nullptr; }
   std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
                                                   commands::Arguments arguments) final;
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
@@ -143,12 +159,13 @@ class ClientExecutor : public RequestEnvironment,
  protected:
   // Returns to the state of a new connection.
   void reset_execution_state();
-  void reload_user(bool /*unused*/) { apply_users(); }
 
  private:
   friend class BlockedCommand;
 
   virtual void handle_user_change() {}
+
+  void handle_work_limit(std::size_t unit_count) final;
 
   // shard::ReplyGate::Owner
   void handle_gate_wakeup() final { wake(); }
@@ -173,14 +190,22 @@ class ClientExecutor : public RequestEnvironment,
                                                 commands::Arguments arguments);
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
                    store::Transaction& transaction);
-  void finish_transaction(const shard::Dependency& dependency);
+  [[gnu::cold]] void offload_request(const shard::Request& shard_request,
+                                     const AtomicRequest& request);
+  void record_nested_call(const commands::CommandSpec& spec, std::string_view reply);
+  void count_nested_calls();
+  void discard_attempt();
+  // Returns false if the shard has undone the request, which was then deferred or refused.
+  bool finish_transaction(const shard::Dependency& dependency);
   void finish_request(std::size_t reply_begin);
   void discard_muted_reply(std::size_t reply_begin);
   void record_call(const commands::CommandSpec& spec, commands::Arguments arguments,
                    std::size_t reply_begin, Duration duration);
+  void record_duration(const commands::CommandSpec& spec, commands::Arguments arguments,
+                       Duration duration);
 
-  // Returns whether the handler asked to block again.
-  bool execute_blocked_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+  void start_blocking(const AtomicRequest& request, std::optional<Slot> slot);
+  void execute_blocked_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                                std::optional<Slot> slot);
   bool take_deferral() { return std::exchange(is_request_deferred_, false); }
   void finish_blocked_command(std::size_t reply_begin);
@@ -194,14 +219,17 @@ class ClientExecutor : public RequestEnvironment,
   bool has_used_key_ = false;
   bool is_suspended_ = false;
   bool is_request_deferred_ = false;
+  bool is_request_slow_ = false;  // The deferred request needs no further inline attempt.
   bool is_in_nested_command_ = false;
   std::size_t first_command_message_index_ = 0;
-  std::unique_ptr<CommandQueue> command_queue_;
+  std::shared_ptr<CommandQueue> command_queue_;
   std::unique_ptr<BlockedCommand> blocked_command_;
   // The running handler sets this if it wants to block.
   std::unique_ptr<commands::BlockingRequest> blocking_request_;
   ClientOutput output_;
   WatchSet watches_;
+  // This is set from the end of an offloaded request until it is submitted again.
+  std::optional<Duration> offloaded_duration_;
   // This is when a command without keys was last refused because the copy is a replica.
   MonotonicTime role_refusal_time_ = MonotonicTime::min();
   ClientInfo info_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -16,7 +17,7 @@ struct QueuedCommand {
 };
 
 // The requests between MULTI and EXEC.
-struct CommandQueue {
+struct CommandQueue : std::enable_shared_from_this<CommandQueue> {
   void add_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                    std::optional<Slot> command_slot) {
     if (command_slot) {

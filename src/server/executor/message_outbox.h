@@ -28,6 +28,8 @@ class MessageOutbox {
   std::size_t get_message_count() const { return messages_.size(); }
   void discard_messages(std::size_t first_index) { messages_.resize(first_index); }
   std::vector<Message> take_messages() { return std::exchange(messages_, {}); }
+  // Precondition: is_empty().
+  void set_messages(std::vector<Message> messages) { messages_ = std::move(messages); }
 
  private:
   std::vector<Message> messages_;

@@ -1,8 +1,16 @@
 #include "server/executor/port_executor.h"
 
+#include "base/injection.h"
 #include "server/executor/client_executor.h"
 
 namespace keelkv::server {
+namespace {
+
+// One write can unblock thousands of readers. Those that are left after this long take turns with
+// other requests.
+constexpr Duration kMaxServingDuration = 5ms;
+
+}  // namespace
 
 PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint self,
                            MonotonicTime now)
@@ -14,6 +22,7 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint sel
 }
 
 void PortExecutor::set_shard(shard::Shard* shard) {
+  offloader_.cancel_and_wait();
   if (find_shard() != nullptr) find_shard()->set_key_observer(nullptr);
   router_.set_shard(shard);
   is_primary_ = false;
@@ -23,6 +32,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
 }
 
 void PortExecutor::handle_shard_state_change() {
+  offloader_.cancel_if_outdated();
   const bool was_primary = std::exchange(is_primary_, get_role() == shard::Role::kPrimary);
   if (was_primary && !is_primary_) demotion_time_ = read_clock();
   // Keys change without notice in a rollback, and while their slot is in another shard.
@@ -68,18 +78,33 @@ void PortExecutor::update_key_observer() {
 }
 
 void PortExecutor::schedule_next_timeout() {
-  const MonotonicTime time = std::min(pause_.get_deadline(), blocked_commands_.get_next_deadline());
+  const MonotonicTime time = std::min({pause_.get_deadline(), blocked_commands_.get_next_deadline(),
+                                       offloader_.get_next_deadline()});
   if (time != MonotonicTime::max()) schedule_deferred_work_at(time);
 }
 
 void PortExecutor::run_deferred_work() {
   const MonotonicTime now = read_clock();
   if (pause_.get_deadline() <= now) resume_clients();
+  if (offloader_.get_next_deadline() <= now) offloader_.wake_waiting_clients();
   blocked_commands_.expire_commands(now);
   schedule_next_timeout();
   if (!ungated_messages_.empty()) send_messages(std::exchange(ungated_messages_, {}));
-  if (std::exchange(must_serve_all_blocked_, false)) blocked_commands_.serve_all_commands();
+  if (std::exchange(must_serve_all_blocked_, false)) blocked_commands_.schedule_all_retries();
   serve_blocked_clients();
+}
+
+void PortExecutor::serve_ready_keys() {
+  if (is_offloaded()) return;
+  const MonotonicTime deadline = read_clock() + kMaxServingDuration;
+  blocked_commands_.serve_ready_keys([&] { return read_clock() < deadline; });
+}
+
+const PortExecutor::ScriptStatistics& PortExecutor::get_script_statistics() {
+  if (!is_offloaded()) {
+    script_statistics_ = {script_engine_.get_heap_bytes(), script_engine_.get_script_count()};
+  }
+  return script_statistics_;
 }
 
 // Messages are never sent at once, because a subscriber that publishes must get its reply first.
@@ -101,8 +126,10 @@ std::size_t PortExecutor::publish_messages(const shard::Dependency& dependency) 
 }
 
 void PortExecutor::on_key_changed(std::string_view name) {
-  if (!watches_.is_empty()) watches_.invalidate_key(name);
-  if (blocked_commands_.is_empty()) return;
+  if (!watches_.is_empty() && !reach_injection_point("bug_skip_watch_invalidation")) {
+    watches_.invalidate_key(name);
+  }
+  if (blocked_commands_.is_empty() || reach_injection_point("bug_skip_unblocking")) return;
   blocked_commands_.mark_key_ready(name);
   // The change may come from the log or from expiry instead of a request.
   if (blocked_commands_.has_ready_keys()) schedule_deferred_work();

@@ -8,11 +8,14 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "commands/script_engine.h"
 #include "server/acl/acl_log.h"
 #include "server/acl/user_directory.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/client_pause.h"
 #include "server/executor/message_outbox.h"
+#include "server/executor/offload_thread.h"
+#include "server/executor/request_offloader.h"
 #include "server/executor/router.h"
 #include "server/executor/watch_registry.h"
 #include "server/hot_keys.h"
@@ -29,10 +32,11 @@ struct ExecutorContext {
   const SharedState& state;
   const UserDirectory& users;
   const RuntimeSettings& settings;
-  commands::ScriptEngine& script_engine;
   const std::atomic<std::int64_t>& data_bytes;  // The memory of all copies on the node.
   std::string_view node_name;
   bool reads_committed_version = true;
+  // Without this thread, every request runs on the caller's, however long it takes.
+  OffloadThread* offload_thread = nullptr;
 };
 
 class PortExecutor : private store::KeyObserver {
@@ -42,6 +46,7 @@ class PortExecutor : private store::KeyObserver {
   PortExecutor& operator=(const PortExecutor&) = delete;
   ~PortExecutor() override = default;
 
+  // The offload thread calls this too.
   virtual MonotonicTime read_clock() const = 0;
 
   const ExecutorContext& get_context() const { return context_; }
@@ -69,6 +74,9 @@ class PortExecutor : private store::KeyObserver {
   // The shard's host calls this from handle_state_change() and handle_rollback().
   void handle_shard_state_change();
 
+  RequestOffloader& get_offloader() { return offloader_; }
+  commands::ScriptEngine& get_script_engine() { return script_engine_; }
+
   // --- Clients ---
 
   ClientExecutor* find_client(std::uint64_t id) const;
@@ -82,12 +90,13 @@ class PortExecutor : private store::KeyObserver {
   BlockingRegistry& get_blocked_commands() { return blocked_commands_; }
   void serve_blocked_clients() {
     if (blocked_commands_.has_ready_keys()) [[unlikely]] {
-      blocked_commands_.serve_ready_keys();
+      serve_ready_keys();
     }
   }
   void schedule_retry_of_blocked_commands();
   // Observes key changes only while something needs them, because that slows every write.
   void update_key_observer();
+  store::KeyObserver& get_key_observer() { return *this; }
   // Schedules run_deferred_work() for the next timeout of a blocked command or of the pause.
   void schedule_next_timeout();
   void run_deferred_work();
@@ -103,6 +112,12 @@ class PortExecutor : private store::KeyObserver {
   // --- Statistics ---
 
   PortStatistics& get_statistics() { return statistics_; }
+  struct ScriptStatistics {
+    std::size_t heap_bytes = 0;
+    std::size_t script_count = 0;
+  };
+  // While another thread has the engine, this repeats the previous result.
+  const ScriptStatistics& get_script_statistics();
   SlowLog& get_slow_log() { return slow_log_; }
   HotKeys& get_hot_keys() { return hot_keys_; }
   AclLog& get_acl_log() { return acl_log_; }
@@ -129,6 +144,9 @@ class PortExecutor : private store::KeyObserver {
     outbox_.add_field_expiry_events(name, is_key_deleted);
   }
 
+  void serve_ready_keys();
+  bool is_offloaded() const { return find_shard() != nullptr && find_shard()->is_offloaded(); }
+
   const ExecutorContext context_;
   Router router_;
   ClientPause pause_;
@@ -138,6 +156,11 @@ class PortExecutor : private store::KeyObserver {
   HotKeys hot_keys_;
   BlockingRegistry blocked_commands_;
   WatchRegistry watches_;
+  commands::ScriptEngine script_engine_;
+  ScriptStatistics script_statistics_;
+  RequestOffloader offloader_{*this};
+  // These are the indexes of the commands that the running script or block has called.
+  std::vector<std::uint32_t> nested_calls_;
   SlowLog slow_log_;
   AclLog acl_log_;
   std::map<std::uint64_t, ClientExecutor*> clients_;

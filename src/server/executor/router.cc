@@ -43,6 +43,10 @@ std::string Router::describe_refusal(std::optional<Slot> slot) const {
     return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
                 : std::string(kReadOnlyError);
   }
+  if (shard_ != nullptr && shard_->is_offloaded() && may_serve_slot(slot)) {
+    return fmt::format("CLUSTERDOWN Shard {} is busy with a slow request; nothing was executed",
+                       shard_->get_id());
+  }
   if (!get_topology().is_initialized) return std::string(kUninitializedError);
   if (find_route(slot) == nullptr) {
     return slot ? "CLUSTERDOWN Hash slot not served" : "CLUSTERDOWN This port has no shard";

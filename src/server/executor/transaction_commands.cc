@@ -86,11 +86,12 @@ void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWrite
   const bool needs_all_slots = std::ranges::any_of(
       block, [](const QueuedCommand& command) { return uses_all_slots(*command.spec); });
   if (!admit_transaction(client, request, needs_all_slots)) return;
-  client.execute_atomically(request, {.block = block, .token = token ? &*token : nullptr});
+  client.execute_atomically(request,
+                            {.block = block, .token = token ? &*token : nullptr, .queue = &queue});
 }
 
 void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
-  std::unique_ptr<CommandQueue> queue = client.take_command_queue();
+  std::shared_ptr<CommandQueue> queue = client.take_command_queue();
   if (!queue) throw_error("ERR EXEC without MULTI");
   try {
     execute_queue(client, *queue, reply);
@@ -106,7 +107,7 @@ void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& 
 }
 
 void execute_multi(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
-  client.set_command_queue(std::make_unique<CommandQueue>());
+  client.set_command_queue(std::make_shared<CommandQueue>());
   reply.write_ok();
 }
 
@@ -118,11 +119,18 @@ void execute_discard(ClientExecutor& client, Arguments /*arguments*/, ReplyWrite
 
 // The reply waits for earlier writes of the keys, so later reads of this client see them.
 void execute_watch(CommandContext& context) {
-  auto& client = static_cast<ClientExecutor&>(context.environment);
-  for (const std::string_view key : context.arguments.subspan(1)) {
-    client.get_watches().add_key(key, context.transaction.open(key).exists());
+  constexpr std::size_t kMaxKeysPerStep = 1024;
+  for (Arguments keys = context.arguments.subspan(1); !keys.empty();) {
+    const Arguments step_keys = keys.first(std::min(keys.size(), kMaxKeysPerStep));
+    keys = keys.subspan(step_keys.size());
+    context.environment.use_session([&](Environment& session) {
+      auto& client = static_cast<ClientExecutor&>(session);
+      for (const std::string_view key : step_keys) {
+        client.get_watches().add_key(key, context.transaction.open(key).exists());
+      }
+      client.get_port_executor().update_key_observer();
+    });
   }
-  client.get_port_executor().update_key_observer();
   context.reply.write_ok();
 }
 

@@ -121,6 +121,7 @@ std::size_t SnapshotAgent::get_upload_limit(MonotonicTime now) {
 }
 
 void SnapshotAgent::consider_snapshot() {
+  if (shard_.is_offloaded()) return schedule_timer_.start_after(1ms);
   if (job_ == nullptr && shard_.get_role() != shard::Role::kLoading &&
       shard_.get_commit_lsn() > 0) {
     if (auto permit = context_.uploads.try_acquire(get_upload_limit(MonotonicClock::now()))) {

@@ -14,6 +14,7 @@ constexpr std::size_t kPauseQueuedBytes = 1 * kMiB;
 // Writes produce sections even then. The job fails if the upload falls this far behind them.
 constexpr std::size_t kMaxQueuedBytes = 1 * kGiB;
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kOffloadPollInterval = 250us;
 // A primary logs its digest every second, unless the log is stalled. A full disk stalls it, and
 // only a snapshot frees that disk, so the job must not wait longer.
 constexpr Duration kDigestTimeout = 2500ms;
@@ -44,6 +45,8 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
 }
 
 void SnapshotJob::resume() {
+  // The other thread's writes call `writer_`.
+  if (shard_.is_offloaded()) return poll_timer_.start_after(kOffloadPollInterval);
   if (auto result = uploader_.poll()) return finish(*std::move(result));
   if (Status status = check_cut(); !status) return finish(std::unexpected(status.error()));
 

@@ -1,0 +1,241 @@
+#include "server/executor/detached_environment.h"
+
+#include "server/executor/client_executor.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+// The worker delivers this many in a few hundred microseconds.
+constexpr std::size_t kMaxPendingNotificationCount = 4096;
+constexpr std::size_t kWorkPerLimitCheck = 4096;
+// No unit of work is faster, so work that cannot end in time is refused before it starts.
+constexpr Duration kMinWorkUnitDuration = 5ns;
+
+}  // namespace
+
+DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& thread)
+    : RequestEnvironment(settings_),
+      settings_(client.get_settings()),
+      port_(client.get_port_executor()),
+      thread_(thread),
+      slots_(port_.find_shard()->get_slot_ownership()),
+      is_blocking_retry_(client.is_blocking_retry()),
+      is_memory_limit_reached_(client.is_memory_limit_reached()),
+      start_time_(port_.read_clock()),
+      client_(&client),
+      user_(*client.get_user()),
+      reply_(reply_buffer_, client.get_reply().get_protocol()) {
+  set_remaining_work(kWorkPerLimitCheck);
+}
+
+void DetachedEnvironment::detach_client() {
+  client_ = nullptr;
+  cancel();
+}
+
+std::vector<Message> DetachedEnvironment::take_messages() {
+  if (client_ != nullptr) run_on_client([](ClientExecutor&) {});
+  return std::exchange(messages_, {});
+}
+
+void DetachedEnvironment::run_request(const AtomicRequest& request,
+                                      store::Transaction& transaction) {
+  if (request.has_time_limit()) deadline_ = start_time_ + settings_.script_timeout;
+  check_limits();
+  if (request.is_single_command()) {
+    notify_client([](ClientExecutor& client) { client.begin_command_messages(); });
+    run_handler(*request.spec, request.arguments, transaction);
+  } else {
+    run_atomic_request(request, transaction, reply_, *this);
+  }
+}
+
+void DetachedEnvironment::run_handler(const CommandSpec& spec, Arguments arguments,
+                                      store::Transaction& transaction) {
+  commands::CommandContext context{transaction, arguments, reply_, *this};
+  commands::execute_command(spec, context);
+  check_limits();
+}
+
+void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Arguments arguments,
+                                                 store::Transaction* transaction) {
+  if (spec.handler == nullptr) {
+    call_client([&](ClientExecutor& client) {
+      client.execute_nested_command(spec, arguments, nullptr);
+      reply_.set_protocol(client.get_reply().get_protocol());
+      if (spec.has_flag(commands::kNoAuth) && client.get_user() != nullptr) {
+        user_.emplace(*client.get_user());
+      }
+    });
+    return check_limits();
+  }
+  notify_client([](ClientExecutor& client) { client.begin_command_messages(); });
+  const std::size_t reply_begin = reply_.get_position();
+  is_in_nested_command_ = true;
+  run_handler(spec, arguments, *transaction);
+  const std::string_view reply = reply_.get_bytes_since(reply_begin);
+  notify_client([&spec,
+                 error = std::string(reply.starts_with('-') ? reply : "")](ClientExecutor& client) {
+    client.get_port_executor().get_statistics().record_call(spec.index, error, Duration::zero());
+  });
+}
+
+void DetachedEnvironment::handle_work_limit(std::size_t unit_count) {
+  set_remaining_work(kWorkPerLimitCheck);
+  constexpr std::size_t kMaxUnitCount = std::size_t{1} << 48;
+  check_limits(kMinWorkUnitDuration * std::min(unit_count, kMaxUnitCount));
+}
+
+void DetachedEnvironment::check_limits(Duration expected_duration) const {
+  if (is_cancelled_) throw RequestStopped();
+  if (!deadline_) return;
+  const MonotonicTime now = port_.read_clock();
+  if (now + expected_duration <= *deadline_) return;
+  throw RequestStopped(fmt::format("it {} longer than {} ms",
+                                   now + 1ms > *deadline_ ? "ran" : "would run",
+                                   settings_.script_timeout.count()));
+}
+
+const commands::CommandTable& DetachedEnvironment::get_command_table() const {
+  return port_.get_context().commands;
+}
+
+MonotonicTime DetachedEnvironment::read_clock() const { return port_.read_clock(); }
+
+commands::ScriptEngine& DetachedEnvironment::get_script_engine() {
+  return port_.get_script_engine();
+}
+
+bool DetachedEnvironment::request_blocking(commands::BlockingRequest request) {
+  if (is_in_nested_command_) return false;
+  call_client([&](ClientExecutor& client) { client.request_blocking(std::move(request)); });
+  return true;
+}
+
+std::optional<std::string> DetachedEnvironment::check_permissions(const CommandSpec& spec,
+                                                                  Arguments arguments) {
+  std::optional<std::string> error;
+  if (user_->check_request(spec, arguments)) {
+    call_client([&](ClientExecutor& client) { error = client.check_permissions(spec, arguments); });
+  }
+  return error;
+}
+
+// The client decides every case that the copies do not plainly allow.
+std::optional<std::string> DetachedEnvironment::check_script_command(const CommandSpec& spec,
+                                                                     Arguments arguments) {
+  const auto is_key_admitted = [&](std::uint32_t index) {
+    return slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
+  };
+  std::optional<std::string> error;
+  if (!user_->check_request(spec, arguments) &&
+      (spec.has_keys() || slots_.is_admitted(std::nullopt, spec.may_write())) &&
+      std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
+    notify_client([&spec](ClientExecutor& client) {
+      client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
+    });
+  } else {
+    call_client(
+        [&](ClientExecutor& client) { error = client.check_script_command(spec, arguments); });
+  }
+  return error;
+}
+
+void DetachedEnvironment::use_session(absl::FunctionRef<void(Environment&)> action) {
+  call_client([&](ClientExecutor& client) { action(client); });
+}
+
+bool DetachedEnvironment::check_watches(store::Transaction& transaction) {
+  bool are_valid = false;
+  call_client([&](ClientExecutor& client) { are_valid = client.check_watches(transaction); });
+  return are_valid;
+}
+
+void DetachedEnvironment::publish_keyspace_event(commands::EventClass event_class,
+                                                 std::string_view event, std::string_view key) {
+  notify_client(
+      [event_class, event = std::string(event), key = std::string(key)](ClientExecutor& client) {
+        client.publish_keyspace_event(event_class, event, key);
+      });
+}
+
+void DetachedEnvironment::discard_command_messages() {
+  notify_client([](ClientExecutor& client) { client.discard_command_messages(); });
+}
+
+void DetachedEnvironment::record_token_replay() {
+  notify_client([](ClientExecutor& client) { client.record_token_replay(); });
+}
+
+void DetachedEnvironment::on_key_changed(std::string_view name) {
+  notify_client([this, name = std::string(name)](ClientExecutor&) {
+    port_.get_key_observer().on_key_changed(name);
+  });
+}
+
+void DetachedEnvironment::on_all_keys_changed() {
+  notify_client([this](ClientExecutor&) { port_.get_key_observer().on_all_keys_changed(); });
+}
+
+void DetachedEnvironment::on_key_created(std::string_view name) {
+  notify_client([this, name = std::string(name)](ClientExecutor&) {
+    port_.get_key_observer().on_key_created(name);
+  });
+}
+
+void DetachedEnvironment::on_key_expired(std::string_view name) {
+  notify_client([this, name = std::string(name)](ClientExecutor&) {
+    port_.get_key_observer().on_key_expired(name);
+  });
+}
+
+void DetachedEnvironment::on_hash_fields_expired(std::string_view name, bool is_key_deleted) {
+  notify_client([this, name = std::string(name), is_key_deleted](ClientExecutor&) {
+    port_.get_key_observer().on_hash_fields_expired(name, is_key_deleted);
+  });
+}
+
+// This never throws, because the store calls its observer in the middle of a write.
+void DetachedEnvironment::notify_client(Notification notification) {
+  if (is_on_worker_) return notification(*client_);
+  notifications_.push_back(std::move(notification));
+  if (notifications_.size() >= kMaxPendingNotificationCount) {
+    try_call_client([](ClientExecutor&) {});
+  }
+}
+
+bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+  bool has_client = false;
+  thread_.call_on_worker([&] {
+    has_client = client_ != nullptr;
+    has_client ? run_on_client(action) : notifications_.clear();
+  });
+  return has_client;
+}
+
+void DetachedEnvironment::call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+  if (!try_call_client(action)) throw RequestStopped();
+  check_limits();
+}
+
+// Other clients use the port's outbox between these calls, and the client's earlier replies leave.
+// So the request's messages and reply bytes are there only during a call.
+void DetachedEnvironment::run_on_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+  resp::ReplyWriter& client_reply = client_->get_reply();
+  const std::size_t reply_begin = client_reply.get_position();
+  port_.get_outbox().set_messages(std::move(messages_));
+  is_on_worker_ = true;
+  for (Notification& notification : notifications_) notification(*client_);
+  notifications_.clear();
+  action(*client_);
+  is_on_worker_ = false;
+  messages_ = port_.get_outbox().take_messages();
+  reply_buffer_ += client_reply.get_bytes_since(reply_begin);
+  client_reply.truncate(reply_begin);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "commands/interruption.h"
+#include "server/acl/user.h"
+#include "server/executor/atomic_request.h"
+#include "server/executor/offload_thread.h"
+#include "server/subscription_registry.h"
+#include "shard/slot_ownership.h"
+#include "store/database.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class PortExecutor;
+
+// Ends a request that has exceeded a limit or was cancelled.
+struct RequestStopped : commands::RequestInterruption {
+  explicit RequestStopped(std::string stop_cause = {}) : cause(std::move(stop_cause)) {}
+
+  std::string cause;  // Empty after a cancellation.
+};
+
+// Stands in for a ClientExecutor while its request runs on another thread. It answers frequent
+// questions from copies, passes notifications to the client in batches, and calls the worker for
+// everything else.
+class DetachedEnvironment final : public RequestEnvironment, public store::KeyObserver {
+ public:
+  // --- On the worker ---
+
+  DetachedEnvironment(ClientExecutor& client, OffloadThread& thread);
+
+  // Stops the request at its next check.
+  void cancel() { is_cancelled_ = true; }
+  // Call this before the client is destroyed. It cancels the request.
+  void detach_client();
+  ClientExecutor* find_client() const { return client_; }
+  // Delivers the pending notifications, and returns the messages that the request has published.
+  std::vector<Message> take_messages();
+
+  // --- On the other thread ---
+
+  // Executes `request`. Throws RequestStopped, after which the caller undoes the transaction.
+  void run_request(const AtomicRequest& request, store::Transaction& transaction);
+  resp::ReplyWriter& get_reply() { return reply_; }
+  std::string& get_reply_buffer() { return reply_buffer_; }
+
+  // RequestEnvironment
+  const commands::CommandTable& get_command_table() const override;
+  MonotonicTime read_clock() const override;
+  commands::ScriptEngine& get_script_engine() override;
+  void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
+                              std::string_view key) override;
+  bool request_blocking(commands::BlockingRequest request) override;
+  bool is_blocking_retry() const override { return is_blocking_retry_; }
+  std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
+                                                  commands::Arguments arguments) override;
+  std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
+                                               commands::Arguments arguments) override;
+  bool is_memory_limit_reached() const override { return is_memory_limit_reached_; }
+  void discard_command_messages() override;
+  void use_session(absl::FunctionRef<void(Environment&)> action) override;
+  void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                              store::Transaction* transaction) override;
+  bool check_watches(store::Transaction& transaction) override;
+  void record_token_replay() override;
+
+ private:
+  using Notification = std::move_only_function<void(ClientExecutor&)>;
+
+  void handle_work_limit(std::size_t unit_count) override;
+
+  // store::KeyObserver
+  void on_key_changed(std::string_view name) override;
+  void on_all_keys_changed() override;
+  void on_key_created(std::string_view name) override;
+  void on_key_expired(std::string_view name) override;
+  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override;
+
+  void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
+                   store::Transaction& transaction);
+  // Throws RequestStopped if the time limit has passed, or will within `expected_duration`.
+  void check_limits(Duration expected_duration = {}) const;
+  void notify_client(Notification notification);
+  // Runs `action` on the worker. Returns false if the client no longer exists.
+  bool try_call_client(absl::FunctionRef<void(ClientExecutor&)> action);
+  void call_client(absl::FunctionRef<void(ClientExecutor&)> action);
+  void run_on_client(absl::FunctionRef<void(ClientExecutor&)> action);
+
+  const commands::CommandSettings settings_;
+  PortExecutor& port_;
+  OffloadThread& thread_;
+  const shard::SlotOwnership slots_;
+  const bool is_blocking_retry_;
+  const bool is_memory_limit_reached_;
+  const MonotonicTime start_time_;
+  std::atomic<bool> is_cancelled_ = false;
+
+  // Only the worker uses these.
+  ClientExecutor* client_;
+  std::vector<Message> messages_;
+
+  // The worker uses these only while the other thread waits for it.
+  std::optional<User> user_;
+  std::string reply_buffer_;
+  resp::ReplyWriter reply_;
+  std::vector<Notification> notifications_;
+  std::optional<MonotonicTime> deadline_;
+  bool is_on_worker_ = false;
+  bool is_in_nested_command_ = false;
+};
+
+}  // namespace keelkv::server

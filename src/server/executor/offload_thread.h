@@ -1,0 +1,25 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+
+namespace keelkv::server {
+
+// A thread that runs one slow request at a time for a worker.
+class OffloadThread {
+ public:
+  virtual ~OffloadThread() = default;
+
+  // Runs `task` after the earlier ones, and never from inside this call.
+  virtual void start_task(std::move_only_function<void()> task) = 0;
+
+  // A task calls this to run `action` on the worker, between two of its events. It waits until
+  // then.
+  virtual void call_on_worker(absl::FunctionRef<void()> action) = 0;
+
+  // The worker calls this to wait until all tasks have ended. Their actions run meanwhile.
+  virtual void finish_tasks() = 0;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "server/executor/atomic_request.h"
+
+namespace keelkv::server {
+
+// A copy of an AtomicRequest that outlives its client's input.
+class OwnedRequest {
+ public:
+  explicit OwnedRequest(const AtomicRequest& request)
+      : arguments_(request.arguments),
+        queue_(request.is_block() ? request.queue->shared_from_this() : nullptr),
+        request_(request) {
+    request_.arguments = arguments_.get();
+    if (request.token == nullptr) return;
+    token_name_ = request.token->name;
+    token_ = {.name = token_name_, .lifetime_seconds = request.token->lifetime_seconds};
+    request_.token = &token_;
+  }
+  OwnedRequest(const OwnedRequest&) = delete;
+  OwnedRequest& operator=(const OwnedRequest&) = delete;
+
+  const AtomicRequest& get() const { return request_; }
+
+ private:
+  const OwnedArguments arguments_;
+  const std::shared_ptr<const CommandQueue> queue_;
+  std::string token_name_;
+  TokenRequest token_;
+  AtomicRequest request_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,159 @@
+#include "server/executor/request_offloader.h"
+
+#include "base/injection.h"
+#include "base/logging.h"
+#include "server/executor/client_executor.h"
+#include "server/executor/detached_environment.h"
+#include "server/executor/owned_request.h"
+
+namespace keelkv::server {
+namespace {
+
+// After a slow request, short requests, replication and snapshots get this fraction of its duration
+// before the next one starts.
+constexpr int kPauseDivisor = 8;
+constexpr Duration kMaxPause = 100ms;
+constexpr Duration kMinLoggedDuration = 100ms;
+
+}  // namespace
+
+class RequestOffloader::Execution {
+ public:
+  Execution(RequestOffloader& offloader, ClientExecutor& client,
+            const shard::Request& shard_request, const AtomicRequest& request)
+      : offloader_(offloader),
+        port_(offloader.port_),
+        thread_(*port_.get_context().offload_thread),
+        shard_(*port_.find_shard()),
+        shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+        request_(request),
+        environment_(client, thread_),
+        client_description_(client.describe_for_log()),
+        start_time_(port_.read_clock()),
+        transaction_(
+            shard_.begin_offload(client.get_output().get_gate(), shard_request_, environment_)) {}
+
+  DetachedEnvironment& get_environment() { return environment_; }
+
+  // This is the only method that runs on the other thread. It undoes the transaction there too,
+  // because that can take as long as the request.
+  void run() {
+    try {
+      environment_.run_request(request_.get(), transaction_);
+      if (transaction_.must_wait()) transaction_.roll_back();
+    } catch (const RequestStopped& stop) {
+      if (!reach_injection_point("bug_keep_writes_of_stopped_request")) transaction_.roll_back();
+      stop_cause_ = stop.cause;
+    }
+    bool is_finished = false;
+    thread_.call_on_worker([&] { is_finished = try_finish(); });
+    if (is_finished) return;
+    transaction_.roll_back();
+    thread_.call_on_worker([this] { abandon(); });
+  }
+
+ private:
+  bool try_finish() {
+    ClientExecutor* const client = environment_.find_client();
+    const bool was_cancelled = stop_cause_ && stop_cause_->empty();
+    if (client == nullptr || was_cancelled || !shard_.may_finish_offload()) return false;
+    const Duration duration = port_.read_clock() - start_time_;
+    std::vector<Message> messages = environment_.take_messages();
+    if (stop_cause_) {
+      report_stop(*stop_cause_);
+    } else {
+      port_.get_outbox().set_messages(std::move(messages));
+      if (duration >= kMinLoggedDuration) {
+        log_warning("shard {}: {} of {} delayed the shard for {} ms", shard_.get_id(),
+                    describe_request(request_.get()), client_description_, duration / 1ms);
+      }
+    }
+    reach_injection_point("offload_finished");
+    offloader_.finish_execution(duration);
+    client->finish_offloaded_request(shard_request_, request_.get(),
+                                     environment_.get_reply_buffer(), duration);
+    return true;
+  }
+
+  // No stock client resends a request after an error with the code ERR.
+  void report_stop(const std::string& cause) {
+    reach_injection_point("offload_stopped");
+    environment_.get_reply().truncate(0);
+    environment_.get_reply().write_error(
+        fmt::format("ERR {} stopped and its writes undone, because {}",
+                    request_.get().is_block() ? "Transaction" : "Script", cause));
+    ++port_.get_statistics().stopped_request_count;
+    log_warning("shard {}: {} of {} was stopped and undone, because {}", shard_.get_id(),
+                describe_request(request_.get()), client_description_, cause);
+  }
+
+  void abandon() {
+    reach_injection_point("offload_abandoned");
+    offloader_.finish_execution(port_.read_clock() - start_time_);
+    shard_.abandon_offload();
+    shard_.resume_after_offload();
+    if (ClientExecutor* client = environment_.find_client()) client->repeat_offloaded_request();
+    port_.schedule_retry_of_blocked_commands();
+  }
+
+  RequestOffloader& offloader_;
+  PortExecutor& port_;
+  OffloadThread& thread_;
+  shard::Shard& shard_;
+  const shard::Request shard_request_;
+  const OwnedRequest request_;
+  DetachedEnvironment environment_;
+  const std::string client_description_;
+  const MonotonicTime start_time_;
+  store::Transaction& transaction_;
+  std::optional<std::string> stop_cause_;
+};
+
+bool RequestOffloader::try_start(ClientExecutor& client, const shard::Request& shard_request,
+                                 const AtomicRequest& request) {
+  // A new request must not overtake those that have not been woken yet.
+  if (port_.read_clock() < next_start_time_ || !waiting_client_ids_.empty()) {
+    if (std::ranges::count(waiting_client_ids_, client.get_id()) == 0) {
+      waiting_client_ids_.push_back(client.get_id());
+    }
+    port_.schedule_next_timeout();
+    return false;
+  }
+  ++port_.get_statistics().offloaded_request_count;
+  port_.get_script_statistics();
+  auto execution = std::make_unique<Execution>(*this, client, shard_request, request);
+  execution_ = execution.get();
+  port_.get_context().offload_thread->start_task(
+      [execution = std::move(execution)] { execution->run(); });
+  return true;
+}
+
+void RequestOffloader::detach_client(const ClientExecutor& client) {
+  if (execution_ != nullptr && execution_->get_environment().find_client() == &client) {
+    execution_->get_environment().detach_client();
+  }
+}
+
+void RequestOffloader::cancel_if_outdated() {
+  if (execution_ != nullptr && !port_.find_shard()->may_finish_offload()) {
+    execution_->get_environment().cancel();
+  }
+}
+
+void RequestOffloader::cancel_and_wait() {
+  if (execution_ != nullptr) execution_->get_environment().cancel();
+  if (OffloadThread* thread = port_.get_context().offload_thread) thread->finish_tasks();
+}
+
+void RequestOffloader::wake_waiting_clients() {
+  for (const std::uint64_t id : std::exchange(waiting_client_ids_, {})) {
+    if (ClientExecutor* client = port_.find_client(id)) client->wake();
+  }
+}
+
+void RequestOffloader::finish_execution(Duration duration) {
+  execution_ = nullptr;
+  next_start_time_ = port_.read_clock() + std::min(duration / kPauseDivisor, kMaxPause);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "server/executor/atomic_request.h"
+#include "shard/shard.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class PortExecutor;
+
+// Executes the slow requests of one port on its OffloadThread, one at a time. That thread owns the
+// shard's database meanwhile, so the shard's other requests wait, and the worker's other shards do
+// not. journal/executor.md has the alternatives.
+class RequestOffloader {
+ public:
+  explicit RequestOffloader(PortExecutor& port) : port_(port) {}
+
+  // Starts `request`, which the shard has just admitted, and later calls the client's
+  // finish_offloaded_request() or repeat_offloaded_request(). Returns false if it is too early for
+  // another slow request, and then wakes the client later.
+  bool try_start(ClientExecutor& client, const shard::Request& shard_request,
+                 const AtomicRequest& request);
+
+  // Call this before `client` is destroyed.
+  void detach_client(const ClientExecutor& client);
+  // Stops the running request if the shard can no longer accept its result.
+  void cancel_if_outdated();
+  // Stops the running request, and waits until the shard has its database again.
+  void cancel_and_wait();
+
+  // Returns when wake_waiting_clients() is due, or MonotonicTime::max().
+  MonotonicTime get_next_deadline() const {
+    return waiting_client_ids_.empty() ? MonotonicTime::max() : next_start_time_;
+  }
+  void wake_waiting_clients();
+
+ private:
+  class Execution;
+
+  void finish_execution(Duration duration);
+
+  PortExecutor& port_;
+  Execution* execution_ = nullptr;  // The thread's task owns it.
+  MonotonicTime next_start_time_ = MonotonicTime::min();
+  std::vector<std::uint64_t> waiting_client_ids_;
+};
+
+}  // namespace keelkv::server

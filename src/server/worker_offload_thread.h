@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/thread_pool.h"
+#include "server/executor/offload_thread.h"
+
+namespace keelkv::server {
+
+// The OffloadThread of one port on an event loop. The thread starts with its first task.
+class WorkerOffloadThread final : public OffloadThread {
+ public:
+  explicit WorkerOffloadThread(io::EventLoop& loop);
+  ~WorkerOffloadThread() override;
+
+  void start_task(std::move_only_function<void()> task) override;
+  void call_on_worker(absl::FunctionRef<void()> action) override;
+  void finish_tasks() override;
+
+ private:
+  struct Channel;
+
+  const std::shared_ptr<io::Mailbox> mailbox_;
+  const std::shared_ptr<Channel> channel_;
+  std::optional<io::ThreadPool> thread_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,132 @@
+"""A slow request delays only its own shard, and never causes a failover."""
+
+import select
+from contextlib import ExitStack
+
+import pytest
+
+from harness import Connection, ReplyError, wait_until
+
+# It runs for ARGV[1] seconds between two writes.
+SPINNING_SCRIPT = """
+redis.call('INCR', KEYS[1])
+local deadline = os.clock() + ARGV[1]
+while os.clock() < deadline do end
+return redis.call('INCR', KEYS[1])
+"""
+FILL_SCRIPT = "for i = ARGV[1], ARGV[2] do redis.call('ZADD', KEYS[1], i, i) end"
+
+
+@pytest.fixture
+def crowded_cluster(start_cluster):
+    """Each worker has two primaries, and would lose both after a stall of a second."""
+    return start_cluster(shard_count=6, worker_count=1, settings={"log.worker_stall_timeout": "1s"})
+
+
+def get_epochs(cluster):
+    return [shard["epoch"] for shard in cluster.get_status()["shards"]]
+
+
+def find_shards_of_one_worker(cluster):
+    cluster.wait_until_healthy()
+    nodes = [cluster.wait_for_primary(shard_id)["node"] for shard_id in range(6)]
+    return [index for index, node in enumerate(nodes) if node == max(nodes, key=nodes.count)][:2]
+
+
+def has_reply(connection):
+    return bool(select.select([connection.socket], [], [], 0)[0])
+
+
+def wait_for_offloaded_requests(observer, count=1):
+    expected_line = f"offloaded_requests:{count}\r\n"
+    wait_until(lambda: expected_line in observer.execute("INFO", "stats"), "the request starts")
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_other_shards_of_the_worker_continue(crowded_cluster, is_in_block):
+    slow_shard, other_shard = find_shards_of_one_worker(crowded_cluster)
+    key = crowded_cluster.find_key_in_shard(slow_shard)
+    other_key = crowded_cluster.find_key_in_shard(other_shard)
+    epochs = get_epochs(crowded_cluster)
+    with (
+        crowded_cluster.connect_to_primary(slow_shard) as client,
+        crowded_cluster.connect_to_primary(other_shard) as other,
+    ):
+        client.execute("CONFIG", "SET", "script-timeout", 60_000)
+        script = ("EVAL", SPINNING_SCRIPT, 1, key, 3)
+        if is_in_block:
+            client.execute_pipeline([("MULTI",), script])
+        client.send_command(*(("EXEC",) if is_in_block else script))
+        for count in range(1, 21):
+            assert (
+                other.execute("EVAL", "return redis.call('INCR', KEYS[1])", 1, other_key) == count
+            )
+        assert not has_reply(client)
+        assert client.read_reply() == ([2] if is_in_block else 2)
+    assert get_epochs(crowded_cluster) == epochs
+
+
+def test_sorting_large_strings_ends_at_the_time_limit(crowded_cluster):
+    shard_id, _ = find_shards_of_one_worker(crowded_cluster)
+    key = crowded_cluster.find_key_in_shard(shard_id)
+    epochs = get_epochs(crowded_cluster)
+    script = """redis.call('SET', KEYS[1], 1)
+                local text, references = string.rep(string.rep('x', 1e4), 2e3), {}
+                for i = 1, 3000 do references[i] = text end
+                table.sort(references)"""
+    with crowded_cluster.connect_to_primary(shard_id) as client:
+        with pytest.raises(ReplyError, match="^ERR Script stopped and its writes undone"):
+            client.execute("EVAL", script, 1, key)
+        assert client.execute("GET", key) is None
+    assert get_epochs(crowded_cluster) == epochs
+    assert f'"{key}" of client' in crowded_cluster.read_process_logs(1000)
+
+
+def test_block_is_undone_at_the_time_limit(cluster):
+    with cluster.connect_to_primary() as client, cluster.connect_to_primary() as subscriber:
+        subscriber.execute("SUBSCRIBE", "news")
+        scripts = [("EVAL", SPINNING_SCRIPT, 1, "key", 0.4)] * 4
+        block = [("MULTI",), ("SET", "key", 1), ("PUBLISH", "news", "undone"), *scripts, ("EXEC",)]
+        error = client.execute_pipeline(block)[-1]
+        assert str(error).startswith("ERR Transaction stopped and its writes undone")
+        assert client.execute("GET", "key") is None
+        client.execute("PUBLISH", "news", "later")
+        assert subscriber.read_reply() == ["message", "news", "later"]
+        client.execute("FLUSHALL")
+    log = cluster.read_process_logs(1000)
+    assert 'EXEC with 6 commands (SET "key", PUBLISH, EVAL' in log
+    assert "executing FLUSHALL for client" in log
+
+
+def test_handover_undoes_a_running_script(cluster):
+    cluster.wait_until_healthy()
+    with cluster.connect_to_primary() as client, cluster.connect_to_primary() as observer:
+        client.execute("CONFIG", "SET", "script-timeout", 600_000)
+        client.send_command("EVAL", SPINNING_SCRIPT, 1, "key", 600)
+        wait_for_offloaded_requests(observer)
+        cluster.run_cluster("failover", "--shard", "0")
+        assert client.read_reply().code == "MOVED"
+    with cluster.connect_to_primary() as client:
+        assert client.execute("GET", "key") is None
+
+
+def test_killing_the_client_undoes_its_script(cluster):
+    with cluster.connect_to_primary() as client, cluster.connect_to_primary() as observer:
+        client.execute("CONFIG", "SET", "script-timeout", 600_000)
+        client_id = client.execute("CLIENT", "ID")
+        client.send_command("EVAL", SPINNING_SCRIPT, 1, "key", 600)
+        wait_for_offloaded_requests(observer)
+        with pytest.raises(ReplyError, match="CLUSTERDOWN Shard 0 is busy with a slow request"):
+            observer.execute("GET", "key")
+        assert observer.execute("CLIENT", "KILL", "ID", client_id) == 1
+        wait_until(lambda: observer.execute_pipeline([("GET", "key")]) == [None], "it is undone")
+
+
+def test_node_stops_while_a_replica_runs_a_script(cluster):
+    cluster.wait_until_healthy()
+    with cluster.connect_to_replica() as client, cluster.connect_to_replica() as observer:
+        client.execute("CONFIG", "SET", "script-timeout", 600_000)
+        client.send_command("EVAL_RO", "while true do end", 1, "key")
+        wait_for_offloaded_requests(observer)
+        cluster.terminate_node(cluster.get_shard()["replicas"][0]["node"])
+    assert "check failed" not in cluster.read_process_logs()

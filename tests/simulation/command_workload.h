@@ -1,0 +1,52 @@
+// Runs the production command executor on the simulated shard copies, with clients that use MULTI,
+// WATCH, scripts, blocking commands and tokens.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "simulation/command_checker.h"
+#include "simulation/simulated_data_node.h"
+#include "support/test_port.h"
+
+namespace keelkv::simulation {
+
+// What the clients of all copies share. It lives for a whole run.
+struct CommandWorkload {
+  explicit CommandWorkload(Scheduler& run_scheduler);
+
+  Scheduler& scheduler;
+  CommandChecker checker;
+  // Small limits send most requests to the offload thread, and stop some of them there.
+  commands::CommandSettings settings;
+  // Any client may send one of these writes again, at any time and to any copy.
+  std::deque<Invocation> token_writes;
+  bool is_running = true;
+};
+
+// The port and the clients of one shard copy.
+class CommandPort final : private server::TestWorker {
+ public:
+  CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard);
+  ~CommandPort() override;
+
+  void handle_shard_state_change() { port_.handle_shard_state_change(); }
+  // Returns whether every request was answered, except those that wait for an empty queue.
+  bool is_idle() const;
+
+ private:
+  class Client;
+
+  MonotonicTime read_clock() const override { return node_.get_clock().get_time(); }
+  void schedule_at(MonotonicTime time, std::function<void()> action) override;
+  void schedule_offload_step(std::function<void()> action) override;
+  void handle_message(const server::Message& message) override;
+
+  CommandWorkload& workload_;
+  SimulatedDataNode& node_;
+  server::TestPort port_;
+  std::uint64_t connection_count_ = 0;
+  std::vector<std::unique_ptr<Client>> clients_;
+};
+
+}  // namespace keelkv::simulation

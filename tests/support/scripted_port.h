@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "support/test_port.h"
+#include "unit/shard/scripted_log.h"
+
+namespace keelkv::server {
+
+// The executor of a primary whose log, clock and offload thread the test controls.
+class ScriptedPort final : private TestWorker {
+ public:
+  ScriptedPort() : port(*this, copy.shard) { copy.session->become_leader(); }
+
+  // Runs the worker's actions that are due.
+  void run_worker() {
+    while (!actions.empty() && actions.begin()->first <= copy.now) {
+      actions.extract(actions.begin()).mapped()();
+    }
+  }
+
+  // Runs the worker, the offload thread and the log until nothing more happens at this time.
+  void run_until_idle() {
+    do {
+      run_worker();
+      port.offload_thread.finish_tasks();
+      if (copy.session->is_leader()) copy.session->commit();
+      copy.run_background_work();
+    } while (!actions.empty() && actions.begin()->first <= copy.now);
+  }
+
+  std::multimap<MonotonicTime, std::function<void()>> actions;
+  std::vector<std::string> published_payloads;
+  shard::ScriptedCopy copy;
+  TestPort port;
+
+ private:
+  MonotonicTime read_clock() const override { return copy.now; }
+  void schedule_at(MonotonicTime time, std::function<void()> action) override {
+    actions.emplace(time, std::move(action));
+  }
+  void schedule_offload_step(std::function<void()> /*action*/) override {}
+  void handle_message(const Message& message) override {
+    published_payloads.push_back(message.payload);
+  }
+};
+
+}  // namespace keelkv::server

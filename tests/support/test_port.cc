@@ -1,0 +1,138 @@
+#include "support/test_port.h"
+
+#include "base/check.h"
+#include "server/executor/transaction_commands.h"
+
+namespace keelkv::server {
+namespace {
+
+using commands::Arguments;
+using resp::ReplyWriter;
+
+void execute_ping(ClientExecutor& /*client*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_simple_string("PONG");
+}
+
+void execute_publish(ClientExecutor& client, Arguments arguments, ReplyWriter& reply) {
+  client.get_port_executor().get_outbox().add_message(
+      {MessageScope::kCluster, std::string(arguments[1]), std::string(arguments[2])});
+  reply.write_integer(0);
+}
+
+void execute_readonly(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& reply) {
+  client.set_read_only(true);
+  reply.write_ok();
+}
+
+const commands::CommandTable& get_command_table() {
+  static const commands::CommandTable table([] {
+    std::vector rows{make_session_row<execute_ping>("ping", 1, 0, 0),
+                     make_session_row<execute_publish>("publish", 3, 0, 0),
+                     make_session_row<execute_readonly>("readonly", 1, commands::kNoScript, 0)};
+    std::ranges::copy(get_transaction_commands(), std::back_inserter(rows));
+    return rows;
+  }());
+  return table;
+}
+
+std::shared_ptr<const UserTable> get_user_table() {
+  static const std::string name(kDefaultUserName);
+  static const auto table = std::make_shared<const UserTable>(
+      UserTable{{name, User::parse(name, "on nopass ~* &* +@all", get_command_table()).value()}});
+  return table;
+}
+
+}  // namespace
+
+TestContext::TestContext(TestWorker& test_worker)
+    : worker(test_worker),
+      settings{.slow_log_threshold = Duration::max(),
+               .max_memory_bytes = 64 * kGiB,
+               .max_request_bytes = kGiB},
+      state{.topology = std::make_shared<const control::Topology>(), .users = get_user_table()},
+      users(state.users, 48h),
+      offload_thread(
+          [this] { worker.schedule_offload_step([this] { offload_thread.run_step(); }); }) {
+  users.record_confirmation(worker.read_clock() + 24h);
+}
+
+TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard)
+    : TestContext(test_worker),
+      PortExecutor({.commands = get_command_table(),
+                    .state = state,
+                    .users = users,
+                    .settings = settings,
+                    .data_bytes = data_bytes,
+                    .node_name = shard.get_options().node_name,
+                    .offload_thread = &offload_thread},
+                   {}, test_worker.read_clock()) {
+  set_shard(&shard);
+}
+
+void TestPort::schedule_deferred_work_at(MonotonicTime time) {
+  if (!scheduled_times_.insert(time).second) return;
+  worker.schedule_at(time, [this, time] {
+    scheduled_times_.erase(time);
+    run_deferred_work();
+  });
+}
+
+void TestPort::send_messages(std::vector<Message> messages) {
+  for (const Message& message : messages) worker.handle_message(message);
+}
+
+void TestPort::confirm_users(std::uint64_t client_id, Duration /*timeout*/) {
+  worker.schedule_at(read_clock(), [this, client_id] {
+    if (ClientExecutor* client = find_client(client_id)) client->handle_confirmation(true);
+  });
+}
+
+TestConnection::TestConnection(TestPort& port, std::uint64_t id, ReplyHandler handle_reply)
+    : ClientExecutor(port, id), port_(port), handle_reply_(std::move(handle_reply)) {
+  reset_execution_state();
+}
+
+void TestConnection::send_command(Command command) {
+  input_.push_back(std::move(command));
+  get_output().get_gate().record_arrival(port_.find_shard()->get_log_session().get_read_round());
+  wake();
+}
+
+void TestConnection::wake() {
+  if (std::exchange(is_wakeup_scheduled_, true)) return;
+  port_.worker.schedule_at(port_.read_clock(), [&port = port_, id = get_id()] {
+    if (auto* connection = static_cast<TestConnection*>(port.find_client(id))) {
+      connection->handle_wakeup();
+    }
+  });
+}
+
+void TestConnection::handle_wakeup() {
+  is_wakeup_scheduled_ = false;
+  continue_blocked_command();
+  deliver_replies();
+  port_.refresh_shard_time();
+  MonotonicTime now = port_.read_clock();
+  for (; !input_.empty() && !has_pending_request(); input_.pop_front()) {
+    const std::vector<std::string_view> arguments(input_.front().begin(), input_.front().end());
+    const commands::CommandSpec* spec = get_command_table().resolve_command(arguments);
+    if (!execute_request(spec, arguments, nullptr, now)) break;
+    get_output().get_gate().get_time_wait().forget_arrival_time();
+  }
+  deliver_replies();
+}
+
+void TestConnection::deliver_replies() {
+  std::string output;
+  get_output().get_gate().release_replies(output);
+  if (get_output().get_gate().is_empty()) get_output().forget_released_replies();
+  for (std::string_view remaining = output; !remaining.empty();) {
+    resp::Reply reply;
+    const resp::ParseResult result = resp::parse_reply(remaining, reply);
+    KEELKV_CHECK(result.status == resp::ParseStatus::kComplete, "invalid reply {:?}", output);
+    remaining.remove_prefix(result.byte_count);
+    handle_reply_(std::move(reply));
+  }
+}
+
+}  // namespace keelkv::server

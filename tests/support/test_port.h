@@ -1,0 +1,80 @@
+// The production command executor with neither sockets nor an event loop.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "resp/reply_parser.h"
+#include "server/executor/client_executor.h"
+#include "support/stepped_offload_thread.h"
+
+namespace keelkv::server {
+
+// Stands in for a worker's clock and event loop.
+class TestWorker {
+ public:
+  virtual ~TestWorker() = default;
+
+  virtual MonotonicTime read_clock() const = 0;
+  virtual void schedule_at(MonotonicTime time, std::function<void()> action) = 0;
+  // `action` advances the offload thread by one step.
+  virtual void schedule_offload_step(std::function<void()> action) = 0;
+  virtual void handle_message(const Message& message) = 0;
+};
+
+// The objects to which an ExecutorContext refers.
+struct TestContext {
+  explicit TestContext(TestWorker& test_worker);
+
+  TestWorker& worker;
+  RuntimeSettings settings;
+  SharedState state;
+  UserDirectory users;
+  std::atomic<std::int64_t> data_bytes = 0;
+  SteppedOffloadThread offload_thread;
+};
+
+// It has the data commands, the transaction commands, PING, PUBLISH and READONLY.
+class TestPort final : public TestContext, public PortExecutor {
+ public:
+  TestPort(TestWorker& test_worker, shard::Shard& shard);
+  ~TestPort() override { set_shard(nullptr); }
+
+  MonotonicTime read_clock() const override { return worker.read_clock(); }
+
+ private:
+  void schedule_deferred_work() override { schedule_deferred_work_at(read_clock()); }
+  void schedule_deferred_work_at(MonotonicTime time) override;
+  void handle_write() override {}
+  void send_messages(std::vector<Message> messages) override;
+  void confirm_users(std::uint64_t client_id, Duration timeout) override;
+
+  std::set<MonotonicTime> scheduled_times_;
+};
+
+class TestConnection final : public ClientExecutor {
+ public:
+  using Command = std::vector<std::string>;
+  using ReplyHandler = std::function<void(resp::Reply reply)>;
+
+  // `handle_reply` may call send_command().
+  TestConnection(TestPort& port, std::uint64_t id, ReplyHandler handle_reply);
+
+  void send_command(Command command);
+  void wake() override;
+  bool is_leaving() const override { return false; }
+
+ private:
+  void receive_message(const Message& /*message*/, const std::string* /*pattern*/) override {}
+  void handle_wakeup();
+  void deliver_replies();
+
+  TestPort& port_;
+  const ReplyHandler handle_reply_;
+  std::deque<Command> input_;
+  bool is_wakeup_scheduled_ = false;
+};
+
+}  // namespace keelkv::server

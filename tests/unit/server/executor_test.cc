@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include "support/scripted_port.h"
+
+namespace keelkv::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+using Command = TestConnection::Command;
+
+// This is too much work for the worker.
+Command make_slow_script(std::string_view statement) {
+  return {"EVAL", fmt::format("local result = {} for i = 1, 1e6 do end return result", statement),
+          "1", "k"};
+}
+
+const Command kSlowIncrement = make_slow_script("redis.call('INCR', 'k')");
+
+class Client {
+ public:
+  Client(ScriptedPort& node, std::uint64_t id)
+      : node_(node), connection_(node.port, id, [this](const resp::Reply& reply) {
+          replies_.push_back(resp::format_reply(reply));
+        }) {}
+
+  // Runs only the worker.
+  void send(std::initializer_list<Command> commands) {
+    for (const Command& command : commands) connection_.send_command(command);
+    node_.run_worker();
+  }
+
+  std::vector<std::string> take_replies() { return std::exchange(replies_, {}); }
+
+  std::vector<std::string> execute(std::initializer_list<Command> commands) {
+    send(commands);
+    node_.run_until_idle();
+    return take_replies();
+  }
+
+ private:
+  ScriptedPort& node_;
+  std::vector<std::string> replies_;
+  TestConnection connection_;
+};
+
+class ExecutorTest : public testing::Test {
+ protected:
+  std::uint64_t get_offloaded_count() {
+    return node_.port.get_statistics().offloaded_request_count;
+  }
+
+  ScriptedPort node_;
+  Client client_{node_, 1};
+  Client other_{node_, 2};
+};
+
+TEST_F(ExecutorTest, SlowRequestAppliesOnceAndKeepsItsPositionInThePipeline) {
+  EXPECT_THAT(client_.execute({{"INCR", "k"}, kSlowIncrement, {"INCR", "k"}}),
+              ElementsAre("1", "2", "3"));
+  EXPECT_EQ(get_offloaded_count(), 1);
+  const commands::CommandSpec* increment = node_.port.get_context().commands.find_command("incr");
+  EXPECT_EQ(node_.port.get_statistics().commands[increment->index].call_count, 3);
+}
+
+TEST_F(ExecutorTest, EarlierReplyLeavesWhileASlowRequestRuns) {
+  other_.send({{"SET", "k", "1"}});
+  client_.send({kSlowIncrement});
+  other_.send({{"PING"}, {"GET", "k"}});
+  node_.copy.session->commit();
+  node_.run_worker();
+  EXPECT_THAT(other_.take_replies(), ElementsAre("OK", "PONG"));
+  EXPECT_THAT(other_.execute({}), ElementsAre(R"("2")"));
+}
+
+TEST_F(ExecutorTest, ShortRequestOvertakesWaitingSlowOnes) {
+  Client reader(node_, 3);
+  client_.send({kSlowIncrement});
+  other_.send({kSlowIncrement});
+  node_.copy.advance_time(80ms);
+  EXPECT_THAT(reader.execute({{"GET", "k"}}), ElementsAre(R"("1")"));
+  node_.copy.advance_time(10ms);
+  EXPECT_THAT(other_.execute({}), ElementsAre("2"));
+}
+
+TEST_F(ExecutorTest, UndoneAttemptKeepsTheWatchesAndPublishesNothing) {
+  const auto replies = client_.execute(
+      {{"WATCH", "k"}, {"MULTI"}, {"PUBLISH", "c", "once"}, kSlowIncrement, {"EXEC"}});
+  EXPECT_EQ(replies.back(), "[0, 1]");
+  EXPECT_THAT(node_.published_payloads, ElementsAre("once"));
+}
+
+TEST_F(ExecutorTest, SlowWriteInvalidatesWatchesAndUnblocksClients) {
+  Client consumer(node_, 3);
+  consumer.send({{"BLPOP", "k", "0"}});
+  other_.execute({{"WATCH", "k"}, {"MULTI"}});
+  EXPECT_THAT(client_.execute({make_slow_script("redis.call('RPUSH', 'k', 'x')"), {"LPOP", "k"}}),
+              ElementsAre("1", "nil"));
+  EXPECT_THAT(consumer.take_replies(), ElementsAre(R"(["k", "x"])"));
+  EXPECT_THAT(other_.execute({{"EXEC"}}), ElementsAre("nil"));
+}
+
+TEST_F(ExecutorTest, BlockingCommandWorksOnTheOffloadThread) {
+  node_.port.settings.commands.max_inline_work = 1;
+  EXPECT_THAT(client_.execute({{"BLPOP", "k", "0"}, {"BLPOP", "k", "1"}}), IsEmpty());
+  other_.execute({{"RPUSH", "k", "x"}});
+  EXPECT_THAT(client_.take_replies(), ElementsAre(R"(["k", "x"])"));
+  node_.copy.advance_time(1s);
+  EXPECT_THAT(client_.execute({{"PING"}}), ElementsAre("nil", "PONG"));
+}
+
+TEST_F(ExecutorTest, StoppedRequestLeavesItsTokenUnused) {
+  Command command = kSlowIncrement;
+  command.insert(command.begin(), {"IDEMPOTENT", "{k}token"});
+  client_.send({command});
+  node_.copy.advance_time(1100ms);
+  EXPECT_THAT(client_.execute({}), ElementsAre(StartsWith("-ERR Script stopped")));
+  node_.copy.advance_time(1s);
+  EXPECT_THAT(client_.execute({command, command}), ElementsAre("1", "1"));
+}
+
+TEST_F(ExecutorTest, DeposedPrimaryUndoesAndRefusesAFinishedRequest) {
+  const std::uint64_t digest = node_.copy.shard.get_database().get_digest();
+  client_.send({kSlowIncrement});
+  node_.port.offload_thread.run_step();
+  node_.copy.session->depose();
+  node_.copy.session->announce_leader("other");
+  EXPECT_THAT(client_.execute({}), ElementsAre(StartsWith("-CLUSTERDOWN")));
+  EXPECT_THAT(node_.copy.session->uncommitted_records, IsEmpty());
+  EXPECT_EQ(node_.copy.shard.get_database().get_digest(), digest);
+}
+
+TEST_F(ExecutorTest, ClosedConnectionCancelsItsRequest) {
+  {
+    Client closing(node_, 3);
+    closing.send({{"MULTI"}, kSlowIncrement, {"PING"}, {"EXEC"}});
+    for (int step = 0; step < 3; ++step) node_.port.offload_thread.run_step();
+  }
+  EXPECT_THAT(client_.execute({{"GET", "k"}}), ElementsAre("nil"));
+}
+
+}  // namespace
+}  // namespace keelkv::server
