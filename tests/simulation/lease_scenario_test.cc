@@ -180,6 +180,23 @@ TEST(Revocation, PrimaryThatIsRunningKeepsItsLeaseAfterReset) {
   EXPECT_EQ(run.find_violation(), "");
 }
 
+TEST(PromiseLeases, OfCopyThatWaitsForWitnessesDoNotStarveForcedRecovery) {
+  LoadedCluster run({.log_nodes_per_site = 2});
+  for (const auto& node : run.cluster.get_log_nodes()) node->lose_power();
+  run.confirmer.wipe_disk();
+  for (std::size_t index = 0; index < log::kMemberCount; ++index) {
+    run.cluster.get_log_node(index).start();
+    run.cluster.get_data_node(index).kill();
+    run.cluster.get_data_node(index).start(run.application);
+  }
+  run.run_for(100ms);
+  run.cluster.get_data_node(2).get_application().get_session(kShardId).force_recover();
+  run.run_for(2s);
+  EXPECT_EQ(run.cluster.find_leader(kShardId), &run.cluster.get_data_node(2));
+  for (const auto& node : run.cluster.get_log_nodes()) node->start();
+  EXPECT_EQ(run.find_violation(), "");
+}
+
 TEST(LeaseLapse, TimingOnAnotherMemberAddsLittleToFailover) {
   LoadedCluster run({.shared_machine_sites = {"a", "b", "c"}});
   run.cluster.set_site_isolated("a", true);

@@ -1,4 +1,4 @@
-// One shard copy's view of its log. It follows the committed entries, stands for election when the
+// One shard copy's view of its log. It follows the committed entries, campaigns when the
 // lease is vacant, and as leader replicates the copy's records. Performs no I/O. Not thread-safe.
 #pragma once
 
@@ -100,7 +100,7 @@ struct SessionOptions {
   // Log nodes to ask for the membership. One current member is enough.
   std::vector<NodeAddress> seeds;
   bool is_eligible = true;
-  // A copy waits in proportion to its rank before it stands. 0 stands first.
+  // A copy waits in proportion to its rank before it campaigns. 0 campaigns first.
   std::uint32_t election_rank = 0;
 };
 
@@ -159,15 +159,15 @@ class LogSession {
 
   // Starts a planned handover. The caller has stopped executing commands. Leadership ends once the
   // appended records have committed, or after one lease. The copy on data node `successor_name`, if
-  // any, stands first.
+  // any, campaigns first.
   virtual void release_leadership(std::string successor_name) = 0;
 
-  // An ineligible copy never stands. Does not end a leadership.
+  // An ineligible copy never campaigns. Does not end a leadership.
   virtual void set_eligible(bool is_eligible) = 0;
   virtual void set_election_rank(std::uint32_t election_rank) = 0;
   virtual void set_seeds(std::vector<NodeAddress> seeds) = 0;
 
-  // A paused follower receives no entry and does not stand.
+  // A paused follower receives no entry and does not campaign.
   virtual void pause_feed() = 0;
   virtual void resume_feed() = 0;
 

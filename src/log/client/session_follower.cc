@@ -141,6 +141,8 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
 }
 
 Duration Session::get_election_delay() const {
+  // A preferred copy would otherwise keep taking the promises for elections that it cannot win.
+  if (context_.get_environment().get_time() < force_end_) return {};
   const Duration rank_delay = std::min(election_rank_, kMaxRank) * kRankDelay;
   for (const LogStatus* status : members_.get_reports()) {
     if (status == nullptr || status->successor_name.empty()) continue;

@@ -41,6 +41,12 @@ void add_protocol_metrics(io::MetricSet& metrics, const LogServiceCounters& coun
   metrics.add_counter("keelkv_log_rejected_appends_total", "Appends rejected.",
                       counters.rejected_append_count);
   metrics.add_counter("keelkv_log_promises_total", "Epochs promised.", counters.promise_count);
+  metrics.add_counter("keelkv_log_confirmations_total", "Confirmation requests answered.",
+                      counters.confirmation_count);
+  metrics.add_counter("keelkv_log_quorum_rounds_total", "Quorum rounds answered.",
+                      counters.quorum_round_count);
+  metrics.add_counter("keelkv_log_revoked_leases_total", "Leases revoked by a closed connection.",
+                      counters.revoked_lease_count);
   metrics.add_counter("keelkv_log_feed_bytes_total", "Bytes sent to replicas.",
                       counters.feed_bytes);
   metrics.add_counter("keelkv_log_catch_up_bytes_total", "Bytes read from other members.",
