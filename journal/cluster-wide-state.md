@@ -71,7 +71,7 @@ acknowledged only if the data nodes that have not applied it are no majority. A 
 quorum therefore asks the data nodes, and takes the highest position of a majority that spans two sites.
 
 - A restarted node has forgotten what it applied, so it answers only after it has once reached the
-  log's quorum. Without that rule the simulator finds a stale answer at seed 1.
+  log's quorum. Without that rule the simulator finds a stale answer within 20 seeds.
 - The price: while most data nodes are down, a change commits but gets `UNCERTAIN`.
 - The limit: majorities are counted in each node's own map. If most data nodes are cut off together from
   the log, and the operator adds or removes enough nodes meanwhile, the two majorities no longer
@@ -100,3 +100,24 @@ turn a stalled control thread into an outage; 10 s is ten missed rounds.
 connection can diagnose and recover the system shard. Its password is checked again against each later
 table, until one is confirmed. Plain Valkey semantics stay for confirmed connections: removing a password
 or `off` does not close them, or no password could be rotated without an outage.
+
+## Tests
+
+`SystemShard` and `ClientAuthorization` perform no I/O, and run on the simulator's production log, with
+its faults, late and lost requests, stale views of the controller, and suspensions that stop a clock.
+Every answer is compared with a sequential model. 5,000 seeds passed, with 507,993 changes, 215,340 reads
+of users or settings and 845,144 accesses to data checked. The model does not cover forced recovery.
+
+Each of ten deliberate bugs is found within 80 seeds, from four starting points. That took three attempts:
+
+- Keeping a connection that authenticated with a revoked password needed 688 seeds, because clients drew
+  passwords that a stale node did not know yet. They now also try what the node still accepts.
+- Acknowledging a change that only a minority has applied was rare until half of the partitions
+  cut off all data nodes but one.
+- An answer without a commit, from a deposed controller, produced no wrong reply in a minute of seeds: the
+  sender's own confirmation almost always fails first. The checker now requires a commit of its own for each answer.
+
+An eleventh bug let a request join a round that was already running. A 15 s search did not expose it,
+probably because the reply to a change waits for the reachable nodes. The rule stays, without that test.
+
+The latency that a round adds to `AUTH` was not measured on an idle machine.
