@@ -40,6 +40,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} stops if one more log node fails."
+      - alert: KeelKVClockOff
+        expr: max by (clock) (abs(keelkv_clock_offset_seconds)) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.clock }} is wrong. A second one could expire keys early."
       - alert: KeelKVLogMemberBehind
         expr: max by (shard) (keelkv_shard_log_member_lag_records) > 1000000
         for: 1m

@@ -22,9 +22,11 @@ void Shard::refresh_time() {
 }
 
 std::chrono::milliseconds Shard::get_clock_correction() const {
-  if (command_transaction_ != nullptr)
-    return (command_transaction_->get_now_ms() - wall_time_) * 1ms;
-  return (std::max(time_.now_ms, database_->get_expiry_watermark()) - wall_time_) * 1ms;
+  // A script may count any lifetime from the result, however short.
+  const UnixMilliseconds min_time_ms = command_transaction_ != nullptr
+                                           ? command_transaction_->get_lifetime_start(1)
+                                           : database_->get_expiry_watermark();
+  return (std::max(time_.now_ms, min_time_ms) - wall_time_) * 1ms;
 }
 
 UnixMilliseconds Shard::read_unix_time() const {

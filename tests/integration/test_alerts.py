@@ -58,8 +58,9 @@ def assert_alerts_fire(directory, series, changes, minutes_after_change, expecte
         ({'^keelkv_shard.*shard="1"': None}, 2, ["KeelKVShardsMissing"]),
         ({"^keelkv_shard_primary": 0}, 2, ["KeelKVShardHasNoPrimary"]),
         ({"^keelkv_backup": None}, 7, ["KeelKVBackupAbsent"]),
+        ({"^keelkv_clock_offset": -2}, 2, ["KeelKVClockOff"]),
     ],
-    ids=["healthy", "uncertain", "outage", "shard-down", "no-primary", "no-backup"],
+    ids=["healthy", "uncertain", "outage", "shard-down", "no-primary", "no-backup", "clock"],
 )
 def test_alerts_fire(healthy_series, tmp_path, changes, minutes_after_change, expected_alerts):
     assert_alerts_fire(tmp_path, healthy_series, changes, minutes_after_change, expected_alerts)

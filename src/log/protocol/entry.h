@@ -30,7 +30,7 @@ struct EntryHeader {
   std::uint32_t record_count = 0;
   Epoch epoch = 0;
   Lsn first_lsn = 0;
-  UnixMilliseconds timestamp = 0;  // The primary's wall clock when it sealed the entry.
+  UnixMilliseconds timestamp = 0;  // The shard's time when the primary sealed the entry.
 };
 
 inline constexpr std::size_t kEntryHeaderBytes = sizeof(EntryHeader);
