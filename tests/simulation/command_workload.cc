@@ -211,7 +211,9 @@ class CommandPort::Client {
   // Returns whether `reply` is an error.
   bool check_error(const Invocation& invocation, const resp::Reply& reply) {
     if (!is_error(reply) || reply.text.starts_with("UNCERTAIN")) return is_error(reply);
-    if (!reply.text.starts_with("CLUSTERDOWN") && !reply.text.contains("its writes undone")) {
+    if (!reply.text.starts_with("CLUSTERDOWN") &&
+        !reply.text.ends_with("because of previous errors.") &&
+        !reply.text.contains("its writes undone")) {
       scheduler_.report_violation("unexpected error {:?}", reply.text);
     }
     if (!invocation.write_id.empty()) checker_.check_refused(invocation.write_id);

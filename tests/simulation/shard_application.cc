@@ -134,11 +134,16 @@ class ShardApplication::Copy final : private shard::ShardHost {
         shard_(make_options(shard_id), node.get_log_client(), *this) {
     connections_.emplace_back(application, node, shard_, shard::Access::kRead);
     connections_.emplace_back(application, node, shard_, shard::Access::kReplicaRead);
+    if (application.command_workload_)
+      command_port_.emplace(*application.command_workload_, node, shard_);
     node.get_worker().schedule_periodically(shard::Shard::kTickInterval, [this] { tick(); });
   }
 
   shard::Shard& get_shard() { return shard_; }
-  bool is_idle() const { return std::ranges::all_of(connections_, &Connection::is_idle); }
+  bool is_idle() const {
+    return std::ranges::all_of(connections_, &Connection::is_idle) &&
+           (!command_port_ || command_port_->is_idle());
+  }
 
  private:
   shard::ShardOptions make_options(ShardId shard_id) const {
@@ -153,7 +158,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
     if (shard_.get_divergence_monitor().get_rebuild_count() > 0) {
       application_.report(node_, "a copy's state differs from the primary's");
     }
-    if (application_.takes_snapshots_) advance_snapshot();
+    if (application_.takes_snapshots_ && !shard_.is_offloaded()) advance_snapshot();
     if (application_.moves_slots_ && shard_.get_role() == shard::Role::kPrimary) advance_move();
   }
 
@@ -202,8 +207,13 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   MonotonicTime read_monotonic_clock() override { return node_.get_clock().get_time(); }
   UnixMilliseconds read_wall_clock() override { return node_.get_clock().get_unix_time(); }
-  void handle_state_change() override {}
-  void handle_rollback() override { snapshot_.reset(); }
+  void handle_state_change() override {
+    if (command_port_) command_port_->handle_shard_state_change();
+  }
+  void handle_rollback() override {
+    snapshot_.reset();
+    handle_state_change();
+  }
   void handle_expiry(const shard::Dependency& /*dependency*/) override {}
   void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
 
@@ -255,6 +265,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
   std::optional<store::SnapshotWriter> snapshot_;
   log::Position snapshot_position_;
   std::deque<Connection> connections_;
+  std::optional<CommandPort> command_port_;
 };
 
 class ShardApplication::Node final : public NodeApplication {
@@ -311,7 +322,9 @@ void ShardApplication::deliver_move_message(ShardId shard_id, const std::string&
 // A forced recovery can discard the record of a move, and so leave a slot without an owner.
 bool ShardApplication::is_available() {
   return (is_data_loss_allowed_ && moves_slots_) ||
-         checker_.was_every_key_written_after(faults_end_time_);
+         (checker_.was_every_key_written_after(faults_end_time_) &&
+          (!command_workload_ ||
+           command_workload_->checker.was_every_group_written_after(faults_end_time_)));
 }
 
 bool ShardApplication::has_converged() {
@@ -322,6 +335,7 @@ bool ShardApplication::has_converged() {
     SimulatedDataNode* leader = cluster_.find_leader(shard_id);
     if (leader == nullptr) return false;
     shard::Shard& primary = get_copy(*leader, shard_id).get_shard();
+    if (primary.is_offloaded()) return false;
     owned_slot_count += primary.get_slot_ownership().get_served_slots().count();
     for (const auto& node : cluster_.get_data_nodes()) {
       if (!node->is_running()) continue;

@@ -7,6 +7,7 @@
 #include "shard/move_source.h"
 #include "simulation/clock_faults.h"
 #include "simulation/cluster.h"
+#include "simulation/command_workload.h"
 #include "simulation/key_workload.h"
 
 namespace keelkv::simulation {
@@ -20,6 +21,8 @@ class ShardApplication final : public Application {
     clock_faults_.emplace(cluster_);
     checker_.enable_deadline_checks();
   }
+  // Adds clients that send real commands through the command executor.
+  void enable_command_workload() { command_workload_.emplace(cluster_.get_scheduler()); }
   bool controls_clocks() const override { return clock_faults_.has_value(); }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
@@ -29,7 +32,10 @@ class ShardApplication final : public Application {
     if (clock_faults_) clock_faults_->stop();
   }
   bool is_available() override;
-  void stop_workload() override { is_workload_running_ = false; }
+  void stop_workload() override {
+    is_workload_running_ = false;
+    if (command_workload_) command_workload_->is_running = false;
+  }
   bool has_converged() override;
 
  private:
@@ -43,6 +49,7 @@ class ShardApplication final : public Application {
 
   Cluster& cluster_;
   ReplyChecker checker_;
+  std::optional<CommandWorkload> command_workload_;
   std::optional<ClockFaults> clock_faults_;
   const Duration mean_request_interval_;
   const bool takes_snapshots_;

@@ -59,6 +59,7 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
 }
 
 void IdempotencyToken::store_reply(std::string_view reply) const {
+  if (reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key();
   const std::int64_t lifetime_ms = 1000 * request_.lifetime_seconds;
   transaction_.set_string(key, std::string(header_).append(reply),
