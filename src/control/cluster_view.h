@@ -23,12 +23,13 @@ struct NodeView {
   std::string version;
   std::string problem;
   UnixMilliseconds certificate_expiry_time = io::TlsContext::kNoExpiry;
-  std::uint64_t capacity_bytes = 0;      // Memory of a data node, disk of a log node.
-  std::uint64_t disk_used_bytes = 0;     // Log nodes only.
-  std::uint64_t stored_bytes = 0;        // This is the log node's own part of that.
-  std::vector<ShardId> stored_logs;      // Log nodes only.
-  std::vector<ShardId> held_logs;        // A backup has yet to read these to their end.
-  std::map<ShardId, CopyStatus> copies;  // Includes the system shard. Kept while unreachable.
+  std::uint64_t capacity_bytes = 0;         // Memory of a data node, disk of a log node.
+  std::uint64_t disk_used_bytes = 0;        // Log nodes only.
+  std::uint64_t stored_bytes = 0;           // This is the log node's own part of that.
+  std::vector<ShardId> stored_logs;         // Log nodes only.
+  std::vector<ShardId> held_logs;           // A backup has yet to read these to their end.
+  std::uint64_t quarantined_log_count = 0;  // Log nodes only.
+  std::map<ShardId, CopyStatus> copies;     // Includes the system shard. Kept while unreachable.
 
   // Log nodes only, from the MemberLagMonitor.
   bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.

@@ -179,6 +179,12 @@ class Diagnosis {
   void check_node(const NodeRecord& node) {
     const NodeView& view = view_.get_node(node.name);
     if (!view.is_reachable) return report_unreachable_node(node);
+    if (view.quarantined_log_count > 0) {
+      add_node_problem(node.name,
+                       "keeps quarantined writes that their shards have lost, and that may have "
+                       "been acknowledged",
+                       "run `keelkv quarantine export --discard`, and reapply what is needed");
+    }
     check_certificate(node.name, view.certificate_expiry_time);
     const std::string advice =
         fmt::format("give it more {}, or add a node to site {}",

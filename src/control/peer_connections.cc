@@ -140,6 +140,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);
   view.certificate_expiry_time = status->certificate_expiry_time;
+  view.quarantined_log_count = status->quarantined_log_count;
   view.stored_logs = std::move(status->shards);
   view.held_logs = std::move(status->held_shards);
   set_reachable(node, true);

@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kStallTimeout = 250ms;
 constexpr Duration kAvoidanceDuration = 3s;
+// A second member's status normally follows the first within one round trip.
+constexpr Duration kSecondStatusTimeout = 100ms;
+
+// A member that has missed an election which skipped epochs may hold commits that the log has lost.
+bool may_have_lost_commits(const Member& member, const LogStatus& status,
+                           const MemberReports& reports) {
+  return has_obsolete_data(member, status) ||
+         std::ranges::any_of(reports, [&](const LogStatus* other) {
+           return other != nullptr &&
+                  other->state.followed_epoch >= status.state.followed_epoch + kMinEpochGap;
+         });
+}
 
 }  // namespace
 
@@ -19,13 +31,20 @@ bool FeedReader::update_source(Position applied, MonotonicTime now) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     const LogStatus* status = reports[index];
     if (status == nullptr || status->commit_lsn <= applied.lsn ||
-        has_obsolete_data((*members_.get_membership())[index], *status)) {
+        may_have_lost_commits((*members_.get_membership())[index], *status, reports)) {
       continue;
     }
     has_later_entries = true;
     has_next_entry |= status->start.lsn <= applied.lsn;
   }
   if (has_later_entries && !has_next_entry) return false;
+
+  const bool has_one_report = std::ranges::count(reports, nullptr) == kMemberCount - 1;
+  single_report_time_ = has_one_report ? std::min(single_report_time_, now) : MonotonicTime::max();
+  if (has_one_report && has_later_entries && source_ == 0 &&
+      now - single_report_time_ < kSecondStatusTimeout) {
+    return true;
+  }
 
   stall_time_ =
       has_later_entries && source_ != 0 ? std::min(stall_time_, now) : MonotonicTime::max();
@@ -108,7 +127,8 @@ const MemberTracker::Peer* FeedReader::choose_source(Lsn applied_lsn, bool is_st
     const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
     if (peer == nullptr || !peer->status) continue;
     const LogStatus& status = *peer->status;
-    if (!status.exists || has_obsolete_data(member, status) || status.start.lsn > applied_lsn) {
+    if (!status.exists || may_have_lost_commits(member, status, members_.get_reports()) ||
+        status.start.lsn > applied_lsn) {
       continue;
     }
     const ConnectionId connection = peer->connection.get_id();

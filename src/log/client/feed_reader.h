@@ -46,6 +46,8 @@ class FeedReader {
   MonotonicTime progress_time_;
   // Since when a member has been known to have later entries, while the feed delivered none.
   MonotonicTime stall_time_ = MonotonicTime::max();
+  // Since when only one member has been reachable.
+  MonotonicTime single_report_time_ = MonotonicTime::max();
   int stall_count_ = 0;  // Since the feed was last current.
   ConnectionId avoided_source_ = 0;
   MonotonicTime avoidance_end_;

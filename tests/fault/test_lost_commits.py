@@ -1,0 +1,211 @@
+"""A loss of committed writes is prevented or reported wherever evidence of them exists."""
+
+import json
+import time
+
+import pytest
+
+from harness import run_keelkv, wait_until
+from harness.machine_image import MachineImage
+from harness.metrics import read_metrics
+
+DATA_NODES = ("data-a1", "data-b1", "data-c1")
+LAST_COUNT = 101
+# Several election timeouts.
+UNAVAILABLE_S = 2
+
+
+def read_counter(cluster):
+    with cluster.create_client() as client:
+        return int(client.execute("GET", "counter"))
+
+
+def read_node_metric(cluster, node, name):
+    return read_metrics(cluster.get_node(node)["metrics_address"])[name]
+
+
+def wait_for_problem(cluster, text):
+    def find_problem():
+        problems = cluster.get_status()["problems"]
+        return next((problem for problem in problems if text in problem["message"]), None)
+
+    return wait_until(find_problem, f"a problem mentions {text!r}")
+
+
+def run_quarantine(cluster, subcommand, *arguments, node="log-a1", check=True):
+    options = ("--config", cluster.directory / "keelkv.toml", "--name", node)
+    return run_keelkv("quarantine", subcommand, *options, *arguments, check=check)
+
+
+def export_counts(cluster, path, *options):
+    run_quarantine(cluster, "export", "--output", path, *options)
+    return [
+        int(effect["fields"][0])
+        for line in path.read_text().splitlines()
+        for effect in json.loads(line).get("effects", [])
+        if effect.get("key") == "counter"
+    ]
+
+
+def assert_election_is_blocked(cluster):
+    time.sleep(UNAVAILABLE_S)
+    assert cluster.get_shard()["primary"] is None
+    return wait_for_problem(cluster, "has committed, and no reachable member has it")
+
+
+@pytest.fixture
+def old_image(cluster, tmp_path):
+    """An image of log-b1 with the counter at 1. Then sites a and b count on, while c is down."""
+    with cluster.create_client() as client:
+        client.execute("INCR", "counter")
+        commit_lsn = cluster.wait_until_replicated()["shards"][0]["commit_lsn"]
+        wait_until(
+            lambda: all(m["last_lsn"] >= commit_lsn for m in cluster.get_shard()["log_members"]),
+            "every member has the first write",
+        )
+        cluster.kill_nodes("c")
+        image = MachineImage(cluster, "log-b1", tmp_path / "image")
+        for _ in range(1, LAST_COUNT):
+            client.execute("INCR", "counter")
+    return image
+
+
+def continue_without_site_a(cluster, old_image):
+    cluster.kill_nodes("a", "b")
+    old_image.restore_disk_and_memory()
+    cluster.start_nodes("b", "c")
+    # Nothing that runs has seen the later writes.
+    assert read_counter(cluster) == 1
+
+
+@pytest.mark.parametrize("trims_new_log", [False, True], ids=["untrimmed", "trimmed"])
+def test_returning_member_quarantines_lost_writes(cluster, old_image, tmp_path, trims_new_log):
+    continue_without_site_a(cluster, old_image)
+    if trims_new_log:
+        with cluster.create_client() as client:
+            for _ in range(2 * LAST_COUNT):
+                client.execute("INCR", "other")
+        cluster.run_cluster("snapshot")
+    cluster.start_nodes("a")
+    problem = wait_for_problem(cluster, "quarantined")
+    assert "log-a1" in problem["message"] and "keelkv quarantine export" in problem["advice"]
+    assert read_node_metric(cluster, "log-a1", "keelkv_log_quarantined_logs") >= 1
+
+    wait_until(lambda: len(cluster.get_status()["problems"]) == 1, "log-a1 votes again")
+    cluster.reboot_nodes("log-a1")
+    cluster.start_nodes("log-a1")
+    wait_until(
+        lambda: "shard 0:" in run_quarantine(cluster, "list", check=False).stdout,
+        "the quarantine has survived the reboot",
+    )
+    assert run_quarantine(cluster, "discard", check=False).returncode == 1
+    failure = run_quarantine(
+        cluster, "export", "--discard", "--output", tmp_path / "absent" / "lost", check=False
+    )
+    assert failure.returncode == 1 and "absent" in failure.stderr
+
+    counts = export_counts(cluster, tmp_path / "lost.jsonl", "--discard")
+    assert counts == list(range(2, LAST_COUNT + 1))
+    cluster.wait_until_healthy()
+    assert read_node_metric(cluster, "log-a1", "keelkv_log_quarantined_logs") == 0
+    cluster.kill_nodes("log-b1", *DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    assert read_counter(cluster) == 1
+
+
+def test_lost_writes_that_were_trimmed_are_exported_from_the_snapshot(cluster, old_image, tmp_path):
+    cluster.run_cluster("snapshot")
+    continue_without_site_a(cluster, old_image)
+    cluster.start_nodes("a")
+    wait_for_problem(cluster, "quarantined")
+    assert export_counts(cluster, tmp_path / "lost.jsonl") == [LAST_COUNT]
+
+
+@pytest.mark.parametrize("witness", ["data-a1", "data-b1"], ids=["former_primary", "replica"])
+def test_copy_with_later_commit_blocks_election(cluster, old_image, witness):
+    commit_lsn = cluster.get_shard()["commit_lsn"]
+    wait_until(
+        lambda: cluster.get_shard()["replicas"][0]["applied_lsn"] >= commit_lsn,
+        "the replica has applied every write",
+    )
+    others = [node for node in DATA_NODES if node != witness]
+    cluster.kill_nodes("log-a1", "log-b1", *others)
+    # The witness tells log-c1 alone, which has to remember it when the witness is gone.
+    cluster.start_nodes("log-c1")
+    wait_until(
+        lambda: cluster.get_shard()["log_members"][2]["health"] == "voting",
+        "the witness has reached log-c1",
+    )
+    cluster.kill_nodes(witness)
+    cluster.terminate_node("log-c1")
+    old_image.restore_disk_and_memory()
+    cluster.start_nodes("log-b1", "log-c1", *DATA_NODES)
+    assert "start or reconnect log-a1" in assert_election_is_blocked(cluster)["advice"]
+    cluster.start_nodes("log-a1")
+    assert read_counter(cluster) == LAST_COUNT
+    cluster.wait_until_healthy()
+
+
+def test_forced_recovery_saves_writes_that_only_copies_hold(cluster, old_image):
+    cluster.reboot_nodes("log-a1", "log-b1")
+    cluster.wipe_nodes("log-a1")
+    old_image.restore_disk()
+    cluster.start_nodes("log-a1", "log-b1", "c")
+    wait_until(lambda: cluster.get_shard()["primary"] is None, "the primary steps down")
+    assert "force-recover" in assert_election_is_blocked(cluster)["advice"]
+    assert cluster.get_shard()["needs_forced_recovery"]
+    assert sum(read_node_metric(cluster, node, "keelkv_shard_commit_loss") for node in DATA_NODES)
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+    assert read_counter(cluster) == LAST_COUNT
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    assert read_counter(cluster) == LAST_COUNT
+
+
+def test_returning_copy_reports_writes_that_no_member_has(cluster, old_image):
+    cluster.pause_nodes("data-a1")
+    cluster.reboot_nodes("log-a1", "b")
+    cluster.wipe_nodes("log-a1")
+    old_image.restore_disk()
+    cluster.start_nodes("log-a1", "b", "c")
+    cluster.wait_for_primary(other_than="data-a1")
+    cluster.resume_nodes("data-a1")
+    assert "data-a1" in wait_for_problem(cluster, "has lost committed writes")["message"]
+
+
+def test_member_that_missed_forced_recovery_quarantines_writes(cluster, old_image, tmp_path):
+    cluster.kill_nodes("a", "b")
+    cluster.wipe_nodes("log-b1")
+    cluster.start_nodes("b", "c", "data-a1")
+    wait_until(
+        lambda: (cluster.get_status().get("cluster") or {}).get("needs_forced_recovery"),
+        "status advises force-recover",
+    )
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+    assert read_counter(cluster) == 1
+    cluster.start_nodes("log-a1")
+    wait_for_problem(cluster, "quarantined")
+    assert export_counts(cluster, tmp_path / "lost.jsonl") == list(range(2, LAST_COUNT + 1))
+
+
+def test_reverted_machine_is_detected_while_others_run(cluster, start_load, tmp_path):
+    load = start_load(cluster)
+    image = MachineImage(cluster, "log-b1", tmp_path / "image")
+    load.wait_for_progress()
+    commit_lsn = cluster.get_shard()["commit_lsn"]
+    wait_until(
+        lambda: cluster.get_shard()["log_members"][1]["last_lsn"] > commit_lsn,
+        "log-b1 has reported later writes",
+    )
+    cluster.kill_nodes("log-b1")
+    image.restore_disk_and_memory()
+    cluster.start_nodes("log-b1")
+    load.wait_for_progress()
+    cluster.wait_until_healthy()
+    assert read_node_metric(cluster, "log-b1", "keelkv_log_reverts_total") == 1
+    cluster.kill_nodes("log-a1", *DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
+    load.wait_for_progress()
+    cluster.start_nodes("log-a1")
+    load.finish()
