@@ -1,4 +1,4 @@
-"""A game backend on KeelKV: sessions, match settlement, trades and a leaderboard with ties.
+"""A game backend on KeelKV: sessions, match settlement, trades, a leaderboard and seasons.
 
 A transaction covers one hash slot, so all keys of a player share the hash tag {PLAYER}. Work that
 spans players follows one pattern:
@@ -61,6 +61,14 @@ end
 return receipt
 """
 
+# KEYS: marker, new leaderboard, live leaderboard. A repeat must not discard newer ratings.
+SWITCH_LEADERBOARD_SCRIPT = """
+if redis.call('SET', KEYS[1], 1, 'NX') and redis.call('EXISTS', KEYS[2]) == 1 then
+  redis.call('RENAME', KEYS[2], KEYS[3])
+end
+redis.call('DEL', KEYS[2])
+"""
+
 
 @dataclass
 class Match:
@@ -97,6 +105,11 @@ def check_changes(changes: dict[str, int]) -> None:
 
 def get_bucket_tag(work_id: str) -> str:
     return f"{{work{zlib.crc32(work_id.encode()) % BUCKET_COUNT}}}"
+
+
+def get_season_key(season: int, name: str) -> str:
+    """The hash tag puts the key in the slot of the leaderboard."""
+    return f"{{{LEADERBOARD_KEY}}}season:{season}:{name}"
 
 
 class GameBackend:
@@ -214,3 +227,28 @@ class GameBackend:
 
     def _get_rank(self, rating: int) -> int:
         return 1 + int(self._cluster.zcount(LEADERBOARD_KEY, (rating + 1) * TIME_RANGE, "+inf"))
+
+    # Seasons.
+
+    def end_season(self, season: int) -> None:
+        """Keeps the final standings and halves every rating, while matches continue to settle.
+
+        The union takes seconds for tens of millions of players, so the client's timeout must allow
+        that. Each step may be repeated.
+        """
+        final, halved, marker = (
+            get_season_key(season, name) for name in ("final", "next", "ended")
+        )
+        if self._cluster.exists(marker):
+            return
+        self._cluster.copy(LEADERBOARD_KEY, final)
+        self._cluster.zunionstore(halved, {final: 0.5})
+        self._cluster.eval(SWITCH_LEADERBOARD_SCRIPT, 3, marker, halved, LEADERBOARD_KEY)
+
+    def carry_rating_over(self, player: str, ended_season: int, time_unix_s: int) -> None:
+        """Call this at the first login after `end_season`. Wins during that call count fully."""
+        score = self._cluster.zscore(get_season_key(ended_season, "final"), player)
+        final_rating = int(score or 0) // TIME_RANGE
+        reduction = {"rating": final_rating // 2 - final_rating}
+        self.reward_player(player, f"season:{ended_season}", reduction)
+        self._publish_rating(player, time_unix_s)

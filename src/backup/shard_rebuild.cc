@@ -70,7 +70,11 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
   Status status;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
     if (!status || record.empty()) return;
-    if (!shard::is_digest_record(record)) {
+    if (shard::is_group_record(record)) {
+      status = group_replayer_->apply_record(*database_, record);
+      // A group that is open where the replay ends counts as aborted, so its keys stay readable.
+      database_->set_locked_keys({});
+    } else if (!shard::is_digest_record(record)) {
       status = database_->apply_record(record);
     } else {
       digest_mismatch_lsn_ =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/replay_plan.h"
+#include "shard/group_replayer.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
 
@@ -53,6 +54,7 @@ class RebuiltShard {
   Archive& archive_;
   const ReplayPlan& plan_;
   std::unique_ptr<store::Database> database_;
+  std::unique_ptr<shard::GroupReplayer> group_replayer_ = std::make_unique<shard::GroupReplayer>();
   Lsn applied_lsn_;
   Lsn digest_mismatch_lsn_ = 0;
   shard::SlotOwnership ownership_;

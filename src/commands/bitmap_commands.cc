@@ -104,7 +104,9 @@ std::size_t find_bit(std::string_view bytes, IndexRange range, bool bit) {
 void execute_bitcount(CommandContext& context) {
   const RangeArguments range = parse_range_arguments(context.arguments.subspan(2));
   const std::string_view bytes = open_first_key(context, ValueType::kString).get_string();
-  context.reply.write_integer(count_set_bits(bytes, range.resolve_bits(bytes)));
+  const IndexRange bits = range.resolve_bits(bytes);
+  context.add_byte_work(bits.size() / 8);
+  context.reply.write_integer(count_set_bits(bytes, bits));
 }
 
 void execute_bitpos(CommandContext& context) {
@@ -121,6 +123,7 @@ void execute_bitpos(CommandContext& context) {
   const auto unit_count = static_cast<std::int64_t>(8 * bytes.size() / arguments.unit_bits);
   if (arguments.start <= -unit_count) arguments.start = 0;
   const IndexRange range = arguments.resolve_bits(bytes);
+  context.add_byte_work(range.size() / 8);
   const std::size_t index = find_bit(bytes, range, bit == 1);
   // Without an explicit end, the string counts as padded with zeros.
   const bool is_found = index < range.end || (bit == 0 && !arguments.has_stop && !range.empty());
@@ -166,6 +169,7 @@ void execute_bitop(CommandContext& context) {
   std::vector<std::string_view> operands;
   for (const std::string_view name : context.arguments.subspan(3)) {
     operands.push_back(open_key(context, name, ValueType::kString).get_string());
+    context.add_byte_work(2 * operands.back().size());
   }
   std::string result(std::ranges::max(operands, {}, &std::string_view::size).size(),
                      operation->identity);
@@ -186,8 +190,8 @@ constexpr RowFactory make_row{kBitmapCategory};
 constexpr CommandSpec kCommands[] = {
     make_row("bitcount", -2, kReadOnly, kOneKey, execute_bitcount,
              "key [start [end [BYTE | BIT]]]"),
-    make_row("bitop", -4, kWrite | kDenyOom, {.first = 2, .last = -1, .step = 1}, execute_bitop,
-             "(AND | OR | XOR | NOT) destination key ..."),
+    make_row("bitop", -4, kWrite | kWritesFirstKey | kDenyOom, {.first = 2, .last = -1, .step = 1},
+             execute_bitop, "(AND | OR | XOR | NOT) destination key ..."),
     make_row("bitpos", -3, kReadOnly, kOneKey, execute_bitpos,
              "key bit [start [end [BYTE | BIT]]]"),
 };

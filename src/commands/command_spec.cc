@@ -28,4 +28,17 @@ KeyIndexes get_key_indexes(const CommandSpec& spec, Arguments arguments) {
   return indexes;
 }
 
+bool may_write_key(const CommandSpec& spec, std::size_t position) {
+  if (spec.has_flag(kWritesFirstKey)) return position == 0;
+  if (spec.has_flag(kWritesSecondKey)) return position == 1;
+  return spec.has_flag(kWrite | kMayWrite);
+}
+
+bool uses_only_declared_keys(const CommandSpec& spec, Arguments arguments) {
+  const auto is_pattern = [](std::string_view argument) { return argument.contains('*'); };
+  return spec.handler != nullptr && spec.has_keys() && !spec.has_flag(kChannelKeys | kNoFork) &&
+         (spec.categories & (kScriptingCategory | kTransactionCategory)) == 0 &&
+         !(spec.has_flag(kReadsByPattern) && std::ranges::any_of(arguments.subspan(2), is_pattern));
+}
+
 }  // namespace keelkv::commands

@@ -38,6 +38,13 @@ enum CommandFlag : std::uint32_t {
   kSkipSlowLog = 1U << 13,
   // Its "keys" are shard channels: they select the slot but are not in the keyspace.
   kChannelKeys = 1U << 14,
+  // It writes only one of its keys, and reads the others.
+  kWritesFirstKey = 1U << 15,
+  kWritesSecondKey = 1U << 16,
+  // With a BY or GET argument, it reads keys that are not among its arguments.
+  kReadsByPattern = 1U << 17,
+  // It uses state of the session or the shard besides its keys, so it cannot execute on a fork.
+  kNoFork = 1U << 18,
   // Clients send it to every node, so a replica executes it without READONLY.
   kAllowReplica = 1U << 20,
   // Its last two arguments are a score and a member, whose position is worth prefetching.
@@ -153,5 +160,11 @@ struct RowFactory {
 // Returns the indexes of the keys in `arguments`, which satisfy the arity of `spec`. An invalid
 // "numkeys" contributes none; the handler reports it.
 KeyIndexes get_key_indexes(const CommandSpec& spec, Arguments arguments);
+
+// Returns whether the command may write the key at `position` in the result of get_key_indexes().
+bool may_write_key(const CommandSpec& spec, std::size_t position);
+
+// Returns whether the command has keys, and uses nothing else.
+bool uses_only_declared_keys(const CommandSpec& spec, Arguments arguments);
 
 }  // namespace keelkv::commands

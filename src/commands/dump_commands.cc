@@ -1,7 +1,8 @@
-// DUMP and RESTORE, with Valkey's payload format.
+// DUMP and RESTORE, with Valkey's payload format, and DUMPSCAN.
 #include <optional>
 
 #include "base/overloaded.h"
+#include "base/random.h"
 #include "base/types.h"
 #include "commands/argument_parsing.h"
 #include "commands/families.h"
@@ -11,12 +12,15 @@
 namespace keelkv::commands {
 namespace {
 
-// Bounds what a small, compressed payload can allocate. A value near it exceeds one log record.
+// Bounds what a small, compressed payload can allocate.
 constexpr std::size_t kMaxRestoredBytes = 256 * kMiB;
+constexpr std::size_t kEncodedBytesPerWorkUnit = 48;
+constexpr std::size_t kDecodedBytesPerWorkUnit = 8;
 
 void execute_dump(CommandContext& context) {
   const Key key = context.transaction.open(context.arguments[1]);
   if (!key.exists()) return context.reply.write_null();
+  context.add_work(key.get_memory_bytes() / kEncodedBytesPerWorkUnit);
   rdb::ValueView value = rdb::make_view(key);
   store::Hash live_hash;
   if (key.has_hidden_data()) {
@@ -25,6 +29,24 @@ void execute_dump(CommandContext& context) {
     value = &live_hash;
   }
   context.reply.write_bulk_string(rdb::dump_value(value));
+}
+
+void execute_dumpscan(CommandContext& context) {
+  const std::uint64_t cursor = parse_count(context.arguments[2], "ERR invalid cursor");
+  Result<store::ValuePage> page;
+  if (cursor != 0) {
+    page = context.transaction.read_value_page(context.arguments[1], cursor);
+  } else if (const Key key = context.transaction.open(context.arguments[1]); key.exists()) {
+    page = context.transaction.open_value_cursor(key, generate_random_integer());
+  } else {
+    return context.reply.write_null_array();
+  }
+  if (!page) throw_error("ERR {}", page.error().message);
+  // The cursor has advanced, so a large element must not cause a second execution.
+  context.reply.set_position_limit(SIZE_MAX);
+  context.reply.write_array_header(2);
+  context.reply.write_bulk_integer(static_cast<std::int64_t>(page->next_cursor));
+  context.reply.write_bulk_string(page->effects);
 }
 
 struct RestoreOptions {
@@ -89,6 +111,7 @@ void execute_restore(CommandContext& context) {
   Key key = context.transaction.open(context.arguments[1]);
   if (key.exists() && !options.may_replace) throw_error("BUSYKEY Target key name already exists.");
   const UnixMilliseconds deadline = parse_deadline(context, options.is_absolute);
+  context.add_work(context.arguments[3].size() / kDecodedBytesPerWorkUnit);
   const Result<rdb::PayloadContents> contents = rdb::open_payload(context.arguments[3]);
   if (!contents) throw_error("ERR DUMP payload version or checksum are wrong");
   Result<rdb::Value> value = rdb::restore_value(*contents, kMaxRestoredBytes);
@@ -105,6 +128,8 @@ void execute_restore(CommandContext& context) {
 
 constexpr CommandSpec kCommands[] = {
     RowFactory{kKeyspaceCategory}("dump", 2, kReadOnly, kOneKey, execute_dump, "key"),
+    RowFactory{kKeyspaceCategory}("dumpscan", 3, kReadOnly | kNoScript | kNoMulti | kNoFork,
+                                  kOneKey, execute_dumpscan, "key cursor"),
     RowFactory{kKeyspaceCategory | kDangerousCategory}(
         "restore", -4, kWrite | kDenyOom, kOneKey, execute_restore,
         "key ttl payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ frequency]"),

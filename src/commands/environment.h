@@ -105,6 +105,8 @@ class Environment {
 
   // Returns whether commands flagged kDenyOom are refused.
   virtual bool is_memory_limit_reached() const = 0;
+  // Returns how much the data may still grow.
+  virtual std::size_t get_available_memory_bytes() const { return SIZE_MAX; }
 
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}

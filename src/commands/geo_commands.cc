@@ -227,7 +227,7 @@ struct Match {
   double distance = 0;
 };
 
-std::vector<Match> find_matches(const Search& search) {
+std::vector<Match> find_matches(const CommandContext& context, const Search& search) {
   std::vector<Match> matches;
   if (search.sorted_set == nullptr) return matches;
   const std::size_t max_count = search.accepts_any ? *search.max_count : SIZE_MAX;
@@ -235,6 +235,7 @@ std::vector<Match> find_matches(const Search& search) {
     const std::size_t first_rank = search.sorted_set->count_below_score(range.begin);
     search.sorted_set->visit_forward(first_rank, [&](const ScoredMember& entry) {
       if (entry.score >= range.end || matches.size() == max_count) return false;
+      context.add_work(kSortingWork);
       if (const auto meters = search.area.find_distance_meters(decode_geo_score(entry.score))) {
         matches.push_back({entry, *meters / search.meters_per_unit});
       }
@@ -273,7 +274,7 @@ void run_search(CommandContext& context, const Search& search, std::string_view 
   if (search.accepts_any && !search.max_count) {
     throw_error("ERR the ANY argument requires COUNT argument");
   }
-  std::vector<Match> matches = find_matches(search);
+  std::vector<Match> matches = find_matches(context, search);
   sort_and_limit(matches, search);
   if (!search.destination) return write_matches(context.reply, matches, search);
   std::vector<ScoredMember> members;
@@ -349,7 +350,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("geodist", -4, kReadOnly, kOneKey, execute_geodist, "key member member [unit]"),
     make_row("geohash", -2, kReadOnly, kOneKey, execute_geohash, "key [member ...]"),
     make_row("geopos", -2, kReadOnly, kOneKey, execute_geopos, "key [member ...]"),
-    make_row("georadius", -6, kWrite | kDenyOom,
+    make_row("georadius", -6, kWrite | kWritesSecondKey | kDenyOom,
              {.first = 1, .last = 1, .step = 1, .find_keys = find_store_key<6>},
              execute_georadius<false, true>,
              "key longitude latitude radius unit [WITHCOORD] [WITHDIST] [WITHHASH] "
@@ -357,7 +358,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("georadius_ro", -6, kReadOnly, kOneKey, execute_georadius<false, false>,
              "key longitude latitude radius unit [WITHCOORD] [WITHDIST] [WITHHASH] "
              "[COUNT count [ANY]] [ASC | DESC]"),
-    make_row("georadiusbymember", -5, kWrite | kDenyOom,
+    make_row("georadiusbymember", -5, kWrite | kWritesSecondKey | kDenyOom,
              {.first = 1, .last = 1, .step = 1, .find_keys = find_store_key<5>},
              execute_georadius<true, true>,
              "key member radius unit [WITHCOORD] [WITHDIST] [WITHHASH] [COUNT count [ANY]] "
@@ -369,7 +370,8 @@ constexpr CommandSpec kCommands[] = {
              "key [FROMMEMBER member | FROMLONLAT longitude latitude] (BYRADIUS radius unit | "
              "BYBOX width height unit | BYPOLYGON count longitude latitude ...) [ASC | DESC] "
              "[COUNT count [ANY]] [WITHCOORD] [WITHDIST] [WITHHASH]"),
-    make_row("geosearchstore", -8, kWrite | kDenyOom, kTwoKeys, execute_geosearch<true>,
+    make_row("geosearchstore", -8, kWrite | kWritesFirstKey | kDenyOom, kTwoKeys,
+             execute_geosearch<true>,
              "destination source [FROMMEMBER member | FROMLONLAT longitude latitude] (BYRADIUS "
              "radius unit | BYBOX width height unit | BYPOLYGON count longitude latitude ...) "
              "[ASC | DESC] [COUNT count [ANY]] [STOREDIST]"),

@@ -75,10 +75,12 @@ template <bool kWithNames, bool kWithValues>
 void execute_hgetall(CommandContext& context) {
   const store::HashView view = view_first_key(context);
   resp::ReplyWriter& reply = context.reply;
+  const std::size_t field_count = view.get_size();
+  context.add_work(field_count);
   if (kWithNames && kWithValues) {
-    reply.write_map_header(view.get_size());
+    reply.write_map_header(field_count);
   } else {
-    reply.write_array_header(view.get_size());
+    reply.write_array_header(field_count);
   }
   view.visit_fields([&](std::string_view name, std::string_view value) {
     if (kWithNames) reply.write_bulk_string(name);
@@ -177,7 +179,8 @@ void execute_hrandfield(CommandContext& context) {
   const bool is_flattened = request.includes_values && !reply.is_resp3();
   reply.write_array_header(request.get_sample_size(field_count) * (is_flattened ? 2 : 1));
   visit_sample(
-      request, field_count, [&](std::uint64_t random) { return sampler.select_field(random); },
+      context, request, field_count,
+      [&](std::uint64_t random) { return sampler.select_field(random); },
       [&](auto visitor) { sampler.visit_fields(visitor); },
       [](const HashField& field) { return field.name; },
       [&](const HashField& field) {

@@ -6,6 +6,7 @@
 
 #include "commands/command_context.h"
 #include "commands/command_error.h"
+#include "commands/work_costs.h"
 #include "store/transaction.h"
 #include "store/types/hash.h"
 
@@ -47,6 +48,26 @@ template <typename View>
 View check_view_type(View view) {
   if (view.has_wrong_type()) throw_wrong_type_error();
   return view;
+}
+
+// Adds `work_per_element` for each of `count` elements of `container`, and the work of copying
+// them.
+template <typename Container>
+void add_element_work(const CommandContext& context, const Container& container, std::size_t count,
+                      std::size_t work_per_element) {
+  if (count == 0) return;
+  context.add_work(count * work_per_element +
+                   count * (container.get_memory_bytes() / container.size()) / kBytesPerWorkUnit);
+}
+
+// Throws OOM if a new value of `byte_count` bytes is large and would exceed the memory limit.
+inline void check_available_memory(const CommandContext& context, std::size_t byte_count) {
+  if (byte_count < 1 * kMiB) return;
+  const std::size_t available_bytes = context.environment.get_available_memory_bytes();
+  if (byte_count > available_bytes) {
+    throw_error("OOM the result needs {} bytes, and {} are left below 'maxmemory'", byte_count,
+                available_bytes);
+  }
 }
 
 // Reports `event`, and then "del" if it removed the key's last element.

@@ -108,6 +108,8 @@ void execute_lcs(CommandContext& context) {
   if (first.size() + 1 > max_cell_count / (second.size() + 1)) {
     throw_error("ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len");
   }
+  constexpr std::size_t kCellsPerWorkUnit = 16;
+  context.add_work((first.size() + 1) * (second.size() + 1) / kCellsPerWorkUnit);
   const std::vector<Match> matches = find_matches(first, second);
   std::string subsequence;
   for (std::size_t index = matches.size(); index-- > 0;) {

@@ -58,6 +58,7 @@ void remove_from_end(CommandContext& context, Key& key, ListEnd end, std::size_t
 // Writes and removes `count` elements, which exist.
 void pop_elements(CommandContext& context, Key& key, ListEnd end, std::size_t count) {
   if (count == 0) return;
+  context.add_work(count);
   std::size_t remaining_count = count;
   visit_from_end(*key.get_list(), end, [&](std::size_t /*index*/, std::string_view element) {
     context.reply.write_bulk_string(element);
@@ -196,6 +197,7 @@ void execute_lrange(CommandContext& context) {
   const std::int64_t stop = parse_integer(context.arguments[3]);
   const Key key = open_first_key(context, ValueType::kList);
   const IndexRange range = resolve_index_range(start, stop, get_length(key));
+  context.add_work(range.size() / 2);
   context.reply.write_array_header(range.size());
   if (range.empty()) return;
   std::size_t remaining_count = range.size();
@@ -216,6 +218,7 @@ void execute_ltrim(CommandContext& context) {
   if (kept.empty()) {
     context.transaction.delete_key(key);
   } else {
+    add_element_work(context, *key.get_list(), length - kept.size(), 1);
     if (kept.end < length) context.transaction.remove_elements(key, kept.end, length - kept.end);
     if (kept.begin > 0) context.transaction.remove_elements(key, 0, kept.begin);
   }
@@ -231,13 +234,15 @@ struct SearchOptions {
 };
 
 // Returns the indexes of `element`, in the order of the search.
-std::vector<std::size_t> find_element(const Key& key, std::string_view element,
-                                      SearchOptions options) {
+std::vector<std::size_t> find_element(const CommandContext& context, const Key& key,
+                                      std::string_view element, SearchOptions options) {
   std::vector<std::size_t> indexes;
   if (!key.exists()) return indexes;
   std::size_t match_count = 0;
   std::size_t comparison_count = 0;
   visit_from_end(*key.get_list(), options.start, [&](std::size_t index, std::string_view other) {
+    // A comparison of short elements takes a fraction of a unit.
+    if (comparison_count % 8 == 7) context.add_work(1 + element.size() / 32);
     if (other == element && match_count++ >= options.skipped_match_count) {
       indexes.push_back(index);
       if (indexes.size() == options.max_match_count) return false;
@@ -251,7 +256,7 @@ void execute_linsert(CommandContext& context) {
   const bool is_after = is_keyword(context.arguments[2], "after");
   if (!is_after && !is_keyword(context.arguments[2], "before")) throw_syntax_error();
   Key key = open_first_key(context, ValueType::kList);
-  const std::vector<std::size_t> indexes = find_element(key, context.arguments[3], {});
+  const std::vector<std::size_t> indexes = find_element(context, key, context.arguments[3], {});
   if (indexes.empty()) {
     context.reply.write_integer(key.exists() ? -1 : 0);
     return;
@@ -266,9 +271,10 @@ void execute_lrem(CommandContext& context) {
       parse_integer_in_range(context.arguments[2], -kMaxInteger, kMaxInteger);
   Key key = open_first_key(context, ValueType::kList);
   std::vector<std::size_t> indexes =
-      find_element(key, context.arguments[3],
+      find_element(context, key, context.arguments[3],
                    {.start = count < 0 ? kBack : kFront,
                     .max_match_count = static_cast<std::size_t>(std::abs(count))});
+  context.add_work(indexes.size() * kChangeWork);
   // Removes each run of adjacent matches at once, from the back so that indexes stay valid.
   if (count >= 0) std::ranges::reverse(indexes);
   std::size_t run_length = 0;
@@ -305,8 +311,8 @@ void execute_lpos(CommandContext& context) {
       throw_syntax_error();
     }
   }
-  const std::vector<std::size_t> indexes =
-      find_element(open_first_key(context, ValueType::kList), context.arguments[2], options);
+  const std::vector<std::size_t> indexes = find_element(
+      context, open_first_key(context, ValueType::kList), context.arguments[2], options);
   if (has_count) context.reply.write_array_header(indexes.size());
   if (!has_count && indexes.empty()) context.reply.write_null();
   for (const std::size_t index : indexes) context.reply.write_integer(index);

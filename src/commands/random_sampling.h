@@ -6,7 +6,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "commands/command_spec.h"
+#include "commands/command_context.h"
+#include "commands/work_costs.h"
 
 namespace keelkv::commands {
 
@@ -35,10 +36,12 @@ SampleRequest parse_sample_request(Arguments arguments, std::string_view values_
 //   select(random)    returns one element
 //   for_each(visitor) passes every element to `visitor`
 //   get_name(element) returns a string_view that identifies it, valid during this call
-void visit_sample(const SampleRequest& request, std::size_t element_count, auto select,
-                  auto for_each, auto get_name, auto visit) {
+void visit_sample(const CommandContext& context, const SampleRequest& request,
+                  std::size_t element_count, auto select, auto for_each, auto get_name,
+                  auto visit) {
   std::size_t missing_count = request.get_sample_size(element_count);
   if (missing_count == 0) return;
+  context.add_work(missing_count * 2 * kLookupWork);
   if (request.allows_repetition) {
     for (; missing_count > 0; --missing_count) visit(select(generate_sample_random()));
   } else if (missing_count > element_count / 8) {

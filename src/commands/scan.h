@@ -46,9 +46,16 @@ void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
   const Key key = open_first_key(context, type);
   const std::size_t position = context.reply.get_position();
   std::size_t element_count = 0;
-  cursor = key.exists() ? scan(key, cursor, parse_scan_options(context.arguments.subspan(3), type),
-                               element_count)
-                        : 0;
+  if (key.exists()) {
+    const ScanOptions options = parse_scan_options(context.arguments.subspan(3), type);
+    // No element takes less memory than this.
+    constexpr std::size_t kMinElementBytes = 8;
+    context.add_work(std::min(options.count, key.get_memory_bytes() / kMinElementBytes) *
+                     kLookupWork);
+    cursor = scan(key, cursor, options, element_count);
+  } else {
+    cursor = 0;
+  }
   insert_scan_header(context.reply, position, cursor >> store::kCursorZeroBitCount, element_count);
 }
 

@@ -30,7 +30,9 @@ const Set& read_first_set(CommandContext& context) {
   return get_members(open_first_key(context, ValueType::kSet));
 }
 
-void write_members(const Set& set, resp::ReplyWriter& reply) {
+void write_members(CommandContext& context, const Set& set) {
+  context.add_work(set.size());
+  resp::ReplyWriter& reply = context.reply;
   reply.write_set_header(set.size());
   set.for_each([&](std::string_view member) { reply.write_bulk_string(member); });
 }
@@ -89,11 +91,10 @@ void execute_smismember(CommandContext& context) {
   }
 }
 
-void execute_smembers(CommandContext& context) {
-  write_members(read_first_set(context), context.reply);
-}
+void execute_smembers(CommandContext& context) { write_members(context, read_first_set(context)); }
 
 void pop_members(CommandContext& context, Key& key, std::size_t count) {
+  context.add_work(count * (kLookupWork + kChangeWork));
   for (std::size_t index = 0; index < count; ++index) {
     const std::string_view member = key.get_set()->select_member(generate_sample_random());
     context.reply.write_bulk_string(member);
@@ -111,7 +112,7 @@ void execute_spop(CommandContext& context) {
     return;
   }
   if (has_count && count >= key.get_set()->size()) {
-    write_members(*key.get_set(), context.reply);
+    write_members(context, *key.get_set());
     context.transaction.delete_key(key);
   } else {
     if (has_count) context.reply.write_set_header(count);
@@ -133,7 +134,7 @@ void execute_srandmember(CommandContext& context) {
   const Set& set = read_first_set(context);
   reply.write_array_header(request.get_sample_size(set.size()));
   visit_sample(
-      request, set.size(), [&](std::uint64_t random) { return set.select_member(random); },
+      context, request, set.size(), [&](std::uint64_t random) { return set.select_member(random); },
       [&](auto visitor) { set.for_each(visitor); }, std::identity(),
       [&](std::string_view member) { reply.write_bulk_string(member); });
 }
@@ -153,7 +154,7 @@ void execute_sscan(CommandContext& context) {
 using Operands = std::vector<const Set*>;
 
 // Passes each member of the result to `visit`, once.
-using SetOperation = void (*)(Operands operands, Set::Visitor visit);
+using SetOperation = void (*)(const CommandContext& context, Operands operands, Set::Visitor visit);
 
 Operands read_operands(CommandContext& context, Arguments names) {
   Operands operands;
@@ -171,15 +172,17 @@ bool is_in_all_others(const Operands& operands, std::string_view member) {
                      [&](const Set* set) { return set->contains(member); });
 }
 
-void visit_intersection(Operands operands, Set::Visitor visit) {
+void visit_intersection(const CommandContext& context, Operands operands, Set::Visitor visit) {
   sort_by_size(operands);
+  add_element_work(context, *operands[0], operands[0]->size(), operands.size() * kLookupWork);
   operands[0]->for_each([&](std::string_view member) {
     if (is_in_all_others(operands, member)) visit(member);
   });
 }
 
-void visit_union(Operands operands, Set::Visitor visit) {
+void visit_union(const CommandContext& context, Operands operands, Set::Visitor visit) {
   sort_by_size(operands);
+  for (const Set* set : operands) add_element_work(context, *set, set->size(), kLookupWork);
   const Set& largest = *operands.back();
   operands.pop_back();
   largest.for_each(visit);
@@ -193,12 +196,14 @@ void visit_union(Operands operands, Set::Visitor visit) {
   }
 }
 
-void visit_difference(Operands operands, Set::Visitor visit) {
+void visit_difference(const CommandContext& context, Operands operands, Set::Visitor visit) {
+  add_element_work(context, *operands[0], operands[0]->size(), 1);
   // A subtrahend is either probed once for each member of the first set, or, if it is smaller than
   // that, enumerated once. So the cost is at most the total size of the operands.
   Operands probed_sets;
   absl::flat_hash_set<std::string_view> excluded;
   for (const Set* set : std::span(operands).subspan(1)) {
+    context.add_work(std::min(set->size(), operands[0]->size()) * kLookupWork);
     if (set->size() >= operands[0]->size() / 2) {
       probed_sets.push_back(set);
     } else {
@@ -217,17 +222,25 @@ template <SetOperation kOperation>
 void execute_set_operation(CommandContext& context) {
   const std::size_t position = context.reply.get_position();
   std::size_t member_count = 0;
-  kOperation(read_operands(context, context.arguments.subspan(1)), [&](std::string_view member) {
-    context.reply.write_bulk_string(member);
-    ++member_count;
-  });
+  kOperation(context, read_operands(context, context.arguments.subspan(1)),
+             [&](std::string_view member) {
+               context.reply.write_bulk_string(member);
+               ++member_count;
+             });
   context.reply.insert_set_header(position, member_count);
 }
 
 void store_set_operation(CommandContext& context, SetOperation operation, std::string_view event) {
+  constexpr std::size_t kMinOverheadBytes = 14;
   std::vector<std::string_view> members;
-  operation(read_operands(context, context.arguments.subspan(2)),
-            [&](std::string_view member) { members.push_back(member); });
+  std::size_t byte_count = 0;
+  operation(context, read_operands(context, context.arguments.subspan(2)),
+            [&](std::string_view member) {
+              members.push_back(member);
+              byte_count += kMinOverheadBytes + member.size();
+            });
+  context.add_work(members.size() * kLookupWork);
+  check_available_memory(context, byte_count);
   Set result;
   result.reserve(members.size());
   for (const std::string_view member : members) result.insert(member);
@@ -273,6 +286,7 @@ void execute_sintercard(CommandContext& context) {
   std::size_t member_count = 0;
   std::uint64_t cursor = 0;
   do {
+    context.add_work(kIntersectionBatchSize * operands.size() * kLookupWork);
     cursor = operands[0]->scan(cursor, kIntersectionBatchSize, [&](std::string_view member) {
       if (member_count < limit && is_in_all_others(operands, member)) ++member_count;
     });
@@ -286,13 +300,13 @@ constexpr CommandSpec kCommands[] = {
     make_row("sadd", -3, kWrite | kDenyOom | kFast, kOneKey, execute_sadd, "key member ..."),
     make_row("scard", 2, kReadOnly | kFast, kOneKey, execute_scard, "key"),
     make_row("sdiff", -2, kReadOnly, kAllKeys, execute_set_operation<visit_difference>, "key ..."),
-    make_row("sdiffstore", -3, kWrite | kDenyOom, kAllKeys, execute_sdiffstore,
+    make_row("sdiffstore", -3, kWrite | kWritesFirstKey | kDenyOom, kAllKeys, execute_sdiffstore,
              "destination key ..."),
     make_row("sinter", -2, kReadOnly, kAllKeys, execute_set_operation<visit_intersection>,
              "key ..."),
     make_row("sintercard", -3, kReadOnly, {.count_index = 1}, execute_sintercard,
              "numkeys key ... [LIMIT limit]"),
-    make_row("sinterstore", -3, kWrite | kDenyOom, kAllKeys, execute_sinterstore,
+    make_row("sinterstore", -3, kWrite | kWritesFirstKey | kDenyOom, kAllKeys, execute_sinterstore,
              "destination key ..."),
     make_row("sismember", 3, kReadOnly | kFast, kOneKey, execute_sismember, "key member"),
     make_row("smembers", 2, kReadOnly, kOneKey, execute_smembers, "key"),
@@ -304,7 +318,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("sscan", -3, kReadOnly, kOneKey, execute_sscan,
              "key cursor [MATCH pattern] [COUNT count]"),
     make_row("sunion", -2, kReadOnly, kAllKeys, execute_set_operation<visit_union>, "key ..."),
-    make_row("sunionstore", -3, kWrite | kDenyOom, kAllKeys, execute_sunionstore,
+    make_row("sunionstore", -3, kWrite | kWritesFirstKey | kDenyOom, kAllKeys, execute_sunionstore,
              "destination key ..."),
 };
 

@@ -92,6 +92,7 @@ std::optional<std::string_view> read_by_pattern(CommandContext& context, std::st
   }
   const std::string name =
       std::string(pattern.substr(0, star_index)).append(element).append(suffix);
+  context.add_work(2 * kLookupWork);
   const CommandSpec& spec =
       *context.environment.get_command_table().find_command(context.arguments[0]);
   const std::array<std::string_view, 2> request{context.arguments[0], name};
@@ -107,17 +108,20 @@ std::optional<std::string_view> read_by_pattern(CommandContext& context, std::st
   return field ? std::optional(field->value) : std::nullopt;
 }
 
-std::vector<SortItem> read_items(const Key& key) {
+std::vector<SortItem> read_items(const CommandContext& context, const Key& key) {
   std::vector<SortItem> items;
   const auto add_item = [&](std::string_view element) {
     items.push_back({.element = element});
     return true;
   };
   if (const store::List* list = key.get_list()) {
+    add_element_work(context, *list, list->size(), kSortingWork);
     list->visit_forward(0, add_item);
   } else if (const store::Set* set = key.get_set()) {
+    add_element_work(context, *set, set->size(), kSortingWork);
     set->for_each(add_item);
   } else if (const store::SortedSet* sorted_set = key.get_sorted_set()) {
+    add_element_work(context, *sorted_set, sorted_set->size(), kSortingWork);
     sorted_set->visit_forward(0, [&](const auto& scored) { return add_item(scored.member); });
   } else if (key.exists()) {
     throw_wrong_type_error();
@@ -155,7 +159,7 @@ void sort_items(CommandContext& context, const SortOptions& options, std::vector
 
 std::vector<SortItem> select_items(CommandContext& context, SortOptions options) {
   const Key key = context.transaction.open(context.arguments[1]);
-  std::vector<SortItem> items = read_items(key);
+  std::vector<SortItem> items = read_items(context, key);
   const std::int64_t size = std::ssize(items);
   const std::int64_t begin = std::clamp<std::int64_t>(options.offset, 0, size);
   const std::int64_t end = options.count < 0 ? size : begin + std::min(options.count, size - begin);
@@ -191,12 +195,17 @@ void execute_sort(CommandContext& context) {
     return;
   }
   store::List list;
-  const std::size_t max_bytes = context.environment.get_settings().max_effects_bytes;
+  // A result with patterns is logged as one record.
+  const std::size_t max_bytes = options.result_patterns == std::vector<std::string_view>{"#"}
+                                    ? SIZE_MAX
+                                    : context.environment.get_settings().max_effects_bytes;
   std::size_t byte_count = 0;
   visit_results([&](std::optional<std::string_view> result) {
     byte_count += 1 + result.value_or("").size();
     if (byte_count > max_bytes)
       throw_error("ERR the result exceeds the limit of {} bytes", max_bytes);
+    context.add_work(1 + result.value_or("").size() / kBytesPerWorkUnit);
+    check_available_memory(context, byte_count);
     list.push_back(result.value_or(""));
   });
   Key destination = context.transaction.open(*options.destination);
@@ -227,12 +236,12 @@ constexpr RowFactory make_row{kListCategory | kSetCategory | kSortedSetCategory 
                               kDangerousCategory};
 
 constexpr CommandSpec kCommands[] = {
-    make_row("sort", -2, kWrite | kDenyOom,
+    make_row("sort", -2, kWrite | kWritesSecondKey | kReadsByPattern | kDenyOom,
              {.first = 1, .last = 1, .step = 1, .find_keys = find_destination_key},
              execute_sort<true>,
              "key [BY pattern] [LIMIT offset count] [GET pattern] ... [ASC | DESC] [ALPHA] "
              "[STORE destination]"),
-    make_row("sort_ro", -2, kReadOnly, kOneKey, execute_sort<false>,
+    make_row("sort_ro", -2, kReadOnly | kReadsByPattern, kOneKey, execute_sort<false>,
              "key [BY pattern] [LIMIT offset count] [GET pattern] ... [ASC | DESC] [ALPHA]"),
 };
 

@@ -44,6 +44,9 @@ class MemberArrayWriter {
   Layout layout_;
 };
 
+// Removes `count` members of the sorted set `key`, from `first_rank` on.
+void remove_ranks(CommandContext& context, Key& key, std::size_t first_rank, std::size_t count);
+
 void sort_members(std::vector<ScoredMember>& members);
 
 // Replaces key `destination` with distinct `members`, or deletes it if there are none. Reports

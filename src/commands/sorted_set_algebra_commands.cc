@@ -34,6 +34,11 @@ struct Source {
     return set != nullptr ? set->size() : 0;
   }
 
+  void add_work(const CommandContext& context, std::size_t work_per_member) const {
+    if (sorted_set != nullptr) add_element_work(context, *sorted_set, get_size(), work_per_member);
+    if (set != nullptr) add_element_work(context, *set, get_size(), work_per_member);
+  }
+
   std::optional<double> find_score(std::string_view member) const {
     if (sorted_set != nullptr) return sorted_set->find_score(member);
     return set != nullptr && set->contains(member) ? std::optional(1.0) : std::nullopt;
@@ -120,7 +125,8 @@ double combine_scores(Aggregate aggregate, double total, double score) {
   return aggregate == Aggregate::kMin ? std::min(total, score) : std::max(total, score);
 }
 
-std::vector<ScoredMember> compute_union(const Request& request) {
+std::vector<ScoredMember> compute_union(const CommandContext& context, const Request& request) {
+  for (const Source& source : request.sources) source.add_work(context, kChangeWork);
   absl::flat_hash_map<std::string_view, double> totals(request.sources.back().get_size());
   for (const Source& source : request.sources) {
     source.visit_members([&](const ScoredMember& entry) {
@@ -136,9 +142,13 @@ std::vector<ScoredMember> compute_union(const Request& request) {
   return members;
 }
 
-void visit_intersection(const Request& request, store::SortedSet::Visitor visit) {
+void visit_intersection(const CommandContext& context, const Request& request,
+                        store::SortedSet::Visitor visit) {
   const Source& smallest = request.sources.front();
+  const std::size_t work_per_member = request.sources.size() * kLookupWork;
+  if (request.max_count == 0) smallest.add_work(context, work_per_member);
   smallest.visit_members([&](const ScoredMember& entry) {
+    if (request.max_count != 0) context.add_work(work_per_member);
     double total = replace_nan(entry.score * smallest.weight);
     for (const Source& source : std::span(request.sources).subspan(1)) {
       const std::optional<double> score = source.find_score(entry.member);
@@ -149,9 +159,11 @@ void visit_intersection(const Request& request, store::SortedSet::Visitor visit)
   });
 }
 
-void visit_difference(const Request& request, store::SortedSet::Visitor visit) {
+void visit_difference(const CommandContext& context, const Request& request,
+                      store::SortedSet::Visitor visit) {
   // Sources smaller than the first are merged, so that many small ones cost one lookup per member.
   const Source& first = request.sources.front();
+  first.add_work(context, request.sources.size() * kLookupWork);
   absl::flat_hash_set<std::string_view> excluded;
   std::vector<Source> searched;
   for (const Source& source : std::span(request.sources).subspan(1)) {
@@ -173,21 +185,22 @@ void visit_difference(const Request& request, store::SortedSet::Visitor visit) {
   });
 }
 
-std::vector<ScoredMember> compute_members(const Request& request, Operation operation) {
-  if (operation == kUnion) return compute_union(request);
+std::vector<ScoredMember> compute_members(const CommandContext& context, const Request& request,
+                                          Operation operation) {
+  if (operation == kUnion) return compute_union(context, request);
   std::vector<ScoredMember> members;
   const auto collect = [&](const ScoredMember& entry) {
     members.push_back(entry);
     return true;
   };
-  (operation == kIntersection ? visit_intersection : visit_difference)(request, collect);
+  (operation == kIntersection ? visit_intersection : visit_difference)(context, request, collect);
   return members;
 }
 
 template <Operation kOperation>
 void execute_with_reply(CommandContext& context) {
   const Request request = parse_request(context, kOperation, kReply);
-  std::vector<ScoredMember> members = compute_members(request, kOperation);
+  std::vector<ScoredMember> members = compute_members(context, request, kOperation);
   sort_members(members);
   const MemberArrayWriter writer(
       context.reply, MemberArrayWriter::select_layout(context.reply, request.includes_scores),
@@ -199,18 +212,20 @@ template <Operation kOperation>
 void execute_with_store(CommandContext& context) {
   constexpr std::string_view kEvents[] = {"zunionstore", "zinterstore", "zdiffstore"};
   store_members(context, context.arguments[1],
-                compute_members(parse_request(context, kOperation, kStore), kOperation),
+                compute_members(context, parse_request(context, kOperation, kStore), kOperation),
                 kEvents[std::to_underlying(kOperation)]);
 }
 
 void execute_zintercard(CommandContext& context) {
   const Request request = parse_request(context, kIntersection, kCount);
   std::size_t count = 0;
-  visit_intersection(request, [&](const ScoredMember&) { return ++count != request.max_count; });
+  visit_intersection(context, request,
+                     [&](const ScoredMember&) { return ++count != request.max_count; });
   context.reply.write_integer(count);
 }
 
 constexpr RowFactory make_row{kSortedSetCategory};
+constexpr std::uint32_t kStoreFlags = kWrite | kWritesFirstKey | kDenyOom;
 constexpr KeySpec kSourceKeys{.count_index = 1};
 constexpr KeySpec kStoreKeys{.first = 1, .last = 1, .step = 1, .count_index = 2};
 constexpr std::string_view kReplySyntax =
@@ -221,16 +236,15 @@ constexpr std::string_view kStoreSyntax =
 constexpr CommandSpec kCommands[] = {
     make_row("zdiff", -3, kReadOnly, kSourceKeys, execute_with_reply<kDifference>,
              "numkeys key ... [WITHSCORES]"),
-    make_row("zdiffstore", -4, kWrite | kDenyOom, kStoreKeys, execute_with_store<kDifference>,
+    make_row("zdiffstore", -4, kStoreFlags, kStoreKeys, execute_with_store<kDifference>,
              "destination numkeys key ..."),
     make_row("zinter", -3, kReadOnly, kSourceKeys, execute_with_reply<kIntersection>, kReplySyntax),
     make_row("zintercard", -3, kReadOnly, kSourceKeys, execute_zintercard,
              "numkeys key ... [LIMIT limit]"),
-    make_row("zinterstore", -4, kWrite | kDenyOom, kStoreKeys, execute_with_store<kIntersection>,
+    make_row("zinterstore", -4, kStoreFlags, kStoreKeys, execute_with_store<kIntersection>,
              kStoreSyntax),
     make_row("zunion", -3, kReadOnly, kSourceKeys, execute_with_reply<kUnion>, kReplySyntax),
-    make_row("zunionstore", -4, kWrite | kDenyOom, kStoreKeys, execute_with_store<kUnion>,
-             kStoreSyntax),
+    make_row("zunionstore", -4, kStoreFlags, kStoreKeys, execute_with_store<kUnion>, kStoreSyntax),
 };
 
 }  // namespace

@@ -174,6 +174,7 @@ void execute_zrank(CommandContext& context) {
 void pop_members(CommandContext& context, Key& key, bool is_highest, std::size_t count,
                  absl::FunctionRef<void(const ScoredMember&)> visit) {
   if (count == 0) return;
+  context.add_work(count);
   const store::SortedSet& sorted_set = *key.get_sorted_set();
   std::size_t remaining_count = count;
   const auto visit_next = [&](const ScoredMember& entry) {
@@ -182,7 +183,7 @@ void pop_members(CommandContext& context, Key& key, bool is_highest, std::size_t
   };
   is_highest ? sorted_set.visit_backward(sorted_set.size() - 1, visit_next)
              : sorted_set.visit_forward(0, visit_next);
-  context.transaction.remove_ranks(key, is_highest ? sorted_set.size() - count : 0, count);
+  remove_ranks(context, key, is_highest ? sorted_set.size() - count : 0, count);
   notify_removal(context, kSortedSetEvent, is_highest ? "zpopmax" : "zpopmin", key);
 }
 
@@ -264,7 +265,8 @@ void execute_zrandmember(CommandContext& context) {
     });
   };
   visit_sample(
-      request, size, select, for_each, [](const ScoredMember& entry) { return entry.member; },
+      context, request, size, select, for_each,
+      [](const ScoredMember& entry) { return entry.member; },
       [&](const ScoredMember& entry) { writer.write_member(entry.member, entry.score); });
 }
 

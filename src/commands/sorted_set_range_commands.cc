@@ -156,6 +156,7 @@ void write_range(CommandContext& context, const RangeOptions& fixed_options) {
   const RangeOptions options =
       parse_range_options(context.arguments.subspan(4), fixed_options, true);
   const auto [view, ranks] = select_page(context, context.arguments.subspan(1), options);
+  context.add_work(ranks.size());
   const MemberArrayWriter writer(
       context.reply, MemberArrayWriter::select_layout(context.reply, options.includes_scores),
       ranks.size());
@@ -174,6 +175,7 @@ void execute_fixed_zrange(CommandContext& context) {
 void execute_zrangestore(CommandContext& context) {
   const RangeOptions options = parse_range_options(context.arguments.subspan(5), {}, false);
   const auto [view, ranks] = select_page(context, context.arguments.subspan(2), options);
+  context.add_work(ranks.size() * kChangeWork);
   std::vector<ScoredMember> members;
   members.reserve(ranks.size());
   view.visit_ranks(ranks.begin, ranks.size(), false, [&](std::string_view member, double score) {
@@ -194,7 +196,7 @@ void execute_zremrange(CommandContext& context) {
   const IndexRange ranks = select_range(context, context.arguments.subspan(1), kType, false).ranks;
   if (!ranks.empty()) {
     Key key = open_first_key(context, ValueType::kSortedSet);
-    context.transaction.remove_ranks(key, ranks.begin, ranks.size());
+    remove_ranks(context, key, ranks.begin, ranks.size());
     notify_removal(context, kSortedSetEvent, kEvents[std::to_underlying(kType)], key);
   }
   context.reply.write_integer(ranks.size());
@@ -211,7 +213,7 @@ constexpr CommandSpec kCommands[] = {
              "key min max [LIMIT offset count]"),
     make_row("zrangebyscore", -4, kReadOnly, kOneKey, execute_fixed_zrange<kScore, false>,
              "key min max [WITHSCORES] [LIMIT offset count]"),
-    make_row("zrangestore", -5, kWrite | kDenyOom, kTwoKeys, execute_zrangestore,
+    make_row("zrangestore", -5, kWrite | kWritesFirstKey | kDenyOom, kTwoKeys, execute_zrangestore,
              "destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]"),
     make_row("zremrangebylex", 4, kWrite, kOneKey, execute_zremrange<kMember>, "key min max"),
     make_row("zremrangebyrank", 4, kWrite, kOneKey, execute_zremrange<kRank>, "key start stop"),

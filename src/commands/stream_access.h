@@ -33,10 +33,13 @@ class Stream final : public store::StreamWriter {
   store::StreamConsumer prepare_consumer(std::string_view group, std::string_view name) const;
 
  private:
+  void count_visit() const override { context_.add_work(kLookupWork); }
   void insert_record(double score, std::string_view bytes) override {
+    context_.add_work(2 * kChangeWork);
     context_.transaction.set_score(key_, bytes, score);
   }
   void erase_records(std::size_t first_rank, std::size_t count) override {
+    add_element_work(context_, *key_.get_stream(), count, kChangeWork);
     context_.transaction.remove_ranks(key_, first_rank, count);
   }
 

@@ -4,10 +4,14 @@
 #include <map>
 #include <string>
 
+#include "store/database.h"
+
 namespace keelkv::rdb {
 namespace {
 
 constexpr std::string_view kScanCount = "256";
+// A key that takes more memory is read in pages, so that no limit on replies applies to it.
+constexpr std::int64_t kMaxDumpedBytes = 256 * kKiB;
 
 // Returns the replies, or the first error.
 Result<std::vector<resp::Reply>> execute_all(ClusterClient& client,
@@ -49,8 +53,8 @@ Status export_libraries(ClusterClient& client, FileWriter& writer) {
 }
 
 // Returns the number of keys that still existed.
-Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
-                                std::span<const resp::Reply> names) {
+Result<std::size_t> dump_keys(ClusterClient& client, FileWriter& writer,
+                              std::span<const resp::Reply> names) {
   std::vector<Request> requests;
   for (const resp::Reply& name : names) {
     const Slot slot = get_key_slot(name.text);
@@ -75,6 +79,51 @@ Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
     ++count;
   }
   return count;
+}
+
+// Returns whether the key still existed.
+Result<bool> export_large_key(ClusterClient& client, FileWriter& writer, const std::string& name) {
+  store::Database database;
+  Request request{get_key_slot(name), {"DUMPSCAN", name, "0"}};
+  do {
+    KEELKV_ASSIGN_OR_RETURN(const resp::Reply page,
+                            std::move(client.execute_once({&request, 1}).front()));
+    if (page.is_null()) return false;
+    if (page.elements.size() != 2) {
+      return make_error(ErrorCode::kCorruption, "DUMPSCAN returned {} elements",
+                        page.elements.size());
+    }
+    KEELKV_RETURN_IF_ERROR(database.load_snapshot_section(page.elements[1].text));
+    request.command[2] = page.elements[0].text;
+  } while (request.command[2] != "0");
+  const store::Key key = database.begin({.mode = store::TransactionMode::kReplica}).open(name);
+  const bool has_deadline = key.get_deadline() != store::kNoDeadline;
+  KEELKV_RETURN_IF_ERROR(
+      writer.add_key(name, dump_value(make_view(key)),
+                     has_deadline ? std::optional(key.get_deadline()) : std::nullopt));
+  return true;
+}
+
+// Returns the number of keys that still existed.
+Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
+                                std::span<const resp::Reply> names) {
+  std::vector<Request> requests;
+  for (const resp::Reply& name : names)
+    requests.push_back({get_key_slot(name.text), {"MEMORY", "USAGE", name.text}});
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes, execute_all(client, requests));
+  std::vector<resp::Reply> small_names;
+  std::size_t large_count = 0;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (sizes[index].integer <= kMaxDumpedBytes) {
+      small_names.push_back(names[index]);
+    } else {
+      KEELKV_ASSIGN_OR_RETURN(const bool existed,
+                              export_large_key(client, writer, names[index].text));
+      large_count += existed ? 1 : 0;
+    }
+  }
+  KEELKV_ASSIGN_OR_RETURN(const std::size_t small_count, dump_keys(client, writer, small_names));
+  return large_count + small_count;
 }
 
 }  // namespace

@@ -41,6 +41,10 @@ struct NodeContext {
   std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
+  // These run the tasks of shard::ShardHost::run_task().
+  io::ThreadPool long_task_pool{"long-task", std::max<std::size_t>(self.worker_count, 4),
+                                io::ThreadPriority::kBackground};
+  io::ThreadPool short_task_pool{"short-task", 4, io::ThreadPriority::kBackground};
 
   // Read by every write command, so it has its own cache line.
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;

@@ -134,6 +134,19 @@ void ShardCopy::send_to_shard(ShardId shard_id, std::string message) {
   port_.get_node().control_plane->send_to_shard(shard_id, std::move(message));
 }
 
+void ShardCopy::run_task(shard::TaskLength length, store::BackgroundTask task) {
+  NodeContext& node = port_.get_node();
+  io::ThreadPool& pool =
+      length == shard::TaskLength::kLong ? node.long_task_pool : node.short_task_pool;
+  pool.submit([task = std::move(task), mailbox = port_.get_worker().get_loop().get_mailbox(),
+               self = std::weak_ptr(self_)]() mutable {
+    task();
+    mailbox->post([self] {
+      if (const auto copy = self.lock()) (*copy)->schedule_background_work();
+    });
+  });
+}
+
 void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
   // A sanitizer build, which has no jemalloc, frees it, so that real leaks stand out.
   if (KEELKV_USE_JEMALLOC && port_.get_node().is_exiting) {

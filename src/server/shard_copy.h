@@ -64,6 +64,7 @@ class ShardCopy final : private shard::ShardHost {
   void handle_expiry(const shard::Dependency& dependency) override;
   void load_snapshot(Lsn min_lsn) override { snapshots_.load_snapshot(min_lsn); }
   void send_to_shard(ShardId shard_id, std::string message) override;
+  void run_task(shard::TaskLength length, store::BackgroundTask task) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
   void publish_state();
@@ -80,6 +81,8 @@ class ShardCopy final : private shard::ShardHost {
   std::optional<UncommittedStatistics> uncommitted_statistics_;
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};
+  // A task that ends later finds from this whether the copy still exists.
+  const std::shared_ptr<ShardCopy*> self_ = std::make_shared<ShardCopy*>(this);
   shard::Shard shard_;
   SnapshotAgent snapshots_;
 };

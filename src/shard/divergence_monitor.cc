@@ -6,7 +6,7 @@
 namespace keelkv::shard {
 
 std::string encode_digest_record(std::uint64_t digest) {
-  std::string record(1, kDigestRecordTag);
+  std::string record(1, static_cast<char>(RecordType::kDigest));
   ByteWriter(record).write_fixed(digest);
   return record;
 }

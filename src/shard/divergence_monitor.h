@@ -13,14 +13,12 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "shard/record_type.h"
 
 namespace keelkv::shard {
 
-// Effects never begin with this byte.
-inline constexpr char kDigestRecordTag = '\0';
-
 inline bool is_digest_record(std::string_view record) {
-  return record.starts_with(kDigestRecordTag);
+  return get_record_type(record) == RecordType::kDigest;
 }
 
 std::string encode_digest_record(std::uint64_t digest);

@@ -24,6 +24,9 @@ class MoveContext {
   virtual Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                                       const SlotState* slot_state) = 0;
 
+  // Returns whether a record group may still change a key of `slots`.
+  virtual bool has_locked_key_in(const SlotSet& slots) const = 0;
+
   // Both make requests wait for admission, until the next call lifts the pause.
   virtual void pause_writes(const SlotSet& slots) = 0;
   virtual void pause_keyless_commands(bool is_paused) = 0;

@@ -61,6 +61,10 @@ void MoveSource::start_move(SlotMove move) {
   }
 }
 
+bool MoveSource::is_exporting(Slot slot, MonotonicTime now) const {
+  return move_ && (attempt_ || now >= next_attempt_time_) && make_slot_set(move_->slots)[slot];
+}
+
 void MoveSource::tick(MonotonicTime now) {
   reads_.record_sample(context_.get_database().get_statistics().keyspace_read_count, now);
 }
@@ -107,6 +111,10 @@ bool MoveSource::run_step(MonotonicTime now) {
 }
 
 void MoveSource::start_attempt(MonotonicTime now) {
+  if (context_.has_locked_key_in(make_slot_set(move_->slots))) {
+    progress_->last_advance_time = now;
+    return;
+  }
   attempt_ = Attempt{.id = {move_->move_id, context_.get_epoch(), ++attempt_count_},
                      .exporter = std::make_unique<store::SlotExporter>(context_.get_database(),
                                                                        make_slot_set(move_->slots)),

@@ -25,16 +25,21 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
       slots_(options_.initial_slots),
       session_(log_client.open_session(options_.session, *this)) {
   database_->set_served_slots(slots_.get_served_slots());
+  database_->set_task_runner(make_task_runner(TaskLength::kLong));
 }
 
 Shard::~Shard() {
   tracker_->close();
   move_source_.end_term();
+  interrupt_forks();
+  forks_.run_step(now_);
+  group_replayer_.discard_group();
   database_->detach_listeners();
   host_.dispose_database(std::move(database_));
 }
 
 Admission Shard::admit_slow_path(ReplyGate& gate, const Request& request) {
+  if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
   if (request.wait_reason != store::WaitReason::kNone)
     return wait_for_time(gate, request.wait_reason);
   if (is_offloaded()) return wait_for_offload(gate);
@@ -146,6 +151,8 @@ void Shard::tick() {
   }
   if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
   tick_moves();
+  database_->tick(now_);
+  if (forks_.is_active() || is_feed_held_) host_.schedule_background_work();
   schedule_database_work();
 }
 
@@ -156,7 +163,8 @@ bool Shard::run_background_step() {
   const bool is_expiring = is_expiry_due_ && expire_keys();
   if (database_->has_background_work()) database_->run_background_step();
   const bool is_streaming = run_move_step();
-  return is_expiring || is_streaming || database_->has_background_work();
+  const bool is_logging = run_fork_step();
+  return is_expiring || is_streaming || is_logging || database_->has_background_work();
 }
 
 void Shard::schedule_database_work() {

@@ -21,7 +21,9 @@
 #include "base/slot.h"
 #include "log/client/log_client.h"
 #include "shard/divergence_monitor.h"
+#include "shard/fork_scheduler.h"
 #include "shard/gated_actions.h"
+#include "shard/group_replayer.h"
 #include "shard/move_source.h"
 #include "shard/move_target.h"
 #include "shard/offload_state.h"
@@ -91,6 +93,13 @@ class ShardHost {
   // Sends `message` to handle_move_message() of the primary of `shard_id`. It may be lost.
   virtual void send_to_shard(ShardId shard_id, std::string message) = 0;
 
+  // Runs `task` on another thread, and then schedules background work if the shard still exists.
+  // A host without threads runs it at once.
+  virtual void run_task(TaskLength /*length*/, store::BackgroundTask task) {
+    task();
+    schedule_background_work();
+  }
+
   // Takes a database that may be large, to destroy it on another thread.
   virtual void dispose_database(std::unique_ptr<store::Database> database) = 0;
 };
@@ -101,9 +110,11 @@ struct ShardOptions {
   std::vector<SlotRange> initial_slots;  // Owned at LSN 0.
   // Bounds both a command's wait for admission and a reply's wait in the gate.
   Duration reply_timeout = 1500ms;
+  // A fragment of a record group holds about this much, before compression.
+  std::size_t fragment_bytes = 64 * kKiB;
 };
 
-class Shard final : private log::SessionListener, private MoveContext {
+class Shard final : private log::SessionListener, private MoveContext, private ForkContext {
  public:
   // `log_client` and `host` must outlive the shard.
   Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host);
@@ -179,7 +190,22 @@ class Shard final : private log::SessionListener, private MoveContext {
   // Follows one of those two, and handles what has arrived from the log meanwhile.
   void resume_after_offload();
 
+  // --- Executing a command on a fork, while the shard continues ---
+
+  // Starts `forked_request`, which takes effect as of this call, unless it is postponed as in
+  // execute(). Returns the dependency of opening the keys, which are in the slot of `request`.
+  // Precondition: admit() has just returned kExecute.
+  Dependency start_fork(ReplyGate& gate, const Request& request, const ForkKeys& keys,
+                        std::shared_ptr<ForkedRequest> forked_request);
+  // Gates the reply from `reply_begin` on, with the `dependency` of ForkedRequest::finish().
+  void hold_forked_reply(ReplyGate& gate, const Request& request, std::size_t reply_begin,
+                         const Dependency& dependency);
+
   // --- Maintenance ---
+
+  // Returns whether a snapshot may start now, which it may not inside a record group. While the
+  // caller asks again every tick or sooner, the shard stays outside the next group.
+  bool reserve_snapshot_position();
 
   static constexpr Duration kTickInterval = 50ms;
   void tick();
@@ -224,7 +250,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   Histogram& get_commit_latency() { return commit_latency_; }
 
   // For status, membership changes and snapshots. Only the shard appends and restarts.
-  log::LogSession& get_log_session() { return *session_; }
+  log::LogSession& get_log_session() override { return *session_; }
 
   // For prefetching, statistics and snapshots. Changes when the copy is rebuilt.
   store::Database& get_database() override { return *database_; }
@@ -255,6 +281,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   bool is_accepting_commands() const override { return is_accepting_commands_; }
   Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                               const SlotState* slot_state) override;
+  bool has_locked_key_in(const SlotSet& slots) const override;
   void pause_writes(const SlotSet& slots) override;
   void pause_keyless_commands(bool is_paused) override;
   void send_message(ShardId destination, const SlotMoveMessage& message) override;
@@ -266,7 +293,7 @@ class Shard final : private log::SessionListener, private MoveContext {
   store::Transaction& begin_command(ReplyGate& gate, const Request& request,
                                     store::TransactionMode mode);
   // Begins a transaction of the primary that never has to wait.
-  store::Transaction& begin_internal_transaction();
+  store::Transaction& begin_internal_transaction() override;
   // Returns false if the command must be executed again. These two set the fields of a default
   // `dependency`, because copying a returned one would stall on its narrower stores.
   bool finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
@@ -287,6 +314,16 @@ class Shard final : private log::SessionListener, private MoveContext {
   void defer_commit(Lsn commit_lsn);
   void defer_leadership_end();
   void pause_feed_during_offload();
+
+  bool can_fork(const Request& request, const ForkKeys& keys) const;
+  Admission wait_for_lock(ReplyGate& gate);
+  store::TaskRunner make_task_runner(TaskLength length) override;
+  bool run_fork_step();
+  Status apply_group_record(std::string_view record);
+  void update_feed_hold();
+  void abort_inherited_group();
+  void advance_groups(Lsn commit_lsn);
+  void interrupt_forks();
 
   Status apply_records(const log::EntryView& entry);
   void schedule_rebuild();
@@ -316,6 +353,13 @@ class Shard final : private log::SessionListener, private MoveContext {
   MonotonicTime next_move_message_time_;
   std::optional<Request> postponed_request_;
   store::Transaction* command_transaction_ = nullptr;  // This is null outside execute().
+
+  const std::shared_ptr<std::atomic<bool>> has_task_ended_ = std::make_shared<std::atomic<bool>>();
+  ForkScheduler forks_{*this, options_.fragment_bytes};
+  GroupReplayer group_replayer_{make_task_runner(TaskLength::kShort)};
+  Lsn group_abort_lsn_ = 0;  // This is 0 unless this primary is aborting a predecessor's group.
+  MonotonicTime snapshot_reservation_end_ = MonotonicTime::min();
+  bool is_feed_held_ = false;
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.

@@ -81,7 +81,11 @@ void Shard::defer_entry(const log::EntryView& entry, bool is_own) {
   defer_event([this, bytes = std::string(entry.bytes), is_own] {
     apply_entry(log::parse_entry(bytes).value(), is_own);
   });
-  if (offload_->deferred_entry_bytes >= kMaxDeferredEntryBytes) pause_feed_during_offload();
+  bool must_pause = offload_->deferred_entry_bytes >= kMaxDeferredEntryBytes;
+  entry.for_each_record([&](Lsn, std::string_view record) {
+    must_pause |= get_record_type(record) == RecordType::kGroupPrepare;
+  });
+  if (must_pause) pause_feed_during_offload();
 }
 
 // Earlier replies must not wait for the slow request. Only their undo records do.

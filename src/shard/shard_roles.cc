@@ -29,6 +29,7 @@ void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
     tracker_->seal_term();
   }
   if (role_ == Role::kLoading) update_role();
+  update_feed_hold();
   if (database_->get_expiry_watermark() != watermark) tracker_->wake_state_waiters();
   schedule_database_work();
 }
@@ -45,6 +46,9 @@ Status Shard::apply_records(const log::EntryView& entry) {
       if (status) {
         status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
       }
+    } else if (is_group_record(record)) [[unlikely]] {
+      apply_batch();
+      if (status) status = apply_group_record(record);
     } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
       record_batch_.push_back(record);
     }
@@ -63,6 +67,7 @@ void Shard::handle_leadership_started() {
   is_accepting_commands_ = true;
   latency_sample_.reset();
   tracker_->begin_term(applied_lsn_);
+  abort_inherited_group();
   update_role();
   log_info("shard {}: primary in epoch {} at LSN {}", get_id(), get_epoch(), applied_lsn_);
 }
@@ -73,6 +78,7 @@ void Shard::handle_commit(Lsn commit_lsn) {
   database_->mark_committed(commit_lsn);
   if (slots_.commit(commit_lsn)) handle_slot_change();
   tracker_->advance_commit(commit_lsn);
+  advance_groups(commit_lsn);
   unavailable_since_.reset();
   if (std::exchange(is_backlog_blocking_, false)) tracker_->wake_state_waiters();
   if (is_expiry_due_) host_.schedule_background_work();
@@ -92,6 +98,8 @@ void Shard::handle_leadership_ended() {
   move_source_.end_term();
   move_target_.end_term();
   database_->roll_back_to(applied_lsn_);
+  interrupt_forks();
+  host_.schedule_background_work();
   reload_slots();
   tracker_->end_term();
   update_role();
@@ -154,9 +162,13 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
 }
 
 void Shard::replace_database(std::unique_ptr<store::Database> database) {
+  interrupt_forks();
+  group_replayer_.discard_group();
+  host_.schedule_background_work();
   database_->detach_listeners();
   host_.dispose_database(std::exchange(database_, std::move(database)));
   database_->set_observer(key_observer_);
+  database_->set_task_runner(make_task_runner(TaskLength::kLong));
   update_served_slots();
   host_.handle_rollback();
 }

@@ -30,8 +30,8 @@ void visit_layers(Variant& variant, Function function) {
 }  // namespace
 
 std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
-  const bool is_small =
-      get_memory_bytes() < kMinSharedBytes && !reach_injection_point("store_share_small_value");
+  const bool is_small = purpose == SharingPurpose::kCopy && get_memory_bytes() < kMinSharedBytes &&
+                        !reach_injection_point("store_share_small_value");
   std::unique_ptr<Value> copy = copy_header();
   std::visit(Overloaded{[&](const BufferPointer& buffer) { copy->container_ = buffer; },
                         [&]<typename Container>(Container& container)

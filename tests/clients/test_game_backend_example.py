@@ -111,3 +111,22 @@ def test_script_that_meets_a_malformed_quantity_writes_nothing(backend, shared_c
         with pytest.raises(redis.ResponseError):
             backend.change_inventory("malformed", "receipt", {"gold": 50, "rating": 1})
         assert client.execute("HGETALL", "inventory:{malformed}") == ["rating", "high"]
+
+
+def test_season_ends_once_after_crash_at_each_step(cluster, example):
+    client = redis.RedisCluster("127.0.0.1", cluster.base_port, decode_responses=True)
+    backend = example.GameBackend(client)
+    player_count = 30_000
+    client.zadd(example.LEADERBOARD_KEY, {f"idle{index}": index for index in range(player_count)})
+    backend.settle_match("first", example.Match(0, {"ada": {"rating": 1000}}))
+    for step in range(2, 5):
+        with pytest.raises(BackendCrash):
+            example.GameBackend(CrashingCluster(client, step)).end_season(1)
+        backend.settle_match(str(step), example.Match(step, {"ada": {"rating": 10}}))
+    backend.end_season(1)
+    for _ in range(2):
+        backend.carry_rating_over("ada", 1, 100)
+
+    assert backend.get_standings(0, 1) == [example.Standing("ada", 530, 1)]
+    assert client.zscore(example.LEADERBOARD_KEY, "idle84") == 42
+    assert client.zscore(example.get_season_key(1, "final"), "ada") // example.TIME_RANGE == 1000

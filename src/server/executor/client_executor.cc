@@ -5,6 +5,7 @@
 #include "commands/command_error.h"
 #include "commands/interruption.h"
 #include "commands/script_engine.h"
+#include "server/executor/forked_client_request.h"
 
 namespace keelkv::server {
 
@@ -113,6 +114,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                                      const store::KeyLocation* first_key, MonotonicTime& now) {
   if (offloaded_duration_) [[unlikely]] {
     record_duration(*spec, arguments, *std::exchange(offloaded_duration_, {}));
+    port_.serve_blocked_clients();
     return true;
   }
   is_request_deferred_ = false;
@@ -308,13 +310,22 @@ void ClientExecutor::discard_attempt() {
 
 void ClientExecutor::offload_request(const shard::Request& shard_request,
                                      const AtomicRequest& request) {
+  // A fork always follows an attempt on the worker, which has checked the watches.
+  if (const std::optional<shard::ForkKeys> keys = find_fork_keys(request)) {
+    auto forked_request = std::make_shared<ForkedClientRequest>(*this, shard_request, request);
+    if (finish_transaction(get_shard().start_fork(output_.get_gate(), shard_request, *keys,
+                                                  std::move(forked_request)))) {
+      is_request_deferred_ = is_suspended_ = true;
+    }
+    return;
+  }
   is_request_deferred_ = is_request_slow_ = true;
   is_suspended_ = port_.get_offloader().try_start(*this, shard_request, request);
 }
 
-void ClientExecutor::finish_offloaded_request(const shard::Request& shard_request,
-                                              const AtomicRequest& request, std::string& reply,
-                                              Duration duration) {
+void ClientExecutor::finish_offloaded_request(
+    const shard::Request& shard_request, const AtomicRequest& request, std::string& reply,
+    Duration duration, const std::optional<shard::Dependency>& fork_dependency) {
   is_suspended_ = false;
   watches_.set_ignores_writes(false);
   wake();
@@ -323,9 +334,14 @@ void ClientExecutor::finish_offloaded_request(const shard::Request& shard_reques
   buffer.empty() ? buffer.swap(reply) : void(buffer += reply);
   if (output_.get_mode() != ReplyMode::kOn) discard_muted_reply(reply_begin);
   is_request_deferred_ = false;
-  finish_transaction(get_shard().finish_offload(output_.get_gate(), shard_request, reply_begin));
-  is_request_slow_ = is_request_deferred_;
-  get_shard().resume_after_offload();
+  if (fork_dependency) {
+    get_shard().hold_forked_reply(output_.get_gate(), shard_request, reply_begin, *fork_dependency);
+    finish_transaction(*fork_dependency);
+  } else {
+    finish_transaction(get_shard().finish_offload(output_.get_gate(), shard_request, reply_begin));
+    is_request_slow_ = is_request_deferred_;
+    get_shard().resume_after_offload();
+  }
   if (blocked_command_) {
     if (!take_deferral()) blocked_command_->conclude_retry(reply_begin);
   } else if (!is_request_deferred_) {
@@ -339,7 +355,8 @@ void ClientExecutor::finish_offloaded_request(const shard::Request& shard_reques
     if (blocking_request_) start_blocking(request, shard_request.slot);
     finish_request(reply_begin);
   }
-  port_.serve_blocked_clients();
+  // The shard is still finishing its forks, which an offloaded retry would interrupt.
+  if (!fork_dependency) port_.serve_blocked_clients();
 }
 
 void ClientExecutor::repeat_offloaded_request() {

@@ -6,7 +6,7 @@
 //   Blocked:   it waits for a key, and is executed again when that key changes.
 //   Suspended: its handler has started other work, whose completion calls resume_request().
 //
-// A slow request is both deferred and suspended while the RequestOffloader runs it. If it finishes
+// A slow request is both deferred and suspended while another thread runs it. If it finishes
 // there, submitting it again only consumes it.
 #pragma once
 
@@ -90,9 +90,11 @@ class ClientExecutor : public RequestEnvironment,
   void execute_atomically(const shard::Request& shard_request, const AtomicRequest& request);
   bool is_in_nested_command() const { return is_in_nested_command_; }
 
-  // The RequestOffloader calls one of these, the second after undoing the request.
+  // The RequestOffloader or a ForkedClientRequest calls one of these, the second after undoing the
+  // request.
   void finish_offloaded_request(const shard::Request& shard_request, const AtomicRequest& request,
-                                std::string& reply, Duration duration);
+                                std::string& reply, Duration duration,
+                                const std::optional<shard::Dependency>& fork_dependency = {});
   void repeat_offloaded_request();
   // Marks the start of the messages that discard_command_messages() drops.
   void begin_command_messages() {
@@ -150,6 +152,9 @@ class ClientExecutor : public RequestEnvironment,
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) final;
   bool is_memory_limit_reached() const final;
+  std::size_t get_available_memory_bytes() const final {
+    return port_.get_available_memory_bytes();
+  }
   void discard_command_messages() final;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                               store::Transaction* transaction) final;

@@ -54,6 +54,12 @@ class PortExecutor : private store::KeyObserver {
   const UserTable& get_users() const { return context_.users.get_users(); }
   const RuntimeSettings& get_settings() const { return context_.settings; }
 
+  std::size_t get_available_memory_bytes() const {
+    const std::size_t max_bytes = get_settings().max_memory_bytes;
+    return max_bytes -
+           std::min<std::size_t>(context_.data_bytes.load(std::memory_order_relaxed), max_bytes);
+  }
+
   // --- The shard copy ---
 
   Router& get_router() { return router_; }

@@ -130,6 +130,7 @@ void StreamReader::visit_records(Ranks ranks, bool is_reversed,
   if (ranks.count == 0) return;
   std::size_t remaining_count = ranks.count;
   const auto visit_next = [&](const ScoredMember& stored) {
+    count_visit();
     return visit(get_record(stored)) && --remaining_count > 0;
   };
   is_reversed ? records_.visit_backward(ranks.first + ranks.count - 1, visit_next)

@@ -93,6 +93,8 @@ struct PendingScope {
 class StreamReader {
  public:
   explicit StreamReader(const SortedSet& records) : records_(records) {}
+  StreamReader(const StreamReader&) = default;
+  virtual ~StreamReader() = default;
 
   std::size_t get_memory_bytes() const { return records_.get_memory_bytes(); }
   StreamMetadata get_metadata() const;
@@ -151,6 +153,8 @@ class StreamReader {
                      absl::FunctionRef<bool(std::string_view)> visit) const;
 
  private:
+  // Precedes the visit of each record. It may throw to end a long visit.
+  virtual void count_visit() const {}
   StreamMetadata get_stored_metadata() const;
 
   const SortedSet& records_;
@@ -162,7 +166,6 @@ class StreamWriter : public StreamReader {
   using StreamReader::StreamReader;
   StreamWriter(const StreamWriter&) = delete;
   StreamWriter& operator=(const StreamWriter&) = delete;
-  virtual ~StreamWriter() = default;
 
   // Precondition: `id` is above get_last_id().
   void append_entry(StreamId id, std::span<const std::string_view> strings);

@@ -1,0 +1,167 @@
+#include "server/executor/forked_client_request.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "commands/interruption.h"
+#include "server/executor/client_executor.h"
+#include "store/record_limit.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+// The worker opens and shares each key, and logs its name.
+constexpr std::size_t kMaxKeyCount = 512;
+constexpr std::size_t kMaxKeyBytes = 64 * kKiB;
+// A request with a number of arguments in this range is a batch of a bulk load. It pauses its shard
+// for a few milliseconds, which is shorter than the locks of a record group would last.
+constexpr std::size_t kMinBatchArgumentCount = 2048;
+constexpr std::size_t kMaxBatchArgumentCount = 65'536;
+
+constexpr std::size_t kMaxRenewedTokenBytes = 64 * kKiB;
+constexpr std::size_t kWorkPerInterruptionCheck = 4096;
+
+}  // namespace
+
+std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
+  std::set<store::KeyName> shared;
+  std::set<store::KeyName> locked;
+  const auto add_key = [&](store::TableId first_table, std::string_view name, bool may_write) {
+    const auto table = static_cast<store::TableId>(first_table + get_key_slot(name));
+    const store::KeyName& key = *shared.insert({table, std::string(name)}).first;
+    if (may_write) locked.insert(key);
+  };
+  std::size_t argument_count = 0;
+  const auto add_command = [&](const CommandSpec& spec, Arguments arguments) {
+    if (!commands::uses_only_declared_keys(spec, arguments)) return false;
+    argument_count += arguments.size();
+    for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(spec, arguments)) {
+      if (shared.size() == kMaxKeyCount || arguments[index].size() > kMaxKeyBytes) return false;
+      add_key(0, arguments[index], commands::may_write_key(spec, position++));
+    }
+    return true;
+  };
+  if (!request.is_block() && (request.spec->has_flag(commands::kBlocking) ||
+                              !add_command(*request.spec, request.arguments))) {
+    return std::nullopt;
+  }
+  for (const QueuedCommand& command : request.block) {
+    if (!add_command(*command.spec, command.arguments.get())) return std::nullopt;
+  }
+  if (shared.empty() ||
+      (argument_count >= kMinBatchArgumentCount && argument_count <= kMaxBatchArgumentCount)) {
+    return std::nullopt;
+  }
+  if (request.token != nullptr) add_key(store::kFirstTokenTable, request.token->name, true);
+  return shard::ForkKeys{{shared.begin(), shared.end()}, {locked.begin(), locked.end()}};
+}
+
+ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
+                                         const shard::Request& shard_request,
+                                         const AtomicRequest& request)
+    : RequestEnvironment(settings_),
+      port_(client.get_port_executor()),
+      client_id_(client.get_id()),
+      shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+      request_(request),
+      settings_(client.get_settings()),
+      command_table_(client.get_command_table()),
+      initial_available_bytes_(port_.get_available_memory_bytes()),
+      start_time_(port_.read_clock()),
+      reply_(reply_buffer_, client.get_reply().get_protocol()) {
+  set_remaining_work(kWorkPerInterruptionCheck);
+}
+
+void ForkedClientRequest::execute(store::Transaction& transaction) {
+  const AtomicRequest& request = request_.get();
+  try {
+    run_atomic_request(request, transaction, reply_, *this);
+  } catch (const commands::RequestInterruption&) {
+    return;
+  }
+  if (request.token == nullptr || has_replayed_token_) return;
+  const std::string_view value =
+      transaction.open_token(*shard_request_.slot, request.token->name).get_string();
+  if (value.size() <= kMaxRenewedTokenBytes) token_value_ = value;
+}
+
+void ForkedClientRequest::execute_nested_command(const CommandSpec& spec, Arguments arguments,
+                                                 store::Transaction* transaction) {
+  first_command_event_index_ = events_.size();
+  const std::size_t reply_begin = reply_.get_position();
+  commands::CommandContext context{*transaction, arguments, reply_, *this};
+  commands::execute_command(spec, context);
+  if (request_.get().is_single_command()) return;
+  const std::string_view reply = reply_.get_bytes_since(reply_begin);
+  nested_calls_.push_back({spec.index, std::string(reply.starts_with('-') ? reply : "")});
+}
+
+void ForkedClientRequest::handle_work_limit(std::size_t /*unit_count*/) {
+  if (is_interrupted_) throw commands::RequestInterruption();
+  set_remaining_work(kWorkPerInterruptionCheck);
+}
+
+commands::ScriptEngine& ForkedClientRequest::get_script_engine() {
+  KEELKV_CHECK(false, "a forked request has called a script");
+}
+
+void ForkedClientRequest::publish_keyspace_event(commands::EventClass /*event_class*/,
+                                                 std::string_view event, std::string_view key) {
+  events_.push_back({std::string(event), std::string(key)});
+}
+
+std::size_t ForkedClientRequest::get_available_bytes() const {
+  return port_.get_available_memory_bytes();
+}
+
+// A resend waits for the whole execution, so the token's lifetime starts again at its end.
+void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
+  if (token_value_.empty()) return;
+  const TokenRequest& token = *request_.get().token;
+  store::Key key = transaction.open_token(*shard_request_.slot, token.name);
+  transaction.set_string(
+      key, token_value_,
+      std::max(key.get_deadline(), transaction.get_now_ms() + 1000 * token.lifetime_seconds));
+}
+
+void ForkedClientRequest::report_execution() {
+  for (const KeyspaceEvent& event : events_)
+    port_.get_outbox().add_keyspace_event(event.name, event.key);
+  PortStatistics& statistics = port_.get_statistics();
+  for (const NestedCall& call : nested_calls_)
+    statistics.record_call(call.command_index, call.error, Duration::zero());
+  if (has_replayed_token_) ++statistics.replayed_token_count;
+}
+
+void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) {
+  using enum shard::ForkOutcome;
+  ClientExecutor* const client = port_.find_client(client_id_);
+  if (outcome == kInterrupted) {
+    is_interrupted_ = true;
+    if (client != nullptr) client->repeat_offloaded_request();
+    return;
+  }
+  if (outcome == kExecuted) {
+    report_execution();
+  } else {
+    reply_.truncate(0);
+    reply_.write_error(
+        outcome == kOutOfMemory
+            ? "OOM the result would exceed 'maxmemory'; nothing was changed"
+            : fmt::format(
+                  "ERR an element of the result exceeds the limit of {} bytes; nothing was changed",
+                  store::kMaxEffectsBytes));
+  }
+  if (client != nullptr) {
+    client->finish_offloaded_request(shard_request_, request_.get(), reply_buffer_,
+                                     port_.read_clock() - start_time_, dependency);
+  } else if (!port_.get_outbox().is_empty()) {
+    port_.publish_messages(dependency);
+  }
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/executor/owned_request.h"
+#include "shard/shard.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class PortExecutor;
+
+// Returns the keys for a fork of `request`, or nothing if it needs the shard's own database.
+std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request);
+
+// A client's slow request while it executes on a fork. Its permissions and watches have been
+// checked. A write completes even if the client disconnects.
+class ForkedClientRequest final : public shard::ForkedRequest, private RequestEnvironment {
+ public:
+  ForkedClientRequest(ClientExecutor& client, const shard::Request& shard_request,
+                      const AtomicRequest& request);
+
+ private:
+  struct KeyspaceEvent {
+    std::string name;
+    std::string key;
+  };
+
+  struct NestedCall {
+    std::uint32_t command_index = 0;
+    std::string error;
+  };
+
+  // shard::ForkedRequest
+  void execute(store::Transaction& transaction) override;
+  std::size_t get_available_bytes() const override;
+  void extend_commit(store::Transaction& transaction) override;
+  void finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) override;
+
+  // RequestEnvironment
+  const commands::CommandTable& get_command_table() const override { return command_table_; }
+  commands::ScriptEngine& get_script_engine() override;
+  void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
+                              std::string_view key) override;
+  bool request_blocking(commands::BlockingRequest /*request*/) override { return false; }
+  bool is_blocking_retry() const override { return false; }
+  std::optional<std::string> check_script_command(const commands::CommandSpec& /*spec*/,
+                                                  commands::Arguments /*arguments*/) override {
+    return std::nullopt;
+  }
+  std::optional<std::string> check_permissions(const commands::CommandSpec& /*spec*/,
+                                               commands::Arguments /*arguments*/) override {
+    return std::nullopt;
+  }
+  bool is_memory_limit_reached() const override { return false; }
+  std::size_t get_available_memory_bytes() const override { return initial_available_bytes_; }
+  void discard_command_messages() override { events_.resize(first_command_event_index_); }
+  void handle_work_limit(std::size_t unit_count) override;
+  void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                              store::Transaction* transaction) override;
+  bool check_watches(store::Transaction& /*transaction*/) override { return true; }
+  void record_token_replay() override { has_replayed_token_ = true; }
+
+  void report_execution();
+
+  // Only the worker uses the port.
+  PortExecutor& port_;
+  const std::uint64_t client_id_;
+  const shard::Request shard_request_;
+  const OwnedRequest request_;
+  const commands::CommandSettings settings_;
+  const commands::CommandTable& command_table_;
+  const std::size_t initial_available_bytes_;
+  const MonotonicTime start_time_;
+  std::atomic<bool> is_interrupted_ = false;
+
+  // The worker uses these only after execute() has returned.
+  std::string reply_buffer_;
+  resp::ReplyWriter reply_;
+  std::vector<KeyspaceEvent> events_;
+  std::size_t first_command_event_index_ = 0;
+  std::vector<NestedCall> nested_calls_;
+  std::string token_value_;
+  bool has_replayed_token_ = false;
+};
+
+}  // namespace keelkv::server

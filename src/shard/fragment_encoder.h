@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <mutex>
+
+#include "shard/forked_request.h"
+#include "store/task_runner.h"
+
+namespace keelkv::shard {
+
+// Turns the effects of a finished fork into fragment records. Several tasks compress batches of
+// them at once, a bounded distance ahead of the caller, which never waits for a lock.
+class FragmentEncoder {
+ public:
+  FragmentEncoder(std::shared_ptr<ForkExecution> execution, store::TaskRunner runner);
+  FragmentEncoder(const FragmentEncoder&) = delete;
+  FragmentEncoder& operator=(const FragmentEncoder&) = delete;
+  ~FragmentEncoder();
+
+  // Returns the next record, or nothing if none is ready. Call it again after each task has ended.
+  std::optional<std::string> take_record();
+  // Returns whether all records were taken. No task uses the fork any longer then.
+  bool is_complete() const { return has_reached_end_ && taken_count_ == requested_count_; }
+  // Returns whether the records ended early, at a fragment that no record can hold.
+  bool has_failed() const { return pipeline_->has_failed; }
+
+ private:
+  static constexpr std::size_t kBatchCount = 4;
+
+  struct Batch {
+    // A task owns the other members while this is false.
+    std::atomic<bool> is_ready = false;
+    std::deque<std::string> records;
+    bool is_last = false;
+  };
+
+  struct Pipeline {
+    void encode_next_batch();
+
+    std::shared_ptr<ForkExecution> execution;
+    std::mutex mutex;  // This guards the fork and `started_count`.
+    std::size_t started_count = 0;
+    // Batch n is at index n modulo kBatchCount.
+    std::array<Batch, kBatchCount> batches;
+    std::atomic<bool> has_failed = false;
+  };
+
+  void request_batch();
+
+  store::TaskRunner task_runner_;
+  std::shared_ptr<Pipeline> pipeline_ = std::make_shared<Pipeline>();
+  std::size_t requested_count_ = 0;
+  std::size_t taken_count_ = 0;
+  bool has_reached_end_ = false;
+};
+
+}  // namespace keelkv::shard

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "shard/fork_context.h"
+#include "shard/fragment_encoder.h"
+
+namespace keelkv::shard {
+
+// Logs the record group of one forked write, on the primary.
+class GroupWriter {
+ public:
+  // Locks the keys and logs the begin record. The fork was created after the previous record.
+  GroupWriter(ForkContext& context, const ForkKeys& keys, MonotonicTime now);
+
+  // Logs a bounded part of the result of `execution`, which has finished. Returns the outcome once
+  // the closing record, commit or abort, is logged.
+  std::optional<ForkOutcome> run_step(const std::shared_ptr<ForkExecution>& execution,
+                                      MonotonicTime now);
+  // Returns whether another step can progress before the next commit, task or tick.
+  bool has_work() const { return has_work_; }
+
+  // Returns 0 until the closing record is logged.
+  Lsn get_closing_lsn() const { return closing_lsn_; }
+  const RecordGroup& get_group() const { return *group_; }
+
+  // Ends the writer, after the records above `commit_lsn` were undone. Returns the group if it is
+  // open at that LSN.
+  std::unique_ptr<RecordGroup> take_open_group(Lsn commit_lsn);
+
+ private:
+  struct LoggedFragment {
+    Lsn lsn = 0;
+    std::size_t size_bytes = 0;
+  };
+
+  std::optional<ForkOutcome> start_encoding(const std::shared_ptr<ForkExecution>& execution,
+                                            MonotonicTime now);
+  bool log_next_fragment();
+  ForkOutcome commit_group(ForkExecution& execution);
+  ForkOutcome abort_group(ForkOutcome outcome);
+
+  ForkContext& context_;
+  std::unique_ptr<RecordGroup> group_;
+  const Lsn begin_lsn_;
+  const MonotonicTime begin_time_;
+  MonotonicTime min_commit_time_;
+  std::optional<FragmentEncoder> encoder_;
+  std::deque<LoggedFragment> uncommitted_fragments_;
+  std::size_t uncommitted_bytes_ = 0;
+  bool has_work_ = false;
+  Lsn closing_lsn_ = 0;
+};
+
+}  // namespace keelkv::shard

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace keelkv::shard {
+
+// The first byte of a log record, except for kEffects. Effects have no tag, but the two low bits of
+// their first byte are never both zero. docs/formats/records.md specifies the records.
+enum class RecordType : std::uint8_t {
+  kDigest = 0x00,
+  kEffects = 0x01,
+  kGroupBegin = 0x04,
+  kGroupFragment = 0x08,
+  kGroupPrepare = 0x0C,
+  kGroupCommit = 0x10,
+  kGroupAbort = 0x14,
+};
+
+// An epoch record is empty, and counts as effects.
+inline RecordType get_record_type(std::string_view record) {
+  return record.empty() || (record[0] & 3) != 0 ? RecordType::kEffects
+                                                : static_cast<RecordType>(record[0]);
+}
+
+inline bool is_group_record(std::string_view record) {
+  const RecordType type = get_record_type(record);
+  return type >= RecordType::kGroupBegin && type <= RecordType::kGroupAbort;
+}
+
+}  // namespace keelkv::shard
