@@ -36,27 +36,35 @@ for new samples, and the request runs again. The same path serves a replica that
 | Check deadlines before executing | Scripts open undeclared keys. The only safe check is "might any key have expired", which is always true with sessions, so every script would wait for a round trip. Undoing costs only the requests that really meet a deadline. |
 | Let log members refuse an entry whose timestamp is ahead | A member with a slow clock would then refuse good entries, and a delayed entry looks like a stopped clock. |
 | Set deadlines by the latest clock | One clock that is an hour ahead would hold a lock for an hour. It is used only when two clocks remain. |
-| Take samples from lease renewals and read confirmations | Replicas have neither, and the lease thread would need a lock on the command path. Separate requests cost 20 messages a second per worker and log node. |
+| Take samples from lease renewals and read confirmations | Replicas have neither, and the lease thread would need a lock on the command path. Separate requests go out twice a second per worker and log node, and every 50 ms while a primary holds deadlines. Sampling every primary that often, and after each status message, raised an idle 64-shard cluster from 1,704 to 2,286 messages a second; now it sends 1,740. |
 
 ## A suspended machine
 
 A suspended VM stops its wall clock and its elapsed-time clock together. Afterwards its own clock and
-all extrapolated samples agree on a time that is too early, and nothing local shows it. Two rules follow.
+all extrapolated samples agree on a time that is too early, and nothing local shows it.
 
-- **A sample that departs from its prediction discards the other samples.** Either that member jumped or
-  this machine did, and only new samples can tell. A member that is already 250 ms off is exempt.
-  Without the exemption, one stopped member would keep the time unknown forever.
-- **Some requests need a sample that was requested after they arrived.** On a primary these are requests
-  that meet a deadline less than 1 s away, or set a lifetime below 60 s. A longer suspension costs the
-  lease. Nothing limits a replica's suspension, so there it is every read of something with a deadline.
-  The nearest other machine answers, and all pipelined requests that had arrived share its sample.
+So some requests wait until they are *covered*: two machines have read their clocks after the request
+arrived, and found no later time than the estimate. One of the two is right. Normally they are this
+machine and the nearest member, and all pipelined requests that had arrived share the sample. On a primary
+this applies to requests that meet a deadline less than 1 s away, or set a lifetime below 60 s, because a
+longer suspension costs the lease. Nothing limits a replica's suspension, so there it applies to every read
+of something with a deadline.
+
+The first version accepted any one new sample, and discarded the others if that sample had jumped. It
+passed every test on real processes and the first 60 simulator seeds, but failed 22 of 4,000: lifetimes
+were up to 25 ms short, and keys visible up to 12 ms late. The explanation that fits is that a slightly slow local clock survives the vote
+while the remote samples are delayed or old, and the nearest member, which knows better, has not jumped.
+Coverage states the needed property directly, and made the jump detection and its exemptions unnecessary.
 
 One error remains. If a primary is suspended with stopped clocks too briefly to be replaced, a lifetime
 of 60 s or more that it sets in the next 50 ms is short by the suspension. Removing that would add a
 round trip inside the site, and a second execution, to most writes of the game workload.
 
-A request is judged as of its arrival, not as of its retry. With the retry's time, `KEYS` on a shard in
+A request is judged as of its first covered attempt. With each retry's own time, `KEYS` on a shard in
 which keys expire every millisecond would never find every deadline decided.
+
+That change made a test hang: a replica whose elapsed-time clock stands still waited for remote samples, and
+for a timeout that could not come. A wait now counts attempts while no time passes, and gives up after eight.
 
 ## Replicas
 

@@ -97,6 +97,8 @@ control::CopyStatus ShardCopy::get_status() {
     status.load_percent = std::min<Lsn>(99, 100 * status.applied_lsn / log_status.known_commit_lsn);
   }
   status.log_members = log_status.members;
+  status.wrong_clocks = log::measure_clock_offsets(
+      shard_.get_log_session(), shard_.get_options().node_name, control::kMinReportedClockOffset);
   status.commit_loss = log_status.commit_loss;
   status.owned_slots = slots.owned_slots;
   status.finished_move_id = slots.finished.attempt.move_id;

@@ -67,7 +67,8 @@ TimeWait::Action TimeWait::record_failed_attempt(store::WaitReason reason,
   if (!is_primary && has_fresh_sample(time)) return Action::kWait;
   const bool is_eager =
       time.sample_request_time >= sample_request_time_ && waited <= kMaxEagerSamplingDuration;
-  if (attempt_count_ > 1 && !is_eager && now < sample_request_time_ + kSampleRequestInterval) {
+  if (waited > Duration::zero() && !is_eager &&
+      now < sample_request_time_ + kSampleRequestInterval) {
     return Action::kWaitForSamples;
   }
   sample_request_time_ = now;

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness import Connection, ReplyError, wait_until
+from harness.metrics import get_metrics_address, read_metrics
 
 HOUR_S = 3600
 # Covers rounding, and the delay of a clock sample on a busy machine.
@@ -195,6 +196,20 @@ def test_transaction_that_waits_for_clock_samples_applies_once(cluster):
         assert primary.execute("EXEC")[0] == 1
         primary.execute("PUBLISH", "events", "end")
         assert [subscriber.read_reply()[2] for _ in range(2)] == ["counted", "end"]
+
+
+@pytest.mark.parametrize("node", ["data-b1", "log-c1"])
+def test_status_names_the_node_whose_clock_is_off(cluster, node):
+    cluster.get_clocks(node).wall.shift_by(-HOUR_S)
+    (problem,) = wait_until(lambda: list_clock_problems(cluster), "status reports the clock")
+    assert node in problem and "behind" in problem
+    address = get_metrics_address(cluster, "data-b1")
+    wait_until(
+        lambda: abs(read_metrics(address).get("keelkv_clock_offset_seconds", 0) + HOUR_S) < 1,
+        "the metric shows the offset",
+    )
+    cluster.get_clocks(node).wall.reset()
+    cluster.wait_until_healthy()
 
 
 def test_expiry_resumes_after_all_clocks_were_ahead(cluster):

@@ -15,7 +15,8 @@ ClockFaults::ClockFaults(Cluster& cluster)
   };
   machine_id_ = scheduler_.draw_chance(0.75) ? draw_machine(cluster.get_data_nodes())
                                              : draw_machine(cluster.get_log_nodes());
-  scheduler_.schedule(scheduler_.draw_duration({}, 1s), [this] { inject_fault(); });
+  // A jump at the very start would time out the creation of the logs, which nothing repeats here.
+  scheduler_.schedule(scheduler_.draw_duration(200ms, 1s), [this] { inject_fault(); });
 }
 
 UnixMilliseconds ClockFaults::draw_offset() {

@@ -90,7 +90,7 @@ INSTANTIATE_TEST_SUITE_P(Deliberate, ClockBugs,
                          testing::Values("bug_trust_own_wall_clock",
                                          "bug_expire_by_extrapolated_time",
                                          "bug_skip_fresh_clock_sample",
-                                         "bug_keep_samples_after_clock_jump",
+                                         "bug_ignore_later_clock_sample",
                                          "bug_replica_ignores_deadlines"),
                          [](const auto& test) { return test.param; });
 

@@ -134,9 +134,8 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     const Environment& environment = context_.get_environment();
     const WallClockSample sample{result.machine_id, result.unix_time, result.send_time,
                                  environment.get_time()};
-    const UnixMilliseconds wall_time = environment.get_unix_time();
     for (const auto& [shard_id, slot] : slots_) {
-      slot.session->handle_clock_sample(connection, sample, wall_time);
+      slot.session->handle_clock_sample(connection, sample);
     }
   }
 

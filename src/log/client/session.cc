@@ -117,11 +117,10 @@ void Session::update_sampled_connections() {
   }
 }
 
-void Session::handle_clock_sample(ConnectionId connection, const WallClockSample& sample,
-                                  UnixMilliseconds wall_time) {
+void Session::handle_clock_sample(ConnectionId connection, const WallClockSample& sample) {
   const auto member = std::ranges::find(sampled_connections_, connection);
   if (member == sampled_connections_.end()) return;
-  clock_.record_sample(member - sampled_connections_.begin(), sample, wall_time);
+  clock_.record_sample(member - sampled_connections_.begin(), sample);
   listener_.handle_clock_sample();
 }
 

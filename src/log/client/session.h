@@ -34,8 +34,7 @@ class Session final : public LogSession {
   void handle_message(ConnectionId connection, const Message& message);
   void handle_connection_change(ConnectionId connection);
   void handle_confirmation_result(MonotonicTime now);
-  void handle_clock_sample(ConnectionId connection, const WallClockSample& sample,
-                           UnixMilliseconds wall_time);
+  void handle_clock_sample(ConnectionId connection, const WallClockSample& sample);
   void request_poll();
   // Returns when to call it again.
   MonotonicTime poll(MonotonicTime now);

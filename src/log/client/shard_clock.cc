@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <span>
 #include <utility>
 
 #include "base/injection.h"
@@ -13,14 +14,12 @@ using std::chrono::milliseconds;
 
 // Differences up to this come from rounding to milliseconds.
 constexpr std::int64_t kToleranceMs = 2;
-// A clock that is this far from the shard's time is the faulty one, and its jumps mean nothing.
-constexpr std::int64_t kFaultyOffsetMs = 250;
 
 // Finds the second of the added times in the order `Compare`, or the only one.
-template <typename Compare>
+template <typename Compare, typename Time = UnixMilliseconds>
 class SecondTime {
  public:
-  void add_time(UnixMilliseconds time) {
+  void add_time(Time time) {
     if (!first_ || Compare()(time, *first_)) {
       second_ = std::exchange(first_, time);
     } else if (!second_ || Compare()(time, *second_)) {
@@ -28,15 +27,35 @@ class SecondTime {
     }
   }
 
-  UnixMilliseconds get_time() const { return second_.value_or(first_.value_or(0)); }
+  Time get_time() const { return second_.value_or(first_.value_or(Time())); }
 
  private:
-  std::optional<UnixMilliseconds> first_;
-  std::optional<UnixMilliseconds> second_;
+  std::optional<Time> first_;
+  std::optional<Time> second_;
 };
 
 using SecondEarliest = SecondTime<std::less<>>;
 using SecondLatest = SecondTime<std::greater<>>;
+
+// Returns the latest local time after which two machines have read their clocks and found no more
+// than `now_ms`. One of them is right, so the true time had not passed `now_ms` by then.
+MonotonicTime find_covered_request_time(std::span<const WallClockSample* const> votes,
+                                        UnixMilliseconds wall_time, UnixMilliseconds now_ms) {
+  SecondTime<std::greater<>, MonotonicTime> covered;
+  SecondTime<std::greater<>, MonotonicTime> answered;
+  if (wall_time <= now_ms + kToleranceMs) covered.add_time(MonotonicTime::max());
+  covered.add_time(MonotonicTime::min());
+  for (const WallClockSample* vote : votes) {
+    answered.add_time(vote->request_time);
+    if (vote->unix_time <= now_ms + kToleranceMs ||
+        reach_injection_point("bug_ignore_later_clock_sample")) {
+      covered.add_time(vote->request_time);
+    }
+  }
+  // Older samples may have outvoted the local clock only because the elapsed-time clock jumped.
+  const bool is_outvoted = std::abs(wall_time - now_ms) > kToleranceMs;
+  return is_outvoted ? std::min(covered.get_time(), answered.get_time()) : covered.get_time();
+}
 
 }  // namespace
 
@@ -52,48 +71,13 @@ std::int64_t WallClockSample::compute_offset(MonotonicTime now, UnixMilliseconds
   return std::clamp(time, get_lower_bound(now), get_upper_bound(now)) - time;
 }
 
-void ShardClock::record_sample(std::size_t member_index, const WallClockSample& sample,
-                               UnixMilliseconds wall_time) {
+void ShardClock::record_sample(std::size_t member_index, const WallClockSample& sample) {
   const std::optional<WallClockSample>& previous = samples_[member_index];
-  if (sample.request_time < min_request_time_ ||
-      (previous && sample.request_time < previous->request_time)) {
-    return;
-  }
-  const MonotonicTime now = sample.response_time;
-  if (sample.machine_id != local_machine_id_) {
-    if (collect_votes(now - kMaxSampleAge).empty()) {
-      third_clock_deadline_ = now + kThirdClockTimeout;
-    } else if (is_discontinuous(member_index, sample, compute_time(now, wall_time)) &&
-               !reach_injection_point("bug_keep_samples_after_clock_jump")) {
-      // Either that clock has jumped, or the local one has and every extrapolated sample is
-      // wrong. Only new samples can tell.
-      reach_injection_point("clock_samples_discarded");
-      min_request_time_ = sample.request_time;
-      third_clock_deadline_ = now + kThirdClockTimeout;
-      for (std::optional<WallClockSample>& other : samples_) {
-        if (other && (other->request_time < min_request_time_ ||
-                      other->response_time == min_request_time_)) {
-          other.reset();
-        }
-      }
-    }
+  if (previous && sample.request_time < previous->request_time) return;
+  if (collect_votes(sample.response_time - kMaxSampleAge).empty()) {
+    third_clock_deadline_ = sample.response_time + kThirdClockTimeout;
   }
   samples_[member_index] = sample;
-}
-
-// Returns whether `sample` differs from what the local elapsed-time clock has predicted.
-bool ShardClock::is_discontinuous(std::size_t member_index, const WallClockSample& sample,
-                                  const ShardTime& time) const {
-  const UnixMilliseconds now_ms = time.now_ms;
-  const MonotonicTime now = sample.response_time;
-  const std::optional<WallClockSample>& previous = samples_[member_index];
-  if (!previous || previous->machine_id != sample.machine_id ||
-      previous->request_time < now - kMaxSampleAge) {
-    return time.is_known && sample.compute_offset(now, now_ms) > kToleranceMs;
-  }
-  const std::int64_t previous_offset_ms = previous->compute_offset(now, now_ms);
-  return std::abs(previous_offset_ms) <= kFaultyOffsetMs &&
-         std::abs(sample.compute_offset(now, now_ms + previous_offset_ms)) > kToleranceMs;
 }
 
 // Returns the newest sample of each other machine, unless it was requested too early.
@@ -143,7 +127,6 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
     lower_bound.add_time(vote->get_lower_bound(now));
     late_upper_bound.add_time(vote->get_upper_bound(now));
     upper_bound.add_time(vote->get_upper_bound(now));
-    time.sample_request_time = std::max(time.sample_request_time, vote->request_time);
   }
   const bool has_two_clocks = votes.size() == 1;
   if (has_two_clocks && now < third_clock_deadline_) {
@@ -156,6 +139,8 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
   } else if (wall_time < lower_bound.get_time() && time.is_known) {
     time.now_ms = late_upper_bound.get_time();
   }
+  time.sample_request_time =
+      find_covered_request_time({votes.data(), votes.size()}, wall_time, time.now_ms);
   if (has_recent_votes) time.confirmed_ms = std::min(reported.get_time(), time.now_ms);
   if (reach_injection_point("bug_expire_by_extrapolated_time")) time.confirmed_ms = time.now_ms;
   return time;

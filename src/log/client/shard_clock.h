@@ -31,8 +31,8 @@ struct ShardTime {
   UnixMilliseconds now_ms = 0;
   // Two machines have reported this time or a later one. It is never extrapolated.
   UnixMilliseconds confirmed_ms = 0;
-  // When the newest sample of another machine was requested. If the local clocks have stopped
-  // since, `now_ms` is too early. It is MonotonicTime::max() if the shard has only this machine.
+  // For a request that arrived before this, `now_ms` is not too early even if the local clocks
+  // have stopped. It is MonotonicTime::max() if the shard has only this machine.
   MonotonicTime sample_request_time = MonotonicTime::min();
   // False while the samples are too old, or too few to settle a disagreement.
   bool is_known = false;
@@ -53,9 +53,9 @@ class ShardClock {
 
   explicit ShardClock(MachineId local_machine_id) : local_machine_id_(local_machine_id) {}
 
-  // In each method, `wall_time` is a reading of the local wall clock.
-  void record_sample(std::size_t member_index, const WallClockSample& sample,
-                     UnixMilliseconds wall_time);
+  void record_sample(std::size_t member_index, const WallClockSample& sample);
+
+  // `wall_time` is a reading of the local wall clock.
   ShardTime compute_time(MonotonicTime now, UnixMilliseconds wall_time) const;
   // Returns nothing with fewer than three clocks, which cannot tell which one is wrong.
   std::optional<Offsets> compute_offsets(MonotonicTime now, UnixMilliseconds wall_time) const;
@@ -65,13 +65,9 @@ class ShardClock {
 
   Votes collect_votes(MonotonicTime min_request_time) const;
   bool is_only_machine() const;
-  bool is_discontinuous(std::size_t member_index, const WallClockSample& sample,
-                        const ShardTime& time) const;
 
   const MachineId local_machine_id_;
   std::array<std::optional<WallClockSample>, kMemberCount> samples_;
-  // A sample that was requested earlier may precede a stop or jump of the local elapsed-time clock.
-  MonotonicTime min_request_time_ = MonotonicTime::min();
   MonotonicTime third_clock_deadline_ = MonotonicTime::min();
 };
 

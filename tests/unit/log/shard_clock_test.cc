@@ -20,8 +20,7 @@ class ShardClockTest : public testing::Test {
     advance_time(2);
     for (const std::size_t index : indexes) {
       clock_.record_sample(
-          index, {machine_ids_[index], true_ms_ - 1 + offsets_ms_[index], now_ - 2ms, now_},
-          true_ms_ + local_offset_ms_);
+          index, {machine_ids_[index], true_ms_ - 1 + offsets_ms_[index], now_ - 2ms, now_});
     }
   }
 
@@ -102,13 +101,15 @@ TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
   }
 }
 
-TEST_F(ShardClockTest, FirstSampleAfterASuspensionInvalidatesTheOthers) {
+TEST_F(ShardClockTest, RequestAfterASuspensionIsCoveredOnlyByTwoNewSamples) {
   sample_members();
+  const MonotonicTime arrival_time = now_;
   true_ms_ += 100;
   local_offset_ms_ = -100;
   sample_members({0});
-  EXPECT_FALSE(get_time().is_known);
+  EXPECT_LT(get_time().sample_request_time, arrival_time);
   sample_members({1});
+  EXPECT_GE(get_time().sample_request_time, arrival_time);
   expect_true_time();
 }
 

@@ -14,7 +14,7 @@ class ScriptedSession final : public log::LogSession {
   explicit ScriptedSession(log::SessionListener& listener) : listener_(listener) {
     // The members are on this copy's machine, so the shard's time is exactly the host's.
     for (std::size_t index = 0; index < log::kMemberCount; ++index) {
-      clock_.record_sample(index, {.machine_id = kMachineId}, 0);
+      clock_.record_sample(index, {.machine_id = kMachineId});
     }
   }
 
