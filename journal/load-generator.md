@@ -26,3 +26,13 @@ are not comparable after a resharding. So the generator trusts `MOVED`, and take
 2 s: 532,000 game requests a second, or 1,150,000 `GET` and `SET` over 2 million keys.
 
 **Not checked.** A rank is only checked for its range; the differential test covers exact ranks.
+
+## Wrong answers from a healthy Valkey
+
+The generator had reported wrong answers from Valkey 9.1.0 with four I/O threads in two of eleven runs. If its checker or its socket code
+were at fault, the data node, which shares that socket code, could be too.
+
+On a busy machine it recurred in three of ten runs, always in the audit, which pipelines 256 requests. The examples showed a connection
+that was out of step: `GET` received fields of an `HGETALL`. To take our code out of the question, a preloaded library recorded the raw
+results of `send` and `recv`, and a separate parser paired them. **The bytes from Valkey lacked the beginning of one `HGETALL` reply.** So the
+checker is right, and so is its report.

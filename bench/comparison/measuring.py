@@ -89,7 +89,8 @@ def measure_floor(server: Server, seconds: int) -> dict[str, float]:
     """Returns p50_ms and p99_ms of one round trip through the cluster's relay and one sync."""
     (configuration_path,) = server.cluster.directory.glob("*.toml")
     relay_address = tomllib.loads(configuration_path.read_text())["cluster"]["relay_address"]
-    command = [TOOL_DIRECTORY / "latency_floor", "--relay", relay_address]
+    command = [*make_taskset_prefix(GENERATOR_CORES), TOOL_DIRECTORY / "latency_floor"]
+    command += ["--relay", relay_address]
     command += ["--file", server.directory / "floor", "--seconds", str(seconds)]
     floor: dict[str, float] = json.loads(subprocess.check_output(command))
     return floor

@@ -14,6 +14,8 @@ constexpr Duration kScanTimeout = 120s;
 constexpr std::uint64_t kMaxPendingRequestCount = 2'000'000;
 // A generator that has fallen behind still reads replies between its batches.
 constexpr int kMaxRequestsPerIteration = 4096;
+// Keeps the generator's own wake-ups out of the measured latencies.
+constexpr Duration kPinnedPollDuration = 5ms;
 
 }  // namespace
 
@@ -65,7 +67,11 @@ std::future<std::unique_ptr<Statistics>> Worker::take_statistics() {
 
 // An io_uring instance must be created by the thread that uses it.
 void Worker::run_thread(const Topology& topology, std::promise<void>& started) {
-  io::EventLoop loop(options_.event_loop);
+  io::EventLoopOptions loop_options = options_.event_loop;
+  loop_options.should_pin_thread = true;
+  loop_options.shared_core_fraction = 0;
+  loop_options.pinned_poll_duration = kPinnedPollDuration;
+  io::EventLoop loop(loop_options);
   Router router(loop, options_, dataset_, topology, *this);
   io::IterationHook generate_hook(loop, [this] { generate_requests(); });
   io::Timer arrival_timer(loop, [&generate_hook] { generate_hook.schedule(); });

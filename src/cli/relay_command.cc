@@ -7,7 +7,7 @@
 namespace keelkv::cli {
 namespace {
 
-constexpr unsigned kCoresPerThread = 4;
+constexpr unsigned kCoresPerThread = 10;
 constexpr unsigned kMinCoresToSpin = 8;
 // journal/delay-relay.md has the gain and the cost of spinning.
 constexpr unsigned kDefaultSpinMicroseconds = 50;

@@ -57,6 +57,7 @@ struct ClusterSettings {
   // io_uring was no faster on the measured machine, and Docker's default profile blocks it. Try it
   // where entering the kernel is more expensive (journal/event-loop.md).
   IoBackend io_backend = IoBackend::kEpoll;
+  bool pin_threads = true;  // A busy event loop gets a core of its own.
   // "HOST:PORT" of the delay relay that carries traffic between sites. Empty: connect directly.
   std::string relay_address;
 };

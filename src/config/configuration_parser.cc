@@ -24,6 +24,7 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
                       {"error", LogLevel::kError}});
   reader.read_choice("io_backend", settings.io_backend,
                      {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}});
+  reader.read_boolean("pin_threads", settings.pin_threads);
   reader.read_string("relay_address", settings.relay_address);
   if (const auto relay = io::parse_endpoint(settings.relay_address);
       !relay && !settings.relay_address.empty()) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "io/backend.h"
+#include "io/core_pinner.h"
 #include "io/watcher.h"
 
 namespace keelkv::io {
@@ -73,7 +74,11 @@ EventLoop::~EventLoop() {
 void EventLoop::run() {
   // The default timer slack of 50 microseconds would be added to every short timer.
   prctl(PR_SET_TIMERSLACK, 1000UL);
+  if (options_.should_pin_thread) {
+    core_pinner_ = std::make_unique<CorePinner>(options_.shared_core_fraction);
+  }
   run_until([this] { return is_stopped_; });
+  core_pinner_.reset();
   is_stopped_ = false;
 }
 
@@ -123,7 +128,12 @@ void EventLoop::wait_for_events(MonotonicTime deadline) {
     idle_duration_ += now - wait_start;
   }
   busy_since_.store(now, std::memory_order_relaxed);
-  if (has_events) busy_poll_deadline_ = now + options_.busy_poll_duration;
+  if (core_pinner_) core_pinner_->update(now, idle_duration_, wakeup_count_);
+  if (!has_events) return;
+  ++wakeup_count_;
+  const bool is_pinned = core_pinner_ && core_pinner_->is_pinned();
+  busy_poll_deadline_ = now + std::max(options_.busy_poll_duration,
+                                       is_pinned ? options_.pinned_poll_duration : Duration());
 }
 
 void EventLoop::run_posted_tasks() {

@@ -20,6 +20,7 @@
 namespace keelkv::io {
 
 class Backend;
+class CorePinner;
 class EventLoop;
 
 using Task = std::move_only_function<void()>;
@@ -108,6 +109,12 @@ struct EventLoopOptions {
   BackendKind backend = BackendKind::kEpoll;
   // After an iteration that handled I/O, poll for this long before sleeping.
   Duration busy_poll_duration{};
+  // Makes run() give its thread a core of its own while it is busy. See CorePinner.
+  bool should_pin_thread = false;
+  // The part of the process's cores that pinned threads leave to interrupts and other threads.
+  double shared_core_fraction = 0.25;
+  // Takes the place of a shorter busy_poll_duration while the thread has a core of its own.
+  Duration pinned_poll_duration{};
 };
 
 class EventLoop {
@@ -162,8 +169,10 @@ class EventLoop {
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
   MonotonicTime busy_poll_deadline_;
+  std::unique_ptr<CorePinner> core_pinner_;
 
   Duration idle_duration_{};
+  std::uint64_t wakeup_count_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -80,7 +80,8 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
 }
 
 Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
-  io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration};
+  io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration,
+                               .should_pin_thread = configuration.cluster.pin_threads};
   if (configuration.cluster.io_backend == config::IoBackend::kIoUring) {
     KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
     options.backend = io::BackendKind::kIoUring;

@@ -14,6 +14,8 @@ namespace {
 // The cluster, node and service name in the handshake of the control endpoint.
 constexpr const char* kRelayName = "relay";
 constexpr Duration kCommandTimeout = 10s;
+// A network needs no wake-up, so a busy relay does not sleep.
+constexpr Duration kPinnedPollDuration = 2ms;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ class DelayRelay::Forwarder {
 
  private:
   const RelayTiming timing_;
-  io::EventLoop loop_;
+  io::EventLoop loop_{{.should_pin_thread = true, .pinned_poll_duration = kPinnedPollDuration}};
   BlockedRoutes blocked_routes_;
   std::list<std::optional<RelayConnection>> connections_;
   std::jthread thread_;

@@ -47,6 +47,7 @@ class LogNode final : private Endpoint {
       : configuration_(configuration),
         node_(node),
         context_(std::move(context)),
+        loop_({.should_pin_thread = configuration.cluster.pin_threads}),
         executor_(loop_, configuration.log.max_concurrent_syncs),
         environment_(loop_, context_),
         tick_timer_(loop_, [this] { tick(); }),

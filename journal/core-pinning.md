@@ -1,0 +1,37 @@
+# Giving busy threads their own cores
+
+## Problem
+
+Pinning from outside had been the best variant at the peak ([peak-latency.md](peak-latency.md)), but defaults must be fast. The instruments were part
+of the tail too: eight relay threads slept and woke for every message, which a network does not do, and each wake-up was paid by the node that sent the message.
+
+Static pinning is unsafe as a default. Two nodes on one machine, or eight test clusters, would choose the same cores.
+
+## Design
+
+`CorePinner` looks at its thread every 100 ms.
+
+- It pins only a busy thread: 1,000 wake-ups a second, or 20% utilization. An idle cluster reserves nothing.
+- It reserves the core through an abstract socket name, which needs no file, configuration or cleanup, and coordinates all KeelKV processes in one network namespace.
+- Other programs ignore that reservation. A thread that waits for its core for more than 10% of two periods unpins for half a second, and then pins to wherever the kernel has moved it.
+- New threads get the process's original cores through `pthread_setattr_default_np`. They would otherwise inherit the single core.
+- The relay and the generator poll instead of sleeping, but only while they are pinned.
+
+## Measurements
+
+The peak with 300,000 players and confirmed reads, on an idle 32-vCPU guest; three alternating runs of 4 s. Each row adds one change to the row above. The host withheld
+2 to 4 cores in the first run of the first three rows, and at most 0.3 otherwise.
+
+| Variant | Write p99 (ms) | Clean read p99 (ms) | Data, log and relay cores |
+|---|---|---|---|
+| Nothing pinned, 4 workers per node | 15.5, 10.8, 8.7 | 9.3, 5.5, 4.7 | 11.2, 3.4, 5.6 |
+| The generator is pinned | 11.7, 10.0, 8.2 | 7.1, 5.2, 4.5 | 11.1, 3.4, 5.7 |
+| It also polls | 13.9, 9.4, 7.8 | 8.1, 5.2, 4.5 | 11.0, 3.4, 5.6 |
+| **Three pinned, polling relay threads instead of eight** | 6.9, 5.9, 5.6 | 3.9, 3.2, 3.4 | 11.2, 3.7, 3.0 |
+| **Workers and log loops are pinned** | 5.7, 5.2, 5.3 | 3.3, 3.2, 3.2 | 11.3, 3.8, 3.0 |
+| 3 workers per node, and the nodes poll for 500 µs | 6.7, 5.5, 5.2 | 4.1, 3.2, 3.1 | 9.0, 3.6, 3.0 |
+
+So about 4 ms of the old p99 belonged to the instruments, nearly all of it to the relay, and pinning the server gains 0.6 ms. I had expected the generator's polling to save server CPU, since
+replies no longer wake anything. It did not: the workers spend whatever they save on smaller batches.
+
+The polling relay first raised the floor's p99 from 2.7 to 3.1 ms, which would have loosened the latency limit. The probe's threads were being woken on the relay's cores, so the probe now runs on the generator's.

@@ -1,0 +1,134 @@
+#include "io/core_pinner.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstdlib>
+#include <utility>
+
+namespace keelkv::io {
+namespace {
+
+// With fewer cores, every thread has to share one anyway.
+constexpr int kMinCoreCount = 4;
+constexpr double kBusyWakeupsPerSecond = 1000;
+constexpr double kBusyUtilization = 0.2;
+// A pinned thread stays pinned down to this part of the two thresholds.
+constexpr double kHysteresis = 0.25;
+constexpr double kMaxRunQueueFraction = 0.1;
+constexpr int kMaxContendedPeriodCount = 2;
+constexpr int kBackOffPeriodCount = 5;
+
+// Returns an invalid descriptor if another thread holds `core`. Closing it releases the core.
+FileDescriptor reserve_core(int core) {
+  FileDescriptor reservation(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "keelkv-core-{}", core);
+  if (bind(reservation.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
+    reservation.reset();
+  }
+  return reservation;
+}
+
+// The second number in a schedstat file is the time spent on a run queue, in nanoseconds.
+Duration read_run_queue_duration(const FileDescriptor& scheduler_statistics) {
+  std::array<char, 96> text{};
+  if (pread(scheduler_statistics.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  char* second_number = nullptr;
+  std::strtoll(text.data(), &second_number, 10);
+  return Duration(std::strtoll(second_number, nullptr, 10));
+}
+
+// Otherwise a thread that a pinned thread starts would inherit its single core.
+void set_affinity_of_new_threads(const cpu_set_t& cores) {
+  pthread_attr_t attributes;
+  pthread_getattr_default_np(&attributes);
+  pthread_attr_setaffinity_np(&attributes, sizeof(cores), &cores);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
+}  // namespace
+
+bool PinningPolicy::should_be_pinned(bool is_pinned, const ThreadActivity& activity) {
+  const bool is_contended =
+      is_pinned && activity.run_queue_duration > kMaxRunQueueFraction * activity.period;
+  contended_period_count_ = is_contended ? contended_period_count_ + 1 : 0;
+  // During the back-off, the kernel moves the thread to a core with less contention.
+  if (contended_period_count_ >= kMaxContendedPeriodCount) {
+    remaining_back_off_period_count_ = kBackOffPeriodCount;
+  }
+  if (remaining_back_off_period_count_ > 0) {
+    --remaining_back_off_period_count_;
+    return false;
+  }
+  const double threshold_seconds = to_seconds(activity.period) * (is_pinned ? kHysteresis : 1);
+  return activity.wakeup_count >= kBusyWakeupsPerSecond * threshold_seconds ||
+         to_seconds(activity.busy_duration) >= kBusyUtilization * threshold_seconds;
+}
+
+CorePinner::CorePinner(double shared_core_fraction) {
+  sched_getaffinity(0, sizeof(allowed_cores_), &allowed_cores_);
+  const int core_count = CPU_COUNT(&allowed_cores_);
+  if (core_count < kMinCoreCount) return;
+  for (int core = 0, index = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed_cores_) && index++ >= shared_core_fraction * core_count) {
+      CPU_SET(core, &reservable_cores_);
+    }
+  }
+}
+
+void CorePinner::finish_period(MonotonicTime now, Duration idle_duration,
+                               std::uint64_t wakeup_count) {
+  const auto take_increase = [](auto& previous_total, auto total) {
+    return total - std::exchange(previous_total, total);
+  };
+  ThreadActivity activity{.period = take_increase(period_start_, now),
+                          .wakeup_count = take_increase(wakeup_count_, wakeup_count)};
+  activity.busy_duration = activity.period - take_increase(idle_duration_, idle_duration);
+  if (is_pinned()) {
+    activity.run_queue_duration =
+        take_increase(run_queue_duration_, read_run_queue_duration(scheduler_statistics_));
+  }
+  if (!policy_.should_be_pinned(is_pinned(), activity)) {
+    unpin_thread();
+  } else if (!is_pinned()) {
+    pin_thread();
+  }
+}
+
+// The current core comes first, because the kernel has chosen it and its caches are warm.
+void CorePinner::pin_thread() {
+  const int current_core = std::max(sched_getcpu(), 0);
+  for (int offset = 0; offset < CPU_SETSIZE; ++offset) {
+    const int core = (current_core + offset) % CPU_SETSIZE;
+    if (CPU_ISSET(core, &reservable_cores_) && try_pin_thread_to(core)) return;
+  }
+}
+
+bool CorePinner::try_pin_thread_to(int core) {
+  FileDescriptor reservation = reserve_core(core);
+  if (!reservation.is_valid()) return false;
+  // Without these statistics, contention for the core would go unnoticed.
+  scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  if (!scheduler_statistics_.is_valid()) return false;
+  set_affinity_of_new_threads(allowed_cores_);
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  if (sched_setaffinity(0, sizeof(cores), &cores) != 0) return false;
+  run_queue_duration_ = read_run_queue_duration(scheduler_statistics_);
+  reservation_ = std::move(reservation);
+  return true;
+}
+
+void CorePinner::unpin_thread() {
+  if (!is_pinned()) return;
+  sched_setaffinity(0, sizeof(allowed_cores_), &allowed_cores_);
+  reservation_.reset();
+}
+
+}  // namespace keelkv::io
