@@ -37,7 +37,7 @@ soak: build-tests
 
 verify: build-tests
 	$(PYTEST) -m "not soak" tests/history tests/fault tests/clients/test_stock_clients.py \
-	  tests/integration/test_bench_checks.py tests/integration/test_backup.py tests/integration/server
+	  tests/integration/test_bench_checks.py tests/integration/test_backup*.py tests/integration/server
 	$(PYTEST) -m soak -k catches tests/fault
 
 lint: configure

@@ -42,8 +42,9 @@ cluster, and a dry run for free. It is slower, because every key passes through 
 I did not build the physical one.
 
 A slot that is moving at the chosen time is frozen in the source and possibly owned by the target.
-Served slots are restored first, and a frozen one only if no shard served it. Every slot must be
-restored exactly once, so a cut that clock skew made inconsistent is refused instead of losing keys.
+Served slots are restored first, and a frozen one only if no shard served it. At first a cut that
+clock skew made inconsistent was refused. [backup-restorable-times.md](backup-restorable-times.md)
+replaces that.
 
 ## What went wrong
 
@@ -53,8 +54,34 @@ restored exactly once, so a cut that clock skew made inconsistent is refused ins
   replay of 1,714 small objects had not finished when the run was stopped. With 16 in flight, 1,164
   objects took 4.8 s on the same machine.
 
-S3 requests are signed by about 70 lines of our own, over the existing TLS streams and Beast's parser,
-because the executable is linked statically and libcurl would bring its protocol libraries along.
+## S3 through libcurl
+
+The first client was hand-written, with about 70 lines of signing, because the executable was linked
+statically and libcurl brings its protocol libraries along. It opened a connection per request, stored
+each 256 KiB section as an object, and retried only 5xx replies. The tests used a healthy server, so
+nobody saw that one `400 RequestTimeout` restarted a whole snapshot.
+
+| `backup run --once` of a 100 MB snapshot, against the tests' fake server | Objects | Requests | Connections | With one `RequestTimeout` |
+|---|---|---|---|---|
+| Hand-written | 346 | 352 | 352 | Exits with 1 |
+| libcurl, objects of up to 16 MiB | 19 | 41 | 4 | One more request |
+
+An object holds sections of one tag, because each loader thread reads one tag in order. A restore then
+needs neither ranged reads nor more than one cached object per thread. Multipart uploads would give
+one object per snapshot, but leave unfinished uploads to clean up; not built.
+
+Debian 12 has libcurl 7.88.1. I ran its `curl --aws-sigv4` against a server that rebuilds the canonical
+request from the decoded URL. The request was refused without an explicit `x-amz-content-sha256`, with
+an unsorted query, with a raw `/` in a query value, and with a raw `=` in the path. So the caller adds
+the header and passes a canonical URL. The fake server checks every signature that way, with a prefix
+and continuation tokens that need escaping.
+
+The environment of a running process cannot change, so session tokens need a file. It is read again on
+SIGHUP and after a rejection. Instance metadata and STS are not built. libcurl signs with the local
+clock, so S3 will refuse a machine whose clock is far off; that shows as a failing backup.
+
+Static libcurl needs static Kerberos, LDAP and SSH libraries. `make portable` instead copies the
+shared libraries beside the executable: 27 MB, against 11 MB for the executable alone.
 
 ## A full check
 

@@ -95,7 +95,7 @@ void Archiver::wait_for_background_work() const {
 // Writing to an archive that was moved or replaced would claim objects that it does not have.
 Status Archiver::check_stored_catalog() {
   const bool is_first_read = expected_writer_ids_.empty();
-  Result<Catalog> stored =
+  const Result<Catalog> stored =
       is_first_read ? read_verified_catalog(archive_) : archive_.read_catalog();
   if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.writer_id != 0) {
     log_warning("{}; it will be rewritten", stored.error().message);
@@ -108,7 +108,7 @@ Status Archiver::check_stored_catalog() {
   if (is_first_read) {
     expected_writer_ids_ = {writer_id};
     is_archive_writable_ = stored.has_value();
-    catalog_ = durable_catalog_ = std::move(stored).value_or(Catalog());
+    catalog_ = durable_catalog_ = stored.value_or(Catalog());
   }
   if (expected_writer_ids_.contains(writer_id)) return {};
   if (!stored) {
@@ -186,7 +186,8 @@ Status Archiver::follow_system_log(const LogExtents& extents) {
 
 Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const LogExtents& extents = cluster.logs[kSystemShardId];
-  KEELKV_RETURN_IF_ERROR(follow_system_log(extents));
+  Status log_status = follow_system_log(extents);
+  if (!map_.is_initialized()) return log_status;
   if (catalog_.cluster_id.empty()) {
     catalog_.cluster_id = map_.cluster.id;
     catalog_.creation_time = creation_time_ <= cluster.end_time ? creation_time_ : 0;
@@ -196,6 +197,7 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
                       catalog_.cluster_id, map_.cluster.id);
   }
   is_cluster_identified_ = true;
+  KEELKV_RETURN_IF_ERROR(log_status);
   update_shard_list(catalog_, map_, {catalog_.complete_until, cluster.end_time + 1});
   return map_watermark_.advance_time(extents, cluster.start_time, map_position_.lsn,
                                      catalog_.complete_until);
@@ -240,8 +242,8 @@ Status Archiver::start_background_work() {
     });
   }
   Status status = verification_.get_status();
-  for (const auto& [id, shard] : durable_catalog_.shards) {
-    const Status pruning_status = shard_archivers_.at(id).prune_objects(shard.pruned_lsn);
+  for (auto& [id, archiver] : shard_archivers_) {
+    const Status pruning_status = archiver.prune_objects(durable_catalog_.shards.at(id).pruned_lsn);
     if (status) status = pruning_status;
   }
   return status;

@@ -70,8 +70,10 @@ void ShardArchiver::wait_for_background_work() const {
 void ShardArchiver::add_snapshot(ArchivedSnapshot snapshot, UnixMilliseconds now,
                                  ShardArchive& state) const {
   snapshot.restorable_since = snapshot.archive_time = now + 1;
-  // The snapshot's own timestamp is used only where no older base covers the times before `now`.
-  if (!can_replay_to(state, std::min(snapshot.lsn, state.spans.back().end.lsn))) {
+  // The snapshot's own timestamp is used only for the first base of a span, where it cannot change
+  // the result for a time that an older base has covered.
+  if (state.damage.is_empty() &&
+      !can_replay_to(state, std::min(snapshot.lsn, state.spans.back().end.lsn))) {
     UnixMilliseconds time = snapshot.timestamp;
     for (const LogSpan& span : state.spans) {
       if (span.end.lsn < snapshot.lsn && time < span.complete_until) time = now;

@@ -49,11 +49,15 @@ def make_wrong_clock_environment(clock_directory, offset_s):
     return environment
 
 
+def wait_until_holding(archive):
+    """The second round is the first that holds the trimming."""
+    wait_until_archived(archive)
+    wait_until_archived(archive)
+
+
 @contextmanager
 def pause_backup(backup, archive):
-    # The second round is the first that holds the trimming.
-    wait_until_archived(archive)
-    wait_until_archived(archive)
+    wait_until_holding(archive)
     backup.process.send_signal(signal.SIGSTOP)
     try:
         yield
@@ -207,7 +211,9 @@ def test_second_backup_causes_no_gap_in_the_first(cluster, archive, tmp_path):
             write_keys(cluster, "first")
             first_time = get_next_millisecond()
             write_keys(cluster, "second")
-            run_backup_once(cluster, ["--archive", tmp_path / "other"])
+            other_archive = ["--archive", tmp_path / "other"]
+            with run_backup(cluster, other_archive):
+                wait_until_holding(other_archive)
             snapshot = executor.submit(cluster.run_cluster, "snapshot")
             # The command returns once the log is trimmed, which the paused backup must delay.
             wait([snapshot], timeout=3)
@@ -218,10 +224,11 @@ def test_second_backup_causes_no_gap_in_the_first(cluster, archive, tmp_path):
 
 
 def test_backup_stops_writing_once_another_has_written_its_archive(cluster, archive):
+    def has_stopped(backup):
+        return backup.read_metric("failing") and backup.read_metric("lag_seconds") > 2
+
     with run_backup(cluster, archive) as first, run_backup(cluster, archive) as second:
-        wait_until(
-            lambda: first.read_metric("failing") + second.read_metric("failing"), "one backup fails"
-        )
+        wait_until(lambda: any(map(has_stopped, (first, second))), "one backup fails")
         write_keys(cluster, "key")
         wait_until_archived(archive)
     assert count_archived_keys(archive) == 20

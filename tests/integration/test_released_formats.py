@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import REPOSITORY_ROOT, LocalCluster, run_keelkv
+from harness import REPOSITORY_ROOT, LocalCluster, backup, run_keelkv
 from released_formats import dataset
 
 RELEASES = sorted((REPOSITORY_ROOT / "tests" / "released_formats").glob("*.tar.xz"))
@@ -16,6 +16,15 @@ def release_directory(request, tmp_path):
     with tarfile.open(request.param) as files:
         files.extractall(tmp_path / "release")
     return tmp_path / "release"
+
+
+def check_archive_is_continued(cluster, archive):
+    released_time = backup.read_restorable_range(archive)["latest"]
+    released_key_count = backup.count_archived_keys(archive)
+    backup.write_keys(cluster, "continued")
+    backup.run_backup_once(cluster, archive)
+    assert backup.count_archived_keys(archive) == backup.count_keys(cluster)
+    assert backup.count_archived_keys(archive, released_time) == released_key_count
 
 
 def test_cluster_starts_from_released_files(release_directory):
@@ -29,6 +38,7 @@ def test_cluster_starts_from_released_files(release_directory):
             dataset.check_tokens(cluster)
         cluster.run_cluster("snapshot")
         cluster.wait_until_healthy()
+        check_archive_is_continued(cluster, ["--archive", release_directory / "archive"])
 
 
 def test_released_archive_is_restored(release_directory, cluster):
