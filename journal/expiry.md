@@ -50,3 +50,13 @@ among millions of expired ones, and the request waits for the sweep without occu
 
 `DBSIZE` still counts expired keys until they are deleted, as in Valkey. An exact count would need the
 deadline counts above for the whole keyspace, updated by every session refresh.
+
+## Result
+
+One run, with one shard and one worker per node, on a machine that was busy with builds. The figures show the
+order of magnitude only. One persistent field or key remained in each case, and no failover occurred.
+
+| Expired together | First requests after the deadline | Deleted after | `SET` meanwhile: p50, p99, maximum |
+|---|---|---|---|
+| 8 million fields | `HGET` 7.4 ms, with the watermark's commit; `HLEN`, `HRANDFIELD`, `HGETALL` and `HSCAN` 0.2 ms or less | 10 s | 6, 21, 25 ms |
+| 4 million keys | `RANDOMKEY` 15 ms; `SCAN` 4.8 ms; `KEYS` 83 ms, because it still visits every key | 3.4 s | 4, 13, 16 ms |

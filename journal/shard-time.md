@@ -52,9 +52,11 @@ of something with a deadline.
 
 The first version accepted any one new sample, and discarded the others if that sample had jumped. It
 passed every test on real processes and the first 60 simulator seeds, but failed 22 of 4,000: lifetimes
-were up to 25 ms short, and keys visible up to 12 ms late. The explanation that fits is that a slightly slow local clock survives the vote
+were up to 25 ms short, and keys visible up to 12 ms late. The explanation that fits is that a
+slightly slow local clock survives the vote
 while the remote samples are delayed or old, and the nearest member, which knows better, has not jumped.
 Coverage states the needed property directly, and made the jump detection and its exemptions unnecessary.
+The same range of 4,000 seeds then passed.
 
 One error remains. If a primary is suspended with stopped clocks too briefly to be replaced, a lifetime
 of 60 s or more that it sets in the next 50 ms is short by the suspension. Removing that would add a
@@ -75,4 +77,4 @@ time it waits for up to 250 ms, and then redirects.
 ## Other wall clocks
 
 `keelkv import` and restore dropped keys that had expired by the clock of the machine that ran the tool.
-They now ask the cluster for the time. The slow log, the ACL log and `INFO` still show the node's own clock.
+They now also ask the cluster for the time. The slow log, the ACL log and `INFO` still show the node's own clock.
