@@ -9,8 +9,6 @@
 namespace keelkv::simulation {
 namespace {
 
-KeyKind get_key_kind(std::size_t key_index) { return static_cast<KeyKind>(key_index % 7); }
-
 bool is_expiring(std::size_t key_index) {
   return get_key_kind(key_index) >= KeyKind::kExpiringString;
 }
@@ -81,6 +79,8 @@ TokenSequence execute_expiring_operation(store::Transaction& transaction, std::s
 }
 
 }  // namespace
+
+KeyKind get_key_kind(std::size_t key_index) { return static_cast<KeyKind>(key_index % 7); }
 
 std::string get_key_name(std::size_t key_index) { return fmt::format("key:{}", key_index); }
 

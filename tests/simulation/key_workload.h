@@ -31,6 +31,7 @@ enum class KeyKind : std::uint8_t {
 
 inline constexpr std::size_t kKeyCount = 12;
 
+KeyKind get_key_kind(std::size_t key_index);
 std::string get_key_name(std::size_t key_index);
 
 struct Operation {

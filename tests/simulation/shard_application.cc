@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/injection.h"
 #include "shard/shard.h"
+#include "simulation/forked_operation.h"
 #include "store/snapshot/snapshot_writer.h"
 
 namespace keelkv::simulation {
@@ -50,6 +51,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
   }
 
   void execute_requests() {
+    if (is_forked_) return;
     shard_.refresh_time();
     for (; !unexecuted_.empty(); unexecuted_.pop_front()) {
       Operation& operation = unexecuted_.front();
@@ -74,11 +76,39 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     const shard::Admission admission = shard_.admit(gate_, request);
     if (admission != shard::Admission::kExecute) return admission;
     operation.may_be_stale = shard_.get_role() != shard::Role::kPrimary;
+    if (application_.fork_probability_ > 0 &&
+        scheduler_.draw_chance(application_.fork_probability_))
+      return start_fork(request, operation);
     shard_.execute(gate_, request, [&](store::Transaction& transaction) {
       gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
     });
     const std::optional<shard::Request> postponed = shard_.take_postponed_request();
     return postponed ? shard_.admit(gate_, *postponed) : admission;
+  }
+
+  shard::Admission start_fork(const shard::Request& request, const Operation& operation) {
+    const auto forked = std::make_shared<ForkedOperation>(
+        operation, [this, request, lifetime = std::weak_ptr(lifetime_)](
+                       const TokenSequence* reply, const shard::Dependency& dependency) {
+          if (!lifetime.expired()) finish_fork(request, reply, dependency);
+        });
+    shard_.start_fork(gate_, request, forked->make_keys(), forked);
+    const std::optional<shard::Request> postponed = shard_.take_postponed_request();
+    is_forked_ = !postponed;
+    return postponed ? shard_.admit(gate_, *postponed) : shard::Admission::kWait;
+  }
+
+  void finish_fork(const shard::Request& request, const TokenSequence* reply,
+                   const shard::Dependency& dependency) {
+    is_forked_ = false;
+    handle_gate_wakeup();
+    if (reply == nullptr) return;
+    const std::size_t reply_begin = gate_.get_buffer().size();
+    gate_.get_buffer() += '+' + encode(encode(*reply));
+    shard_.hold_forked_reply(gate_, request, reply_begin, dependency);
+    unanswered_.push_back(unexecuted_.front());
+    unexecuted_.pop_front();
+    if (marked_count_ > 0) --marked_count_;
   }
 
   void receive_replies() {
@@ -122,6 +152,9 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
   std::deque<Operation> unanswered_;
   std::array<std::size_t, kKeyCount> seen_sizes_{};
   bool is_wakeup_scheduled_ = false;
+  bool is_forked_ = false;
+  // The shard outlives this connection, and finishes its forks when it is destroyed.
+  const std::shared_ptr<void> lifetime_ = std::make_shared<int>();
 };
 
 class ShardApplication::Copy final : private shard::ShardHost {
@@ -150,7 +183,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
     return {.node_name = node_.get_name(),
             .session = cluster_.make_session_options(node_, shard_id),
             .initial_slots = {get_initial_slots(cluster_, shard_id)},
-            .reply_timeout = 600ms};
+            .reply_timeout = 600ms,
+            .fragment_bytes = 128};
   }
 
   void tick() {
@@ -168,6 +202,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
       snapshot_.reset();
     } else if (!snapshot_) {
       if (shard_.get_role() == shard::Role::kLoading || !scheduler_.draw_chance(0.03)) return;
+      if (!shard_.reserve_snapshot_position()) return;
       log::LogSession& session = shard_.get_log_session();
       snapshot_position_ =
           session.is_leader() ? session.seal_entry() : session.get_commit_position();
@@ -216,6 +251,16 @@ class ShardApplication::Copy final : private shard::ShardHost {
   }
   void handle_expiry(const shard::Dependency& /*dependency*/) override {}
   void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
+
+  void run_task(shard::TaskLength length, store::BackgroundTask task) override {
+    const Duration max_duration = length == shard::TaskLength::kLong ? 100ms : 10ms;
+    node_.get_worker().schedule(
+        scheduler_.draw_log_uniform_duration(100us, max_duration),
+        [this, task = std::make_shared<store::BackgroundTask>(std::move(task))] {
+          (*task)();
+          schedule_background_work();
+        });
+  }
 
   void schedule_background_work() override {
     if (std::exchange(is_background_work_scheduled_, true)) return;
@@ -286,8 +331,9 @@ class ShardApplication::Node final : public NodeApplication {
   std::deque<Copy> copies;
 };
 
-ShardApplication::ShardApplication(Cluster& cluster)
+ShardApplication::ShardApplication(Cluster& cluster, double fork_probability)
     : cluster_(cluster),
+      fork_probability_(fork_probability),
       checker_(cluster.get_scheduler()),
       mean_request_interval_(cluster.get_scheduler().draw_log_uniform_duration(8ms, 60ms)),
       takes_snapshots_(cluster.get_scheduler().draw_chance(0.6)),

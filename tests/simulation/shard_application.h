@@ -14,7 +14,7 @@ namespace keelkv::simulation {
 
 class ShardApplication final : public Application {
  public:
-  explicit ShardApplication(Cluster& cluster);
+  explicit ShardApplication(Cluster& cluster, double fork_probability = 0);
 
   // Limits the clock faults to one machine, and checks every reply against the true time.
   void enable_deadline_checks() {
@@ -48,6 +48,7 @@ class ShardApplication final : public Application {
   void deliver_move_message(ShardId shard_id, const std::string& message);
 
   Cluster& cluster_;
+  const double fork_probability_;
   ReplyChecker checker_;
   std::optional<CommandWorkload> command_workload_;
   std::optional<ClockFaults> clock_faults_;
