@@ -20,7 +20,8 @@ UNTESTED_COMMANDS = {
     "flushall",
     "flushdb",
     "swapdb",
-    # Valkey does not have it.
+    # Valkey does not have them.
+    "dumpscan",
     "idempotent",
 }
 
