@@ -9,7 +9,7 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     relay         the executable whose `relay` delays the traffic between sites
     shards        the number of shards
     workers       the workers of each data node; the default is that of `keelkv local up`
-    bench.OPTION  an option of `keelkv bench`
+    bench.OPTION  an option of `keelkv bench`; a flag has an empty value
     env.NAME      an environment variable of the nodes and the relay
 
 For example: default:peak quorum:peak,log.read_mode=quorum small:density,bench.rate=50000
@@ -131,7 +131,7 @@ def measure_variant(variant: Variant, seconds: int) -> str:
     options: dict[str, Any] = {
         "duration": seconds,
         "no_audit": True,
-        **variant.take_group("bench."),
+        **{name: value or True for name, value in variant.take_group("bench.").items()},
     }
     options["executable"] = Path(variant.values.pop("generator", KEELKV))
     with ExitStack() as cleanup:

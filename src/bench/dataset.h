@@ -1,7 +1,7 @@
 // Computes keys and values from the seed, so a reply can be checked without storing the data.
 //
-// Items are spread over the hash slots in order. A thread that owns a range of items therefore
-// talks to a few shards only, and its pipelines stay full however many shards there are.
+// By default, items are spread over the hash slots in order. A thread that owns a range of items
+// therefore talks to a few shards only, and its pipelines stay full however many shards there are.
 #pragma once
 
 #include <array>
@@ -50,7 +50,15 @@ class Dataset {
   const DatasetOptions& get_options() const { return options_; }
   Slot get_slot(Item item) const {
     const auto [first, last] = options_.slots;
-    return first + (std::uint64_t{item} * (last - first + 1) / options_.item_count);
+    // Multiplying by a prime above kSlotCount permutes the slots of any range.
+    constexpr std::uint64_t kScatterFactor = 26'513;
+    const std::uint64_t slot_count = last - first + 1;
+    const std::uint64_t index = item * slot_count / options_.item_count;
+    return first + (options_.scatters_slots ? index * kScatterFactor % slot_count : index);
+  }
+  // Returns a range that includes the slots of the items from `first` to `last`.
+  SlotRange get_slot_range(Item first, Item last) const {
+    return options_.scatters_slots ? options_.slots : SlotRange{get_slot(first), get_slot(last)};
   }
 
   // Returns `prefix` followed by 19 bytes that identify the slot, the seed and `item`.

@@ -13,9 +13,10 @@ constexpr std::size_t kGameFieldCount = std::to_underlying(Field::kScore) + 1;
 // The first line of a state file. The entries follow in binary, then the unknown stores as text.
 std::string format_header(const DatasetOptions& options) {
   return fmt::format(
-      "keelkv-bench-state 1 workload={} seed={} items={} leaderboards={} bytes={} slots={}-{}",
+      "keelkv-bench-state 1 workload={} seed={} items={} leaderboards={} bytes={} slots={}-{}{}",
       std::to_underlying(options.workload), options.seed, options.item_count,
-      options.leaderboard_count, options.value_bytes, options.slots.first, options.slots.last);
+      options.leaderboard_count, options.value_bytes, options.slots.first, options.slots.last,
+      options.scatters_slots ? " scattered" : "");
 }
 
 }  // namespace

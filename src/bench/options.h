@@ -27,6 +27,8 @@ struct DatasetOptions {
   // Only for WorkloadKind::kStrings.
   std::uint32_t value_bytes = 100;
   bool has_ttl = false;
+  // Gives each thread items in every shard, instead of one range of slots.
+  bool scatters_slots = false;
 
   bool operator==(const DatasetOptions&) const = default;
 };

@@ -27,8 +27,7 @@ Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
       generator_(options, dataset, ledger, items),
       random_(generate_random_integer()),
       gap_meter_(gap_meter),
-      own_shard_count_(gap_meter.count_shards(
-          {dataset.get_slot(items.first), dataset.get_slot(items.end - 1)})) {
+      own_shard_count_(gap_meter.count_shards(dataset.get_slot_range(items.first, items.end - 1))) {
   std::promise<void> started;
   std::future<void> future = started.get_future();
   thread_ = std::jthread(

@@ -123,6 +123,8 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       ->delimiter('-')
       ->check(CLI::Range(std::size_t{0}, kSlotCount - 1))
       ->type_name("FIRST-LAST");
+  group.add_flag("--scatter-slots", dataset.scatters_slots,
+                 "Let every thread use all shards, as an unpartitioned application does");
   group.add_option("--value-bytes", dataset.value_bytes, "Value size of the strings workload")
       ->check(CLI::Range(std::size_t{Dataset::kMinValueBytes}, std::size_t{64 * kMiB}))
       ->capture_default_str();
