@@ -2,6 +2,7 @@
 
 #include "resp/numbers.h"
 #include "server/client_port.h"
+#include "store/key_prefetcher.h"
 
 namespace keelkv::server {
 namespace {
@@ -12,12 +13,24 @@ constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 void guess_member(const commands::CommandSpec& spec, commands::Arguments arguments,
                   store::KeyLookup& lookup) {
   constexpr std::uint32_t kCategories = commands::kSortedSetCategory | commands::kFastCategory;
-  lookup.member = {};
   if ((spec.categories & kCategories) != kCategories || arguments.size() < 3) return;
   lookup.member = spec.has_flag(commands::kWrite) ? arguments.back() : arguments[2];
   lookup.new_score = spec.has_flag(commands::kSetsScore)
                          ? resp::parse_double(arguments[arguments.size() - 2])
                          : std::nullopt;
+}
+
+// Returns the first keys that a call of a script or function declares.
+commands::Arguments get_script_keys(const commands::CommandSpec& spec,
+                                    commands::Arguments arguments) {
+  constexpr std::size_t kFirstKeyIndex = 3;
+  constexpr std::size_t kMaxKeyCount = 4;
+  if ((spec.categories & commands::kScriptingCategory) == 0 || arguments.size() <= kFirstKeyIndex) {
+    return {};
+  }
+  const auto key_count = static_cast<std::size_t>(resp::parse_int64(arguments[2]).value_or(0));
+  return arguments.subspan(kFirstKeyIndex,
+                           std::min({key_count, kMaxKeyCount, arguments.size() - kFirstKeyIndex}));
 }
 
 }  // namespace
@@ -136,10 +149,9 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
     request.first_argument_index = first_index;
     request.argument_count = arguments.size();
     request.byte_count = result.byte_count;
-    if (spec != nullptr && spec->keys.first == 1 && spec->handler != nullptr) {
-      request.shard = shard;
-      request.location = store::locate_key(arguments[1]);
-    }
+    if (spec == nullptr || spec->handler == nullptr) continue;
+    request.shard = shard;
+    if (spec->keys.first == 1) request.location = store::locate_key(arguments[1]);
   }
   if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
   turn.end_request_index = requests_.size();
@@ -182,25 +194,26 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
 }
 
 void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
-  prefetched_request_count_ =
-      std::min(requests_.size(), first_request_index + kPrefetchRequestCount);
-  const std::span<Request> window(requests_.begin() + first_request_index,
-                                  requests_.begin() + prefetched_request_count_);
-  for (const Request& first_request : window) {
-    shard::Shard* const shard = first_request.shard;
-    if (shard == nullptr || shard->is_offloaded()) continue;
-    std::size_t lookup_count = 0;
-    for (Request& request : window) {
-      if (request.shard != shard) continue;
-      request.shard = nullptr;
-      const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
-                                          request.argument_count);
-      store::KeyLookup& lookup = lookups_[lookup_count++];
-      lookup.location = *request.location;
-      guess_member(*request.spec, arguments, lookup);
+  // A window includes a remainder that would be too short to overlap its cache misses.
+  const std::size_t remaining_count = requests_.size() - first_request_index;
+  const std::size_t window_size =
+      remaining_count < kPrefetchRequestCount * 3 / 2 ? remaining_count : kPrefetchRequestCount;
+  prefetched_request_count_ = first_request_index + window_size;
+  store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
+  for (const Request& request : std::span(requests_).subspan(first_request_index, window_size)) {
+    if (request.shard == nullptr || request.shard->is_offloaded()) continue;
+    const store::DatabaseState& state = request.shard->get_database().get_state();
+    const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
+                                        request.argument_count);
+    if (request.location) [[likely]] {
+      guess_member(*request.spec, arguments, prefetcher.add_lookup(state, *request.location));
+      continue;
     }
-    if (lookup_count > 1) shard->get_database().prefetch({lookups_.data(), lookup_count});
+    for (const std::string_view key : get_script_keys(*request.spec, arguments)) {
+      prefetcher.add_lookup(state, store::locate_key(key));
+    }
   }
+  prefetcher.prefetch_all();
 }
 
 }  // namespace keelkv::server

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/intrusive/list.hpp>
 #include <optional>
 #include <string_view>
@@ -100,7 +99,6 @@ class RequestScheduler {
   std::vector<Turn> turns_;
   std::vector<Request> requests_;
   std::vector<std::string_view> arguments_;
-  std::array<store::KeyLookup, kPrefetchRequestCount> lookups_;
   std::size_t prefetched_request_count_ = 0;
   const ClientPort* refreshed_port_ = nullptr;  // Its shard has read the clocks for this batch.
 };

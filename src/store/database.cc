@@ -1,9 +1,8 @@
 #include "store/database.h"
 
-#include <array>
-
 #include "base/check.h"
 #include "store/database_state.h"
+#include "store/key_prefetcher.h"
 
 namespace keelkv::store {
 namespace {
@@ -44,15 +43,15 @@ Status Database::apply_record(std::string_view effects) {
 }
 
 Status Database::apply_records(std::span<const std::string_view> records) {
-  std::array<KeyLookup, kReplayBatchSize> lookups;
+  KeyPrefetcher& prefetcher = get_key_prefetcher();
   while (!records.empty()) {
     const auto batch = records.first(std::min(records.size(), kReplayBatchSize));
     records = records.subspan(batch.size());
-    std::size_t lookup_count = 0;
-    for (const std::string_view effects : batch) {
-      if (const auto lookup = peek_first_lookup(effects)) lookups[lookup_count++] = *lookup;
+    for (const std::string_view effects : batch.first(batch.size() > 1 ? batch.size() : 0)) {
+      const std::optional<KeyLookup> lookup = peek_first_lookup(effects);
+      if (lookup) prefetcher.add_lookup(*state_, lookup->location) = *lookup;
     }
-    if (lookup_count > 1) prefetch({lookups.data(), lookup_count});
+    prefetcher.prefetch_all();
     for (const std::string_view effects : batch) KEELKV_RETURN_IF_ERROR(apply_record(effects));
   }
   return {};
@@ -79,11 +78,9 @@ Status Database::absorb(Database& other) {
 }
 
 void Database::prefetch(std::span<const KeyLookup> lookups) const {
-  const UndoLog& undo_log = state_->undo_log;
-  const auto dirty_lookups = lookups.first(undo_log.is_empty() ? 0 : lookups.size());
-  for (const KeyLookup& lookup : dirty_lookups) undo_log.prefetch_bucket(lookup.location.hash);
-  state_->keyspace.prefetch(lookups);
-  for (const KeyLookup& lookup : dirty_lookups) undo_log.prefetch_chain(lookup.location.hash);
+  KeyPrefetcher& prefetcher = get_key_prefetcher();
+  for (const KeyLookup& lookup : lookups) prefetcher.add_lookup(*state_, lookup.location) = lookup;
+  prefetcher.prefetch_all();
 }
 
 bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {

@@ -10,8 +10,6 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kPrefetchBatchSize = 32;
-
 // The limits of one sweep. Each amounts to roughly 100 microseconds.
 constexpr std::size_t kMaxSweptSegmentCount = 20'000;
 constexpr std::size_t kMaxSweptEntryCount = 4096;
@@ -53,51 +51,6 @@ void Keyspace::set_nonempty(TableId id, bool is_nonempty) {
   std::uint64_t& word = nonempty_words_[id / 64];
   const std::uint64_t bit = std::uint64_t{1} << (id % 64);
   word = is_nonempty ? word | bit : word & ~bit;
-}
-
-void Keyspace::prefetch(std::span<const KeyLookup> lookups) const {
-  for (std::size_t first = 0; first < lookups.size(); first += kPrefetchBatchSize) {
-    prefetch_batch(lookups.subspan(first, std::min(kPrefetchBatchSize, lookups.size() - first)));
-  }
-}
-
-// Each loop issues one level of the lookups, so that the cache misses of a level overlap.
-void Keyspace::prefetch_batch(std::span<const KeyLookup> lookups) const {
-  struct Probe {
-    const KeyLookup* lookup;
-    const KeyTable* keys;
-    const Entry* entry;
-    const Value* value;
-  };
-  std::array<Probe, kPrefetchBatchSize> storage;
-  std::size_t count = 0;
-  for (const KeyLookup& lookup : lookups) {
-    const Table* table = find_table(lookup.location.table);
-    if (table == nullptr) continue;
-    prefetch_line(table);
-    storage[count++] = {.lookup = &lookup, .keys = &table->keys};
-  }
-  const std::span probes(storage.data(), count);
-  for (const Probe& probe : probes) probe.keys->prefetch_segment(probe.lookup->location.hash);
-  for (const Probe& probe : probes) probe.keys->prefetch_cell(probe.lookup->location.hash);
-  for (Probe& probe : probes) {
-    probe.entry = probe.keys->find_candidate(probe.lookup->location.hash);
-    if (probe.entry != nullptr) prefetch_bytes(probe.entry, 2 * kCacheLineBytes);
-  }
-  for (Probe& probe : probes) {
-    if (probe.entry != nullptr) probe.value = probe.entry->get_value();
-    if (probe.value != nullptr) prefetch_line(probe.value);
-  }
-  MemberPrefetcher member_prefetcher;
-  for (const Probe& probe : probes) {
-    if (probe.value == nullptr) continue;
-    probe.value->prefetch_container();
-    const auto* sorted_set = probe.value->get_if<SortedSet>();
-    if (sorted_set != nullptr && !probe.lookup->member.empty()) {
-      member_prefetcher.add_lookup(*sorted_set, probe.lookup->member, probe.lookup->new_score);
-    }
-  }
-  member_prefetcher.prefetch_all();
 }
 
 void Keyspace::add_digest(Table& table, std::uint64_t difference) {

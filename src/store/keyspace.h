@@ -50,8 +50,6 @@ class Keyspace {
     return table == nullptr ? nullptr : table->keys.find(location.hash, location.name);
   }
 
-  void prefetch(std::span<const KeyLookup> lookups) const;
-
   // Inserts, replaces or erases: either entry may be null.
   void exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry);
   // Precondition: both the old and the new deadline are real.
@@ -103,7 +101,6 @@ class Keyspace {
   void add_counts(const Table& table, std::int64_t sign);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
-  void prefetch_batch(std::span<const KeyLookup> lookups) const;
 
   std::uint64_t version_ = 0;
   std::uint64_t digest_ = 0;
