@@ -89,6 +89,7 @@ struct ServerSettings {
   // CPU on a sorted set with a thousand writes in flight. See journal/committed-reads.md.
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
+  bool move_copies = true;         // A busy worker moves shard copies to a less busy one.
   // Polling for 3 ms saves about 0.1 ms per write and 0.07 ms per read on a lightly loaded node. It
   // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it
   // on for dedicated cores and few requests (journal/event-loop.md).

@@ -3,23 +3,22 @@
 #include <sys/socket.h>
 
 #include "base/logging.h"
-#include "server/worker_offload_thread.h"
+#include "server/port_context.h"
 
 namespace keelkv::server {
 namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 
-ExecutorContext make_executor_context(Worker& worker, OffloadThread* offload_thread) {
-  const NodeContext& node = worker.get_node();
+ExecutorContext make_executor_context(const NodeContext& node, PortContext& context) {
   return {.commands = node.commands,
-          .state = worker.get_state(),
-          .users = worker.get_user_directory(),
-          .settings = worker.get_settings(),
+          .state = context.state,
+          .users = context.users,
+          .settings = context.settings,
           .data_bytes = node.data_bytes,
           .node_name = node.self.name,
           .reads_committed_version = node.configuration.server.read_committed_version,
-          .offload_thread = offload_thread};
+          .offload_thread = &context.offload_thread};
 }
 
 control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_index) {
@@ -30,17 +29,21 @@ control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_inde
 }  // namespace
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index)
-    : ClientPort(worker, port_index, std::make_unique<WorkerOffloadThread>(worker.get_loop())) {}
+    : ClientPort(worker, port_index, std::make_unique<PortContext>(worker)) {}
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
-                       std::unique_ptr<OffloadThread> offload_thread)
-    : PortExecutor(make_executor_context(worker, offload_thread.get()),
+                       std::unique_ptr<PortContext> context)
+    : PortExecutor(make_executor_context(worker.get_node(), *context),
                    make_endpoint(worker.get_node(), port_index), MonotonicClock::now()),
-      worker_(worker),
-      offload_thread_(std::move(offload_thread)),
-      deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
-      deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
+      worker_(&worker),
+      index_(port_index),
+      context_(std::move(context)),
+      deferred_work_(std::in_place, *this),
       period_start_(MonotonicClock::now()) {}
+
+ClientPort::DeferredWork::DeferredWork(ClientPort& port)
+    : hook(port.get_worker().get_loop(), [&port] { port.handle_deferred_work(); }),
+      timer(port.get_worker().get_loop(), [this] { hook.schedule(); }) {}
 
 ClientPort::~ClientPort() {
   get_node().client_count -= sessions_.size();
@@ -51,7 +54,7 @@ ClientPort::~ClientPort() {
 
 Status ClientPort::open_listener() {
   auto listener =
-      io::Listener::open(worker_.get_loop(), {get_node().self.bind_host, get_self().port},
+      io::Listener::open(worker_->get_loop(), {get_node().self.bind_host, get_self().port},
                          std::bind_front(&ClientPort::accept_connection, this));
   if (!listener) {
     listener_problem_ = listener.error().message;
@@ -89,6 +92,19 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   if (own_endpoint != nullptr) get_router().set_self(*own_endpoint);
 }
 
+void ClientPort::apply_state() {
+  const SharedState previous = std::exchange(context_->state, worker_->get_state());
+  const bool have_settings_changed = context_->state.settings != previous.settings;
+  if (have_settings_changed) context_->settings = *context_->state.settings;
+  context_->users.set_users(context_->state.users);
+  if (context_->state.users != previous.users) apply_users();
+  if (have_settings_changed) apply_settings();
+}
+
+void ClientPort::record_confirmation(MonotonicTime time) {
+  context_->users.record_confirmation(time);
+}
+
 void ClientPort::apply_users() {
   for (const auto& [id, session] : sessions_) {
     if (!session->apply_users()) session->close_after_replies();
@@ -97,13 +113,9 @@ void ClientPort::apply_users() {
 }
 
 void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
-  // A port lives as long as its worker's loop runs tasks.
   get_node().control_plane->confirm_topology(
-      timeout, [this, client_id, mailbox = worker_.get_loop().get_mailbox()](bool is_confirmed) {
-        mailbox->post([this, client_id, is_confirmed] {
-          if (Session* session = find_session(client_id))
-            session->handle_confirmation(is_confirmed);
-        });
+      timeout, [post = worker_->make_session_poster(index_, client_id)](bool is_confirmed) {
+        post([is_confirmed](Session& session) { session.handle_confirmation(is_confirmed); });
       });
 }
 
@@ -143,7 +155,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   }
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
-  if (!listener_ && !is_closing_ && open_listener())
+  if (!listener_ && !is_closing_ && !is_moving_ && open_listener())
     log_info("listening on port {}", get_self().port);
 }
 
@@ -198,7 +210,7 @@ void ClientPort::destroy_session(std::uint64_t id) {
 
 void ClientPort::schedule_session_destruction(std::uint64_t id) {
   aborted_session_ids_.push_back(id);
-  deferred_work_hook_.schedule();
+  deferred_work_->hook.schedule();
 }
 
 void ClientPort::handle_deferred_work() {

@@ -14,10 +14,11 @@
 #include "config/peer_context.h"
 #include "io/tls.h"
 #include "io/watcher.h"
+#include "server/balancing/port_balancer.h"
+#include "server/balancing/port_placement.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
 #include "server/monitoring.h"
-#include "server/port_placement.h"
 #include "server/shared_state_editor.h"
 #include "store/heap.h"
 #include "store/types/key_hash.h"
@@ -100,6 +101,7 @@ class DataNode final : public control::DataNodeHost {
         workers_created_(node.self.worker_count),
         workers_stopped_(node.self.worker_count) {
     node_.lease_table = &lease_thread_.get_lease_table();
+    node_.placement = &placement_;
     node_.workers.resize(node.self.worker_count);
     node_.exchanges.resize(node.self.worker_count);
     for (std::size_t index = 0; index < node.self.worker_count; ++index) {
@@ -153,18 +155,14 @@ class DataNode final : public control::DataNodeHost {
 
   void apply_topology(std::shared_ptr<const control::Topology> topology) override {
     state_ = make_shared_state(node_, user_codec_, state_, std::move(topology));
-    const auto assignments = placement_.assign_copies(state_.topology->local_copies);
-    for (Worker* worker : node_.workers) {
-      worker->post([worker, state = state_, copies = assignments[worker->get_index()]] {
-        worker->apply_state(state, copies);
-      });
-    }
+    const auto new_ports = placement_.assign_copies(state_.topology->local_copies);
+    run_on_workers(node_, [state = state_, new_ports](Worker& worker) {
+      worker.apply_state(state, new_ports[worker.get_index()]);
+    });
   }
 
   void apply_confirmation(MonotonicTime time) override {
-    for (Worker* worker : node_.workers) {
-      worker->post([worker, time] { worker->record_confirmation(time); });
-    }
+    run_on_workers(node_, [time](Worker& worker) { worker.record_confirmation(time); });
   }
 
   const control::SharedStatePolicy& get_shared_state_policy() const override { return editor_; }
@@ -201,14 +199,19 @@ class DataNode final : public control::DataNodeHost {
 
   void run_on_port(ShardId shard_id, std::function<void(ClientPort*)> task) {
     Worker* const worker = node_.workers[placement_.find_worker_index(shard_id).value_or(0)];
-    worker->post([worker, shard_id, task = std::move(task)] { task(worker->find_port(shard_id)); });
+    worker->post([this, worker, shard_id, task = std::move(task)] {
+      ClientPort* const port = worker->find_port(shard_id);
+      const bool has_moved = port == nullptr && placement_.find_worker_index(shard_id).value_or(
+                                                    0) != worker->get_index();
+      has_moved ? run_on_port(shard_id, task) : task(port);
+    });
   }
 
   NodeContext& node_;
   const UserCodec user_codec_{node_.commands, node_.password};
   const SharedStateEditor editor_{user_codec_};
-  SharedState state_;        // Belongs to the control thread.
-  PortPlacement placement_;  // Belongs to the control thread.
+  SharedState state_;  // Belongs to the control thread.
+  PortPlacement placement_;
   log::LeaseThread lease_thread_;
   std::latch workers_created_;
   std::latch may_run_workers_{1};
@@ -255,7 +258,10 @@ Status run_data_node(const config::Configuration& configuration,
   });
   log_info("data node {} runs {} workers, and its client ports start at {}:{}", self.name,
            node.self.worker_count, node.self.bind_host, node.self.client_port);
-  loop.run();
+  {
+    PortBalancer balancer(loop, node);
+    loop.run();
+  }
   log_info("data node {} is shutting down", self.name);
   data_node.shut_down();
   // Freeing tens of gigabytes key by key would delay the exit by minutes.

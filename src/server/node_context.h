@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class ControlPlane;
 namespace keelkv::server {
 
 class ConnectionExchange;
+class PortPlacement;
 class Worker;
 struct SnapshotContext;
 
@@ -37,7 +39,10 @@ struct NodeContext {
   std::string run_id = generate_random_hex(40);
   log::LeaseTable* lease_table = nullptr;
   control::ControlPlane* control_plane = nullptr;
+  PortPlacement* placement = nullptr;
   std::vector<Worker*> workers = {};
+  // Tasks that are posted to several workers under this lock have the same order on each.
+  std::mutex task_order_mutex = {};
   std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
@@ -50,6 +55,7 @@ struct NodeContext {
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
+  std::atomic<std::uint64_t> moved_copy_count = 0;
   std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
   // Of the sessions whose buffers exceed Session::kLargeBufferBytes.
   std::atomic<std::int64_t> large_buffer_bytes = 0;

@@ -7,6 +7,8 @@
 namespace keelkv::server {
 namespace {
 
+// A turn usually needs one receive and one send, on this worker or on another.
+constexpr Duration kSocketDurationPerTurn = 8us;
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 
 // Sets the member that a sorted-set command most likely looks up, and the score that ZADD gives it.
@@ -163,6 +165,7 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   if (std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
     session.get_port().refresh_shard_time();
   }
+  const MonotonicTime start_time = now;
   const MonotonicTime deadline = now + kMaxTurnDuration;
   shard::TimeWait& time_wait = session.get_output().get_gate().get_time_wait();
   if (session.is_blocked()) [[unlikely]] {
@@ -186,6 +189,7 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     session.get_input().consume(request.byte_count);
   }
   if (now >= deadline) refreshed_port_ = nullptr;
+  session.get_port().add_busy_duration(now - start_time + kSocketDurationPerTurn);
   const bool is_complete = index == turn.end_request_index;
   if (is_complete && turn.next_status == resp::ParseStatus::kError && session.can_execute()) {
     session.reject_input();

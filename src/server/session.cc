@@ -33,15 +33,26 @@ void Session::refresh_input_limits() {
 
 Session::Resumer Session::suspend() {
   suspend_request();
-  // A port lives as long as its worker's loop runs tasks.
-  return [mailbox = port_.get_worker().get_loop().get_mailbox(), port = &port_,
-          id = get_id()](ReplyFunction write_reply) {
-    mailbox->post([port, id, write_reply = std::move(write_reply)]() mutable {
-      if (Session* session = port->find_session(id)) {
-        session->resume_request([&] { write_reply(*session, session->get_reply()); });
-      }
+  return [post = port_.get_worker().make_session_poster(port_.get_index(), get_id())](
+             ReplyFunction write_reply) {
+    post([write_reply = std::move(write_reply)](Session& session) mutable {
+      session.resume_request([&] { write_reply(session, session.get_reply()); });
     });
   };
+}
+
+void Session::leave_worker() {
+  ready_hook.unlink();
+  wakeup_hook.unlink();
+  output_stall_timer_.reset();
+}
+
+void Session::resume_after_move() {
+  is_moving_ = false;
+  // Each worker numbers its own rounds.
+  get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
+  connection_.attach_socket(port_.get_worker().get_exchange());
+  wake();
 }
 
 std::size_t Session::handle_input(std::string_view input) {

@@ -12,6 +12,15 @@ namespace keelkv::server {
 
 class ClientPort;
 
+// What a copy takes along to another worker.
+struct MovedCopy {
+  control::CopyAssignment assignment;
+  std::unique_ptr<store::Database> database;
+  log::Position position;
+  SnapshotAgent::NewestSnapshot newest_snapshot;
+  bool was_primary = false;
+};
+
 // Runs a shard::Shard on a worker: supplies its clocks, schedules its background work, and reports
 // its status.
 class ShardCopy final : private shard::ShardHost {
@@ -23,6 +32,7 @@ class ShardCopy final : private shard::ShardHost {
   };
 
   ShardCopy(ClientPort& port, const control::CopyAssignment& assignment);
+  ShardCopy(ClientPort& port, MovedCopy moved_copy);
   ~ShardCopy() override;
 
   shard::Shard& get_shard() { return shard_; }
@@ -31,6 +41,13 @@ class ShardCopy final : private shard::ShardHost {
   // Call every shard::Shard::kTickInterval.
   void tick(MonotonicTime now);
   void request_snapshot() { snapshots_.request_snapshot(); }
+
+  // Returns whether the copy serves, and has neither long-running work nor a problem to report.
+  bool is_movable();
+  // This object must then be destroyed. Preconditions: is_movable(), and the copy is a replica.
+  MovedCopy take_state();
+  // Ends the precedence of a moved primary in elections, and reports the copy's status.
+  void finish_move();
 
   // Current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
@@ -77,6 +94,7 @@ class ShardCopy final : private shard::ShardHost {
   io::IterationHook background_hook_;
   io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
+  Lsn last_tick_lsn_ = 0;
   DataStatistics committed_statistics_;
   std::optional<UncommittedStatistics> uncommitted_statistics_;
   MonotonicTime latency_window_start_ = MonotonicClock::now();

@@ -98,7 +98,6 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
     : node_(node),
       index_(index),
       state_(std::move(state)),
-      settings_(*state_.settings),
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
       exchange_(loop_, index, node.exchanges),
@@ -116,17 +115,16 @@ Status Worker::open_port(std::uint16_t port_index) {
   return port->open_listener();
 }
 
-void Worker::apply_state(SharedState state,
-                         const std::vector<control::CopyAssignment>& assignments) {
-  const SharedState previous = std::exchange(state_, std::move(state));
-  if (state_.settings != previous.settings) settings_ = *state_.settings;
+void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& new_port_indexes) {
+  state_ = std::move(state);
   get_log_client().set_log_nodes(state_.topology->log_nodes);
   user_directory_.set_users(state_.users);
-  for (const control::CopyAssignment& assignment : assignments) {
-    if (ports_.contains(assignment.port_index)) continue;
-    const Status status = open_port(assignment.port_index);
-    if (!status) log_error("shard {}: {}", assignment.shard_id, status.error().message);
+  for (const std::uint16_t port_index : new_port_indexes) {
+    if (const Status status = open_port(port_index); !status) {
+      log_error("{}", status.error().message);
+    }
   }
+  const std::vector<control::CopyAssignment>& assignments = state_.topology->local_copies;
   const auto find_assignment = [&assignments](std::uint16_t port_index) {
     const auto entry =
         std::ranges::find(assignments, port_index, &control::CopyAssignment::port_index);
@@ -134,17 +132,41 @@ void Worker::apply_state(SharedState state,
   };
   // Copies stop first, because a shard may continue on another port.
   for (const auto& [port_index, port] : ports_) {
-    if (state_.users != previous.users) port->apply_users();
-    if (state_.settings != previous.settings) port->apply_settings();
+    port->apply_state();
     const control::CopyAssignment* const assignment = find_assignment(port_index);
     const shard::Shard* const shard = port->find_shard();
     if (assignment == nullptr || (shard != nullptr && shard->get_id() != assignment->shard_id)) {
       port->apply_assignment(nullptr);
     }
   }
-  for (const control::CopyAssignment& assignment : assignments) {
-    ports_.at(assignment.port_index)->apply_assignment(&assignment);
+  for (const auto& [port_index, port] : ports_) {
+    if (const auto* assignment = find_assignment(port_index)) port->apply_assignment(assignment);
   }
+}
+
+void Worker::record_confirmation(MonotonicTime time) {
+  user_directory_.record_confirmation(time);
+  for (const auto& [port_index, port] : ports_) port->record_confirmation(time);
+}
+
+std::unique_ptr<ClientPort> Worker::take_port(std::uint16_t port_index) {
+  return std::move(ports_.extract(port_index).mapped());
+}
+
+void Worker::add_port(std::uint16_t port_index, std::unique_ptr<ClientPort> port) {
+  ports_.emplace(port_index, std::move(port));
+}
+
+// A port with a suspended session does not move. The worker exists while its loop runs tasks.
+std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16_t port_index,
+                                                                     std::uint64_t session_id) {
+  return [=, this, mailbox = loop_.get_mailbox()](SessionTask task) {
+    mailbox->post([=, this, task = std::move(task)]() mutable {
+      const auto entry = ports_.find(port_index);
+      if (entry == ports_.end()) return;
+      if (Session* session = entry->second->find_session(session_id)) task(*session);
+    });
+  };
 }
 
 void Worker::shut_down(io::Task on_finished) {
@@ -244,6 +266,7 @@ void Worker::deliver_messages(const std::vector<Message>& messages) const {
 void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
                     const std::function<void()>& on_finished) {
   const auto remaining_count = std::make_shared<std::atomic<std::size_t>>(node.workers.size());
+  const std::lock_guard lock(node.task_order_mutex);
   for (Worker* worker : node.workers) {
     worker->post([=] {
       task(*worker);

@@ -36,10 +36,19 @@ class Worker {
 
   // Opens the port, which then listens even without a copy.
   Status open_port(std::uint16_t port_index);
-  // Runs the copies `assignments`, and stops all others.
-  void apply_state(SharedState state, const std::vector<control::CopyAssignment>& assignments);
+  // Opens further ports, and runs the copies that the topology assigns to this worker's ports.
+  void apply_state(SharedState state, const std::vector<std::uint16_t>& new_port_indexes);
   // The state has every change of users that was acknowledged before `time`.
-  void record_confirmation(MonotonicTime time) { user_directory_.record_confirmation(time); }
+  void record_confirmation(MonotonicTime time);
+
+  // These two move a port between workers.
+  std::unique_ptr<ClientPort> take_port(std::uint16_t port_index);
+  void add_port(std::uint16_t port_index, std::unique_ptr<ClientPort> port);
+
+  // Returns a thread-safe function that runs a task with a suspended session, if that still exists.
+  using SessionTask = std::move_only_function<void(Session&)>;
+  std::function<void(SessionTask)> make_session_poster(std::uint16_t port_index,
+                                                       std::uint64_t session_id);
 
   // Sends the status of all copies to the control thread.
   void report_copies();
@@ -61,8 +70,7 @@ class Worker {
   RequestScheduler& get_scheduler() { return scheduler_; }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
-  // The address is stable, and the value follows get_state().
-  const RuntimeSettings& get_settings() const { return settings_; }
+  const RuntimeSettings& get_settings() const { return *state_.settings; }
   const PortMap& get_ports() const { return ports_; }
   ClientPort* find_port(ShardId shard_id) const;
   // Nanoseconds, of all primaries that this worker has run.
@@ -81,7 +89,6 @@ class Worker {
   const std::size_t index_;
   SharedState state_;
   UserDirectory user_directory_{state_.users, control::kUserLeaseDuration};
-  RuntimeSettings settings_;
   io::EventLoop loop_;
   log::NetworkLogClient log_client_;
   ConnectionExchange exchange_;
@@ -105,8 +112,10 @@ class Worker {
   std::unique_ptr<Shutdown> shutdown_;
 };
 
-// Runs `task` on every worker, and then `on_finished` on the last of them.
-void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
-                    const std::function<void()>& on_finished);
+// Runs `task` on every worker, and then `on_finished` on the last of them. The calls together
+// find each port exactly once, also while one is moving.
+void run_on_workers(
+    NodeContext& node, const std::function<void(Worker&)>& task,
+    const std::function<void()>& on_finished = [] {});
 
 }  // namespace keelkv::server

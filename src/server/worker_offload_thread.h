@@ -14,6 +14,9 @@ class WorkerOffloadThread final : public OffloadThread {
   explicit WorkerOffloadThread(io::EventLoop& loop);
   ~WorkerOffloadThread() override;
 
+  // Precondition: no task has started since finish_tasks().
+  void set_loop(io::EventLoop& loop) { mailbox_ = loop.get_mailbox(); }
+
   void start_task(std::move_only_function<void()> task) override;
   void call_on_worker(absl::FunctionRef<void()> action) override;
   void finish_tasks() override;
@@ -21,7 +24,7 @@ class WorkerOffloadThread final : public OffloadThread {
  private:
   struct Channel;
 
-  const std::shared_ptr<io::Mailbox> mailbox_;
+  std::shared_ptr<io::Mailbox> mailbox_;
   const std::shared_ptr<Channel> channel_;
   std::optional<io::ThreadPool> thread_;
 };

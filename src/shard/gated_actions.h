@@ -18,6 +18,7 @@ class GatedActions final : private CommitTracker::Waiter {
 
   // Runs the leading actions that are released, and drops those that failed.
   void run_released();
+  bool is_empty() const { return entries_.empty(); }
 
  private:
   struct Entry {

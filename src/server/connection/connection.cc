@@ -6,14 +6,14 @@ using EventType = ConnectionExchange::EventType;
 
 Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
                        io::StreamHandler& handler, const io::StreamOptions& options)
-    : exchange_(exchange), id_(id), handler_(handler) {
+    : exchange_(&exchange), id_(id), handler_(handler) {
   stream_.emplace(exchange.loop_, std::move(socket), handler, options);
 }
 
 Connection::~Connection() {
-  if (stream_) return;
-  exchange_.lent_connections_.erase(id_);
-  exchange_.send_event(borrower_index_, {.type = EventType::kDestroy, .connection_id = id_});
+  if (stream_ || state_ == State::kDetached) return;
+  exchange_->lent_connections_.erase(id_);
+  exchange_->send_event(borrower_index_, {.type = EventType::kDestroy, .connection_id = id_});
 }
 
 void Connection::request_drain_notification() {
@@ -26,6 +26,27 @@ void Connection::close_after_flush() {
   apply_requests();
 }
 
+bool Connection::detach_socket() {
+  needs_detachment_ = true;
+  recall_socket();
+  if (state_ != State::kLocal) return state_ == State::kDetached;
+  state_ = State::kReleasing;
+  stream_->release([this](io::ReleasedStream released) {
+    stream_.reset();
+    if (!needs_detachment_) return adopt_socket(std::move(released));
+    detached_stream_ = std::make_unique<io::ReleasedStream>(std::move(released));
+    state_ = State::kDetached;
+  });
+  return false;
+}
+
+void Connection::attach_socket(ConnectionExchange& exchange) {
+  needs_detachment_ = false;
+  exchange_ = &exchange;
+  if (state_ == State::kDetached)
+    adopt_socket(std::move(*std::exchange(detached_stream_, nullptr)));
+}
+
 // While the socket is in transit, adopt_socket() applies the requests later.
 void Connection::apply_requests() {
   if (state_ == State::kLent) recall_socket();
@@ -36,11 +57,11 @@ void Connection::apply_requests() {
 }
 
 void Connection::report_activity() {
-  activity_period_ = exchange_.get_activity_period();
+  activity_period_ = exchange_->get_activity_period();
   if (state_ != State::kLocal || needs_local_socket() || get_queued_bytes() > kMaxLentOutputBytes) {
     return;
   }
-  const std::optional<std::size_t> borrower_index = exchange_.count_active_connection();
+  const std::optional<std::size_t> borrower_index = exchange_->count_active_connection();
   if (!borrower_index) return;
   borrower_index_ = *borrower_index;
   state_ = State::kReleasing;
@@ -53,20 +74,21 @@ void Connection::report_activity() {
 void Connection::lend_socket(io::ReleasedStream released) {
   state_ = State::kLent;
   output_bytes_since_input_ = 0;
-  exchange_.lent_connections_.emplace(id_, this);
-  exchange_.send_event(borrower_index_,
-                       {.type = EventType::kLend,
-                        .connection_id = id_,
-                        .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
+  exchange_->lent_connections_.emplace(id_, this);
+  exchange_->send_event(borrower_index_,
+                        {.type = EventType::kLend,
+                         .connection_id = id_,
+                         .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
 std::string& Connection::get_remote_output() {
-  return state_ == State::kLent ? exchange_.get_outgoing_bytes(borrower_index_) : returning_output_;
+  return state_ == State::kLent ? exchange_->get_outgoing_bytes(borrower_index_)
+                                : returning_output_;
 }
 
 void Connection::forward_output(std::size_t byte_count) {
   if (byte_count == 0) return;
-  exchange_.send_event(
+  exchange_->send_event(
       borrower_index_,
       {.type = EventType::kOutput, .connection_id = id_, .byte_count = byte_count});
   output_bytes_since_input_ += byte_count;
@@ -81,14 +103,14 @@ void Connection::handle_forwarded_input(std::string_view input) {
 void Connection::recall_socket() {
   if (state_ != State::kLent) return;
   state_ = State::kReturning;
-  exchange_.send_event(borrower_index_, {.type = EventType::kRecall, .connection_id = id_});
+  exchange_->send_event(borrower_index_, {.type = EventType::kRecall, .connection_id = id_});
 }
 
 void Connection::adopt_socket(io::ReleasedStream released) {
-  exchange_.lent_connections_.erase(id_);
+  exchange_->lent_connections_.erase(id_);
   released.unsent_output += std::exchange(returning_output_, {});
   state_ = State::kLocal;
-  stream_.emplace(exchange_.loop_, std::move(released), handler_);
+  stream_.emplace(exchange_->loop_, std::move(released), handler_);
   apply_requests();
 }
 

@@ -22,11 +22,15 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint sel
 }
 
 void PortExecutor::set_shard(shard::Shard* shard) {
+  replace_shard(shard);
+  demotion_time_ = MonotonicTime::min();
+}
+
+void PortExecutor::replace_shard(shard::Shard* shard) {
   offloader_.cancel_and_wait();
   if (find_shard() != nullptr) find_shard()->set_key_observer(nullptr);
   router_.set_shard(shard);
   is_primary_ = false;
-  demotion_time_ = MonotonicTime::min();
   watches_.invalidate_all_keys();
   update_key_observer();
 }

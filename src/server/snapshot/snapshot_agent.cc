@@ -66,7 +66,7 @@ void SnapshotAgent::apply_topology(const control::Topology& topology) {
 
 void SnapshotAgent::fill_status(control::CopyStatus& status) const {
   const Lsn newest_lsn = shard_.get_log_session().get_status().snapshot.lsn;
-  status.snapshot_time = snapshot_lsn_ >= newest_lsn ? snapshot_time_ : 0;
+  status.snapshot_time = newest_snapshot_.lsn >= newest_lsn ? newest_snapshot_.time : 0;
   status.is_taking_snapshot = is_requested_ || job_ != nullptr;
   if (loader_ != nullptr) status.load_percent = loader_->get_percent();
   // A newer snapshot ends the problem, whichever copy took it.
@@ -141,11 +141,11 @@ void SnapshotAgent::handle_job_result(Result<std::uint64_t> size_bytes) {
   const MonotonicTime now = MonotonicClock::now();
   next_scheduled_time_ = now + kMinSnapshotInterval;
   if (size_bytes) {
-    snapshot_lsn_ = job->get_position().lsn;
-    snapshot_time_ = job->get_timestamp();
+    newest_snapshot_.lsn = job->get_position().lsn;
+    newest_snapshot_.time = job->get_timestamp();
     problem_.clear();
     log_info("shard {}: stored a snapshot at LSN {}: {} bytes in {:.2f} s", shard_.get_id(),
-             snapshot_lsn_, *size_bytes, to_seconds(now - job->get_start_time()));
+             newest_snapshot_.lsn, *size_bytes, to_seconds(now - job->get_start_time()));
   } else if (size_bytes.error().code == ErrorCode::kCancelled) {
     log_info("shard {}: snapshot cancelled: {}", shard_.get_id(), size_bytes.error().message);
   } else if (size_bytes.error().code == ErrorCode::kCorruption) {
@@ -187,8 +187,8 @@ void SnapshotAgent::continue_load() {
   }
   load_timer_.cancel();
   auto& [database, description] = **result;
-  snapshot_lsn_ = description.lsn;
-  snapshot_time_ = description.timestamp;
+  newest_snapshot_.lsn = description.lsn;
+  newest_snapshot_.time = description.timestamp;
   problem_.clear();
   log_info("shard {}: loaded the snapshot at LSN {}: {} keys, {} bytes of memory in {:.2f} s",
            shard_.get_id(), description.lsn, database->get_statistics().key_count,

@@ -34,6 +34,12 @@ bool is_snapshot_taker(const control::ShardRoute& route, std::string_view node_n
 // Schedules, takes and loads the snapshots of one shard copy, on the copy's worker.
 class SnapshotAgent {
  public:
+  // The newest snapshot that this copy has taken or loaded.
+  struct NewestSnapshot {
+    Lsn lsn = 0;
+    UnixMilliseconds time = 0;
+  };
+
   // All arguments must outlive the agent.
   SnapshotAgent(io::EventLoop& loop, shard::Shard& shard, SnapshotContext& context);
 
@@ -47,6 +53,9 @@ class SnapshotAgent {
 
   // Sets snapshot_time, load_percent and is_taking_snapshot, and `problem` if that is empty.
   void fill_status(control::CopyStatus& status) const;
+
+  NewestSnapshot get_newest_snapshot() const { return newest_snapshot_; }
+  void set_newest_snapshot(NewestSnapshot snapshot) { newest_snapshot_ = snapshot; }
 
  private:
   TransferOptions make_transfer_options(TransferLimiter::Permit permit) const;
@@ -73,9 +82,7 @@ class SnapshotAgent {
   std::unique_ptr<SnapshotLoader> loader_;
   io::Timer load_timer_;
 
-  // Of the newest snapshot that this copy has taken or loaded.
-  Lsn snapshot_lsn_ = 0;
-  UnixMilliseconds snapshot_time_ = 0;
+  NewestSnapshot newest_snapshot_;
   std::string problem_;
   Lsn problem_snapshot_lsn_ = 0;  // Of the shard's newest snapshot when `problem_` occurred.
 };

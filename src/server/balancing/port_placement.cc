@@ -1,0 +1,47 @@
+#include "server/balancing/port_placement.h"
+
+#include <algorithm>
+
+namespace keelkv::server {
+namespace {
+
+// A primary serves the clients. The second choice becomes one when a site is lost.
+std::size_t get_expected_load(const control::CopyAssignment& copy) {
+  if (copy.preference_rank == 0) return 16;
+  return copy.preference_rank == 1 ? 4 : 1;
+}
+
+}  // namespace
+
+std::vector<PortPlacement::PortIndexes> PortPlacement::assign_copies(Copies copies) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_sort(copies, {}, [this](const control::CopyAssignment& copy) {
+    return std::pair(!worker_index_by_port_.contains(copy.port_index), copy.preference_rank);
+  });
+  std::vector<PortIndexes> new_ports_by_worker(worker_count_);
+  std::vector<std::size_t> loads(worker_count_);
+  port_index_by_shard_.clear();
+  for (const control::CopyAssignment& copy : copies) {
+    const std::size_t least_loaded_index = std::ranges::min_element(loads) - loads.begin();
+    const auto [entry, is_new] =
+        worker_index_by_port_.try_emplace(copy.port_index, least_loaded_index);
+    loads[entry->second] += get_expected_load(copy);
+    port_index_by_shard_[copy.shard_id] = copy.port_index;
+    if (is_new) new_ports_by_worker[entry->second].push_back(copy.port_index);
+  }
+  return new_ports_by_worker;
+}
+
+void PortPlacement::record_move(std::uint16_t port_index, std::size_t worker_index) {
+  const std::lock_guard lock(mutex_);
+  worker_index_by_port_.at(port_index) = worker_index;
+}
+
+std::optional<std::size_t> PortPlacement::find_worker_index(ShardId shard_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = port_index_by_shard_.find(shard_id);
+  if (entry == port_index_by_shard_.end()) return std::nullopt;
+  return worker_index_by_port_.at(entry->second);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "control/topology.h"
+
+namespace keelkv::server {
+
+// Records which worker owns each client port, and selects the worker of a new one. Port index 0
+// starts on worker 0. Thread-safe.
+class PortPlacement {
+ public:
+  using Copies = std::vector<control::CopyAssignment>;
+  using PortIndexes = std::vector<std::uint16_t>;
+
+  explicit PortPlacement(std::size_t worker_count) : worker_count_(worker_count) {}
+
+  // Returns the ports that each worker must open. A new port goes to the worker with the least
+  // expected load.
+  std::vector<PortIndexes> assign_copies(Copies copies);
+  void record_move(std::uint16_t port_index, std::size_t worker_index);
+
+  std::optional<std::size_t> find_worker_index(ShardId shard_id) const;
+
+ private:
+  const std::size_t worker_count_;
+  mutable std::mutex mutex_;
+  std::map<std::uint16_t, std::size_t> worker_index_by_port_ = {{0, 0}};
+  std::map<ShardId, std::uint16_t> port_index_by_shard_;
+};
+
+}  // namespace keelkv::server
