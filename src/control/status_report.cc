@@ -53,6 +53,7 @@ Json describe_log_members(const ClusterView& view, ShardId shard_id) {
   for (const log::MemberStatus& member : list_log_members(view, shard_id)) {
     members.push_back({{"node", member.node.name},
                        {"health", get_health_name(member.health)},
+                       {"is_excluded", member.is_excluded},
                        {"last_lsn", member.end.lsn},
                        {"snapshot_lsn", member.snapshot_lsn}});
   }

@@ -203,6 +203,9 @@ std::string describe_readiness_problems(const Worker& worker) {
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
     if (port->find_copy() != nullptr && port->get_role() == shard::Role::kLoading) {
       problems += fmt::format("shard {} is loading\n", port->find_shard()->get_id());
+    } else if (port->find_copy() != nullptr &&
+               !port->find_shard()->get_log_session().get_status().has_live_leader) {
+      problems += fmt::format("shard {} has no primary\n", port->find_shard()->get_id());
     }
   }
   return problems;

@@ -22,17 +22,18 @@ FaultInjector::FaultInjector(Cluster& cluster)
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
-  for (const Fault fault : {&Self::kill_log_node,    &Self::kill_data_node,
-                            &Self::reboot_log_node,  &Self::reboot_everything,
-                            &Self::tear_disk_write,  &Self::pause_log_node,
-                            &Self::pause_data_node,  &Self::stall_worker,
-                            &Self::stall_disk,       &Self::fill_disk,
-                            &Self::isolate_site,     &Self::isolate_data_node,
-                            &Self::cut_one_path,     &Self::interrupt_adoption,
-                            &Self::reset_connection, &Self::inject_message_faults,
-                            &Self::shift_wall_clock, &Self::lose_disk,
-                            &Self::move_member,      &Self::discard_former_member,
-                            &Self::hand_over,        &Self::inject_lease_fault}) {
+  for (const Fault fault : {&Self::kill_log_node,     &Self::kill_data_node,
+                            &Self::reboot_log_node,   &Self::reboot_everything,
+                            &Self::tear_disk_write,   &Self::pause_log_node,
+                            &Self::pause_data_node,   &Self::stall_worker,
+                            &Self::stall_disk,        &Self::fill_disk,
+                            &Self::isolate_site,      &Self::isolate_data_node,
+                            &Self::cut_one_path,      &Self::interrupt_adoption,
+                            &Self::reset_connection,  &Self::inject_message_faults,
+                            &Self::shift_wall_clock,  &Self::lose_disk,
+                            &Self::move_member,       &Self::discard_former_member,
+                            &Self::hand_over,         &Self::alternate_dark_sites,
+                            &Self::inject_lease_fault}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
@@ -388,11 +389,37 @@ void FaultInjector::copy_disk() {
   disk_images_[index] = cluster_.get_log_node(index).copy_disk();
 }
 
+void FaultInjector::lose_disk() { lose_disk_of(scheduler_.draw_index(disk_images_.size())); }
+
+// Two sites are dark in turn, and then a log node of the third reboots or loses its disk.
+void FaultInjector::alternate_dark_sites() {
+  const std::size_t index = scheduler_.draw_index(log::kMemberCount);
+  const std::size_t step_count = 1 + scheduler_.draw_index(3);
+  Duration delay{};
+  for (std::size_t step = 0; step < step_count; ++step) {
+    const std::string& site =
+        cluster_.get_log_node((index + 1 + step % 2) % log::kMemberCount).get_address().site;
+    const Duration duration = scheduler_.draw_duration(500ms, 2500ms);
+    scheduler_.schedule(delay, [this, &site, duration] {
+      if (!is_active_) return;
+      scheduler_.trace("fault: site {} is dark for {:.1f} ms", site, to_milliseconds(duration));
+      cluster_.set_site_isolated(site, true);
+      scheduler_.schedule(duration, [this, &site] { cluster_.set_site_isolated(site, false); });
+    });
+    delay += duration;
+  }
+  scheduler_.schedule(delay - scheduler_.draw_duration({}, 500ms), [this, index] {
+    if (!is_active_) return;
+    if (std::ranges::count(faults_, &FaultInjector::lose_disk) > 0) lose_disk_of(index);
+    cluster_.get_log_node(index).lose_power();
+    restart_later(cluster_.get_log_node(index));
+  });
+}
+
 // With a reboot, a rolled-back disk looks intact.
-void FaultInjector::lose_disk() {
+void FaultInjector::lose_disk_of(std::size_t index) {
   if (is_redundancy_spent_) return;
   is_redundancy_spent_ = true;
-  const std::size_t index = scheduler_.draw_index(disk_images_.size());
   SimulatedLogNode& node = cluster_.get_log_node(index);
   const bool is_rollback = disk_images_[index] && scheduler_.draw_chance(0.6);
   const bool is_reboot = scheduler_.draw_chance(0.6);

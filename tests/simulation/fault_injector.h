@@ -65,6 +65,8 @@ class FaultInjector {
   void inject_lease_fault();
   void copy_disk();
   void lose_disk();
+  void lose_disk_of(std::size_t index);
+  void alternate_dark_sites();
   void move_member();
   void discard_former_member();
   void hand_over();

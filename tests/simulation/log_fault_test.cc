@@ -42,6 +42,14 @@ TEST(LogFaults, HistoryIsConsistentAndRecovers) {
   expect_seeds_pass({.first = 0, .count = 100}, run_record_application);
 }
 
+// Evidence of later commits would hide most mistakes in the quorum rules.
+TEST(LogFaults, QuorumRulesSufficeWithoutCommitEvidence) {
+  expect_seeds_pass({.first = 100, .count = 50}, [](std::uint64_t seed) {
+    InjectionScope::get_current().enable_bug("bug_ignore_commit_evidence");
+    return run_record_application(seed);
+  });
+}
+
 class LogBugs : public testing::TestWithParam<const char*> {};
 
 TEST_P(LogBugs, IsFoundByRandomFaults) {
@@ -51,7 +59,6 @@ TEST_P(LogBugs, IsFoundByRandomFaults) {
 INSTANTIATE_TEST_SUITE_P(, LogBugs,
                          testing::Values("bug_commit_on_one_site", "bug_acknowledge_before_sync",
                                          "bug_skip_lease_check", "bug_serve_before_epoch_commit",
-                                         "bug_trust_rebooted_member",
                                          "bug_use_lease_reads_with_faulty_clock",
                                          "bug_trust_primary_clock", "bug_trust_confirmer_clock"),
                          [](const auto& info) { return std::string(info.param); });

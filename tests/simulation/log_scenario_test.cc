@@ -31,7 +31,8 @@ TEST_F(LogScenario, SilentOrSlowThirdMemberDelaysNoWrite) {
   get_log_node(kSiteB).stall_disk_for(2s);
   run_for(3s);
   EXPECT_LT(get_outage_milliseconds(), 5);
-  EXPECT_EQ(get_session(kSiteA).get_epoch(), 1);
+  EXPECT_EQ(get_history().leader_names.size(), 1);
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 3);  // It has excluded and readmitted log-c1.
 }
 
 TEST_F(LogScenario, LongCommandKeepsLeaseAndStuckWorkerLosesIt) {
@@ -213,7 +214,7 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
   for (const char* name : {"log-a1", "log-b2", "log-c1"}) {
     EXPECT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId)) << name;
   }
-  EXPECT_EQ(get_session(kSiteA).get_epoch(), 3);  // No member had to be installed again.
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 4);  // The exclusion, the move and one election.
 }
 
 TEST_F(LogScenario, FormerMembersElectNobodyWhileCurrentOnesAreUnreachable) {

@@ -84,7 +84,7 @@ void trace_logs(Cluster& cluster) {
 
 }  // namespace
 
-InjectionScope::InjectionScope(std::string enabled_bug) : enabled_bug_(std::move(enabled_bug)) {
+InjectionScope::InjectionScope(std::string enabled_bug) : enabled_bugs_{std::move(enabled_bug)} {
   current_scope = this;
   injection_handler = handle_point;
   set_log_level(std::getenv("KEELKV_SIMULATION_TRACE") ? LogLevel::kDebug : LogLevel::kError);
@@ -95,8 +95,10 @@ InjectionScope::~InjectionScope() {
   current_scope = nullptr;
 }
 
+InjectionScope& InjectionScope::get_current() { return *current_scope; }
+
 bool InjectionScope::handle_point(std::string_view name) {
-  if (name.starts_with("bug_")) return name == current_scope->enabled_bug_;
+  if (name.starts_with("bug_")) return current_scope->enabled_bugs_.contains(name);
   auto count = current_scope->counts_.find(name);
   if (count == current_scope->counts_.end()) count = current_scope->counts_.emplace(name, 0).first;
   ++count->second;
@@ -164,7 +166,7 @@ SeedRange get_seed_range(SeedRange default_range) {
 
 void expect_seeds_pass(SeedRange default_range,
                        const std::function<RunResult(std::uint64_t seed)>& run) {
-  const InjectionScope scope;
+  InjectionScope scope;
   const SeedRange range = get_seed_range(default_range);
   for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
     const RunResult result = run_seed(seed, run);
@@ -176,7 +178,7 @@ void expect_seeds_pass(SeedRange default_range,
 
 void expect_bug_is_found(const std::string& bug, std::uint64_t max_seed_count,
                          const std::function<RunResult(std::uint64_t seed)>& run) {
-  const InjectionScope scope(bug);
+  InjectionScope scope(bug);
   const SeedRange range = get_seed_range({.first = 0, .count = max_seed_count});
   for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
     const RunResult result = run_seed(seed, run);

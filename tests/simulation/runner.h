@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "simulation/cluster.h"
@@ -23,7 +24,8 @@ class InjectionScope {
   explicit InjectionScope(std::string enabled_bug = {});
   ~InjectionScope();
 
-  void enable_bug(std::string bug) { enabled_bug_ = std::move(bug); }
+  static InjectionScope& get_current();
+  void enable_bug(std::string bug) { enabled_bugs_.insert(std::move(bug)); }
 
   // How often each point was reached.
   const std::map<std::string, std::uint64_t, std::less<>>& get_counts() const { return counts_; }
@@ -31,7 +33,7 @@ class InjectionScope {
  private:
   static bool handle_point(std::string_view name);
 
-  std::string enabled_bug_;
+  std::set<std::string, std::less<>> enabled_bugs_;
   std::map<std::string, std::uint64_t, std::less<>> counts_;
 };
 

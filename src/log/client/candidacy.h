@@ -70,7 +70,8 @@ class Candidacy {
               .proposer = election_.get_prepare().proposer,
               .leader_name = context_.get_options().node_name,
               .membership = election_.get_elected_membership(),
-              .history = election_.get_adopted_history()};
+              .history = election_.get_adopted_history(),
+              .exclusion = election_.get_prepare().exclusion};
     lead.history.append_epoch({lead.epoch, election_.get_adopted_end().lsn + 1});
     for (const ConnectionHandle& connection : connections_) {
       context_.send(connection.get_id(), shard_id_, lead);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "log/client/exclusion_rules.h"
 
 namespace keelkv::log {
 namespace {
@@ -115,11 +116,18 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   }
 
   Election election;
-  if (!has_election_quorum(proposed, reports) ||
+  Prepare& prepare = election.prepare_;
+  prepare.proposer = input.proposer;
+  prepare.exclusion = input.exclusion;
+  election.node_name_ = input.node_name;
+  election.last_bypass_epoch_ = input.last_bypass_epoch;
+  election.is_required_ = input.is_required;
+  if (!election.has_quorum(proposed, reports) ||
       find_latest_end(proposed, reports) < input.missing_commit) {
     // A forced recovery waits for the leases to expire, so as to use every reachable member.
     if (!input.may_force || reports != input.reports || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
+    prepare.exclusion.reset();
     highest_epoch += kMinEpochGap;
   }
   // A missing member may have followed epochs that a reverted member has forgotten. If one of them
@@ -127,6 +135,10 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   if (highest_epoch > 0) highest_epoch += input.epoch_gap;
   const Epoch epoch = highest_epoch + 1;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (prepare.exclusion && prepare.exclusion->excludes(index)) {
+      election.is_required_[index] = false;
+      continue;
+    }
     if (input.is_required[index] && reports[index] == nullptr) return std::nullopt;
     election.is_expected_[index] = reports[index] != nullptr;
     Member& member = proposed[index];
@@ -142,13 +154,14 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
       member.move_epoch = epoch;
     }
   }
-  election.prepare_ = {epoch, input.proposer, input.membership, std::move(proposed)};
-  election.is_required_ = input.is_required;
+  prepare.epoch = epoch;
+  prepare.known_membership = input.membership;
+  prepare.proposed_membership = std::move(proposed);
+  prepare.lease_evidence = input.lease_evidence;
   election.own_commit_ = input.own_commit;
   election.is_by_leader_ = input.is_by_leader;
-  election.prepare_.lease_evidence = input.lease_evidence;
   election.may_count_damaged_member_ =
-      depends_on_damaged_member(election.prepare_.proposed_membership, reports);
+      !prepare.exclusion && depends_on_damaged_member(prepare.proposed_membership, reports);
   if (election.may_count_damaged_member_ && !input.may_force) {
     election.select_witnesses(input.log_nodes, reports);
   }
@@ -181,9 +194,11 @@ void Election::record_witness_result(std::size_t witness_index, const PrepareRes
 Election::Outcome Election::get_outcome() const {
   if (objecting_witness_) return Outcome::kLost;
   const Membership& membership = prepare_.proposed_membership;
-  if (!is_forced_ && has_election_quorum(membership, get_promises()) && has_required_promises() &&
+  if (!is_forced_ && has_quorum(membership, get_promises()) && has_required_promises() &&
       !find_missing_commit()) {
-    if (!depends_on_damaged_member(membership, get_promises())) return Outcome::kWon;
+    // A sole source needs no witnesses, because a move would have ended its exclusion.
+    if (prepare_.exclusion || !depends_on_damaged_member(membership, get_promises()))
+      return Outcome::kWon;
     if (!may_count_damaged_member_) return Outcome::kLost;
     return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
   }
@@ -197,7 +212,7 @@ Election::Outcome Election::get_outcome() const {
 }
 
 std::optional<Position> Election::find_missing_commit() const {
-  if (is_forced_ || !has_election_quorum(prepare_.proposed_membership, get_promises()) ||
+  if (is_forced_ || !has_quorum(prepare_.proposed_membership, get_promises()) ||
       reach_injection_point("bug_ignore_commit_evidence")) {
     return std::nullopt;
   }
@@ -215,6 +230,10 @@ Membership Election::get_elected_membership() const {
     if (!promises_[index]) membership[index].discard_epoch = prepare_.epoch;
   }
   return membership;
+}
+
+bool Election::is_bypass() const {
+  return is_forced_ || find_bypass_tie_breaker(prepare_.proposed_membership, get_promises());
 }
 
 std::size_t Election::get_source_index() const {
@@ -242,6 +261,20 @@ EpochHistory Election::get_adopted_history() const {
   history.extend_backwards(histories_[get_source_index()]);
   for (const EpochHistory& other : histories_) history.extend_backwards(other);
   return history;
+}
+
+bool Election::has_quorum(const Membership& membership, const MemberReports& reports) const {
+  const std::optional<Exclusion>& exclusion = prepare_.exclusion;
+  MemberReports counted = reports;
+  for (std::size_t index = 0; exclusion && index < kMemberCount; ++index) {
+    if (exclusion->excludes(index)) counted[index] = nullptr;
+  }
+  if (!has_election_quorum(membership, counted)) {
+    return exclusion &&
+           has_sole_source(*exclusion, membership, reports, prepare_.proposer, last_bypass_epoch_);
+  }
+  return find_bypass_tie_breaker(membership, reports).value_or(node_name_) == node_name_ ||
+         reach_injection_point("bug_bypass_without_tie_breaker");
 }
 
 bool Election::has_required_promises() const {

@@ -55,7 +55,10 @@ struct ElectionInput {
   Position missing_commit;  // An earlier election was lost for lack of it.
   // These members have to promise even if the others form a quorum.
   std::array<bool, kMemberCount> is_required{};
-  Epoch epoch_gap = 0;  // The number of epochs to skip.
+  Epoch epoch_gap = 0;                 // The number of epochs to skip.
+  std::optional<Exclusion> exclusion;  // Of the new epoch.
+  std::string_view node_name;          // The proposer's data node.
+  Epoch last_bypass_epoch = 0;         // The last one that the proposer has won with is_bypass().
 };
 
 class Election {
@@ -88,6 +91,11 @@ class Election {
 
   // The following require the outcome kWon.
   Membership get_elected_membership() const;
+  // Returns true if a member that has not promised may still count itself as a sole source.
+  bool is_bypass() const;
+  bool depends_on_sole_source() const {
+    return !is_forced_ && !has_election_quorum(prepare_.proposed_membership, get_promises());
+  }
   // The promiser with the most recent log, which the winner adopts, and that log's end.
   std::size_t get_source_index() const;
   Position get_adopted_end() const;
@@ -98,6 +106,7 @@ class Election {
 
  private:
   void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
+  bool has_quorum(const Membership& membership, const MemberReports& reports) const;
   bool has_witness_quorum() const;
   bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
@@ -114,6 +123,8 @@ class Election {
   std::array<bool, kMemberCount> is_required_{};
   Position own_commit_;
   bool is_by_leader_ = false;
+  std::string node_name_;
+  Epoch last_bypass_epoch_ = 0;
   bool may_count_damaged_member_ = false;
   std::vector<Witness> witnesses_;
   Epoch followed_epoch_ = 0;  // The highest among the members.

@@ -25,19 +25,20 @@ Lease::Options make_lease_options(const LogClientOptions& options, ShardId shard
 }  // namespace
 
 Leadership::Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
-                       const Election& won_election, MonotonicTime now)
+                       ElectionGuard& guard, const Election& won_election, MonotonicTime now)
     : context_(context),
       shard_id_(shard_id),
       members_(members),
+      guard_(guard),
       proposer_(won_election.get_prepare().proposer),
       lease_(std::make_shared<Lease>(make_lease_options(context.get_options(), shard_id, proposer_),
                                      now)),
       read_confirmer_(context, shard_id, *lease_),
       membership_(won_election.get_elected_membership()),
+      exclusion_(won_election.get_prepare().exclusion),
       last_used_epoch_(won_election.get_epoch()),
       connected_time_(now) {
-  lease_->set_membership(last_used_epoch_, membership_);
-  read_confirmer_.set_members(membership_);
+  restart_lease(last_used_epoch_);
   context.get_lease_table().add_lease(lease_);
   for (const Member& member : membership_) connections_.emplace_back(context, member.node);
 }
@@ -49,7 +50,7 @@ Leadership::~Leadership() {
 
 void Leadership::start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now) {
   replicator_ = std::move(replicator);
-  replicator_->start_epoch(last_used_epoch_, membership_, now);
+  replicator_->start_epoch(last_used_epoch_, membership_, exclusion_, now);
   read_confirmer_.schedule_renewal();
 }
 
@@ -113,6 +114,25 @@ bool Leadership::is_waiting_for_commit() const {
   return replicator_->get_commit_position().lsn < end_lsn;
 }
 
+void Leadership::restart_lease(Epoch epoch) {
+  Membership grantors = membership_;
+  for (std::size_t index = 0; exclusion_ && index < kMemberCount; ++index) {
+    if (exclusion_->excludes(index) && !reach_injection_point("bug_count_excluded_grant")) {
+      grantors[index].incarnation = 0;
+    }
+  }
+  lease_->set_membership(epoch, grantors);
+  read_confirmer_.set_members(membership_);
+}
+
+MemberReports Leadership::get_reports(const Membership& membership) const {
+  MemberReports reports{};
+  std::ranges::transform(membership, reports.begin(), [this](const Member& member) {
+    return members_.find_status(member.node.name);
+  });
+  return reports;
+}
+
 void Leadership::check_health(MonotonicTime now, bool is_serving) {
   const auto connected_count = std::ranges::count_if(
       connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
@@ -154,9 +174,13 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
                              status->state.promised_epoch > epoch ||
                              status->latest_commit.epoch > epoch;
   }
+  next_exclusion_ =
+      exclusion_policy_.choose_exclusion(exclusion_, membership_, get_reports(membership_), now);
+  next_check_time_ = std::min(next_check_time_, exclusion_policy_.get_next_change_time(now));
+  needs_reconfiguration |= exclusion_ && !next_exclusion_;
   if (is_serving) {
     const bool is_move_ready = update_move();
-    needs_reconfiguration |= last_used_epoch_ > epoch;
+    needs_reconfiguration |= last_used_epoch_ > epoch || next_exclusion_ != exclusion_;
     if (needs_reconfiguration || is_move_ready)
       start_reconfiguration(needs_reconfiguration, is_move_ready, now);
   } else if (needs_reconfiguration && now - replicator_->get_progress_time() > kStartStallTimeout) {
@@ -179,9 +203,9 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   input.own_commit = replicator_->get_buffer().get_base();
   input.is_by_leader = true;
   merge_membership(input.membership, membership_);
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    input.reports[index] = members_.find_status(input.membership[index].node.name);
-  }
+  input.reports = get_reports(input.membership);
+  input.node_name = context_.get_options().node_name;
+  input.last_bypass_epoch = guard_.get_last_bypass_epoch();
   std::optional<Election> election;
   if (is_move_ready) {
     ElectionInput move_input = input;
@@ -189,6 +213,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
     move_input.replacement_status = members_.find_status(incoming_node_->name);
     election = Election::plan(move_input);
   }
+  input.exclusion = next_exclusion_;
   if (!election && needs_reconfiguration) election = Election::plan(input);
   if (!election) return;
   last_used_epoch_ = election->get_epoch();
@@ -257,9 +282,10 @@ void Leadership::finish_reconfiguration(MonotonicTime now) {
     if (incoming_node_ && incoming_node_->name == node.name) incoming_node_.reset();
   }
   connections_ = std::move(connections);
-  lease_->set_membership(election.get_epoch(), membership_);
-  read_confirmer_.set_members(membership_);
-  replicator_->start_epoch(election.get_epoch(), membership_, now);
+  exclusion_ = election.get_prepare().exclusion;
+  guard_.record_won_election(election);
+  restart_lease(election.get_epoch());
+  replicator_->start_epoch(election.get_epoch(), membership_, exclusion_, now);
   read_confirmer_.schedule_renewal();
 }
 

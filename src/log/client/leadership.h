@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "log/client/candidacy.h"
+#include "log/client/election_guard.h"
+#include "log/client/exclusion_policy.h"
 #include "log/client/member_tracker.h"
 #include "log/client/read_confirmer.h"
 #include "log/client/replicator.h"
@@ -17,7 +19,7 @@ namespace keelkv::log {
 class Leadership {
  public:
   // Starts to renew the lease. The epoch starts once the adopted log is complete.
-  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members,
+  Leadership(ClientContext& context, ShardId shard_id, MemberTracker& members, ElectionGuard& guard,
              const Election& won_election, MonotonicTime now);
   ~Leadership();
 
@@ -45,6 +47,8 @@ class Leadership {
   void release(const std::string& successor_name);
 
  private:
+  void restart_lease(Epoch epoch);
+  MemberReports get_reports(const Membership& membership) const;
   bool is_waiting_for_commit() const;
   void check_health(MonotonicTime now, bool is_serving);
   void check_members(MonotonicTime now, bool is_serving);
@@ -56,10 +60,12 @@ class Leadership {
   ClientContext& context_;
   const ShardId shard_id_;
   MemberTracker& members_;
+  ElectionGuard& guard_;
   const ProposerId proposer_;
   std::shared_ptr<Lease> lease_;
   ReadConfirmer read_confirmer_;
   Membership membership_;
+  std::optional<Exclusion> exclusion_;
   std::vector<ConnectionHandle> connections_;  // By member index.
   Epoch last_used_epoch_;
   std::unique_ptr<Replicator> replicator_;
@@ -67,6 +73,8 @@ class Leadership {
   MonotonicTime next_check_time_ = MonotonicTime::min();
   MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
 
+  ExclusionPolicy exclusion_policy_;
+  std::optional<Exclusion> next_exclusion_;  // For the next reconfiguration.
   std::optional<Candidacy> reconfiguration_;
   MonotonicTime next_reconfiguration_time_;
   int reconfiguration_timeout_count_ = 0;

@@ -57,7 +57,7 @@ class SessionListener {
 enum class MemberHealth : std::uint8_t {
   kUnreachable,
   kDamaged,     // Empty, corrupt or rolled back, and not caught up yet.
-  kRecovering,  // Cannot prove that its disk is current, and not caught up yet.
+  kRecovering,  // Not caught up since it could not prove its disk current, or not yet readmitted.
   kVoting,
 };
 
@@ -66,6 +66,7 @@ struct MemberStatus {
   MemberHealth health = MemberHealth::kUnreachable;
   Position end;  // As last reported, up to a second ago. On the leader, only the synced part.
   Lsn snapshot_lsn = 0;
+  bool is_excluded = false;  // Each of the other two members knows that it has every commit.
 
   bool operator==(const MemberStatus&) const = default;
 };

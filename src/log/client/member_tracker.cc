@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "log/client/exclusion_rules.h"
+
 namespace keelkv::log {
 
 MemberTracker::MemberTracker(ClientContext& context, ShardId shard_id,
@@ -130,6 +132,7 @@ SessionStatus MemberTracker::summarize() const {
   }
   summary.trim_lsn = trim_lsn.value_or(0);
   summarize_leader(summary);
+  summarize_exclusion(summary);
   return summary;
 }
 
@@ -190,6 +193,22 @@ void MemberTracker::update_peers() {
   for (const auto& [name, node] : nodes) {
     peers_.push_back({node, ConnectionHandle(context_, node)});
     has_due_watch_ = true;
+  }
+}
+
+void MemberTracker::summarize_exclusion(SessionStatus& summary) const {
+  const MemberReports reports = get_reports();
+  const std::optional<Exclusion> exclusion = find_followed_exclusion(reports);
+  if (!exclusion) return;
+  const auto source_count = std::ranges::count_if(reports, [&](const LogStatus* status) {
+    return status != nullptr && status->state.exclusion == exclusion &&
+           status->state.exclusion_commit_epoch != 0;
+  });
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (!exclusion->excludes(index)) continue;
+    MemberStatus& member = summary.members[index];
+    member.is_excluded = source_count >= std::ptrdiff_t{kQuorumSize};
+    if (member.health == MemberHealth::kVoting) member.health = MemberHealth::kRecovering;
   }
 }
 

@@ -46,14 +46,15 @@ class MemberTracker {
   MonotonicTime get_next_observation_time() const { return next_observation_time_; }
   const LeaseEvidence& get_lease_evidence() const { return lease_observer_.get_evidence(); }
 
-  // Sends `make_watch(connection)` to each node whose watch is due.
+  // Sends `make_watch(peer)` to each node whose watch is due.
   template <typename MakeWatch>
   void send_watches(MakeWatch make_watch) {
     if (!std::exchange(has_due_watch_, false)) return;
     for (Peer& peer : peers_) {
       const ConnectionId connection = peer.connection.get_id();
       if (!std::exchange(peer.is_watch_due, false) || !context_.is_connected(connection)) continue;
-      Watch watch = make_watch(connection);
+      Watch watch = make_watch(peer);
+      watch.is_member = membership_ && find_member_index(*membership_, peer.node.name);
       watch.sync_mark = peer.sync_mark;
       context_.send(connection, shard_id_, watch);
     }
@@ -75,6 +76,7 @@ class MemberTracker {
   void update_membership();
   void update_peers();
   void summarize_leader(SessionStatus& summary) const;
+  void summarize_exclusion(SessionStatus& summary) const;
 
   ClientContext& context_;
   const ShardId shard_id_;

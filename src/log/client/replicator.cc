@@ -31,20 +31,29 @@ Replicator::Replicator(ClientContext& context, const ShardClock& clock, ShardId 
       buffer_(commit),
       commit_(commit) {}
 
-void Replicator::start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now) {
+void Replicator::start_epoch(Epoch epoch, const Membership& membership,
+                             const std::optional<Exclusion>& exclusion, MonotonicTime now) {
   KEELKV_CHECK(epoch > epoch_, "shard {} would start epoch {} after epoch {}", shard_id_, epoch,
                epoch_);
   seal_entry();
   epoch_ = epoch;
   membership_ = membership;
+  exclusion_ = exclusion;
   epoch_record_lsn_ = append({});
   history_.append_epoch({epoch, epoch_record_lsn_});
   seal_entry();
   progress_time_ = now;
 
   std::vector<Stream> streams;
-  for (const Member& member : membership_) {
-    streams.push_back(make_stream(member.node, member.incarnation));
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    Stream& stream =
+        streams.emplace_back(make_stream(membership[index].node, membership[index].incarnation));
+    stream.is_excluded = exclusion && exclusion->excludes(index) &&
+                         !reach_injection_point("bug_count_excluded_acknowledgement");
+    stream.is_connected &= !stream.is_excluded;
+    if (streams_.empty()) continue;
+    const Stream& previous = streams_[index];
+    stream.acknowledged_lsn = std::max(previous.durable_lsn, previous.acknowledged_lsn.value_or(0));
   }
   streams_ = std::move(streams);
   // The members most likely match, so the entries follow the Lead without waiting for its answer.
@@ -103,7 +112,7 @@ bool Replicator::handle_append_result(ConnectionId connection, const AppendResul
 void Replicator::handle_connection_change(ConnectionId connection) {
   for (Stream& stream : streams_) {
     if (stream.connection.get_id() != connection) continue;
-    stream.is_connected = context_.is_connected(connection);
+    stream.is_connected = context_.is_connected(connection) && !stream.is_excluded;
     stream.state = StreamState::kRestarting;
     stream.deadline = MonotonicTime::min();
   }
@@ -211,7 +220,9 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
                      .learner = is_learner(stream) ? stream.incarnation : 0,
                      .base = buffer_.get_base(),
                      .commit = std::max(commit_, snapshot_),
-                     .history = history_});
+                     .history = history_,
+                     .exclusion = exclusion_,
+                     .acknowledged_lsn = stream.acknowledged_lsn});
   stream.catch_up_lsn = buffer_.get_base().lsn;
   stream.deadline = now + kLeadInterval;
 }

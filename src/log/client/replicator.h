@@ -44,7 +44,8 @@ class Replicator {
   bool has_lost_records() const { return has_lost_records_; }
 
   // Appends the record of a won epoch, and restarts the streams to the members.
-  void start_epoch(Epoch epoch, const Membership& membership, MonotonicTime now);
+  void start_epoch(Epoch epoch, const Membership& membership,
+                   const std::optional<Exclusion>& exclusion, MonotonicTime now);
 
   Lsn append(std::string_view record) {
     buffer_.append_record(record);
@@ -90,7 +91,9 @@ class Replicator {
     ConnectionHandle connection;
     Incarnation incarnation = 0;
     bool is_local = false;  // In the leader's site.
-    bool is_connected = false;
+    bool is_excluded = false;
+    bool is_connected = false;  // Never true for an excluded member, which receives nothing.
+    std::optional<Lsn> acknowledged_lsn;  // See Lead::acknowledged_lsn.
     StreamState state = StreamState::kRestarting;
     Lsn sent_lsn = 0;
     Lsn matched_lsn = 0;
@@ -122,6 +125,7 @@ class Replicator {
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Membership membership_;
+  std::optional<Exclusion> exclusion_;
   EpochHistory history_;
   bool has_lost_records_ = false;
   std::vector<Stream> streams_;  // By member index, followed by the learner.

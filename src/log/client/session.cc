@@ -88,8 +88,7 @@ MonotonicTime Session::poll(MonotonicTime now) {
   }
 
   const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
-  members_.send_watches(
-      [this](ConnectionId connection) { return feed_.make_watch(connection, applied_); });
+  members_.send_watches([this](const MemberTracker::Peer& peer) { return make_watch(peer); });
   return std::min(
       {deadline, next_watch_time_, next_clock_sample_time_, members_.get_next_observation_time()});
 }
@@ -184,6 +183,7 @@ void Session::release_leadership(std::string successor_name) {
 void Session::set_eligible(bool is_eligible) {
   if (std::exchange(is_eligible_, is_eligible) == is_eligible) return;
   if (!is_eligible && role_ != Role::kFollower) interrupt();
+  members_.schedule_watches();
   schedule_election_check();
 }
 
@@ -234,6 +234,16 @@ void Session::force_recover() {
   // A candidacy that waits for witnesses could outlast that time.
   if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
   schedule_election_check();
+}
+
+Watch Session::make_watch(const MemberTracker::Peer& peer) const {
+  Watch watch = feed_.make_watch(peer.connection.get_id(), applied_);
+  const LogClientOptions& options = context_.get_options();
+  if (is_eligible_ && peer.node.site == options.site) {
+    watch.tie_breaker = {options.node_name, proposer_};
+  }
+  watch.machine_id = options.machine_id;
+  return watch;
 }
 
 void Session::update_status() {

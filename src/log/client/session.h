@@ -99,6 +99,7 @@ class Session final : public LogSession {
   void become_follower(std::string_view reason, const std::string& successor_name = {});
 
   void report_confirmation(MonotonicTime now);
+  Watch make_watch(const MemberTracker::Peer& peer) const;
   void update_status();
   void sample_clocks(MonotonicTime now);
   void update_sampled_connections();

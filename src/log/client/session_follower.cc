@@ -78,7 +78,7 @@ bool Session::apply_entry(const EntryView& entry) {
   applied_ = entry.get_end();
   const bool is_own =
       !own_checksums_.empty() && (own_checksums_.back() == entry.header.checksum ||
-                                  (entry.header.epoch == last_used_epoch_ &&
+                                  (entry.header.epoch <= last_used_epoch_ &&
                                    reach_injection_point("bug_identify_own_entry_by_epoch")));
   is_own ? own_checksums_.pop_back() : own_checksums_.clear();
   listener_.apply_entry(entry, is_own);

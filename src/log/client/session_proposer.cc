@@ -66,7 +66,8 @@ void Session::handle_prepare_result(ConnectionId connection, const PrepareResult
 
   reach_injection_point(election.is_forced() ? "log_forced_election_won" : "log_election_won");
   role_ = Role::kAdopting;
-  leadership_.emplace(context_, shard_id_, members_, election, now);
+  guard_.record_won_election(election);
+  leadership_.emplace(context_, shard_id_, members_, guard_, election, now);
   continue_adoption(now);
 }
 

@@ -272,8 +272,10 @@ class LogNode final : private Endpoint {
     if (status.shards.empty() && !storage_->list_logs().empty() && status_channels_.empty()) {
       return {503, "its logs have moved away, and no data node uses it\n"};
     }
-    const auto recovering_count = std::ranges::count_if(
-        status.shards, [this](ShardId shard) { return !service_->is_voting(shard); });
+    const auto recovering_count = service_->count_missing_logs() +
+                                  std::ranges::count_if(status.shards, [this](ShardId shard) {
+                                    return !service_->is_voting(shard);
+                                  });
     if (recovering_count == 0) return {.body = "ok\n"};
     return {503, fmt::format("{} logs are recovering\n", recovering_count)};
   }

@@ -130,8 +130,8 @@ bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
     reach_injection_point("log_prepare_refused_by_membership");
     return false;
   }
-  record_promise(prepare.epoch, prepare.proposer, prepare.proposed_membership,
-                 state_.followed_epoch);
+  record_promise(prepare.epoch, prepare.proposer, prepare.proposed_membership, prepare.exclusion,
+                 /*is_elected=*/false);
   extend_lease(now);
   return true;
 }
@@ -146,12 +146,15 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
     const bool must_discard = member == nullptr ? lead.epoch != state_.followed_epoch
                                                 : member->discard_epoch > state_.followed_epoch;
     if (log_ != nullptr && !reconcile_with_leader(lead, must_discard)) return false;
-    record_promise(lead.epoch, lead.proposer, lead.membership, lead.epoch);
+    record_promise(lead.epoch, lead.proposer, lead.membership, lead.exclusion, /*is_elected=*/true);
     leader_epoch_ = lead.epoch;
     leader_name_ = lead.leader_name;
     leader_commit_lsn_ = 0;
     catch_up_lsn_ = 0;
     matched_lsn_ = log_->get_end().epoch == lead.epoch ? log_->get_end().lsn : commit_lsn_;
+    matched_lsn_ = std::max(
+        matched_lsn_, lead.history.find_common_lsn(log_->get_epoch_history(), log_->get_end().lsn));
+    acknowledged_lsn_ = lead.acknowledged_lsn;
     extend_lease(now);
   }
   leader_commit_lsn_ = std::max(leader_commit_lsn_, lead.commit.lsn);
@@ -287,11 +290,11 @@ void Acceptor::discard_log(const Membership& leader_membership,
 }
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
-                              Epoch followed_epoch) {
-  KEELKV_CHECK(epoch >= state_.promised_epoch && followed_epoch >= state_.followed_epoch &&
-                   followed_epoch <= epoch,
-               "shard {} would promise epoch {} and follow epoch {} after epochs {} and {}",
-               shard_id_, epoch, followed_epoch, state_.promised_epoch, state_.followed_epoch);
+                              const std::optional<Exclusion>& exclusion, bool is_elected) {
+  KEELKV_CHECK(
+      epoch >= state_.promised_epoch && epoch >= state_.followed_epoch,
+      "shard {} would promise epoch {} after it has promised epoch {} and followed epoch {}",
+      shard_id_, epoch, state_.promised_epoch, state_.followed_epoch);
   lease_.bind_confirmer(epoch, {});
   if (proposer != state_.promised_proposer) {
     term_start_epoch_ = epoch;
@@ -302,7 +305,13 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
   state.promised_epoch = epoch;
   state.promised_proposer = proposer;
   state.membership = membership;
-  state.followed_epoch = followed_epoch;
+  if (exclusion != state.exclusion && !reach_injection_point("bug_keep_exclusion_after_promise")) {
+    state.exclusion_commit_epoch = 0;
+  }
+  if (is_elected) {
+    state.followed_epoch = epoch;
+    state.exclusion = exclusion;
+  }
   state.is_damaged |= log_ == nullptr;
   write_state(state);
 }
@@ -344,8 +353,10 @@ void Acceptor::apply_match_progress() {
     commit_lsn_ = commit_lsn;
     log_->set_commit_hint(commit_lsn);
   }
-  // With the leader's epoch record, the log holds all that an earlier incarnation acknowledged.
-  if (is_voting() || log_->get_epoch_at(matched_lsn_) != leader_epoch_) return;
+  if (state_.exclusion) [[unlikely]] {
+    record_exclusion_commit();
+  }
+  if (is_voting() || !has_caught_up()) return;
   const Member* member = find_own_member(state_.membership);
   if (member == nullptr) return;
   reach_injection_point("log_member_recovered");
@@ -353,6 +364,26 @@ void Acceptor::apply_match_progress() {
   state.voting_incarnation = member->incarnation;
   state.voting_generation = member->generation;
   state.is_damaged = false;
+  write_state(state);
+}
+
+// Returns true if the log holds every record whose commit counted an earlier incarnation.
+bool Acceptor::has_caught_up() const {
+  if (log_->get_epoch_at(matched_lsn_) == leader_epoch_) return true;
+  // A damaged member could vote as early, but would then be reported as repaired while it is empty.
+  return acknowledged_lsn_ && !state_.is_damaged &&
+         (matched_lsn_ >= *acknowledged_lsn_ ||
+          reach_injection_point("bug_vote_without_acknowledged_records"));
+}
+
+void Acceptor::record_exclusion_commit() {
+  const Epoch epoch = get_accepted_epoch();
+  if (epoch <= state_.exclusion_commit_epoch) return;
+  const Lsn lsn =
+      reach_injection_point("bug_trust_uncommitted_exclusion") ? matched_lsn_ : commit_lsn_;
+  if (log_->get_epoch_at(lsn) != epoch) return;
+  AcceptorState state = state_;
+  state.exclusion_commit_epoch = epoch;
   write_state(state);
 }
 

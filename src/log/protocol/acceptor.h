@@ -73,12 +73,14 @@ class Acceptor {
   // Deletes the log, or quarantines it if the leader's log may lack an acknowledged write.
   void discard_log(const Membership& leader_membership, const EpochHistory& leader_history);
   void record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
-                      Epoch followed_epoch);
+                      const std::optional<Exclusion>& exclusion, bool is_elected);
   void extend_lease(MonotonicTime now);
   void skip_to_snapshot();
   void match_position(Position position);
   bool store_entries(std::string_view entries, Lsn max_lsn);
   void apply_match_progress();
+  bool has_caught_up() const;
+  void record_exclusion_commit();
 
   const ShardId shard_id_;
   const std::string& node_name_;
@@ -93,6 +95,7 @@ class Acceptor {
   Lsn leader_commit_lsn_ = 0;
   Lsn matched_lsn_ = 0;
   Lsn catch_up_lsn_ = 0;
+  std::optional<Lsn> acknowledged_lsn_;  // From the Lead of leader_epoch_.
 
   LeaseGrant lease_;
   // Every promise from this epoch on went to state_.promised_proposer.

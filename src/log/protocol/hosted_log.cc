@@ -65,8 +65,14 @@ void HostedLog::handle_message(ConnectionId connection, const Message& message) 
 }
 
 void HostedLog::remove_watcher(ConnectionId connection) {
-  std::erase_if(watchers_,
-                [&](const Watcher& watcher) { return watcher.connection == connection; });
+  const auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
+  if (watcher == watchers_.end()) return;
+  is_status_due_ |= watcher->tie_breaker.proposer != 0;
+  watchers_.erase(watcher);
+}
+
+bool HostedLog::is_missing() const {
+  return acceptor_.get_log() == nullptr && std::ranges::any_of(watchers_, &Watcher::is_member);
 }
 
 void HostedLog::schedule_acknowledgement() {
@@ -122,6 +128,8 @@ bool HostedLog::has_reader_before(Lsn lsn) const {
 
 void HostedLog::send_status_if_changed(MonotonicTime now) {
   const bool is_voting = acceptor_.is_voting();
+  const Epoch exclusion_epoch = acceptor_.get_state().exclusion_commit_epoch;
+  is_status_due_ |= std::exchange(reported_exclusion_epoch_, exclusion_epoch) != exclusion_epoch;
   if (!is_status_due_ && !has_lease_changed(now) && is_voting == is_reported_voting_) {
     return;
   }
@@ -181,6 +189,11 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   watcher->watch_time = context_.environment.get_time();
+  watcher->is_member = watch.is_member;
+  // A copy on this machine would not outlast a reboot.
+  if (are_different_machines(watch.machine_id, context_.options.machine_id)) {
+    is_status_due_ |= std::exchange(watcher->tie_breaker, watch.tie_breaker) != watch.tie_breaker;
+  }
   std::shared_ptr<FeedSender>& feed = watcher->feed;
   if (watch.feed_id == 0) {
     feed.reset();
@@ -296,6 +309,12 @@ LogStatus HostedLog::make_status() {
   const MonotonicTime now = context_.environment.get_time();
   LogStatus status = acceptor_.get_status(now);
   status.sequence = context_.make_status_sequence(now);
+  for (const Watcher& watcher : watchers_) {
+    // The choice must not depend on the order in which the watchers have connected.
+    if (watcher.tie_breaker.proposer > status.tie_breaker.proposer) {
+      status.tie_breaker = watcher.tie_breaker;
+    }
+  }
   return status;
 }
 

@@ -21,6 +21,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   Acceptor& get_acceptor() { return acceptor_; }
   const Acceptor& get_acceptor() const { return acceptor_; }
   bool is_unused() const { return acceptor_.get_log() == nullptr && watchers_.empty(); }
+  // Returns true if the log is absent although a watcher counts this node among its members.
+  bool is_missing() const;
   bool is_behind() const { return acceptor_.get_matched_lsn() < acceptor_.get_catch_up_lsn(); }
 
   // Precondition: the log exists.
@@ -35,6 +37,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   // Call after the acceptor's matched LSN may have advanced.
   void schedule_acknowledgement();
   void schedule_status() { is_status_due_ = true; }
+  bool is_status_due() const { return is_status_due_; }
 
   // Sends the promises and the acknowledgement that the synced sequence covers.
   void send_synced_replies();
@@ -59,6 +62,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     ConnectionId connection = 0;
     std::shared_ptr<FeedSender> feed;
     MonotonicTime watch_time;
+    bool is_member = false;
+    TieBreaker tie_breaker;
   };
   struct CatchUpRead {
     Lsn previous_lsn = 0;
@@ -108,6 +113,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   bool is_status_due_ = false;
   LeaseStatus reported_lease_;
   bool is_reported_voting_ = false;
+  Epoch reported_exclusion_epoch_ = 0;
 };
 
 }  // namespace keelkv::log

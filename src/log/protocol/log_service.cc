@@ -37,7 +37,7 @@ class LogServiceImplementation final : public LogService {
       slot.log->remove_watcher(connection);
       const bool is_revoked = slot.log->get_acceptor().revoke_lease(get_confirmer_id(connection));
       context_.counters.revoked_lease_count += is_revoked ? 1 : 0;
-      if (is_revoked || slot.log->is_unused()) activate_slot(slot);
+      if (is_revoked || slot.log->is_status_due() || slot.log->is_unused()) activate_slot(slot);
     }
   }
 
@@ -144,6 +144,11 @@ class LogServiceImplementation final : public LogService {
   bool is_voting(ShardId shard_id) const override {
     const auto slot = slots_.find(shard_id);
     return slot != slots_.end() && slot->second.log->get_acceptor().is_voting();
+  }
+
+  std::size_t count_missing_logs() const override {
+    return std::ranges::count_if(slots_,
+                                 [](const auto& slot) { return slot.second.log->is_missing(); });
   }
 
   bool has_reader_before(ShardId shard_id, Lsn lsn) const override {

@@ -77,6 +77,8 @@ class LogService : public Endpoint {
   virtual std::optional<LogStatus> get_status(ShardId shard_id) const = 0;
   // False while this node's copy of the log is recovering or absent.
   virtual bool is_voting(ShardId shard_id) const = 0;
+  // Returns the number of absent logs of which a shard copy considers this node a member.
+  virtual std::size_t count_missing_logs() const = 0;
   // Returns true if a responsive follower or lagging peer has yet to read an entry up to `lsn`.
   virtual bool has_reader_before(ShardId shard_id, Lsn lsn) const = 0;
   virtual const LogServiceCounters& get_counters() const = 0;

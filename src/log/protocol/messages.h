@@ -15,6 +15,7 @@
 #include "log/protocol/entry.h"
 #include "log/protocol/environment.h"
 #include "log/protocol/epoch_history.h"
+#include "log/protocol/exclusion.h"
 #include "log/protocol/lease.h"
 #include "log/protocol/membership.h"
 
@@ -40,6 +41,10 @@ struct AcceptorState {
   bool is_tombstone() const { return promised_epoch > 0 && promised_proposer == 0; }
   // The latest position beyond its own log that a leader or a copy has reported as committed.
   Position reported_commit;
+  std::optional<Exclusion> exclusion;  // Of the leader of followed_epoch.
+  // The last epoch with that exclusion whose epoch record is known to have committed. It is 0 once
+  // the node has promised an epoch with any other exclusion, or with none.
+  Epoch exclusion_commit_epoch = 0;
 
   bool operator==(const AcceptorState&) const = default;
 };
@@ -62,6 +67,7 @@ struct LogStatus {
   std::string successor_name;  // Named by the leader when it released its lease.
   Position latest_commit;      // The latest committed position that it has stored or heard of.
   std::uint64_t synced_sequence = 0;
+  TieBreaker tie_breaker;  // One of the watchers that have offered to be one.
 };
 
 // Asks for the status once.
@@ -95,6 +101,9 @@ struct Watch {
   Position commit;  // The last position that the copy has applied.
   // A node that is behind this mark has been reverted together with its restart proof.
   SyncMark sync_mark;
+  bool is_member = false;    // The copy counts the node among the members.
+  TieBreaker tie_breaker;    // The copy itself, if it is eligible and in the node's site.
+  MachineId machine_id = 0;  // Of the copy.
 };
 
 struct Unwatch {
@@ -128,6 +137,7 @@ struct Prepare {
   Membership known_membership = Membership();  // Refused by an acceptor that knows a newer member.
   Membership proposed_membership = Membership();
   LeaseEvidence lease_evidence;
+  std::optional<Exclusion> exclusion;
 };
 
 struct PrepareResult {
@@ -149,6 +159,10 @@ struct Lead {
   Position base;            // The leader can send what follows. The rest comes from a peer.
   Position commit;
   EpochHistory history;
+  std::optional<Exclusion> exclusion;
+  // The highest LSN that any incarnation of the member has acknowledged in earlier epochs of this
+  // leader's term. It is empty in the term's first epoch.
+  std::optional<Lsn> acknowledged_lsn;
 };
 
 // The conditional append. Without a payload it only announces `commit_lsn`.

@@ -1,0 +1,86 @@
+"""With one site dark, a log node of another site can reboot, whatever is left of its disk."""
+
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+
+from harness import wait_until
+from harness.machine_image import MachineImage
+
+# Several election timeouts.
+UNAVAILABLE_S = 2
+
+
+def wait_until_excluded(cluster, node):
+    def is_excluded():
+        status = cluster.get_status()
+        logs = [status["cluster"], *status["shards"]]
+        members = [member for log in logs for member in log["log_members"]]
+        return sum(member["node"] == node and member["is_excluded"] for member in members) == len(
+            logs
+        )
+
+    wait_until(is_excluded, f"every log has excluded {node}")
+
+
+def read_readiness(cluster, node):
+    """Returns the status code and the body of /ready, or (0, "") if the node does not listen."""
+    try:
+        with urllib.request.urlopen(
+            f"http://{cluster.get_node(node)['metrics_address']}/ready"
+        ) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return 0, ""
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_log_nodes_reboot_while_site_is_dark(start_cluster, start_load, tmp_path, disk):
+    cluster = start_cluster(shard_count=2)
+    load = start_load(cluster)
+    cluster.kill_nodes("c")
+    for node in ("log-b1", "log-a1"):
+        image = MachineImage(cluster, node, tmp_path / node) if disk == "old" else None
+        load.wait_for_progress()
+        cluster.run_cluster("snapshot")
+        wait_until_excluded(cluster, "log-c1")
+        cluster.terminate_node(node)
+        cluster.reboot_nodes(node)
+        if image:
+            image.restore_disk()
+        if disk == "empty":
+            cluster.wipe_nodes(node)
+        cluster.start_nodes(node)
+        load.wait_for_progress()
+        wait_until(lambda: read_readiness(cluster, node)[0] == 200, f"{node} is ready")
+    cluster.start_nodes("c")
+    cluster.wait_until_healthy()
+    load.finish()
+
+
+def test_dark_site_returns_after_second_site_has_failed(cluster, start_load):
+    load = start_load(cluster)
+    cluster.kill_nodes("a")
+    load.wait_for_progress()
+    wait_until_excluded(cluster, "log-a1")
+    cluster.kill_nodes("c")
+    cluster.start_nodes("a")
+    load.wait_for_progress()
+
+    # Site c lacks those writes, although it still believes that no commit can bypass it.
+    cluster.kill_nodes("a")
+    cluster.wipe_nodes("log-b1")
+    cluster.start_nodes("log-b1", "c")
+    time.sleep(UNAVAILABLE_S)
+    assert cluster.get_shard()["primary"] is None
+    wait_until(
+        lambda: read_readiness(cluster, "data-b1") == (503, "shard 0 has no primary\n")
+        and read_readiness(cluster, "log-b1") == (503, "2 logs are recovering\n"),
+        "both nodes of site b say why they are not ready",
+    )
+    cluster.start_nodes("a")
+    load.finish()

@@ -1,0 +1,148 @@
+// Random faults while one site is always dark. The general faults rarely need a sole source.
+#include <gtest/gtest.h>
+
+#include "log/client/election.h"
+#include "simulation/record_application.h"
+#include "simulation/runner.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr ShardId kShardId = 0;
+constexpr int kFaultCount = 40;
+
+class DarkSiteFaults {
+ public:
+  explicit DarkSiteFaults(Cluster& cluster)
+      : cluster_(cluster), scheduler_(cluster.get_scheduler()) {
+    for (const auto& node : cluster.get_log_nodes()) disk_images_.push_back(node->copy_disk());
+    set_site_dark(true);
+  }
+
+  void inject_fault() {
+    using Self = DarkSiteFaults;
+    constexpr std::array kFaults{
+        &Self::change_dark_site,  &Self::reboot_member, &Self::lose_disk,  &Self::copy_disk,
+        &Self::restart_data_node, &Self::pause_node,    &Self::move_member};
+    (this->*kFaults[scheduler_.draw_index(kFaults.size())])();
+  }
+
+  void set_site_dark(bool is_dark) {
+    cluster_.set_site_isolated(cluster_.get_log_node(dark_index_).get_address().site, is_dark);
+  }
+
+ private:
+  std::size_t draw_other_site() {
+    return (dark_index_ + 1 + scheduler_.draw_index(2)) % log::kMemberCount;
+  }
+
+  // Returns the index of a log node outside the dark site.
+  std::size_t draw_log_node() {
+    return draw_other_site() +
+           log::kMemberCount * scheduler_.draw_index(cluster_.get_options().log_nodes_per_site);
+  }
+
+  void change_dark_site() {
+    set_site_dark(false);
+    dark_index_ = draw_other_site();
+    scheduler_.run_until(scheduler_.draw_log_uniform_duration(100us, 2s));
+    // A node that closes its connections is excluded sooner than a silent one.
+    if (scheduler_.draw_chance(0.7)) cluster_.get_log_node(dark_index_).kill();
+    scheduler_.run_until(5ms);
+    set_site_dark(true);
+    cluster_.get_log_node(dark_index_).start();
+  }
+
+  void reboot_member() { reboot_node(cluster_.get_log_node(draw_log_node())); }
+
+  static void reboot_node(SimulatedLogNode& node) {
+    node.lose_power();
+    node.start();
+  }
+
+  void lose_disk() {
+    if (!cluster_.are_all_members_voting()) return;
+    const std::size_t index = draw_log_node();
+    SimulatedLogNode& node = cluster_.get_log_node(index);
+    scheduler_.draw_chance(0.5) ? node.wipe_disk() : node.restore_disk(disk_images_[index]);
+    reboot_node(node);
+  }
+
+  void copy_disk() {
+    const std::size_t index = draw_log_node();
+    disk_images_[index] = cluster_.get_log_node(index).copy_disk();
+  }
+
+  void restart_data_node() {
+    SimulatedDataNode& node = cluster_.get_data_node(scheduler_.draw_index(log::kMemberCount));
+    node.kill();
+    node.start(cluster_.get_application());
+  }
+
+  void pause_node() {
+    const Duration duration = scheduler_.draw_log_uniform_duration(10ms, 2s);
+    scheduler_.draw_chance(0.5) ? cluster_.get_data_node(draw_other_site()).pause_for(duration)
+                                : cluster_.get_log_node(draw_log_node()).pause_for(duration);
+  }
+
+  void move_member() {
+    SimulatedDataNode* leader = cluster_.find_leader(kShardId);
+    if (leader == nullptr || leader->get_worker().is_paused() || !cluster_.are_all_members_voting())
+      return;
+    const log::NodeAddress& destination =
+        cluster_.get_log_node(scheduler_.draw_index(disk_images_.size())).get_address();
+    leader->get_application().get_session(kShardId).replace_member(destination);
+  }
+
+  Cluster& cluster_;
+  Scheduler& scheduler_;
+  std::size_t dark_index_ = scheduler_.draw_index(log::kMemberCount);
+  std::vector<log::SimulatedFileSystem> disk_images_;
+};
+
+RunResult run_with_dark_site(std::uint64_t seed) {
+  // Evidence of later commits would hide most mistakes in the quorum rules.
+  InjectionScope::get_current().enable_bug("bug_ignore_commit_evidence");
+  ClusterOptions options{.log_nodes_per_site = seed % 4 == 0 ? 2U : 1U};
+  options.client.lease_duration = 100ms;
+  Cluster cluster(seed, options);
+  Scheduler& scheduler = cluster.get_scheduler();
+  RecordApplication application(cluster,
+                                {.mean_write_interval = 20ms, .mean_snapshot_interval = 2s});
+  cluster.start(application);
+  scheduler.run_until(200ms);
+  NetworkConditions& conditions = cluster.get_network().conditions;
+  conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
+  conditions.loss_probability = conditions.reordering_probability = seed % 3 == 0 ? 0.03 : 0;
+
+  DarkSiteFaults faults(cluster);
+  for (int count = 0; count < kFaultCount; ++count) {
+    scheduler.run_until(scheduler.draw_chance(0.4) ? scheduler.draw_log_uniform_duration(1ms, 200ms)
+                                                   : scheduler.draw_duration(200ms, 1500ms));
+    faults.inject_fault();
+  }
+  faults.set_site_dark(false);
+  conditions = {};
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+TEST(DarkSiteFaults, HistoryIsConsistentAndRecovers) {
+  expect_seeds_pass({.first = 0, .count = 40}, run_with_dark_site);
+}
+
+class QuorumBugs : public testing::TestWithParam<const char*> {};
+
+TEST_P(QuorumBugs, IsFoundByRandomFaults) {
+  expect_bug_is_found(GetParam(), 1000, run_with_dark_site);
+}
+
+INSTANTIATE_TEST_SUITE_P(, QuorumBugs,
+                         testing::Values("bug_bypass_without_tie_breaker", "bug_forget_bypass",
+                                         "bug_trust_restarted_tie_breaker",
+                                         "bug_trust_rebooted_member"),
+                         [](const auto& test) { return std::string(test.param); });
+
+}  // namespace
+}  // namespace keelkv::simulation

@@ -1,0 +1,186 @@
+// A dark site and one more failure. Member a is dark, member b fails, and member c is the source.
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+enum class Disk { kIntact, kOld, kEmpty };
+
+class DarkSite : public LogScenario, public testing::WithParamInterface<Disk> {
+ protected:
+  void reboot_log_node(std::size_t index, const log::SimulatedFileSystem& old_disk,
+                       Duration downtime) {
+    if (GetParam() == Disk::kOld) get_log_node(index).restore_disk(old_disk);
+    if (GetParam() == Disk::kEmpty) get_log_node(index).wipe_disk();
+    get_log_node(index).lose_power();
+    run_for(downtime);
+    get_log_node(index).start();
+  }
+};
+
+TEST_P(DarkSite, ShardResumesAfterEachOtherMemberReboots) {
+  start({}, {.mean_write_interval = 1ms, .mean_snapshot_interval = 1s});
+  cluster_->set_site_isolated("a", true);
+  for (const Duration downtime : {10ms, 3000ms}) {
+    for (const std::size_t index : {kSiteB, kSiteC}) {
+      const log::SimulatedFileSystem old_disk = get_log_node(index).copy_disk();
+      run_for(2s);
+      reboot_log_node(index, old_disk, downtime);
+      EXPECT_TRUE(commits_within(2s));
+    }
+  }
+  cluster_->set_site_isolated("a", false);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DarkSite, testing::Values(Disk::kIntact, Disk::kOld, Disk::kEmpty));
+
+TEST_F(LogScenario, RebootedMemberVotesBeforeItHasCaughtUp) {
+  start();
+  get_log_node(kSiteB).lose_power();
+  run_for(10s);
+  cluster_->get_network().cut_path("log-a1", "log-b1");
+  cluster_->get_network().cut_path("log-c1", "log-b1");
+  get_log_node(kSiteB).start();
+  run_for(150ms);
+  EXPECT_TRUE(get_log_node(kSiteB).get_service()->is_voting(kShardId));
+  EXPECT_LT(get_log_node(kSiteB).find_log(kShardId)->get_end().lsn,
+            get_history().get_commit_lsn() / 2);
+  cluster_->set_site_isolated("a", true);
+  cluster_->get_network().restore_path("log-a1", "log-b1");
+  cluster_->get_network().restore_path("log-c1", "log-b1");
+  EXPECT_TRUE(commits_within(2s));
+  cluster_->set_site_isolated("a", false);
+}
+
+TEST_F(LogScenario, CopyOnMachineOfItsMemberIsNoTieBreaker) {
+  start({.shared_machine_sites = {"b"}});
+  cluster_->set_site_isolated("a", true);
+  run_for(2s);
+  get_log_node(kSiteC).kill();
+  get_data_node(kSiteB).kill();
+  cluster_->set_site_isolated("a", false);
+  EXPECT_TRUE(commits_within(2s));
+  get_log_node(kSiteC).start();
+}
+
+class ExclusionRule : public MutatedLogScenario {
+ protected:
+  void exclude_member_a() {
+    get_log_node(kSiteA).kill();
+    run_for(500ms);
+    require(get_session(kSiteB).get_status().members[kSiteA].is_excluded, "log-a1 is excluded");
+  }
+
+  // Members a and b commit records that c lacks, while c still has its exclusion.
+  void bypass_member_c() {
+    get_log_node(kSiteC).kill();
+    get_log_node(kSiteA).start();
+    require(commits_within(3s), "members a and b elect a leader");
+    run_for(100ms);
+  }
+
+  // Member a is dark again and b has lost its disk, so c alone must not decide what has committed.
+  void offer_member_c_as_sole_source() {
+    get_log_node(kSiteA).kill();
+    get_log_node(kSiteB).wipe_disk();
+    run_for(2s);
+    // Without this, the evidence of the copies would block the election as well.
+    scope_.enable_bug("bug_ignore_commit_evidence");
+    for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+    run_for(3s);
+    require(!scope_.get_counts().contains("log_sole_source_elected"), "the shard waits for log-a1");
+    get_log_node(kSiteA).start();
+  }
+};
+
+TEST_P(ExclusionRule, ExcludedMemberCountsTowardNoCommit) {
+  start_with_bug("bug_count_excluded_acknowledgement");
+  exclude_member_a();
+  bypass_member_c();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, ExcludedMemberCountsTowardNoLease) {
+  start_with_bug("bug_count_excluded_grant");
+  exclude_member_a();
+  get_data_node(kSiteB).pause_for(900ms);
+  get_log_node(kSiteC).pause_for(900ms);
+  get_log_node(kSiteA).start();
+  run_for(600ms);
+  const ReadRound round = get_session(kSiteA).get_read_round();
+  run_for(100ms);
+  require(
+      get_session(kSiteA).get_confirmed_round(get_data_node(kSiteA).get_clock().get_time()) < round,
+      "the leader confirms no read after the lease of log-c1 has expired");
+}
+
+TEST_P(ExclusionRule, OnlyTieBreakerBypassesRemainingMember) {
+  start_with_bug("bug_bypass_without_tie_breaker");
+  exclude_member_a();
+  bypass_member_c();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, TieBreakerRemembersItsBypass) {
+  start_with_bug("bug_forget_bypass");
+  exclude_member_a();
+  bypass_member_c();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, RestartedTieBreakerBypassesButTrustsNoSoleSource) {
+  start_with_bug("bug_trust_restarted_tie_breaker");
+  exclude_member_a();
+  restart_data_nodes();
+  bypass_member_c();
+  restart_data_nodes();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, PromiseOfReadmissionEndsExclusion) {
+  start_with_bug("bug_keep_exclusion_after_promise");
+  exclude_member_a();
+  const Epoch epoch = get_session(kSiteA).get_epoch();
+  get_log_node(kSiteA).start();
+  cluster_->get_scheduler().run_until(
+      1s, [&] { return get_session(kSiteA).get_epoch() > epoch; }, 10us);
+  bypass_member_c();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, ExclusionCountsOnlyOnceItHasCommitted) {
+  start_with_bug("bug_trust_uncommitted_exclusion");
+  get_log_node(kSiteA).kill();
+  cluster_->get_scheduler().run_until(
+      1s, [&] { return get_session(kSiteA).get_epoch() > 1; }, 10us);
+  get_log_node(kSiteB).kill();
+  run_for(10ms);
+  get_data_node(kSiteA).kill();
+  get_log_node(kSiteB).start();
+  bypass_member_c();
+  offer_member_c_as_sole_source();
+}
+
+TEST_P(ExclusionRule, RebootedMemberVotesOnlyWithWhatItHasAcknowledged) {
+  start_with_bug("bug_vote_without_acknowledged_records");
+  const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  for (const char* name : {"log-b1", "log-c1"}) cluster_->get_network().cut_path("log-a1", name);
+  get_log_node(kSiteB).restore_disk(old_disk);
+  get_log_node(kSiteB).lose_power();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  run_for(500ms);
+  scope_.enable_bug("bug_ignore_commit_evidence");
+  get_log_node(kSiteA).kill();
+  restart_data_nodes();
+  run_for(3s);
+  for (const char* name : {"log-b1", "log-c1"})
+    cluster_->get_network().restore_path("log-a1", name);
+  get_log_node(kSiteA).start();
+}
+
+INSTANTIATE_TEST_SUITE_P(, ExclusionRule, testing::Bool(), ExclusionRule::get_run_name);
+
+}  // namespace
+}  // namespace keelkv::simulation
