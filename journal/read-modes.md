@@ -1,43 +1,91 @@
-# Lease reads against quorum reads
+# Read modes: lease, confirmed and quorum
 
 ## Problem
 
-A primary may answer a read only if no other primary had served when the read ran. A lease proves that
-with clocks. A round of answers from two members proves it without.
+A primary may answer a read only if no other primary had served when the read arrived. The first default
+was a lease on the primary's own clock. A hypervisor that suspends a guest can stop that clock. With a
+preloaded library that does the same, a primary that was paused, isolated and replaced answered `GET` with
+the old value (`tests/fault/test_stopped_clocks.py`).
 
-## One mechanism
+Earlier tests missed it because SIGSTOP leaves the clock running, simulated clocks only drifted, and the
+Spin model assumed that a grant ends for its holder first.
 
-A renewal that was sent at time `t` and granted by two voting members confirms everything up to
-`t + 0.9 x lease`. Quorum mode counts the lease as zero, so a reply waits for a renewal that was sent after
-its command ran. A lease holder whose lease has lapsed takes the same path. The two modes differ in one
-line, in `Lease::record_grant`, and the simulator runs a quarter of its seeds in quorum mode.
+**Quorum reads had the same fault,** although the manual said that they need no clock. They counted the
+lease as zero and released a read if `execution time <= send time of a granted renewal`. On a clock that
+stands still, a renewal from before the election has the same time as a read after it. The test got the
+old value from 9d4fcc2 in that mode too. Reads and requests are now ordered by a counter, `ReadRound`.
+
+## Options
+
+| Option | Cost per read | Outcome |
+|---|---|---|
+| Lease on the own clock | None | Stays as `lease` |
+| Compare the elapsed-time clock with the wall clock | None | Rejected unbuilt: a suspension stops both |
+| Quorum round | A round trip between sites | Stays as `quorum`, and is the fallback |
+| Lease that must also hold on the clock of the site's log member | A round trip inside the site | The default, `confirmed` |
+
+## From the sketch to the protocol
+
+The first sketch had the confirmer sync a revocation of an epoch, and the candidate time a full lease.
+Writing `spec/leases.pml` changed it in five places. Each counterexample is now a mutation of that model.
+
+| Sketch | Problem | Now |
+|---|---|---|
+| A quorum round "counts the lease as zero" | The stopped clock above (`BUG_ORDER_ROUNDS_BY_TIME`) | Round numbers |
+| The candidate is the second machine | With a log node and a data node on one machine, one clock that jumps twice ends the grant and the candidate's timer. If the third member's lease had lapsed, the old primary still counts that grant and its confirmer's (`BUG_TIME_LAPSE_ON_GRANTOR_MACHINE`). | The candidate times that member on another member's clock, with confirmation requests |
+| It times a full lease since it saw the last renewal number | It would start when the member reports the expiry, which doubles a failover. Telling all watchers of every renewal would triple the idle lease traffic. | The member reports after a third of the lease, the candidate times two thirds, and the holder counts 60% instead of 90%. Running out only costs a quorum round. |
+| The confirmer revokes an epoch, and syncs that | It needs a stored field, a sync before the election and a look-up per shard in each confirmation. Without the sync, a restarted confirmer confirms while its revocation is still on the way (`BUG_REUSE_CONFIRMER_ID`). | A grant is bound to one connection to one run of the confirmer. A closed connection can never answer again, so nothing is stored. |
+| An epoch declares its confirmer | A primary that reconnects would need a new epoch. With a binding per renewal, a late renewal could bring a revoked binding back (`BUG_ACCEPT_OLDER_CONFIRMER`). | Bindings have a version, and a member keeps the highest |
+
+Since the confirmer only reads its clock, it need not vote, and sending a `Prepare` needs no fallback. A
+leader discards its grants when it wins a new epoch, and a member unbinds the lease when it promises one.
+
+The model first had the candidate observe renewal numbers at any time: 14 M states for a single renewal.
+Starting its timer at the earliest possible moment covers those cases, with 1.8 M states for two renewals.
+
+## What the simulator showed
+
+- Three deliberate bugs went unnoticed at first. The winner's `Lead` reached the old primary's own site,
+  which told it within a millisecond. A stale read needs the clock fault *and* a partition, so
+  `LeaseFaults` injects them together. Random runs find lease reads stale within about 300 seeds.
+- A candidate forgot a revocation when it lost an election and the confirmer had become unreachable. It
+  now keeps it.
+- A candidate waited 100 ms for a commit that only the dead primary's site had learned, and all ranks then
+  campaigned at the same instant. The lease had hidden that wait. It now waits only for what its own feed
+  can deliver.
+- A test of forced recovery failed twice in 13 runs, and the simulator reproduced a cause: the preferred
+  copy took the promises again after each of its timeouts. A forced copy now skips its rank delay.
 
 ## Measurements
 
-`bench/log_protocol.py read-modes`: GET on one shard with one worker, 1 ms each way between sites, three
-alternating runs of 2 s. The machine was shared, with a load average of 90 to 100 on 32 cores, so only
-medians of latency are given.
+`bench/variants.py --seconds 5` on an idle 32-vCPU guest, three alternating runs, 1 ms each way between
+sites. Each cell has the three runs. Times are in milliseconds, cores are those of data and log nodes, and
+steal is the cores that the host withheld.
 
-| | Lease | Quorum |
-|---|---|---|
-| p50 at 5,000 reads/s | 0.14-0.15 ms | 2.46-2.49 ms |
-| Cores of all nodes at that rate | 0.25-0.27 | 0.55-0.64 |
-| Reads/s, 200 connections | 70-105 k | 48-50 k |
-| Reads/s, 200 connections x pipeline 64 | 1.39-1.54 M | 1.21-1.38 M |
-| Write outage when a site freezes (`faults`, 64 shards, 300,000 operations/s, one run) | 374 ms | 402 ms |
+| Load | Mode | Read p50 | Clean read p99 | Write p50 | Write p99 | Cores | Steal |
+|---|---|---|---|---|---|---|---|
+| One connection | Lease | 0.05, 0.05, 0.06 | 0.12, 0.13, 0.15 | 2.62, 2.65, 2.75 | 2.9, 3.0, 3.1 | 0.3, 0.3, 0.4 | 0 |
+| | Confirmed | 0.16, 0.16, 0.16 | 0.27, 0.29, 0.29 | 2.65, 2.69, 2.82 | 2.9, 3.0, 3.2 | 0.4, 0.3, 0.4 | 0 |
+| | Quorum | 2.26, 2.26, 2.33 | 2.42, 2.36, 2.52 | 2.69, 2.69, 2.88 | 3.0, 3.0, 3.2 | 0.3, 0.3, 0.3 | 0 |
+| 168,000/s, unpipelined | Lease | 0.10, 0.09, 0.11 | 0.76, 0.46, 1.23 | 2.92, 2.88, 3.21 | 5.3, 5.2, 7.7 | 7.9, 7.4, 8.0 | 0.1, 0, 0.7 |
+| | Confirmed | 0.31, 0.29, 0.33 | 1.02, 0.79, 1.59 | 2.92, 2.92, 3.11 | 5.2, 4.9, 6.1 | 8.7, 9.0, 9.2 | 0.1, 0, 0.2 |
+| | Quorum | 2.39, 2.42, 2.79 | 4.03, 4.26, 8.52 | 3.15, 3.18, 4.65 | 6.0, 6.0, 12.6 | 12.2, 12.1, 10.2 | 0.1, 0.4, 3.5 |
 
-Quorum reads lose little under deep pipelining, since one round serves a whole iteration.
+Confirmation adds 0.11 ms to a lone read and 0.21 ms under unpipelined load, within the aim of 0.25 ms. It
+takes 10 to 22% more CPU there, which misses the aim of 10%.
 
-Quorum reads are often said to remove the lease wait from a failover. They do not here: without a
-timeout, a replica cannot tell a silent primary from a live one, and that timeout is the lease duration in
-both modes. They would allow a shorter one without risk to correctness, but a lease's length is no safety
-matter either. Both are bounded by false failovers.
+### Pacing
 
-## Choice
+One request is in flight per worker. `log.min_confirmation_interval` also spaces those that share no write
+with an append. These runs at 168,000/s had unpinned threads and more steal, so compare only within them:
 
-Leases are the default: a quorum read costs a round trip between sites, which alone exceeds the target of
-1 ms. `log.read_mode = "quorum"` is for machines whose clocks can stop, as under a hypervisor that
-suspends guests.
+| Variant | Read p50 | Cores | Steal |
+|---|---|---|---|
+| Lease | 0.36, 0.34, 0.27 | 9.0, 9.8, 9.7 | 3.2, 2.2, 0.8 |
+| Confirmed, no interval | 0.48, 0.79, 0.52 | 11.0, 10.6, 10.8 | 0.7, 2.7, 0.9 |
+| Confirmed, 200 us | 0.55, 1.56, 0.52 | 10.3, 9.2, 9.9 | 0.8, 6.1, 0.6 |
+
+200 us saves about 0.8 cores, and uses up the whole 0.25 ms. The default is 150 us.
 
 ## Failover time
 

@@ -65,7 +65,7 @@ struct ClusterSettings {
 // [log]
 struct LogSettings {
   ReadMode read_mode = ReadMode::kConfirmed;
-  Duration min_confirmation_interval{};  // A worker confirms reads at most this often.
+  Duration min_confirmation_interval = 150us;  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
   Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.
