@@ -162,6 +162,11 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
 }
 
 bool Shard::is_idle() const {
+  // Inside a record group, the database alone is not the state at the commit position.
+  if ((forks_.is_active() || group_replayer_.has_open_group()) &&
+      !reach_injection_point("bug_move_copy_inside_group")) {
+    return false;
+  }
   return role_ != Role::kLoading && !is_offloaded() && !must_rebuild_after_term_ &&
          gated_actions_.is_empty() && !move_source_.is_active() && move_messages_.empty();
 }

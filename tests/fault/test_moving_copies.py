@@ -5,9 +5,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, BenchProcess, Connection, wait_until
+from harness import KEELKV_INSTRUMENTED, wait_until
 from harness.info import read_info
 from history.recorder import summarize_history
+from history.rollover import RolloverLoad
 
 RANDOM_MOVES = {
     "executable": KEELKV_INSTRUMENTED,
@@ -87,6 +88,29 @@ def test_connection_keeps_its_state(start_cluster, io_backend):
             queuing.execute("GET", "counter")
 
 
+def has_rebuilt_copy(cluster):
+    return "rebuilding this copy" in cluster.read_process_logs(max_line_count=1_000_000)
+
+
+def test_copy_does_not_move_inside_large_write(start_cluster, request):
+    cluster = start_cluster(**RANDOM_MOVES)
+    load = RolloverLoad(cluster, "{tag}")
+    request.addfinalizer(load.stop)
+    load.start()
+    wait_until(lambda: count_moves(cluster, "copy") >= 10, "copies have moved", interval_s=0.2)
+    load.finish()
+    assert not has_rebuilt_copy(cluster)
+
+
+def test_move_inside_large_write_is_detected(start_cluster, request):
+    environment = {"KEELKV_ENABLE": "move_ports_at_random,bug_move_copy_inside_group"}
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment=environment)
+    load = RolloverLoad(cluster, "{tag}")
+    request.addfinalizer(load.stop)
+    load.start()
+    wait_until(lambda: has_rebuilt_copy(cluster), "a copy rebuilds", interval_s=0.2)
+
+
 def test_subscriber_receives_each_message_once(start_cluster):
     cluster = start_cluster(**RANDOM_MOVES)
     with cluster.connect_to_primary() as publisher, cluster.connect_to_replica() as subscriber:
@@ -99,24 +123,21 @@ def test_subscriber_receives_each_message_once(start_cluster):
 
 
 def test_busy_primaries_get_separate_workers(start_cluster):
-    cluster = start_cluster(shard_count=9)
+    shard_count = 9
+    cluster = start_cluster(shard_count=shard_count)
+    # The client only waits for these, so the worker is busy however fast the machine is.
+    pipeline = [("EVAL", "for index = 1, 2000 do end", 0)] * 1000
     with ExitStack() as cleanup:
-        seed = cleanup.enter_context(Connection(cluster.address))
-        shards_by_worker = {}
-        for first_slot, last_slot, (host, port, *_), *_ in seed.execute("CLUSTER", "SLOTS"):
-            connection = cleanup.enter_context(Connection(f"{host}:{port}"))
+        connections_by_worker = {}
+        for shard_id in range(shard_count):
+            connection = cleanup.enter_context(cluster.connect_to_primary(shard_id))
             worker = read_info(connection, "server")["node_name"], get_worker_index(connection)
-            shards_by_worker.setdefault(worker, []).append((connection, first_slot, last_slot))
-        shards = max(shards_by_worker.values(), key=len)[:2]
-        options = {"players": 1000, "threads": 1, "connections": 8, "pipeline": 64}
-        for _, first_slot, last_slot in shards:
-            slots = f"{first_slot}-{last_slot}"
-            cleanup.enter_context(
-                BenchProcess(
-                    [cluster.address], slots=slots, duration=600, write_fraction=0, **options
-                )
-            )
-        wait_until(
-            lambda: get_worker_index(shards[0][0]) != get_worker_index(shards[1][0]),
-            "the two busy primaries have separate workers",
-        )
+            connections_by_worker.setdefault(worker, []).append(connection)
+        first, second, *_ = max(connections_by_worker.values(), key=len)
+
+        def load_and_compare_workers():
+            first.execute_pipeline(pipeline)
+            second.execute_pipeline(pipeline)
+            return get_worker_index(first) != get_worker_index(second)
+
+        wait_until(load_and_compare_workers, "the primaries have separate workers", interval_s=0)
