@@ -68,7 +68,7 @@ bool write_field(CommandContext& context, Key& key, const Field& field, WideInte
   for (std::size_t index = byte_count; index-- > 0; new_bytes >>= 8) {
     buffer[index] = static_cast<char>(new_bytes);
   }
-  context.transaction.write_string_range(key, field.get_first_byte(), {buffer.data(), byte_count});
+  write_padded_range(context, key, field.get_first_byte(), {buffer.data(), byte_count});
   return true;
 }
 

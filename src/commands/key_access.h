@@ -60,6 +60,14 @@ void add_element_work(const CommandContext& context, const Container& container,
                    count * (container.get_memory_bytes() / container.size()) / kBytesPerWorkUnit);
 }
 
+// Like Transaction::write_string_range(), after adding the work of padding the string with zeros.
+inline void write_padded_range(CommandContext& context, Key& key, std::size_t offset,
+                               std::string_view bytes) {
+  constexpr std::size_t kPaddedBytesPerWorkUnit = 64;
+  context.add_work((offset - std::min(offset, key.get_string().size())) / kPaddedBytesPerWorkUnit);
+  context.transaction.write_string_range(key, offset, bytes);
+}
+
 // Throws OOM if a new value of `byte_count` bytes is large and would exceed the memory limit.
 inline void check_available_memory(const CommandContext& context, std::size_t byte_count) {
   if (byte_count < 1 * kMiB) return;

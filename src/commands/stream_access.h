@@ -33,7 +33,9 @@ class Stream final : public store::StreamWriter {
   store::StreamConsumer prepare_consumer(std::string_view group, std::string_view name) const;
 
  private:
-  void count_visit() const override { context_.add_work(kLookupWork); }
+  void count_visits(std::size_t record_count) const override {
+    context_.add_work(record_count * kLookupWork);
+  }
   void insert_record(double score, std::string_view bytes) override {
     context_.add_work(2 * kChangeWork);
     context_.transaction.set_score(key_, bytes, score);

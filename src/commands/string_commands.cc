@@ -209,7 +209,7 @@ void write_range(CommandContext& context, Key& key, std::size_t offset, std::str
   if (!key.exists() && offset == 0) {
     context.transaction.set_string(key, bytes);
   } else {
-    context.transaction.write_string_range(key, offset, bytes);
+    write_padded_range(context, key, offset, bytes);
   }
   context.notify_event(kStringEvent, event, key.get_name());
 }

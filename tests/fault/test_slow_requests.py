@@ -42,6 +42,28 @@ def wait_for_offloaded_requests(observer, count=1):
     wait_until(lambda: expected_line in observer.execute("INFO", "stats"), "the request starts")
 
 
+def test_many_slow_commands_cause_no_failover(crowded_cluster):
+    slow_shard, other_shard = find_shards_of_one_worker(crowded_cluster)
+    key = crowded_cluster.find_key_in_shard(slow_shard)
+    other_key = crowded_cluster.find_key_in_shard(other_shard)
+    member_count = 1_000_000
+    with ExitStack() as cleanup:
+        address = crowded_cluster.wait_for_primary(slow_shard)["address"]
+        clients = [cleanup.enter_context(Connection(address, 300)) for _ in range(32)]
+        other = cleanup.enter_context(crowded_cluster.connect_to_primary(other_shard))
+        for name in (key, f"{{{key}}}2"):
+            for first in range(0, member_count, 10_000):
+                clients[0].execute("EVAL", FILL_SCRIPT, 1, name, first + 1, first + 10_000)
+        epochs = get_epochs(crowded_cluster)
+        for client in clients:
+            client.send_command("ZINTERCARD", 2, key, f"{{{key}}}2")
+        for count in range(1, 21):
+            assert other.execute("INCR", other_key) == count
+        assert not all(map(has_reply, clients))
+        assert [client.read_reply() for client in clients] == [member_count] * 32
+    assert get_epochs(crowded_cluster) == epochs
+
+
 @pytest.mark.parametrize("is_in_block", [False, True])
 def test_other_shards_of_the_worker_continue(crowded_cluster, is_in_block):
     slow_shard, other_shard = find_shards_of_one_worker(crowded_cluster)

@@ -10,6 +10,7 @@
 namespace keelkv::commands::scripting {
 namespace {
 
+constexpr std::size_t kStepsPerValue = 8;
 // Deeper tables are packed as nil, as in Valkey, which also ends cycles.
 constexpr int kMaxPackedDepth = 16;
 
@@ -40,7 +41,9 @@ class Packer {
 
   // `index` is positive.
   void pack_value(int index, int depth) {
-    Sandbox::get_instance(lua_).count_steps(lua_);
+    const std::size_t string_bytes =
+        lua_type(lua_, index) == LUA_TSTRING ? lua_objlen(lua_, index) : 0;
+    Sandbox::get_instance(lua_).count_steps(lua_, kStepsPerValue + (string_bytes / 16));
     check_encoded_size(lua_, output_.size());
     const int type = lua_type(lua_, index);
     if (type == LUA_TBOOLEAN) {
@@ -130,7 +133,7 @@ class Unpacker {
     if (depth > kMaxNestingDepth) raise_error(lua_, "Too many nested tables in input.");
     luaL_checkstack(lua_, 2,
                     "too many return values at once; use unpack_one or unpack_limit instead.");
-    Sandbox::get_instance(lua_).count_steps(lua_);
+    Sandbox::get_instance(lua_).count_steps(lua_, kStepsPerValue);
     const auto tag = static_cast<std::uint8_t>(read_unsigned(1));
     if (tag < kFixedMap || tag >= kFixedNegative) {
       lua_pushnumber(lua_, static_cast<std::int8_t>(tag));

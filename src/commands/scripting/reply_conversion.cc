@@ -9,6 +9,7 @@
 namespace keelkv::commands::scripting {
 namespace {
 
+constexpr std::size_t kStepsPerValue = 24;
 using resp::ReplyType;
 
 // The Lua stack slots that one level of a nested reply needs.
@@ -83,7 +84,7 @@ class ValueWriter {
   }
 
   void write_table(int index, int depth) {
-    Sandbox::get_instance(lua_).count_steps(lua_, kSlotsPerLevel);
+    Sandbox::get_instance(lua_).count_steps(lua_, kStepsPerValue);
     if (depth >= kMaxNestingDepth || lua_checkstack(lua_, kSlotsPerLevel) == 0) {
       reply_.write_error("ERR reached lua stack limit");
     } else if (!write_tagged_table(index, depth)) {

@@ -162,10 +162,12 @@ void count_sort_comparisons(lua_State* lua) {
   if (lua_isnil(lua, 2) || lua_iscfunction(lua, 2) != 0) lua_pushcclosure(lua, compare_values, 1);
 }
 
-// Repeating an empty string allocates nothing, so no limit would stop it.
-void skip_empty_repetition(lua_State* lua) {
-  luaL_checknumber(lua, 2);
-  if (!check_string(lua, 1).empty()) return;
+// Lua copies byte by byte. It would also repeat an empty string as often as it is told.
+void count_repeated_bytes(lua_State* lua) {
+  const std::size_t count = std::max(luaL_checkint(lua, 2), 0);
+  const std::size_t size = check_string(lua, 1).size();
+  if (size > 0)
+    return Sandbox::get_instance(lua).count_steps(lua, std::min(size * count, kMaxHeapBytes) / 4);
   lua_pushinteger(lua, 0);
   lua_replace(lua, 2);
 }
@@ -266,7 +268,7 @@ void add_standard_libraries(lua_State* lua, int globals_index) {
   publish_library("table");
 
   push_opened_library(lua, luaopen_string, "string");
-  add_guard<skip_empty_repetition>(lua, "rep");
+  add_guard<count_repeated_bytes>(lua, "rep");
   replace_pattern_functions(lua);
   publish_library("string");
 

@@ -58,13 +58,14 @@ BlockedCommand::RetryResult BlockedCommand::retry() {
   const std::size_t reply_begin = client_.get_reply().get_position();
   client_.get_port_executor().refresh_shard_time();
   client_.execute_blocked_command(spec_, arguments_.get(), slot_);
-  needs_retry_ = client_.take_deferral();
+  needs_retry_ = is_deferred_ = client_.take_deferral();
   return needs_retry_ ? RetryResult::kNotAttempted : conclude_retry(reply_begin);
 }
 
 BlockedCommand::RetryResult BlockedCommand::conclude_retry(std::size_t reply_begin) {
   client_.wake();
   needs_retry_ = has_timed_out_;
+  is_deferred_ = false;
   if (std::exchange(client_.blocking_request_, nullptr)) return RetryResult::kStillBlocked;
   if (const std::string_view reply = client_.get_reply().get_bytes_since(reply_begin);
       reply.starts_with('-')) {

@@ -31,6 +31,8 @@ class BlockedCommand {
   void schedule_retry();
   // Returns whether retry() must be called at the client's next wakeup.
   bool needs_retry() const { return needs_retry_; }
+  // Returns whether the last retry was deferred, so that only a wakeup can let it proceed.
+  bool is_deferred() const { return is_deferred_; }
 
   // Makes the next retry the last.
   void time_out();
@@ -45,6 +47,7 @@ class BlockedCommand {
   BlockingRegistry::Position position_;
   bool has_timed_out_ = false;
   bool needs_retry_ = false;
+  bool is_deferred_ = false;
 };
 
 }  // namespace keelkv::server

@@ -57,6 +57,8 @@ void BlockingRegistry::serve_waiters(std::string_view key, Kind kind,
     const auto [waiter_key, waiter_kind, waiter_sequence] = waiter->first;
     if (waiter_key != key || waiter_kind != kind) return;
     sequence = waiter_sequence;
+    // The undone writes of a deferred retry have marked its key as ready again.
+    if (waiter->second->is_deferred()) continue;
     if (!has_time()) {
       waiter->second->schedule_retry();
       continue;

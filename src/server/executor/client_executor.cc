@@ -180,7 +180,6 @@ bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments argumen
 }
 
 bool ClientExecutor::reject_request(const CommandSpec* spec, std::string_view error) {
-  is_request_slow_ = false;
   if (command_queue_ && spec != nullptr && spec->has_flag(kExecutesQueue)) {
     command_queue_.reset();
     watches_.clear();
@@ -463,7 +462,6 @@ bool ClientExecutor::admit(const shard::Request& request) {
     is_request_deferred_ = admission == shard::Admission::kWait;
   }
   if (is_request_deferred_) return false;
-  is_request_slow_ = false;
   get_reply().write_error(describe_refusal(request.slot));
   return false;
 }
@@ -490,6 +488,7 @@ bool ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
 }
 
 void ClientExecutor::finish_request(std::size_t reply_begin) {
+  is_request_slow_ = false;
   if (output_.get_mode() == ReplyMode::kOn) [[likely]] {
     return;
   }

@@ -7,6 +7,9 @@
 namespace keelkv::store {
 namespace {
 
+// A search costs as much as visiting this many records.
+constexpr std::size_t kVisitsPerSearch = 6;
+
 // A name inside a key ends with two zero bytes, and its own zero bytes are followed by 0xFF. So
 // keys sort like their names, and no key is a prefix of another.
 std::string encode_name(std::string_view name) {
@@ -91,6 +94,7 @@ StreamId StreamId::read(ByteReader& reader) {
 }
 
 StreamReader::Ranks StreamReader::find_prefix(Kind kind, std::string_view prefix) const {
+  count_visits(kVisitsPerSearch);
   const double score = std::to_underlying(kind);
   const std::size_t first = records_.count_before({score, prefix});
   // The least string that is above every string with the prefix, if there is one.
@@ -117,6 +121,7 @@ StreamReader::Ranks StreamReader::find_ids(Kind kind, std::string_view prefix,
 
 std::optional<std::pair<std::size_t, ByteReader>> StreamReader::find_record(
     Kind kind, std::string_view key) const {
+  count_visits(kVisitsPerSearch / 2);
   const double score = std::to_underlying(kind);
   const std::size_t rank = records_.count_before({score, key});
   if (rank == records_.size()) return std::nullopt;
@@ -130,7 +135,7 @@ void StreamReader::visit_records(Ranks ranks, bool is_reversed,
   if (ranks.count == 0) return;
   std::size_t remaining_count = ranks.count;
   const auto visit_next = [&](const ScoredMember& stored) {
-    count_visit();
+    count_visits(1);
     return visit(get_record(stored)) && --remaining_count > 0;
   };
   is_reversed ? records_.visit_backward(ranks.first + ranks.count - 1, visit_next)

@@ -153,8 +153,8 @@ class StreamReader {
                      absl::FunctionRef<bool(std::string_view)> visit) const;
 
  private:
-  // Precedes the visit of each record. It may throw to end a long visit.
-  virtual void count_visit() const {}
+  // This precedes each search and each visit of a record. It may throw to end a long visit.
+  virtual void count_visits(std::size_t /*record_count*/) const {}
   StreamMetadata get_stored_metadata() const;
 
   const SortedSet& records_;

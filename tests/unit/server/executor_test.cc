@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/injection.h"
 #include "support/scripted_port.h"
 
 namespace keelkv::server {
@@ -110,6 +111,16 @@ TEST_F(ExecutorTest, BlockingCommandWorksOnTheOffloadThread) {
   EXPECT_THAT(client_.execute({{"PING"}}), ElementsAre("nil", "PONG"));
 }
 
+TEST_F(ExecutorTest, UndoneRetryOfABlockedCommandDoesNotTriggerItself) {
+  other_.execute({{"BLMOVE", "k", "{k}2", "LEFT", "LEFT", "0"}});
+  node_.port.settings.commands.max_inline_reply_bytes = 50;
+  client_.send({make_slow_script("redis.call('RPUSH', 'k', ('x'):rep(60))")});
+  node_.copy.advance_time(80ms);
+  EXPECT_THAT(client_.execute({}), ElementsAre("1"));
+  node_.copy.advance_time(10ms);
+  EXPECT_THAT(other_.execute({}), ElementsAre(StartsWith("\"xxx")));
+}
+
 TEST_F(ExecutorTest, StoppedRequestLeavesItsTokenUnused) {
   Command command = kSlowIncrement;
   command.insert(command.begin(), {"IDEMPOTENT", "{k}token"});
@@ -129,6 +140,32 @@ TEST_F(ExecutorTest, DeposedPrimaryUndoesAndRefusesAFinishedRequest) {
   EXPECT_THAT(client_.execute({}), ElementsAre(StartsWith("-CLUSTERDOWN")));
   EXPECT_THAT(node_.copy.session->uncommitted_records, IsEmpty());
   EXPECT_EQ(node_.copy.shard.get_database().get_digest(), digest);
+}
+
+// Returns whether a read shows a slow write when only the epoch record before it has committed.
+bool leaks_write_after_epoch_record() {
+  ScriptedPort node;
+  Client writer(node, 1);
+  Client reader(node, 2);
+  writer.send({kSlowIncrement});
+  node.copy.session->append("");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    node.port.offload_thread.finish_tasks();
+    node.run_worker();
+  }
+  EXPECT_EQ(node.copy.session->uncommitted_records.size(), 2);
+  node.copy.session->commit(1);
+  reader.send({{"GET", "k"}});
+  return reader.take_replies() != std::vector<std::string>{"nil"};
+}
+
+TEST(OffloadedRequest, IsRepeatedIfAnEpochRecordTakesItsLsn) {
+  EXPECT_FALSE(leaks_write_after_epoch_record());
+  injection_handler = [](std::string_view name) {
+    return name == "bug_keep_lsn_of_offloaded_request";
+  };
+  EXPECT_TRUE(leaks_write_after_epoch_record());
+  injection_handler = nullptr;
 }
 
 TEST_F(ExecutorTest, ClosedConnectionCancelsItsRequest) {

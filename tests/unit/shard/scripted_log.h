@@ -142,6 +142,8 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   int rollback_count = 0;
   std::optional<Lsn> requested_snapshot_lsn;
   std::deque<std::string> sent_messages;
+  // If this is set, background tasks are added to it instead of running at once.
+  std::optional<std::vector<store::BackgroundTask>> held_tasks;
   ScriptedSession* session = nullptr;
   Shard shard;
 
@@ -156,6 +158,9 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   void load_snapshot(Lsn min_lsn) override { requested_snapshot_lsn = min_lsn; }
   void send_to_shard(ShardId /*shard_id*/, std::string message) override {
     sent_messages.push_back(std::move(message));
+  }
+  void run_task(TaskLength /*length*/, store::BackgroundTask task) override {
+    held_tasks ? held_tasks->push_back(std::move(task)) : task();
   }
   void dispose_database(std::unique_ptr<store::Database> /*database*/) override {}
 
