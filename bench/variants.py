@@ -1,6 +1,9 @@
 """Measures variants of a local cluster in turn, and prints one row for each.
 
-usage: PYTHONPATH=tests:bench python3 bench/variants.py [--seconds N] LABEL:SCENARIO[,KEY=VALUE...]
+usage: PYTHONPATH=tests:bench python3 bench/variants.py [OPTIONS] LABEL:SCENARIO[,KEY=VALUE...]
+
+    --seconds N   the duration of each measurement
+    --stages      adds a line with the stages of requests and the phases of the workers
 
 A KEY is a setting of the configuration file, such as log.read_mode, or one of these:
 
@@ -18,6 +21,7 @@ For example: default:peak quorum:peak,log.read_mode=quorum small:density,bench.r
 import argparse
 import os
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -27,6 +31,7 @@ from typing import Any
 
 from comparison.measuring import CpuSampler, measure_floor, start_bench, sum_cpu_seconds
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
+from comparison.stages import STAGE_HEADER, format_stages, scrape_data_nodes
 from harness import KEELKV, LocalCluster, wait_until
 from harness.processes import is_process_running
 
@@ -127,7 +132,16 @@ def format_row(run: Any, floor: dict[str, float], core_counts: list[float]) -> s
     return "|".join([f"{run['operations_per_second'] / 1000:.0f}", *columns])
 
 
-def measure_variant(variant: Variant, seconds: int) -> str:
+def measure_stages(cluster: LocalCluster, bench: Any, seconds: int) -> str:
+    names = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] == "data"]
+    bench.wait_until_measuring()
+    start = scrape_data_nodes(cluster, names)
+    time.sleep(max(seconds - 1.5, 0.1))  # The first second of the measurement has passed.
+    has_stages = any("stage=" in series for series in start.totals)
+    return "\n" + format_stages(start, scrape_data_nodes(cluster, names)) if has_stages else ""
+
+
+def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -> str:
     options: dict[str, Any] = {
         "duration": seconds,
         "no_audit": True,
@@ -142,22 +156,27 @@ def measure_variant(variant: Variant, seconds: int) -> str:
         samplers.append(CpuSampler(read_steal_seconds))
         for sampler in samplers:
             cleanup.enter_context(sampler)
-        (run,) = cleanup.enter_context(start_bench(server, **options)).wait_for_report()[
-            "measurements"
-        ]
+        bench = cleanup.enter_context(start_bench(server, **options))
+        has_stages = should_print_stages and is_keelkv
+        stages = measure_stages(server.cluster, bench, seconds) if has_stages else ""
+        (run,) = bench.wait_for_report()["measurements"]
     period = run["start_unix_ms"] / 1000, run["seconds"]
-    return format_row(run, floor, [sampler.compute_core_count(*period) for sampler in samplers])
+    core_counts = [sampler.compute_core_count(*period) for sampler in samplers]
+    return format_row(run, floor, core_counts) + stages
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--stages", action="store_true")
     parser.add_argument("variants", nargs="+", type=parse_variant)
     arguments = parser.parse_args()
     print(HEADER)
+    if arguments.stages:
+        print(STAGE_HEADER)
     for variant in arguments.variants:
         try:
-            row = measure_variant(variant, arguments.seconds)
+            row = measure_variant(variant, arguments.seconds, arguments.stages)
         except (RuntimeError, OSError) as error:
             row = f"failed: {str(error)[-200:]}"
         print(variant.label, row, flush=True)

@@ -94,6 +94,8 @@ struct ServerSettings {
   // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it
   // on for dedicated cores and few requests (journal/event-loop.md).
   Duration busy_poll_duration{};
+  // A worker with frequent requests from many clients reads them in batches, at this interval.
+  Duration batch_interval = 400us;
 };
 
 // [snapshots]

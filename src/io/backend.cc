@@ -7,23 +7,35 @@
 #include "io/watcher.h"
 
 namespace keelkv::io {
+namespace {
 
-Backend::Backend() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  KEELKV_CHECK(epoll_.is_valid(), "epoll_create1 failed with errno {}", errno);
+FileDescriptor create_epoll() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  KEELKV_CHECK(epoll.is_valid(), "epoll_create1 failed with errno {}", errno);
+  return epoll;
 }
+
+}  // namespace
+
+Backend::Backend() : epoll_(create_epoll()) {}
 
 Backend::~Backend() = default;
 
-bool Backend::wait_for_watchers(Duration timeout) {
+void Backend::enable_urgent_polling(Duration batch_interval) {
+  urgent_epoll_ = create_epoll();
+  input_batcher_ = InputBatcher(batch_interval);
+}
+
+bool Backend::wait_for_epoll(const FileDescriptor& epoll, Duration timeout) {
   const timespec limit{timeout / 1s, (timeout % 1s).count()};
-  event_count_ = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr);
+  event_count_ = epoll_pwait2(epoll.get(), events_.data(), events_.size(), &limit, nullptr);
   // A stopped process that continues gets EINTR, with input waiting.
-  if (event_count_ < 0 && errno == EINTR) return wait_for_watchers({});
+  if (event_count_ < 0 && errno == EINTR) return wait_for_epoll(epoll, {});
   KEELKV_CHECK(event_count_ >= 0, "epoll_pwait2 failed with errno {}", errno);
   return event_count_ > 0;
 }
 
-void Backend::dispatch_events() {
+void Backend::dispatch_watcher_events() {
   for (const epoll_event& event : std::span(events_.data(), event_count_)) {
     if (event.data.ptr != nullptr) static_cast<Watcher*>(event.data.ptr)->callback_(event.events);
   }
@@ -32,22 +44,41 @@ void Backend::dispatch_events() {
 
 void Backend::update_watcher(int operation, Watcher& watcher) {
   epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
-  KEELKV_CHECK(epoll_ctl(epoll_.get(), operation, watcher.descriptor_, &event) == 0,
-               "epoll_ctl operation {} failed with errno {}", operation, errno);
+  const auto update_epoll = [&](const FileDescriptor& epoll) {
+    KEELKV_CHECK(epoll_ctl(epoll.get(), operation, watcher.descriptor_, &event) == 0,
+                 "epoll_ctl operation {} failed with errno {}", operation, errno);
+  };
+  update_epoll(epoll_);
+  if (watcher.is_urgent_ && urgent_epoll_.is_valid()) update_epoll(urgent_epoll_);
   if (operation != EPOLL_CTL_DEL) return;
   for (epoll_event& pending : std::span(events_.data(), event_count_)) {
     if (pending.data.ptr == &watcher) pending.data.ptr = nullptr;
   }
 }
 
+void Backend::schedule_flush(Socket& socket) {
+  socket.is_urgent() ? urgent_flush_queue_.push_back(&socket) : flush_queue_.push_back(&socket);
+}
+
 void Backend::flush_sockets() {
-  for (Socket* socket : flush_queue_) {
-    if (socket->is_urgent()) socket->flush();
+  flush_urgent_sockets();
+  while (flush_next_socket()) {
   }
-  for (Socket* socket : flush_queue_) {
-    if (!socket->is_urgent()) socket->flush();
-  }
-  flush_queue_.clear();
+  submit_sends();
+}
+
+void Backend::flush_urgent_sockets() {
+  if (urgent_flush_queue_.empty()) return;
+  for (Socket* socket : urgent_flush_queue_) socket->flush();
+  urgent_flush_queue_.clear();
+  submit_sends();
+}
+
+bool Backend::flush_next_socket() {
+  if (flush_queue_.empty()) return false;
+  flush_queue_.front()->flush();
+  flush_queue_.pop_front();
+  return true;
 }
 
 void Backend::finish_iteration() {

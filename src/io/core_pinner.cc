@@ -1,20 +1,15 @@
 #include "io/core_pinner.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <pthread.h>
-#include <sys/socket.h>
-#include <sys/un.h>
+#include <unistd.h>
 
-#include <array>
-#include <cstdlib>
+#include <algorithm>
 #include <utility>
+
+#include "io/cores.h"
 
 namespace keelkv::io {
 namespace {
 
-// With fewer cores, every thread has to share one anyway.
-constexpr int kMinCoreCount = 4;
 constexpr double kBusyWakeupsPerSecond = 1000;
 constexpr double kBusyUtilization = 0.2;
 // A pinned thread stays pinned down to this part of the two thresholds.
@@ -22,35 +17,6 @@ constexpr double kHysteresis = 0.25;
 constexpr double kMaxRunQueueFraction = 0.1;
 constexpr int kMaxContendedPeriodCount = 2;
 constexpr int kBackOffPeriodCount = 5;
-
-// Returns an invalid descriptor if another thread holds `core`. Closing it releases the core.
-FileDescriptor reserve_core(int core) {
-  FileDescriptor reservation(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "keelkv-core-{}", core);
-  if (bind(reservation.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
-    reservation.reset();
-  }
-  return reservation;
-}
-
-// The second number in a schedstat file is the time spent on a run queue, in nanoseconds.
-Duration read_run_queue_duration(const FileDescriptor& scheduler_statistics) {
-  std::array<char, 96> text{};
-  if (pread(scheduler_statistics.get(), text.data(), text.size() - 1, 0) <= 0) return {};
-  char* second_number = nullptr;
-  std::strtoll(text.data(), &second_number, 10);
-  return Duration(std::strtoll(second_number, nullptr, 10));
-}
-
-// Otherwise a thread that a pinned thread starts would inherit its single core.
-void set_affinity_of_new_threads(const cpu_set_t& cores) {
-  pthread_attr_t attributes;
-  pthread_getattr_default_np(&attributes);
-  pthread_attr_setaffinity_np(&attributes, sizeof(cores), &cores);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
-}
 
 }  // namespace
 
@@ -72,11 +38,11 @@ bool PinningPolicy::should_be_pinned(bool is_pinned, const ThreadActivity& activ
 }
 
 CorePinner::CorePinner(double shared_core_fraction) {
-  sched_getaffinity(0, sizeof(allowed_cores_), &allowed_cores_);
-  const int core_count = CPU_COUNT(&allowed_cores_);
-  if (core_count < kMinCoreCount) return;
+  const cpu_set_t& allowed_cores = confiner_->get_allowed_cores();
+  const int core_count = CPU_COUNT(&allowed_cores);
+  if (core_count < kMinCoreCountForPinning) return;
   for (int core = 0, index = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed_cores_) && index++ >= shared_core_fraction * core_count) {
+    if (CPU_ISSET(core, &allowed_cores) && index++ >= shared_core_fraction * core_count) {
       CPU_SET(core, &reservable_cores_);
     }
   }
@@ -114,12 +80,8 @@ bool CorePinner::try_pin_thread_to(int core) {
   FileDescriptor reservation = reserve_core(core);
   if (!reservation.is_valid()) return false;
   // Without these statistics, contention for the core would go unnoticed.
-  scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
-  if (!scheduler_statistics_.is_valid()) return false;
-  set_affinity_of_new_threads(allowed_cores_);
-  cpu_set_t cores{};
-  CPU_SET(core, &cores);
-  if (sched_setaffinity(0, sizeof(cores), &cores) != 0) return false;
+  scheduler_statistics_ = open_scheduler_statistics(gettid());
+  if (!scheduler_statistics_.is_valid() || !confiner_->pin_thread(core)) return false;
   run_queue_duration_ = read_run_queue_duration(scheduler_statistics_);
   reservation_ = std::move(reservation);
   return true;
@@ -127,7 +89,7 @@ bool CorePinner::try_pin_thread_to(int core) {
 
 void CorePinner::unpin_thread() {
   if (!is_pinned()) return;
-  sched_setaffinity(0, sizeof(allowed_cores_), &allowed_cores_);
+  confiner_->unpin_thread();
   reservation_.reset();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "io/file_descriptor.h"
+#include "io/thread_confiner.h"
 
 namespace keelkv::io {
 
@@ -29,8 +30,8 @@ class PinningPolicy {
   int remaining_back_off_period_count_ = 0;
 };
 
-// Pins the thread that calls update() while PinningPolicy says so. All processes in one network
-// namespace reserve their cores through abstract socket names, so no two choose the same core.
+// Pins the thread that calls update() while PinningPolicy says so. It reserves its core first, so
+// no two threads choose the same one.
 class CorePinner {
  public:
   // The first `shared_core_fraction` of the cores that the process may use are never reserved.
@@ -54,7 +55,7 @@ class CorePinner {
   bool try_pin_thread_to(int core);
   void unpin_thread();
 
-  cpu_set_t allowed_cores_{};
+  const std::shared_ptr<ThreadConfiner> confiner_ = ThreadConfiner::acquire_instance();
   cpu_set_t reservable_cores_{};
   PinningPolicy policy_;
   FileDescriptor reservation_;

@@ -26,8 +26,9 @@ class EpollSocket final : public Socket {
     if (watcher_) {
       watcher_->set_events(events);
     } else {
-      watcher_.emplace(backend_, get_descriptor(), events,
-                       [this](std::uint32_t ready_events) { handle_events(ready_events); });
+      watcher_.emplace(
+          backend_, get_descriptor(), events,
+          [this](std::uint32_t ready_events) { handle_events(ready_events); }, is_urgent());
     }
   }
 
@@ -41,6 +42,7 @@ class EpollSocket final : public Socket {
     }
     if (result > 0) handle_sent(result);
     const bool is_blocked = std::cmp_less(result, bytes.size());
+    if (is_blocked && !is_urgent()) backend_.get_input_batcher().record_large_transfer();
     if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) update_receiving();
   }
 
@@ -60,8 +62,11 @@ class EpollSocket final : public Socket {
   }
 
   void receive() {
-    const ssize_t result = recv(get_descriptor(), receive_buffer_,
-                                is_urgent() ? kUrgentReceiveBytes : kReceiveBytes, 0);
+    const std::span buffer(receive_buffer_, is_urgent() ? kUrgentReceiveBytes : kReceiveBytes);
+    SocketWaitSampler& sampler = backend_.get_socket_wait_sampler();
+    const ssize_t result = sampler.is_requested() && !is_urgent()
+                               ? sampler.receive_bytes(get_descriptor(), buffer)
+                               : recv(get_descriptor(), buffer.data(), buffer.size(), 0);
     if (result > 0) {
       handle_received(std::string_view(receive_buffer_, result));
     } else if (result == 0) {

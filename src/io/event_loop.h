@@ -2,7 +2,7 @@
 // be destroyed before the loop, and may be destroyed inside any callback, its own included.
 //
 // An iteration: wait for I/O and run its handlers; run posted tasks; run due timers; run scheduled
-// hooks; send the output of all streams.
+// hooks; send the output of all streams; run background jobs.
 #pragma once
 
 #include <atomic>
@@ -14,7 +14,9 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/histogram.h"
 #include "base/result.h"
+#include "io/background_job.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::io {
@@ -73,7 +75,7 @@ class Timer : public boost::intrusive::set_base_hook<
   Duration period_{};
 };
 
-// Calls `callback` once at the end of an iteration, however often it was scheduled: the place to
+// Calls `callback` once after an iteration's input, however often it was scheduled: the place to
 // batch work. Scheduling allocates nothing.
 class IterationHook : public boost::intrusive::list_base_hook<
                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -100,6 +102,9 @@ class IterationHook : public boost::intrusive::list_base_hook<
   bool is_for_next_iteration_ = false;
 };
 
+// Pinned threads leave this part of a process's cores to interrupts and to its other threads.
+inline constexpr double kSharedCoreFraction = 0.25;
+
 enum class BackendKind { kEpoll, kIoUring };
 
 // BackendKind::kIoUring needs Linux 6.1, and Docker's default profile blocks it.
@@ -111,10 +116,29 @@ struct EventLoopOptions {
   Duration busy_poll_duration{};
   // Makes run() give its thread a core of its own while it is busy. See CorePinner.
   bool should_pin_thread = false;
-  // The part of the process's cores that pinned threads leave to interrupts and other threads.
-  double shared_core_fraction = 0.25;
+  double shared_core_fraction = kSharedCoreFraction;
   // Takes the place of a shorter busy_poll_duration while the thread has a core of its own.
   Duration pinned_poll_duration{};
+  // Also reads the urgent streams between the sends to other streams and between background jobs.
+  // Hooks can then run several times in one iteration.
+  bool should_poll_urgent_streams = false;
+  // This requires should_poll_urgent_streams. See InputBatcher.
+  Duration batch_interval{};
+};
+
+// These are totals since the loop's construction.
+struct LoopStatistics {
+  Duration idle_duration{};     // The loop slept, or polled in vain.
+  Duration receive_duration{};  // It ran I/O handlers.
+  Duration execute_duration{};  // It ran tasks, timers and hooks.
+  Duration send_duration{};     // It sent output, and served the urgent streams in between.
+  Duration background_duration{};
+  // A cycle ends with an iteration that has served all ready streams and left no work over.
+  std::uint64_t cycle_count = 0;
+
+  Duration get_foreground_duration() const {
+    return receive_duration + execute_duration + send_duration;
+  }
 };
 
 class EventLoop {
@@ -139,10 +163,16 @@ class EventLoop {
   MonotonicTime get_busy_since() const { return busy_since_.load(std::memory_order_relaxed); }
 
   // Total time spent waiting for events, sleeping or polling in vain. For measuring utilization.
-  Duration get_idle_duration() const { return idle_duration_; }
+  Duration get_idle_duration() const { return statistics_.idle_duration; }
+  const LoopStatistics& get_statistics() const { return statistics_; }
+  // Returns the nanoseconds of the iterations that had foreground work.
+  const Histogram& get_iteration_durations() const { return iteration_durations_; }
+  std::uint64_t get_iteration_index() const { return iteration_index_; }
 
   // Sends all stream output now instead of at the end of the iteration. Runs no callback.
   void flush_streams();
+
+  BackgroundScheduler& get_background_scheduler() { return background_scheduler_; }
 
   Backend& get_backend() { return *backend_; }
 
@@ -154,10 +184,14 @@ class EventLoop {
   using HookList = boost::intrusive::list<IterationHook, ConstantTimeSize>;
 
   void run_iteration(MonotonicTime deadline);
-  void wait_for_events(MonotonicTime deadline);
+  // Returns whether there are events.
+  bool wait_for_events(MonotonicTime deadline);
+  bool poll_backend(MonotonicTime now, Duration timeout);
   void run_posted_tasks();
   void run_timers();
   void run_hooks();
+  void send_output();
+  void run_background_jobs(bool is_idle);
 
   const EventLoopOptions options_;
   boost::intrusive::multiset<Timer, ConstantTimeSize> timers_;
@@ -166,12 +200,19 @@ class EventLoop {
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Backend> backend_;
   std::unique_ptr<class Watcher> wake_watcher_;
+  std::unique_ptr<class WakeupTimer> batch_timer_;
+  BackgroundScheduler background_scheduler_;
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
   MonotonicTime busy_poll_deadline_;
   std::unique_ptr<CorePinner> core_pinner_;
 
-  Duration idle_duration_{};
+  MonotonicTime urgent_poll_time_;
+  bool has_polled_all_streams_ = false;  // This describes the running iteration.
+
+  LoopStatistics statistics_;
+  Histogram iteration_durations_;
+  std::uint64_t iteration_index_ = 0;
   std::uint64_t wakeup_count_ = 0;
   bool is_stopped_ = false;
 };

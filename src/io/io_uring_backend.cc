@@ -45,7 +45,7 @@ class IoUringBackend final : public Backend {
   std::unique_ptr<Socket> make_socket() override;
   bool wait_for_events(Duration timeout) override;
   void dispatch_events() override;
-  void flush_sockets() override;
+  void submit_sends() override;
 
   io_uring_sqe& get_submission_entry();
   // Returns once the kernel has consumed every queued request.
@@ -256,7 +256,7 @@ void IoUringBackend::dispatch_completion(const Completion& completion) {
   if (completion.user_data == kPollWatchers) {
     is_polling_watchers_ = false;
     wait_for_watchers({});
-    Backend::dispatch_events();
+    dispatch_watcher_events();
     return;
   }
   const auto buffer_id = static_cast<std::uint16_t>(completion.flags >> IORING_CQE_BUFFER_SHIFT);
@@ -266,8 +266,7 @@ void IoUringBackend::dispatch_completion(const Completion& completion) {
   if ((completion.flags & IORING_CQE_F_BUFFER) != 0) provide_buffer(buffer_id);
 }
 
-void IoUringBackend::flush_sockets() {
-  Backend::flush_sockets();
+void IoUringBackend::submit_sends() {
   if (io_uring_sq_ready(&ring_) == 0) return;
   submit();
   collect_completions();

@@ -10,9 +10,10 @@ namespace keelkv::io {
 namespace {
 
 constexpr double kNanosecondsPerSecond = 1e9;
-constexpr std::array kLatencyBoundsSeconds{0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003,
-                                           0.004,  0.005,   0.0075, 0.01,  0.025, 0.05,
-                                           0.1,    0.25,    0.5,    1.0,   5.0};
+constexpr std::array kLatencyBoundsSeconds{
+    0.00001, 0.000025, 0.00005, 0.0001, 0.00015, 0.00025, 0.00035, 0.0005, 0.00075, 0.001,
+    0.0015,  0.002,    0.00225, 0.0025, 0.00275, 0.003,   0.0035,  0.004,  0.005,   0.0075,
+    0.01,    0.025,    0.05,    0.1,    0.25,    0.5,     1.0,     5.0};
 
 void append_sample(std::string& output, std::string_view name, const MetricSet::Labels& labels,
                    double value) {

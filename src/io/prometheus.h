@@ -24,7 +24,7 @@ class MetricSet {
   void add_gauge(std::string_view name, std::string_view help, double value,
                  const Labels& labels = {});
 
-  // Exports a histogram of nanoseconds in seconds, with buckets from 100 us to 5 s.
+  // Exports a histogram of nanoseconds in seconds, with buckets from 10 us to 5 s.
   void add_latency_histogram(std::string_view name, std::string_view help,
                              const Histogram& nanoseconds, const Labels& labels = {});
 

@@ -20,6 +20,8 @@ namespace {
 // idle connection. Urgent streams are few and keep more.
 constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
 constexpr std::size_t kMaxUrgentRetainedBytes = 4 * kMiB;
+// More input is likely to follow a receive of this size at once.
+constexpr std::size_t kLargeInputBytes = 32 * kKiB;
 
 void clear_buffer(std::string& buffer, bool is_urgent) {
   buffer.clear();
@@ -173,7 +175,8 @@ void Socket::flush() {
     sending_.swap(output_);
   }
   if (!sending_.empty()) {
-    is_sending_ = true;
+    is_sending_ = has_sent_since_input_ = true;
+    last_send_time_ = MonotonicClock::now();
     start_sending();
   } else if (should_report_drain_ || should_close_after_flush_) {
     schedule_notification();
@@ -193,7 +196,16 @@ void Socket::handle_sent(std::size_t byte_count) {
   }
 }
 
+void Socket::report_input(std::size_t byte_count) {
+  InputBatcher& batcher = backend_.get_input_batcher();
+  batcher.record_input(std::exchange(has_sent_since_input_, false)
+                           ? loop_->get_busy_since() - last_send_time_
+                           : Duration::max());
+  if (byte_count >= kLargeInputBytes) batcher.record_large_transfer();
+}
+
 void Socket::handle_received(std::string_view bytes) {
+  if (!is_urgent_) report_input(bytes.size());
   if (should_close_after_flush_) return;
   if (is_handshake_running_) {
     waiting_ciphertext_.append(bytes);

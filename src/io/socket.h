@@ -31,6 +31,7 @@ class Socket {
   void write_unbuffered(std::string_view bytes);
   std::size_t get_queued_bytes() const { return output_.size() + get_unsent().size(); }
   std::uint64_t get_total_sent_bytes() const { return total_sent_bytes_; }
+  MonotonicTime get_last_send_time() const { return last_send_time_; }
   void request_drain_notification();
   void set_input_paused(bool is_paused);
   void close_after_flush();
@@ -75,6 +76,7 @@ class Socket {
 
  private:
   void close(Error error);
+  void report_input(std::size_t byte_count);
   void start_handshake_step(std::string_view ciphertext);
   void handle_decrypted(Status status, bool has_new_input);
   void finish_release();
@@ -90,6 +92,8 @@ class Socket {
   std::size_t input_offset_ = 0;
   std::size_t sent_bytes_ = 0;
   std::uint64_t total_sent_bytes_ = 0;
+  MonotonicTime last_send_time_;
+  bool has_sent_since_input_ = false;
   bool is_urgent_ = false;
   bool is_sending_ = false;
   bool is_flush_scheduled_ = false;

@@ -79,6 +79,8 @@ class Stream {
   // Output that the kernel has not taken yet.
   std::size_t get_queued_bytes() const;
   std::uint64_t get_total_sent_bytes() const;
+  // Returns when the stream last began to pass its buffered output to the kernel.
+  MonotonicTime get_last_send_time() const;
   void request_drain_notification();
 
   // While paused, the socket is not read and handle_input() is not called; a peer that closes may

@@ -6,6 +6,7 @@
 #include <functional>
 #include <initializer_list>
 
+#include "base/clock.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::io {
@@ -18,7 +19,9 @@ class Watcher {
  public:
   using Callback = std::function<void(std::uint32_t events)>;
 
-  Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback);
+  // `is_urgent`: see EventLoopOptions::should_poll_urgent_streams.
+  Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback,
+          bool is_urgent = false);
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
   ~Watcher();
@@ -31,7 +34,23 @@ class Watcher {
   Backend& backend_;
   const int descriptor_;
   std::uint32_t events_;
+  const bool is_urgent_;
   Callback callback_;
+};
+
+// An urgent timer that the kernel keeps. The timeout of a wait would instead program the hardware
+// timer twice for every event that ends the wait early.
+class WakeupTimer {
+ public:
+  WakeupTimer(Backend& backend, const std::function<void()>& callback);
+
+  // `deadline` is after `now`. Repeating the pending deadline has no effect.
+  void start_at(MonotonicTime deadline, MonotonicTime now);
+
+ private:
+  FileDescriptor descriptor_;
+  Watcher watcher_;
+  MonotonicTime deadline_;
 };
 
 // Blocks `signals` in this thread and the threads that it starts later. Call it first in main.

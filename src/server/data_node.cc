@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "config/peer_context.h"
+#include "io/cores.h"
 #include "io/tls.h"
 #include "io/watcher.h"
 #include "server/balancing/port_balancer.h"
@@ -30,8 +31,8 @@ constexpr double kDefaultMemoryFraction = 0.8;
 
 config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   if (node.worker_count == 0) {
-    cpu_set_t cpus{};
-    node.worker_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+    const cpu_set_t cores = io::get_thread_cores();
+    node.worker_count = io::compute_loop_count(CPU_COUNT(&cores), io::read_core_quota());
   }
   if (node.max_memory_bytes == 0) {
     node.max_memory_bytes = static_cast<std::uint64_t>(
@@ -82,7 +83,9 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
 
 Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
   io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration,
-                               .should_pin_thread = configuration.cluster.pin_threads};
+                               .should_pin_thread = configuration.cluster.pin_threads,
+                               .should_poll_urgent_streams = true,
+                               .batch_interval = configuration.server.batch_interval};
   if (configuration.cluster.io_backend == config::IoBackend::kIoUring) {
     KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
     options.backend = io::BackendKind::kIoUring;

@@ -20,6 +20,8 @@ struct Scrape {
   std::mutex mutex;
   MetricSet metrics;
   Histogram commit_latency;
+  Histogram iteration_durations;
+  StageHistograms stage_durations;
   std::vector<CommandStatistics> commands;
   std::map<std::string, std::uint64_t> error_counts;
   PortStatistics totals;
@@ -104,8 +106,21 @@ void add_port_totals(const PortStatistics& statistics, Scrape& scrape) {
   }
 }
 
+void add_phase_metrics(Worker& worker, MetricSet& metrics) {
+  const io::LoopStatistics& statistics = worker.get_loop().get_statistics();
+  for (const auto& [phase, duration] : {std::pair("receive", statistics.receive_duration),
+                                        std::pair("execute", statistics.execute_duration),
+                                        std::pair("send", statistics.send_duration),
+                                        std::pair("background", statistics.background_duration)}) {
+    metrics.add_counter("keelkv_worker_busy_seconds_total", "Time that a worker spent in a phase.",
+                        to_seconds(duration),
+                        {{"worker", fmt::to_string(worker.get_index())}, {"phase", phase}});
+  }
+}
+
 void scrape_worker(Worker& worker, Scrape& scrape) {
   MetricSet metrics;
+  add_phase_metrics(worker, metrics);
   metrics.add_counter("keelkv_worker_idle_seconds_total", "Time that a worker waited for events.",
                       to_seconds(worker.get_loop().get_idle_duration()),
                       {{"worker", fmt::to_string(worker.get_index())}});
@@ -118,6 +133,8 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
   const std::lock_guard lock(scrape.mutex);
   scrape.metrics.merge(metrics);
   scrape.commit_latency.merge(worker.get_commit_latency());
+  scrape.iteration_durations.merge(worker.get_loop().get_iteration_durations());
+  scrape.stage_durations.merge_from(worker.get_scheduler().get_tracer().get_histograms());
   scrape.dropped_message_count += worker.get_dropped_message_count();
   for (const auto& [index, port] : worker.get_ports()) {
     add_port_totals(port->get_statistics(), scrape);
@@ -142,6 +159,9 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
                     node.configuration.server.max_clients);
   metrics.add_latency_histogram("keelkv_commit_seconds", "Sampled wait from execution to commit.",
                                 scrape.commit_latency);
+  metrics.add_latency_histogram("keelkv_worker_iteration_seconds",
+                                "Duration of a worker's iteration.", scrape.iteration_durations);
+  scrape.stage_durations.add_metrics(metrics);
   metrics.add_counter("keelkv_dropped_messages_total",
                       "Pub/Sub messages dropped by a lagging worker.",
                       scrape.dropped_message_count);

@@ -38,9 +38,17 @@ commands::Arguments get_script_keys(const commands::CommandSpec& spec,
 }  // namespace
 
 RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
-    : loop_(loop), table_(table), hook_(loop, [this] { run_slice(); }) {}
+    : loop_(loop),
+      table_(table),
+      slice_hook_(loop, [this] { run_slice(); }),
+      wakeup_hook_(loop, [this] { run_wakeups(); }) {}
 
 void RequestScheduler::run_slice() {
+  // A second slice would delay the output of the first.
+  const std::uint64_t iteration_index = loop_.get_iteration_index();
+  if (std::exchange(slice_iteration_index_, iteration_index) == iteration_index) {
+    return slice_hook_.schedule_next_iteration();
+  }
   const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
   const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
@@ -50,8 +58,9 @@ void RequestScheduler::run_slice() {
   run_wakeups();
   backlog_time_ = ready_sessions_.empty() ? MonotonicTime::max() : MonotonicClock::now();
   ++slice_index_;
-  hook_.cancel();
-  if (!ready_sessions_.empty() || !keyless_sessions_.empty()) hook_.schedule_next_iteration();
+  tracer_.finish_slice();
+  slice_hook_.cancel();
+  if (!ready_sessions_.empty() || !keyless_sessions_.empty()) slice_hook_.schedule_next_iteration();
 }
 
 Duration RequestScheduler::compute_overloaded_duration() const {
@@ -168,6 +177,9 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   const MonotonicTime start_time = now;
   const MonotonicTime deadline = now + kMaxTurnDuration;
   shard::TimeWait& time_wait = session.get_output().get_gate().get_time_wait();
+  if (session.trace) [[unlikely]] {
+    RequestTracer::begin_turn(session, now);
+  }
   if (session.is_blocked()) [[unlikely]] {
     session.continue_blocked_command();
     now = MonotonicClock::now();
@@ -194,7 +206,11 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   if (is_complete && turn.next_status == resp::ParseStatus::kError && session.can_execute()) {
     session.reject_input();
   }
-  session.finish_turn(is_complete && turn.next_status == resp::ParseStatus::kIncomplete);
+  const bool is_input_exhausted = is_complete && turn.next_status == resp::ParseStatus::kIncomplete;
+  if (session.trace) [[unlikely]] {
+    tracer_.finish_turn(session, is_input_exhausted);
+  }
+  session.finish_turn(is_input_exhausted);
 }
 
 void RequestScheduler::prefetch_keys(std::size_t first_request_index) {

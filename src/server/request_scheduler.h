@@ -23,7 +23,8 @@ class RequestScheduler {
   static constexpr Duration kMaxTurnDuration = 200us;
   // After this long the loop sends its output and polls, even if sessions are still waiting.
   static constexpr Duration kMaxSliceDuration = 400us;
-  // After long other work, such as a replica's replay, a slice may last half as long as that work.
+  // After long other work, such as a replica's catch-up, a slice may last half as long as that
+  // work.
   static constexpr Duration kMaxExtendedSliceDuration = 10ms;
   // Each slice ends with an append to every log node. If the next session has already waited for n
   // slices, this one is n / kSlicesPerExtension times as long, which adds little to that wait.
@@ -42,12 +43,14 @@ class RequestScheduler {
       session.ready_slice_index = slice_index_;
       (session.has_used_key() ? ready_sessions_ : keyless_sessions_).push_back(session);
     }
-    hook_.schedule();
+    slice_hook_.schedule();
   }
   void schedule_wakeup(Session& session) {
     if (!session.wakeup_hook.is_linked()) woken_sessions_.push_back(session);
-    hook_.schedule();
+    wakeup_hook_.schedule();
   }
+
+  RequestTracer& get_tracer() { return tracer_; }
 
  private:
   template <Session::ListHook Session::* kHook>
@@ -88,7 +91,10 @@ class RequestScheduler {
 
   io::EventLoop& loop_;
   const commands::CommandTable& table_;
-  io::IterationHook hook_;
+  io::IterationHook slice_hook_;
+  io::IterationHook wakeup_hook_;
+  std::uint64_t slice_iteration_index_ = 0;  // The latest slice ran in this iteration of the loop.
+  RequestTracer tracer_{loop_};
   ReadyList ready_sessions_;
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;

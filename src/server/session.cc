@@ -44,6 +44,7 @@ Session::Resumer Session::suspend() {
 void Session::leave_worker() {
   ready_hook.unlink();
   wakeup_hook.unlink();
+  trace.reset();
   output_stall_timer_.reset();
 }
 
@@ -59,6 +60,7 @@ std::size_t Session::handle_input(std::string_view input) {
   port_.get_statistics().input_bytes += input.size();
   if (is_closing_ || has_input_ended_) return input.size();
   input_.append(input);
+  port_.get_worker().get_scheduler().get_tracer().record_input(*this, input.size());
   get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
   port_.get_worker().get_scheduler().schedule_turn(*this);
   if (input_.get_size() > kMaxWaitingInputBytes) [[unlikely]] {
@@ -103,8 +105,12 @@ void Session::release_replies() {
   if (is_aborted_) return;
   shard::ReplyGate& gate = get_output().get_gate();
   if (!gate.is_empty()) {
-    port_.get_statistics().output_bytes +=
+    const std::size_t byte_count =
         connection_.append_output([&gate](std::string& output) { gate.release_replies(output); });
+    port_.get_statistics().output_bytes += byte_count;
+    if (trace) [[unlikely]] {
+      port_.get_worker().get_scheduler().get_tracer().record_release(*this, byte_count);
+    }
   }
   socket_queued_bytes_ = connection_.get_queued_bytes();
   if (!gate.is_empty()) return;

@@ -10,6 +10,7 @@
 #include "server/connection/connection.h"
 #include "server/executor/client_executor.h"
 #include "server/request_buffer.h"
+#include "server/request_tracer.h"
 
 namespace keelkv::server {
 
@@ -60,6 +61,11 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Sends the replies that have become releasable, and continues with waiting requests.
   void handle_wakeup();
 
+  // Returns nothing while another worker serves the socket.
+  std::optional<MonotonicTime> find_last_send_time() const {
+    return connection_.find_last_send_time();
+  }
+
   // --- For the port ---
 
   // Schedules handle_wakeup().
@@ -106,6 +112,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   ListHook ready_hook;
   std::int64_t ready_slice_index = 0;  // When `ready_hook` was linked.
   ListHook wakeup_hook;
+  std::unique_ptr<RequestTrace> trace;
 
  private:
   // ClientExecutor

@@ -34,7 +34,9 @@ ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment
     : port_(port),
       assignment_(assignment),
       state_hook_(port.get_worker().get_loop(), [this] { publish_state(); }),
-      background_hook_(port.get_worker().get_loop(), [this] { run_background_step(); }),
+      background_hook_(port.get_worker().get_loop(), [this] { start_background_work(); }),
+      background_job_(port.get_worker().get_loop().get_background_scheduler(),
+                      [this] { run_background_step(); }),
       background_timer_(port.get_worker().get_loop(), [this] { background_hook_.schedule(); }),
       shard_(make_shard_options(port, assignment), port.get_worker().get_log_client(), *this),
       snapshots_(port.get_worker().get_loop(), shard_, *port.get_node().snapshots) {
@@ -193,10 +195,13 @@ void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
   port_.get_node().disposal_pool.submit([database = std::move(database)] {});
 }
 
+void ShardCopy::start_background_work() {
+  shard_.run_released_actions();
+  background_job_.schedule(io::BackgroundGroup::kMaintenance);
+}
+
 void ShardCopy::run_background_step() {
-  if (!shard_.run_background_step()) return;
-  background_hook_.cancel();
-  background_hook_.schedule_next_iteration();
+  if (shard_.run_background_step()) background_job_.schedule(io::BackgroundGroup::kMaintenance);
 }
 
 void ShardCopy::account_memory(std::int64_t bytes) {

@@ -85,6 +85,7 @@ class ShardCopy final : private shard::ShardHost {
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
   void publish_state();
+  void start_background_work();
   void run_background_step();
   void account_memory(std::int64_t bytes);
 
@@ -92,6 +93,7 @@ class ShardCopy final : private shard::ShardHost {
   control::CopyAssignment assignment_;
   io::IterationHook state_hook_;
   io::IterationHook background_hook_;
+  io::BackgroundJob background_job_;
   io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
   Lsn last_tick_lsn_ = 0;

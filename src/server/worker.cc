@@ -191,20 +191,26 @@ void Worker::tick() {
 }
 
 void Worker::balance_connections(MonotonicTime now) {
-  const Duration idle_duration =
-      loop_.get_idle_duration() - std::exchange(last_idle_duration_, loop_.get_idle_duration());
-  utilization_ =
-      1 - (to_seconds(idle_duration) / to_seconds(now - std::exchange(last_tick_time_, now)));
+  const io::LoopStatistics previous = std::exchange(last_statistics_, loop_.get_statistics());
+  const double busy_seconds =
+      to_seconds(last_statistics_.get_foreground_duration() - previous.get_foreground_duration());
+  const double period_seconds = to_seconds(now - std::exchange(last_tick_time_, now));
+  const auto cycle_count = std::max<double>(last_statistics_.cycle_count - previous.cycle_count, 1);
+  load_ = {.utilization = static_cast<float>(busy_seconds / period_seconds),
+           .cycle_seconds = static_cast<float>(busy_seconds / cycle_count)};
   const std::size_t active_local_count = exchange_.start_activity_period();
   if (active_local_count == 0 && exchange_.get_lent_count() == 0) return;
-  std::vector<double> utilizations;
-  utilizations.reserve(node_.workers.size());
-  for (const Worker* worker : node_.workers) utilizations.push_back(worker->utilization_);
+  std::vector<LoopLoad> loads;
+  loads.reserve(node_.workers.size());
+  for (const Worker* worker : node_.workers) loads.push_back(worker->load_);
   const BalancingStep step =
-      plan_balancing_step({index_, utilizations, active_local_count, exchange_.get_lent_count()});
+      plan_balancing_step({index_, loads, active_local_count, exchange_.get_lent_count()});
   exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
-  if (step.recall_count > 0)
-    exchange_.recall_connections(step.recall_from_index, step.recall_count);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    if (const std::size_t count = step.recall_counts[index]; count > 0) {
+      exchange_.recall_connections(index, count);
+    }
+  }
 }
 
 void Worker::report_copies() {

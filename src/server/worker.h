@@ -11,6 +11,7 @@
 #include "io/event_loop.h"
 #include "log/client/network_log_client.h"
 #include "server/acl/user_directory.h"
+#include "server/connection/balancing_policy.h"
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
 #include "server/shared_state.h"
@@ -96,8 +97,8 @@ class Worker {
   io::Timer tick_timer_;
   MonotonicTime next_report_time_;
   MonotonicTime last_tick_time_ = MonotonicClock::now();
-  Duration last_idle_duration_{};
-  std::atomic<double> utilization_ = 0;  // Of the last tick interval. Other workers read it.
+  io::LoopStatistics last_statistics_;
+  std::atomic<LoopLoad> load_;  // This describes the last tick interval. Other workers read it.
   Histogram commit_latency_;
 
   io::IterationHook broadcast_hook_;

@@ -211,6 +211,10 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   void tick();
   // Works for about 100 microseconds, and returns whether more is left.
   bool run_background_step();
+  // This is the part of a background step that clients wait for, so a host may run it earlier.
+  void run_released_actions() {
+    if (!is_offloaded()) gated_actions_.run_released();
+  }
 
   // Stops executing, lets the backlog commit and releases the lease. `successor_node` may be empty.
   // The role is no longer kPrimary once that is done.

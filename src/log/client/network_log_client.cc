@@ -22,8 +22,9 @@ NetworkLogClient::NetworkLogClient(io::EventLoop& loop, io::PeerContext context,
                                    LogClientOptions options, LeaseTable& lease_table)
     : environment_(loop, std::move(context)),
       client_(LogClient::create(std::move(options), environment_, lease_table,
-                                generate_random_integer())) {
-  environment_.set_endpoint(*client_);
+                                generate_random_integer())),
+      feed_deferrer_(loop.get_background_scheduler(), environment_, *client_) {
+  environment_.set_endpoint(feed_deferrer_);
 }
 
 }  // namespace keelkv::log

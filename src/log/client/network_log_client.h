@@ -7,6 +7,7 @@
 
 #include "io/event_loop.h"
 #include "io/peer_channel.h"
+#include "log/client/feed_deferrer.h"
 #include "log/client/lease_table.h"
 #include "log/client/log_client.h"
 #include "log/client/peer_environment.h"
@@ -37,6 +38,7 @@ class NetworkLogClient {
  private:
   PeerEnvironment environment_;
   std::unique_ptr<LogClient> client_;
+  FeedDeferrer feed_deferrer_;
 };
 
 }  // namespace keelkv::log

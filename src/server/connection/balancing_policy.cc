@@ -5,37 +5,52 @@
 namespace keelkv::server {
 namespace {
 
-// A worker lends above the first utilization, and recalls below the second.
+// A worker lends only above the first utilization, and recalls everything below the second.
 constexpr double kBusyUtilization = 0.9;
 constexpr double kQuietUtilization = 0.5;
-// Sockets move only toward a worker that is less busy by this much.
-constexpr double kMinUtilizationDifference = 0.1;
+// Another worker has spare capacity below this utilization.
+constexpr double kSpareUtilization = 0.75;
+// A request on a lent socket also waits for two cycles of the other worker. Without spare capacity,
+// that worker gets sockets while its cycle is shorter than the first fraction of the owner's, and
+// loses them above the second.
+constexpr double kLendCycleFraction = 0.3;
+constexpr double kRecallCycleFraction = 0.6;
 // With fewer connections, the two extra hops cost more than parallel system calls gain.
 constexpr std::size_t kMinConnectionCount = 16;
 // One step moves at most this fraction of the connections.
 constexpr double kStepFraction = 0.125;
+// A step between two busy workers is this much smaller, which keeps the load from oscillating.
+constexpr double kSmallStepScale = 0.15;
 
 }  // namespace
 
 BalancingStep plan_balancing_step(const WorkerLoad& load) {
-  const double own_utilization = load.utilizations[load.worker_index];
-  const auto [least_busy, most_busy] = std::ranges::minmax_element(load.utilizations);
+  const LoopLoad& own = load.loops[load.worker_index];
   const std::size_t connection_count = load.active_local_count + load.lent_count;
-  // Smaller steps near the balance keep the load from oscillating.
-  const auto get_step_count = [connection_count](double utilization_difference) {
-    return 1 + static_cast<std::size_t>(connection_count * kStepFraction * utilization_difference);
+  const auto get_step_count = [connection_count](double scale) {
+    return 1 + static_cast<std::size_t>(connection_count * kStepFraction *
+                                        std::max(scale, kSmallStepScale));
   };
-  BalancingStep step;
-  if (own_utilization < kQuietUtilization) {
-    step.recall_count = get_step_count(1 - own_utilization);
-  } else if (*most_busy >= kBusyUtilization &&
-             *most_busy - own_utilization >= kMinUtilizationDifference) {
-    step.recall_count = get_step_count(*most_busy - own_utilization);
-    step.recall_from_index = most_busy - load.utilizations.begin();
-  } else if (own_utilization >= kBusyUtilization && connection_count >= kMinConnectionCount &&
-             own_utilization - *least_busy >= kMinUtilizationDifference) {
-    step.lend_count = get_step_count(own_utilization - *least_busy);
-    step.lend_to_index = least_busy - load.utilizations.begin();
+  const bool may_lend =
+      own.utilization >= kBusyUtilization && connection_count >= kMinConnectionCount;
+  BalancingStep step{.recall_counts = std::vector<std::size_t>(load.loops.size())};
+  for (std::size_t index = 0; index < load.loops.size(); ++index) {
+    if (index == load.worker_index) continue;
+    const LoopLoad& other = load.loops[index];
+    const bool has_spare_capacity = other.utilization < kSpareUtilization;
+    if (own.utilization < kQuietUtilization) {
+      step.recall_counts[index] = get_step_count(1 - own.utilization);
+    } else if (!has_spare_capacity &&
+               other.cycle_seconds > kRecallCycleFraction * own.cycle_seconds) {
+      step.recall_counts[index] = get_step_count(other.utilization - own.utilization);
+    } else if (may_lend &&
+               (has_spare_capacity ||
+                other.cycle_seconds < kLendCycleFraction * own.cycle_seconds) &&
+               (step.lend_count == 0 ||
+                other.utilization < load.loops[step.lend_to_index].utilization)) {
+      step.lend_count = get_step_count(own.utilization - other.utilization);
+      step.lend_to_index = index;
+    }
   }
   return step;
 }

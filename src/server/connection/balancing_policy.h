@@ -3,23 +3,29 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
+#include <vector>
 
 namespace keelkv::server {
 
+// Both values exclude background work. A loop that fills its spare time with smaller batches is
+// fully utilized long before it is saturated, so only `cycle_seconds` compares two busy loops.
+struct alignas(8) LoopLoad {
+  float utilization = 0;
+  float cycle_seconds = 0;  // The mean time that the loop needed to serve all ready sockets once.
+};
+
 struct WorkerLoad {
   std::size_t worker_index = 0;
-  std::span<const double> utilizations;  // Of all workers, from 0 to 1.
-  std::size_t active_local_count = 0;    // Connections with recent output that are not lent.
+  std::span<const LoopLoad> loops;     // Indexed by worker.
+  std::size_t active_local_count = 0;  // Connections with recent output that are not lent.
   std::size_t lent_count = 0;
 };
 
 struct BalancingStep {
   std::size_t lend_count = 0;
   std::size_t lend_to_index = 0;
-  std::size_t recall_count = 0;
-  std::optional<std::size_t> recall_from_index = std::nullopt;  // Empty: from any worker.
+  std::vector<std::size_t> recall_counts;  // Indexed by the worker that serves the sockets.
 };
 
 BalancingStep plan_balancing_step(const WorkerLoad& load);

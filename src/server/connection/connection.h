@@ -45,6 +45,9 @@ class Connection {
     return stream_ ? stream_->get_queued_bytes() : returning_output_.size();
   }
   std::uint64_t get_total_sent_bytes() const { return total_output_bytes_ - get_queued_bytes(); }
+  std::optional<MonotonicTime> find_last_send_time() const {
+    return stream_ ? std::optional(stream_->get_last_send_time()) : std::nullopt;
+  }
 
   // As in io::Stream, except that append_output() may cancel a drain notification.
   void request_drain_notification();

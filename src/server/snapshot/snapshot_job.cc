@@ -19,9 +19,8 @@ constexpr Duration kOffloadPollInterval = 250us;
 // only a snapshot frees that disk, so the job must not wait longer.
 constexpr Duration kDigestTimeout = 2500ms;
 
-// A slice is one step, or on a busy worker this fraction of the time since the previous slice.
-constexpr int kSliceDivisor = 8;
-constexpr Duration kMaxSliceDuration = 1ms;
+// A step of the scan then takes about one quantum of the background scheduler.
+constexpr std::size_t kStepCostBytes = 24 * kKiB;
 
 log::Position select_cut(log::LogSession& session) {
   return session.is_leader() ? session.seal_entry() : session.get_commit_position();
@@ -36,12 +35,13 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
-      writer_(shard.get_database(), {.lane_count = shard::kSnapshotLaneCount}),
+      writer_(shard.get_database(),
+              {.lane_count = shard::kSnapshotLaneCount, .step_cost_bytes = kStepCostBytes}),
       uploader_(std::move(options)),
-      slice_hook_(loop, [this] { resume(); }),
-      poll_timer_(loop, [this] { resume(); }) {
+      step_job_(loop.get_background_scheduler(), [this] { resume(); }),
+      poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {
   reach_injection_point("snapshot_started");
-  slice_hook_.schedule_next_iteration();
+  step_job_.schedule(io::BackgroundGroup::kScan);
 }
 
 void SnapshotJob::resume() {
@@ -51,15 +51,17 @@ void SnapshotJob::resume() {
   if (Status status = check_cut(); !status) return finish(std::unexpected(status.error()));
 
   const bool may_scan = !writer_.is_complete() && uploader_.get_queued_bytes() < kPauseQueuedBytes;
-  if (may_scan) scan_for_one_slice();
+  if (may_scan) {
+    writer_.run_step();
+    last_step_time_ = MonotonicClock::now();
+  }
   while (auto section = writer_.take_section()) uploader_.add_section(*std::move(section));
   publish_when_confirmed();
 
   if (may_scan) {
-    slice_hook_.schedule_next_iteration();
+    step_job_.schedule(io::BackgroundGroup::kScan);
   } else {
     poll_timer_.start_after(kPollInterval);
-    if (!writer_.is_complete()) last_slice_end_ = poll_timer_.get_deadline();
   }
 }
 
@@ -82,23 +84,13 @@ Status SnapshotJob::check_cut() {
   return {};
 }
 
-void SnapshotJob::scan_for_one_slice() {
-  const MonotonicTime start = MonotonicClock::now();
-  const MonotonicTime end =
-      start + std::min((start - last_slice_end_) / kSliceDivisor, kMaxSliceDuration);
-  do {
-    writer_.run_step();
-    last_slice_end_ = MonotonicClock::now();
-  } while (last_slice_end_ < end && !writer_.is_complete());
-}
-
 void SnapshotJob::publish_when_confirmed() {
   if (is_publishing_ || !writer_.is_complete() || !is_cut_committed_) return;
   const bool is_state_confirmed =
       shard_.get_role() == shard::Role::kPrimary ||
       shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
   if (!is_state_confirmed) {
-    if (MonotonicClock::now() < last_slice_end_ + kDigestTimeout) return;
+    if (MonotonicClock::now() < last_step_time_ + kDigestTimeout) return;
     log_info("shard {}: publishing the snapshot at LSN {} without a later digest of the primary",
              shard_.get_id(), position_.lsn);
   }

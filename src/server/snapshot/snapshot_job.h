@@ -9,7 +9,7 @@
 
 namespace keelkv::server {
 
-// Takes one snapshot of a replica or a primary, in slices between the worker's I/O.
+// Takes one snapshot of a replica or a primary, as background work of its worker.
 //
 // It is published only once the cut is committed. A replica also waits, for a limited time, until a
 // digest of the primary at or after the cut has matched: trimming makes a diverged state permanent.
@@ -27,7 +27,6 @@ class SnapshotJob {
  private:
   void resume();
   Status check_cut();
-  void scan_for_one_slice();
   void publish_when_confirmed();
   void finish(Result<std::uint64_t> size_bytes);
 
@@ -39,11 +38,11 @@ class SnapshotJob {
   const Epoch epoch_at_cut_;
   bool is_cut_committed_;
   bool is_publishing_ = false;
-  MonotonicTime last_slice_end_ = start_time_;
+  MonotonicTime last_step_time_ = start_time_;
 
   store::SnapshotWriter writer_;
   SnapshotUploader uploader_;
-  io::IterationHook slice_hook_;
+  io::BackgroundJob step_job_;
   io::Timer poll_timer_;
 };
 

@@ -15,8 +15,7 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kScanBatchSize = 32;
-// A step ends after this much work, in bytes written. A key counts as kKeyCostBytes more.
-constexpr std::size_t kStepCostBytes = 192 * kKiB;
+// In the cost of a step, a key counts as this many bytes more than are written.
 constexpr std::size_t kKeyCostBytes = 128;
 
 // The order in which a lane visits keys: the table, then the top bits of the hash.
@@ -77,12 +76,12 @@ class SnapshotWriter::Implementation final : public MutationListener {
 
   // Stays in a lane until it has a new section, so that consecutive sections load in parallel.
   void run_step() {
-    for (std::size_t cost = 0; cost < kStepCostBytes && !is_complete() && !is_aborted_;) {
+    for (std::size_t cost = 0; cost < options_.step_cost_bytes && !is_complete() && !is_aborted_;) {
       Lane& lane = lanes_[current_lane_];
       const std::size_t section_count = queue_.sections.size();
       if (!lane.captures.empty()) {
         advance_capture(lane);
-        cost += kStepCostBytes;
+        cost += options_.step_cost_bytes;
       } else if (!lane.is_complete()) {
         cost += scan_keys(lane);
       }

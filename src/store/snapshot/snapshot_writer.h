@@ -17,6 +17,8 @@ struct SnapshotOptions {
   std::size_t section_bytes = 256 * kKiB;
   // A value that takes more memory is copied in steps.
   std::size_t max_immediate_value_bytes = 64 * kKiB;
+  // A step ends after this much work, in bytes written. The default takes about 100 microseconds.
+  std::size_t step_cost_bytes = 192 * kKiB;
 };
 
 // Serializes a Database as it was at the writer's construction (the cut), in short steps between
@@ -30,7 +32,7 @@ class SnapshotWriter {
   SnapshotWriter(Database& database, const SnapshotOptions& options);
   ~SnapshotWriter();
 
-  // Works for about 100 microseconds. No transaction may be open.
+  // Does the work of SnapshotOptions::step_cost_bytes. No transaction may be open.
   void run_step();
 
   // Writes produce sections too, so the caller should take them even while it does not step.

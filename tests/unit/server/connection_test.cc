@@ -141,25 +141,34 @@ TEST_P(ConnectionTest, LargeOutputBringsTheSocketBack) {
 INSTANTIATE_TEST_SUITE_P(Backends, ConnectionTest,
                          testing::Values(io::BackendKind::kEpoll, io::BackendKind::kIoUring));
 
-BalancingStep plan_step(const std::vector<double>& utilizations, std::size_t active_local_count,
+constexpr LoopLoad kSaturated{.utilization = 1, .cycle_seconds = 0.001F};
+
+BalancingStep plan_step(const std::vector<LoopLoad>& loops, std::size_t active_local_count,
                         std::size_t lent_count) {
-  return plan_balancing_step({0, utilizations, active_local_count, lent_count});
+  return plan_balancing_step({0, loops, active_local_count, lent_count});
 }
 
 TEST(BalancingPolicyTest, SaturatedWorkerLendsToTheLeastBusy) {
-  const BalancingStep step = plan_step({1.0, 0.6, 0.1}, 1000, 0);
+  const BalancingStep step = plan_step({kSaturated, {0.6F, 0}, {0.1F, 0}}, 1000, 0);
   EXPECT_GT(step.lend_count, 0);
   EXPECT_EQ(step.lend_to_index, 2);
 }
 
+TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsCycleIsMuchShorter) {
+  EXPECT_GT(plan_step({kSaturated, {0.95F, 0.0001F}}, 1000, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {0.85F, 0.0005F}}, 1000, 0).lend_count, 0);
+}
+
 TEST(BalancingPolicyTest, NothingIsLentUnderEvenLoadOrWithFewConnections) {
-  EXPECT_EQ(plan_step({1.0, 0.95}, 1000, 0).lend_count, 0);
-  EXPECT_EQ(plan_step({1.0, 0.0}, 4, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, kSaturated}, 1000, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {}}, 4, 0).lend_count, 0);
 }
 
 TEST(BalancingPolicyTest, SocketsReturnFromBusierWorkerAndWhenLoadEnds) {
-  EXPECT_EQ(plan_step({0.7, 0.5, 1.0}, 100, 900).recall_from_index, 2);
-  EXPECT_GT(plan_step({0.2, 0.2}, 0, 900).recall_count, 0);
+  const BalancingStep step = plan_step({{0.7F, 0.0001F}, {0.5F, 0.0001F}, kSaturated}, 100, 900);
+  EXPECT_EQ(step.recall_counts[1], 0);
+  EXPECT_GT(step.recall_counts[2], 0);
+  EXPECT_GT(plan_step({{0.2F, 0}, {0.2F, 0}}, 0, 900).recall_counts[1], 0);
 }
 
 }  // namespace

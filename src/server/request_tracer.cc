@@ -1,0 +1,112 @@
+#include "server/request_tracer.h"
+
+#include "io/backend.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+Lsn get_applied_lsn(const Session& session) {
+  const shard::Shard* const shard = session.get_port().find_shard();
+  return shard == nullptr ? 0 : shard->get_applied_lsn();
+}
+
+}  // namespace
+
+void StageHistograms::record_duration(RequestKind kind, RequestStage stage, Duration duration) {
+  histograms_[(std::to_underlying(kind) * kStageNames.size()) + std::to_underlying(stage)].record(
+      std::max(duration, Duration::zero()).count());
+}
+
+void StageHistograms::merge_from(const StageHistograms& other) {
+  for (std::size_t index = 0; index < histograms_.size(); ++index) {
+    histograms_[index].merge(other.histograms_[index]);
+  }
+}
+
+void StageHistograms::add_metrics(io::MetricSet& metrics) const {
+  for (std::size_t index = 0; index < histograms_.size(); ++index) {
+    metrics.add_latency_histogram("keelkv_request_stage_seconds",
+                                  "Sampled time that a request spends in one stage.",
+                                  histograms_[index],
+                                  {{"kind", kKindNames[index / kStageNames.size()]},
+                                   {"stage", kStageNames[index % kStageNames.size()]}});
+  }
+}
+
+void RequestTracer::record_input(Session& session, std::size_t byte_count) {
+  if (session.trace) [[unlikely]] {
+    session.trace->later_input_bytes += byte_count;
+    finish_trace_if_sent(session);
+  }
+  if (--remaining_input_count_ > 1) [[likely]] {
+    return;
+  }
+  io::SocketWaitSampler& sampler = loop_.get_backend().get_socket_wait_sampler();
+  if (remaining_input_count_ == 1) return sampler.request_sample();
+  remaining_input_count_ = kSampleInterval;
+  const std::optional<Duration> socket_duration = sampler.take_sample();
+  if (session.trace) return;
+  session.trace = std::make_unique<RequestTrace>();
+  session.trace->stage_start_time = MonotonicClock::now();
+  session.trace->socket_duration = socket_duration;
+}
+
+void RequestTracer::begin_turn(Session& session, MonotonicTime now) {
+  RequestTrace& trace = *session.trace;
+  if (trace.stage != RequestStage::kQueue) return;
+  const bool is_queued = session.get_output().get_gate().get_held_reply_count() > 0;
+  trace.kind = is_queued ? RequestKind::kQueuedRead : RequestKind::kRead;
+  trace.turn_start_time = now;
+  trace.turn_start_lsn = get_applied_lsn(session);
+}
+
+void RequestTracer::finish_turn(Session& session, bool is_input_exhausted) {
+  RequestTrace& trace = *session.trace;
+  if (trace.stage != RequestStage::kQueue) return;
+  if (!is_input_exhausted && session.get_input().get_size() > trace.later_input_bytes) return;
+  trace.held_reply_bytes = session.get_output().get_gate().get_held_bytes();
+  // A request that is incomplete or blocked has no reply to follow.
+  if (!session.has_used_key() || trace.held_reply_bytes == 0) return session.trace.reset();
+  if (get_applied_lsn(session) != trace.turn_start_lsn) trace.kind = RequestKind::kWrite;
+  if (trace.socket_duration) {
+    histograms_.record_duration(trace.kind, RequestStage::kSocket, *trace.socket_duration);
+  }
+  finish_stage(trace, trace.turn_start_time);
+  executed_traces_.push_back(trace);
+}
+
+void RequestTracer::finish_slice() {
+  while (!executed_traces_.empty()) finish_stage(executed_traces_.front(), MonotonicClock::now());
+}
+
+void RequestTracer::record_release(Session& session, std::size_t byte_count) {
+  RequestTrace& trace = *session.trace;
+  if (trace.stage == RequestStage::kSend) return finish_trace_if_sent(session);
+  if (trace.stage == RequestStage::kQueue) return;
+  trace.held_reply_bytes -= std::min(trace.held_reply_bytes, byte_count);
+  if (trace.held_reply_bytes > 0 && !session.get_output().get_gate().is_empty()) return;
+  const MonotonicTime now = MonotonicClock::now();
+  while (trace.stage != RequestStage::kSend) finish_stage(trace, now);
+}
+
+void RequestTracer::finish_stage(RequestTrace& trace, MonotonicTime end_time) {
+  trace.unlink();
+  histograms_.record_duration(trace.kind, trace.stage,
+                              end_time - std::exchange(trace.stage_start_time, end_time));
+  trace.stage = static_cast<RequestStage>(std::to_underlying(trace.stage) + 1);
+}
+
+// This runs at the session's next input or release, which precedes any later send. The time is
+// unknown if another worker serves the socket.
+void RequestTracer::finish_trace_if_sent(Session& session) {
+  const RequestTrace& trace = *session.trace;
+  if (trace.stage != RequestStage::kSend) return;
+  if (const std::optional<MonotonicTime> send_time = session.find_last_send_time()) {
+    if (*send_time < trace.stage_start_time) return;
+    histograms_.record_duration(trace.kind, trace.stage, *send_time - trace.stage_start_time);
+  }
+  session.trace.reset();
+}
+
+}  // namespace keelkv::server
