@@ -25,7 +25,8 @@ latest known commit: its commit LSN, its snapshot, and what a leader or a copy h
 | When is it checked? | On the statuses, before the election; on the promises | On the promises. Statuses are up to a second old, so checking them could delay an ordinary failover. They are checked only after one election was lost this way. |
 
 A forced recovery adopts a snapshot that is newer than every log. `force-recover` therefore first asks the
-most recent replica for one, and in the second scenario it now loses nothing.
+most recent replica for one, and in the second scenario it now loses nothing. An upload used to stop once
+fewer than two sites accepted it. It now finishes on one, without trimming, so this works with two empty disks too.
 
 ## Finding a conflict
 
@@ -64,7 +65,15 @@ incarnation from the process's random generator, which a revert rewinds too; the
 A hypervisor's generation counter was not used: it does not exist on every platform, and a process cannot
 rely on reading it.
 
-## Another bug on the way
+## Bugs on the way
+
+Random faults around a reverted machine found a livelock that no scenario had. With no leader running, the
+copies loaded the lost branch's snapshot, because its LSN was the highest, were told that they had
+diverged, and loaded it again. A diverged copy now waits for a leader and may campaign, and a winner that
+cannot continue still announces the adopted history, which makes the holder quarantine its log.
+
+The real-process test then showed a new replica replaying the lost writes from the returning member in the
+100 ms before the leader reached it. A feed now avoids a member that has missed a jump of the epoch.
 
 A changed random draw made `ElectionWithDamagedMemberNeedsOtherLogNodesOfTwoSitesOrForce` fail. A candidacy
 that waits for witnesses can last 16 s, and `force_recover()` grants 10 s without interrupting it. The test
@@ -75,6 +84,8 @@ had passed by the timing of its seed. Forcing now ends such a candidacy.
 - If no running process has seen the lost writes, the election succeeds and the report comes only when
   their holder returns. If that holder was wiped too, nothing can report them.
 - Of two branches that both committed, the one with the higher epoch continues. That is usually the newer one.
+- A member that quarantines its log counts as damaged until it is refilled. Two of those need `force-recover`.
+- `force-recover` saves replicas of data shards only, not the cluster map in a data node's memory.
 - A conflict more than 64 epochs old is not recognized.
 - A member that is killed within 200 ms of the last write may not know that this write committed. If it
   is the only lost one, it is dropped like any uncommitted tail.

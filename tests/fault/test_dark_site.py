@@ -8,9 +8,12 @@ import pytest
 
 from harness import wait_until
 from harness.machine_image import MachineImage
+from harness.metrics import read_metrics
 
 # Several election timeouts.
 UNAVAILABLE_S = 2
+MISSED_WRITE_COUNT = 32
+MISSED_WRITE_BYTES = 4 << 20
 
 
 def wait_until_excluded(cluster, node):
@@ -25,12 +28,14 @@ def wait_until_excluded(cluster, node):
     wait_until(is_excluded, f"every log has excluded {node}")
 
 
-def read_readiness(cluster, node):
+def get_metrics_address(cluster, node):
+    return cluster.get_node(node)["metrics_address"]
+
+
+def read_readiness(address):
     """Returns the status code and the body of /ready, or (0, "") if the node does not listen."""
     try:
-        with urllib.request.urlopen(
-            f"http://{cluster.get_node(node)['metrics_address']}/ready"
-        ) as response:
+        with urllib.request.urlopen(f"http://{address}/ready") as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()
@@ -56,7 +61,9 @@ def test_log_nodes_reboot_while_site_is_dark(start_cluster, start_load, tmp_path
             cluster.wipe_nodes(node)
         cluster.start_nodes(node)
         load.wait_for_progress()
-        wait_until(lambda: read_readiness(cluster, node)[0] == 200, f"{node} is ready")
+        wait_until(
+            lambda: read_readiness(get_metrics_address(cluster, node))[0] == 200, f"{node} is ready"
+        )
     cluster.start_nodes("c")
     cluster.wait_until_healthy()
     load.finish()
@@ -78,9 +85,35 @@ def test_dark_site_returns_after_second_site_has_failed(cluster, start_load):
     time.sleep(UNAVAILABLE_S)
     assert cluster.get_shard()["primary"] is None
     wait_until(
-        lambda: read_readiness(cluster, "data-b1") == (503, "shard 0 has no primary\n")
-        and read_readiness(cluster, "log-b1") == (503, "2 logs are recovering\n"),
+        lambda: read_readiness(get_metrics_address(cluster, "data-b1"))
+        == (503, "shard 0 has no primary\n")
+        and read_readiness(get_metrics_address(cluster, "log-b1"))
+        == (503, "2 logs are recovering\n"),
         "both nodes of site b say why they are not ready",
     )
     cluster.start_nodes("a")
     load.finish()
+
+
+def test_site_fails_while_rebooted_log_node_catches_up(start_cluster):
+    cluster = start_cluster(
+        site_delay_ms=20,
+        settings={
+            "snapshots.min_log_size": "100GiB",
+            "snapshots.max_rebuild_size_per_second": "32MiB",
+        },
+    )
+    metrics_address = get_metrics_address(cluster, "log-b1")
+    cluster.reboot_nodes("log-b1")
+    with cluster.create_client() as client:
+        for index in range(MISSED_WRITE_COUNT):
+            client.execute("SET", "key", bytes([index]) * MISSED_WRITE_BYTES)
+        cluster.start_nodes("log-b1")
+        wait_until(lambda: read_readiness(metrics_address)[0] == 200, "log-b1 votes")
+        assert (
+            read_metrics(metrics_address)["keelkv_log_size_bytes"]
+            < (MISSED_WRITE_COUNT - 1) * MISSED_WRITE_BYTES
+        )
+        cluster.kill_nodes("a")
+        cluster.wait_for_primary(other_than="data-a1")
+        assert client.execute("GETRANGE", "key", 0, 0) == chr(MISSED_WRITE_COUNT - 1)

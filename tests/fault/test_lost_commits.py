@@ -1,6 +1,7 @@
 """A loss of committed writes is prevented or reported wherever evidence of them exists."""
 
 import json
+import random
 import time
 
 import pytest
@@ -161,6 +162,17 @@ def test_forced_recovery_saves_writes_that_only_copies_hold(cluster, old_image):
     cluster.kill_nodes(*DATA_NODES)
     cluster.start_nodes(*DATA_NODES)
     assert read_counter(cluster) == LAST_COUNT
+
+
+def test_forced_recovery_saves_replica_on_last_member(cluster, old_image):
+    with cluster.create_client() as client:
+        client.execute("SET", "filler", random.Random(0).randbytes(8 << 20))
+    cluster.wipe_nodes("log-a1", "log-b1")
+    cluster.start_nodes("log-a1", "log-b1", "c")
+    wait_until(lambda: cluster.get_shard().get("needs_forced_recovery"), "the shard is blocked")
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=cluster.address)
+    assert read_counter(cluster) == LAST_COUNT
+    cluster.wait_until_healthy()
 
 
 def test_returning_copy_reports_writes_that_no_member_has(cluster, old_image):

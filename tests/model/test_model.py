@@ -8,7 +8,17 @@ import pytest
 
 MODEL_PATH = Path(__file__).resolve().parents[2] / "spec" / "log_protocol.pml"
 LEASE_MODEL_PATH = MODEL_PATH.with_name("leases.pml")
-TWO_EPOCHS = "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=2 LEASES RAISES"
+TWO_EPOCHS = "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=2 LEASES RECONFIGURATIONS"
+ONE_LOSS = "REBOOTS=0 DATA_LOSSES=1 FAULTY_MEMBER=1"
+EARLY_VOTE = (
+    f"EPOCHS=3 ORDERED_EPOCHS=1 MAX_LENGTH=3 WRITING_EPOCHS=1 {ONE_LOSS} SEPARATE_LEADS"
+    " RECONFIGURATIONS RECONFIGURED_EPOCH=1 RECONFIGURING_EPOCH=2"
+)
+EXCLUSION = f"MAX_LENGTH=2 {ONE_LOSS} EXCLUDABLE_MEMBERS=1"
+EXCLUSION_WITH_LEASES = f"{EXCLUSION} EPOCHS=2 ORDERED_EPOCHS=1 WRITING_EPOCHS=1 LEASES"
+EXCLUSION_WITH_BYPASS = f"{EXCLUSION} EPOCHS=3 ORDERED_EPOCHS=2 WRITING_EPOCHS=0"
+STALE_EXCLUSION = f"{EXCLUSION} EPOCHS=4 ORDERED_EPOCHS=3 WRITING_EPOCHS=0 STALE_EXCLUSIONS"
+OVERLAPPING_ELECTIONS = "EPOCHS=3 ORDERED_EPOCHS=1 MAX_LENGTH=3 WRITING_EPOCHS=0"
 
 
 def run_spin(definitions, directory, model_path=MODEL_PATH):
@@ -34,8 +44,11 @@ def assert_search_found_no_error(report):
     [
         f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=1",
         "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=3 DATA_LOSSES=0",
-        "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 LEASES RAISES REBOOTS=0 DATA_LOSSES=0",
+        "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 LEASES RECONFIGURATIONS REBOOTS=0 DATA_LOSSES=0",
         "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=1",
+        EARLY_VOTE,
+        EXCLUSION_WITH_LEASES,
+        EXCLUSION_WITH_BYPASS,
         *(
             pytest.param(definitions, marks=pytest.mark.soak)
             for definitions in (
@@ -43,6 +56,11 @@ def assert_search_found_no_error(report):
                 "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=3 DATA_LOSSES=2",
                 "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=1 DATA_LOSSES=2",
                 "EPOCHS=4 MAX_LENGTH=4 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=0",
+                STALE_EXCLUSION,
+                f"{OVERLAPPING_ELECTIONS} {ONE_LOSS} EXCLUDABLE_MEMBERS=1 TIE_BREAKER_RESTARTS",
+                f"{OVERLAPPING_ELECTIONS} {ONE_LOSS} EXCLUDABLE_MEMBERS=2 SECOND_TIE_BREAKER=0",
+                f"{OVERLAPPING_ELECTIONS} REBOOTS=0 DATA_LOSSES=1 EXCLUDABLE_MEMBERS=1"
+                " SECOND_TIE_BREAKER=2",
             )
         ),
     ],
@@ -65,6 +83,28 @@ def test_protocol_violates_no_assertion(definitions, tmp_path):
 )
 def test_deliberate_bug_violates_an_assertion(bug, tmp_path):
     report = run_spin(f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=1 {bug}", tmp_path)
+    assert "pan:1: assertion violated" in report, report
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        f"BUG_VOTE_WITHOUT_ACKNOWLEDGED_RECORDS {EARLY_VOTE}",
+        f"BUG_COUNT_EXCLUDED_ACKNOWLEDGEMENT {EXCLUSION_WITH_LEASES}",
+        f"BUG_COUNT_EXCLUDED_GRANT {EXCLUSION_WITH_LEASES}",
+        f"BUG_TRUST_UNCOMMITTED_EXCLUSION {EXCLUSION_WITH_BYPASS}",
+        f"BUG_KEEP_EXCLUSION_AFTER_PROMISE {EXCLUSION_WITH_BYPASS}",
+        f"BUG_BYPASS_WITHOUT_TIE_BREAKER {EXCLUSION_WITH_BYPASS}",
+        f"BUG_FORGET_BYPASS {EXCLUSION_WITH_BYPASS}",
+        pytest.param(
+            f"BUG_TRUST_RESTARTED_TIE_BREAKER {EXCLUSION_WITH_BYPASS} TIE_BREAKER_RESTARTS",
+            marks=pytest.mark.soak,
+        ),
+        pytest.param(f"BUG_KEEP_EXCLUSION_AFTER_REBOOT {STALE_EXCLUSION}", marks=pytest.mark.soak),
+    ],
+)
+def test_deliberate_recovery_bug_violates_an_assertion(definitions, tmp_path):
+    report = run_spin(definitions, tmp_path)
     assert "pan:1: assertion violated" in report, report
 
 

@@ -24,9 +24,9 @@ constexpr Duration kSnapshotRetryInterval = 3s;
 constexpr std::size_t kMaxConcurrentSnapshots = 16;
 constexpr const char* kSystemShardName = "system";
 constexpr const char* kDataLossWarning =
-    "Each of these shards continues from the most recent log among its reachable members.\n"
-    "Acknowledged writes after that LSN would be lost for good, also if a missing member "
-    "returns.\n";
+    "Each of these shards continues from its most recent reachable log or replica.\n"
+    "Later acknowledged writes would be lost. A missing member that returns with them only "
+    "quarantines them.\n";
 constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
 
 void print_text(std::string_view text) {

@@ -18,7 +18,7 @@ class SnapshotUpload {
                  ShardId shard);
   ~SnapshotUpload();
 
-  // Blocks while the members pace the upload. Fails once fewer than two sites are left.
+  // Blocks while the members pace the upload. Fails once no member is left.
   Status add_section(std::uint64_t tag, std::string_view bytes);
 
   // Returns once members in two sites have stored and verified the snapshot, and trimmed their log

@@ -93,23 +93,31 @@ class SnapshotUpload::Implementation {
     }
   }
 
-  bool has_quorum(const Predicate& is_ready) const {
+  std::size_t count_sites(const Predicate& is_ready = [](const Member&) { return true; }) const {
     std::set<std::string_view> sites;
     for (const Member& member : members_) {
       if (member.channel && is_ready(member)) sites.insert(member.address.site);
     }
-    return sites.size() >= kRequiredSiteCount;
+    return sites.size();
+  }
+
+  Status require_sites(std::size_t site_count) const {
+    if (count_sites() >= site_count) return {};
+    return make_error(ErrorCode::kUnavailable, "fewer than {} sites accept the snapshot{}",
+                      kRequiredSiteCount, failures_);
   }
 
   // Waits until two sites are ready, then briefly for the rest. Leaves out those that are not.
+  // The upload continues with a single site, because a forced recovery can adopt that snapshot.
   Status wait_for_members(Duration timeout, const Predicate& is_ready) {
-    const Predicate accept_any = [](const Member&) { return true; };
+    const auto has_enough_sites = [&] {
+      return count_sites(is_ready) >= std::min(count_sites(), kRequiredSiteCount);
+    };
     const auto is_awaited = [&](const Member& member) {
       return member.channel && member.has_connected && !is_ready(member);
     };
-    loop_.run_until([&] { return has_quorum(is_ready) || !has_quorum(accept_any); },
-                    MonotonicClock::now() + timeout);
-    if (has_quorum(is_ready)) {
+    loop_.run_until(has_enough_sites, MonotonicClock::now() + timeout);
+    if (has_enough_sites()) {
       loop_.run_until([&] { return std::ranges::none_of(members_, is_awaited); },
                       MonotonicClock::now() + kStragglerTimeout);
     }
@@ -118,14 +126,13 @@ class SnapshotUpload::Implementation {
         remove_member(member, {ErrorCode::kTimeout, "no progress"});
       }
     }
-    if (has_quorum(accept_any)) return {};
-    return make_error(ErrorCode::kUnavailable, "fewer than {} sites accept the snapshot{}",
-                      kRequiredSiteCount, failures_);
+    return require_sites(1);
   }
 
   Status wait_for_responses(int count, Duration timeout) {
-    return wait_for_members(
-        timeout, [count](const Member& member) { return member.response_count >= count; });
+    KEELKV_RETURN_IF_ERROR(wait_for_members(
+        timeout, [count](const Member& member) { return member.response_count >= count; }));
+    return require_sites(kRequiredSiteCount);
   }
 
   ShardId shard_;
