@@ -45,12 +45,17 @@ enum CommandFlag : std::uint32_t {
   kReadsByPattern = 1U << 17,
   // It uses state of the session or the shard besides its keys, so it cannot execute on a fork.
   kNoFork = 1U << 18,
+  // Its first argument is a channel.
+  kPublishes = 1U << 19,
   // Clients send it to every node, so a replica executes it without READONLY.
   kAllowReplica = 1U << 20,
   // Its last two arguments are a score and a member, whose position is worth prefetching.
   kSetsScore = 1U << 21,
   // Its first argument is a cursor over the keyspace.
   kHasCursor = 1U << 22,
+  // All its arguments are channels, or patterns of channels. The server defines bits 24 to 30.
+  kSubscribesToChannels = 1U << 23,
+  kSubscribesToPatterns = 1U << 31,
 };
 
 // Bits of CommandSpec::categories. The table adds those that follow from the flags (read, write,

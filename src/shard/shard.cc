@@ -2,7 +2,7 @@
 #include "shard/shard.h"
 
 #include "base/injection.h"
-#include "store/record_limit.h"
+#include "shard/record_size.h"
 
 namespace keelkv::shard {
 
@@ -91,17 +91,9 @@ bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t 
     gate.get_buffer().resize(reply_begin);
     return true;
   }
-  static_assert(2 * store::kMaxEffectsBytes + store::kMaxBytesBesideElement <=
-                log::kMaxRecordBytes);
-  const std::size_t effects_bytes = transaction.get_effects_bytes();
-  const bool is_too_large =
-      effects_bytes > store::kMaxEffectsBytes && !store::fits_in_record(transaction.get_effects());
+  const bool is_too_large = exceeds_record(transaction);
   if (is_too_large) [[unlikely]] {
-    transaction.roll_back();
-    gate.get_buffer().resize(reply_begin);
-    gate.get_buffer() += fmt::format(
-        "-ERR the command would log {} bytes, above the limit of {}; nothing was changed\r\n",
-        effects_bytes, store::kMaxEffectsBytes);
+    refuse_oversized_transaction(transaction, gate.get_buffer(), reply_begin);
   }
   const store::TransactionResult result = transaction.finish();
   if (result.must_retry) [[unlikely]] {

@@ -17,7 +17,7 @@
 namespace keelkv::log {
 
 // Called only from the LogClient's handle_message() and poll(), never from a LogSession method.
-// A callback may call any LogSession method, but must not destroy a session.
+// The callback rule of docs/architecture.md applies. Every LogSession method satisfies it.
 class SessionListener {
  public:
   virtual ~SessionListener() = default;

@@ -233,13 +233,13 @@ std::optional<Denial> User::check_keys(const CommandSpec& spec, Arguments argume
 
 std::optional<Denial> User::check_channels(const CommandSpec& spec, Arguments arguments) const {
   Arguments channels;
-  if (spec.name == "publish" || spec.name == "spublish") {
+  if (spec.has_flag(commands::kPublishes)) {
     channels = arguments.subspan(1, 1);
-  } else if (spec.name == "subscribe" || spec.name == "ssubscribe" || spec.name == "psubscribe") {
+  } else if (spec.has_flag(commands::kSubscribesToChannels | commands::kSubscribesToPatterns)) {
     channels = arguments.subspan(1);
   }
   for (const std::string_view channel : channels) {
-    if (!may_use_channel(channel, spec.name == "psubscribe")) {
+    if (!may_use_channel(channel, spec.has_flag(commands::kSubscribesToPatterns))) {
       return Denial{Denial::Reason::kChannel, std::string(channel)};
     }
   }

@@ -72,22 +72,23 @@ constexpr std::uint32_t kQuery = kPubSub | kAnyRole;
 constexpr std::uint32_t kSubscription = kQuery | kNoScript | kAllowSubscribed | kIgnoresReplyMode;
 
 constexpr std::array kCommands{
-    make_session_row<execute_subscribe<kChannel>>("subscribe", -2, kSubscription, 0,
-                                                  "channel [channel ...]"),
-    make_session_row<execute_subscribe<kPattern>>("psubscribe", -2, kSubscription, 0,
-                                                  "pattern [pattern ...]"),
+    make_session_row<execute_subscribe<kChannel>>(
+        "subscribe", -2, kSubscription | kSubscribesToChannels, 0, "channel [channel ...]"),
+    make_session_row<execute_subscribe<kPattern>>(
+        "psubscribe", -2, kSubscription | kSubscribesToPatterns, 0, "pattern [pattern ...]"),
     make_session_row<execute_subscribe<kShardChannel>>(
-        "ssubscribe", -2, kSubscription | kChannelKeys, 0, "channel [channel ...]", kAllKeys),
+        "ssubscribe", -2, kSubscription | kSubscribesToChannels | kChannelKeys, 0,
+        "channel [channel ...]", kAllKeys),
     make_session_row<execute_unsubscribe<kChannel>>("unsubscribe", -1, kSubscription, 0,
                                                     "[channel ...]"),
     make_session_row<execute_unsubscribe<kPattern>>("punsubscribe", -1, kSubscription, 0,
                                                     "[pattern ...]"),
     make_session_row<execute_unsubscribe<kShardChannel>>(
         "sunsubscribe", -1, kSubscription | kChannelKeys, 0, "[channel ...]", kAllKeys),
-    make_session_row<execute_publish<MessageScope::kCluster>>("publish", 3, kQuery | kFast, 0,
-                                                              "channel message"),
+    make_session_row<execute_publish<MessageScope::kCluster>>(
+        "publish", 3, kQuery | kPublishes | kFast, 0, "channel message"),
     make_session_row<execute_publish<MessageScope::kShard>>(
-        "spublish", 3, kQuery | kFast | kChannelKeys, 0, "channel message", kOneKey),
+        "spublish", 3, kQuery | kPublishes | kFast | kChannelKeys, 0, "channel message", kOneKey),
     make_session_row<execute_pubsub_channels<kChannel>>("pubsub|channels", -2, kQuery, 0,
                                                         "[pattern]"),
     make_session_row<execute_pubsub_channels<kShardChannel>>("pubsub|shardchannels", -2, kQuery, 0,

@@ -14,12 +14,20 @@ using commands::CommandSpec;
 
 namespace {
 
-constexpr std::uint32_t kWriteFlags = commands::kWrite | commands::kMayWrite;
+// A session handler cannot leave the worker, so its arguments are limited instead.
+constexpr std::size_t kMaxSubscriptionArgumentCount = 250'000;
+constexpr std::size_t kMaxSessionArgumentCount = 20'000;
 // Encoding a reply costs this many times as much as copying it.
 constexpr std::size_t kReplyCostFactor = 4;
 
 bool has_single_key(const CommandSpec& spec) {
   return spec.keys.first == 1 && spec.keys.last == 1 && !spec.has_movable_keys();
+}
+
+std::size_t get_max_argument_count(const CommandSpec& session_command) {
+  if (session_command.has_flag(kHasToken)) return SIZE_MAX;
+  return session_command.has_flag(commands::kPubSub) ? kMaxSubscriptionArgumentCount
+                                                     : kMaxSessionArgumentCount;
 }
 
 }  // namespace
@@ -57,7 +65,7 @@ void ClientExecutor::reset_execution_state() {
   watches_.clear();
   get_reply().set_protocol(resp::Protocol::kResp2);
   output_.set_mode(ReplyMode::kOn);
-  is_read_only_ = false;
+  set_read_only(false);
   info_.name.clear();
   authorization_.reset(last_request_time_);
   handle_user_change();
@@ -113,7 +121,8 @@ std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot)
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
                                      const store::KeyLocation* first_key, MonotonicTime& now) {
   if (offloaded_duration_) [[unlikely]] {
-    record_duration(*spec, arguments, *std::exchange(offloaded_duration_, {}));
+    port_.get_recorder().record_duration(*spec, arguments, *std::exchange(offloaded_duration_, {}),
+                                         info_);
     port_.serve_blocked_clients();
     return true;
   }
@@ -128,19 +137,21 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (is_request_deferred_) [[unlikely]] {
     return false;
   }
+  const std::string_view reply = get_reply().get_bytes_since(reply_begin);
   if (was_executed) [[likely]] {
-    record_call(*spec, arguments, reply_begin, now - last_request_time_);
-  } else if (get_reply().get_bytes_since(reply_begin).starts_with('-')) {
-    port_.get_statistics().record_error(get_reply().get_bytes_since(reply_begin + 1));
-    if (spec != nullptr) ++port_.get_statistics().commands[spec->index].rejected_count;
+    const Duration duration = now - last_request_time_;
+    port_.get_statistics().record_call(spec->index, reply, duration);
+    port_.get_recorder().record_duration(*spec, arguments, duration, info_);
+  } else if (reply.starts_with('-')) {
+    port_.get_recorder().record_rejection(spec, reply.substr(1));
   }
   finish_request(reply_begin);
   port_.serve_blocked_clients();
   return true;
 }
 
-bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments arguments,
-                                      const store::KeyLocation* first_key) {
+[[gnu::always_inline]] inline bool ClientExecutor::dispatch_request(
+    const CommandSpec& spec, Arguments arguments, const store::KeyLocation* first_key) {
   if (!authorization_.may_proceed(spec.flags, last_request_time_) || spec.has_flag(kExecutesQueue))
       [[unlikely]] {
     if (!require_current_users(spec, arguments)) return false;
@@ -166,6 +177,11 @@ bool ClientExecutor::dispatch_request(const CommandSpec& spec, Arguments argumen
   has_used_key_ |= slot.has_value();
   if (spec.has_flag(commands::kChannelKeys) && slot && !port_.owns_slot(*slot)) [[unlikely]] {
     return reject_request(&spec, port_.get_router().describe_refusal(slot));
+  }
+  if (spec.handler == nullptr && arguments.size() > get_max_argument_count(spec)) [[unlikely]] {
+    return reject_request(&spec,
+                          fmt::format("ERR '{}' has {} arguments, the limit is {}", spec.name,
+                                      arguments.size(), get_max_argument_count(spec)));
   }
   if (command_queue_ && !spec.has_flag(kNotQueued)) return queue_command(spec, arguments, slot);
   if (spec.handler != nullptr) [[likely]] {
@@ -238,11 +254,13 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
 
 // `request` has its slot and its located key. It is completed in place, because a copy would stall
 // on the narrower stores.
-bool ClientExecutor::execute_data_command(const CommandSpec& spec, Arguments arguments,
-                                          shard::Request& request) {
+[[gnu::always_inline]] inline bool ClientExecutor::execute_data_command(const CommandSpec& spec,
+                                                                        Arguments arguments,
+                                                                        shard::Request& request) {
   const std::optional<Slot>& slot = request.slot;
-  request.access = select_access(spec.flags, slot.has_value());
-  if (!slot && may_run_on_replica(spec, arguments)) request.access = shard::Access::kReplicaRead;
+  request.access = access_policy_.select_access(spec.flags, slot.has_value());
+  if (!slot && access_policy_.may_run_on_replica(spec, arguments))
+    request.access = shard::Access::kReplicaRead;
   if (!admit(request)) [[unlikely]] {
     return false;
   }
@@ -302,7 +320,7 @@ void ClientExecutor::handle_work_limit(std::size_t /*unit_count*/) {
 
 void ClientExecutor::discard_attempt() {
   port_.get_outbox().discard_messages(0);
-  port_.nested_calls_.clear();
+  port_.get_recorder().discard_nested_calls();
   blocking_request_.reset();
   is_in_nested_command_ = false;
 }
@@ -339,7 +357,6 @@ void ClientExecutor::finish_offloaded_request(
   } else {
     finish_transaction(get_shard().finish_offload(output_.get_gate(), shard_request, reply_begin));
     is_request_slow_ = is_request_deferred_;
-    get_shard().resume_after_offload();
   }
   if (blocked_command_) {
     if (!take_deferral()) blocked_command_->conclude_retry(reply_begin);
@@ -355,7 +372,10 @@ void ClientExecutor::finish_offloaded_request(
     finish_request(reply_begin);
   }
   // The shard is still finishing its forks, which an offloaded retry would interrupt.
-  if (!fork_dependency) port_.serve_blocked_clients();
+  if (fork_dependency) return;
+  // A command must have blocked before the replica applies the entries that could unblock it.
+  get_shard().resume_after_offload();
+  port_.serve_blocked_clients();
 }
 
 void ClientExecutor::repeat_offloaded_request() {
@@ -365,8 +385,9 @@ void ClientExecutor::repeat_offloaded_request() {
   wake();
 }
 
-void ClientExecutor::run_handler(const CommandSpec& spec, Arguments arguments,
-                                 store::Transaction& transaction) {
+[[gnu::always_inline]] inline void ClientExecutor::run_handler(const CommandSpec& spec,
+                                                               Arguments arguments,
+                                                               store::Transaction& transaction) {
   if (spec.keys.first == 1) port_.get_hot_keys().record_access(arguments[1]);
   begin_command_messages();
   commands::CommandContext context{transaction, arguments, get_reply(), *this};
@@ -385,24 +406,10 @@ void ClientExecutor::execute_nested_command(const CommandSpec& spec, Arguments a
   is_in_nested_command_ = false;
   const std::string_view reply = get_reply().get_bytes_since(reply_begin);
   if (transaction == nullptr) return port_.get_statistics().record_call(spec.index, reply, {});
-  record_nested_call(spec, reply);
+  port_.get_recorder().add_nested_call(spec, reply);
   std::size_t byte_count = kReplyCostFactor * reply.size();
   for (const std::string_view argument : arguments) byte_count += argument.size();
   add_work(1 + (byte_count / commands::kBytesPerWorkUnit));
-}
-
-// The call is counted once it is certain that the request is not executed again.
-void ClientExecutor::record_nested_call(const CommandSpec& spec, std::string_view reply) {
-  port_.nested_calls_.push_back(spec.index);
-  if (reply.starts_with('-')) port_.get_statistics().record_failure(spec.index, reply);
-}
-
-// The enclosing command is timed as a whole.
-void ClientExecutor::count_nested_calls() {
-  for (const std::uint32_t index : port_.nested_calls_) {
-    port_.get_statistics().record_call(index, {}, Duration::zero());
-  }
-  port_.nested_calls_.clear();
 }
 
 bool ClientExecutor::check_watches(store::Transaction& transaction) {
@@ -417,42 +424,6 @@ bool ClientExecutor::check_watches(store::Transaction& transaction) {
   return !watches_.is_invalid();
 }
 
-shard::Access ClientExecutor::select_access(std::uint32_t flags, bool has_slot) const {
-  if (has_slot) [[likely]] {
-    if ((flags & kWriteFlags) != 0) return shard::Access::kWrite;
-    return is_read_only_ ? shard::Access::kReplicaRead : shard::Access::kRead;
-  }
-  // A command without keys addresses this copy, so a replica answers it. The exception is a client
-  // that connected while the copy was the primary, and may rely on that.
-  const bool is_replica = port_.get_role() == shard::Role::kReplica;
-  if (is_replica && (flags & commands::kWrite) == 0 &&
-      (is_read_only_ || info_.created_at > port_.get_demotion_time())) {
-    return shard::Access::kReplicaRead;
-  }
-  return (flags & kWriteFlags) != 0 ? shard::Access::kWrite : shard::Access::kRead;
-}
-
-// Returns whether this copy is a replica that answers a command without keys even for a client
-// that connected while it was the primary.
-bool ClientExecutor::may_run_on_replica(const CommandSpec& spec, Arguments arguments) const {
-  if (port_.get_role() != shard::Role::kReplica) return false;
-  // Clients continue a scan on the node that began it, which still has every key that it had then.
-  if (spec.has_flag(commands::kHasCursor)) return arguments[1] != "0";
-  // Some clients send these to every node. The others must first learn that the primary changed.
-  return spec.has_flag(commands::kAllowReplica) &&
-         std::max(info_.created_at, role_refusal_time_) > port_.get_demotion_time();
-}
-
-// No MOVED can answer a command without keys. CLUSTERDOWN makes a client fetch the topology again,
-// whereas redis-py would repeat READONLY for as long as it sends no other command.
-std::string ClientExecutor::describe_refusal(std::optional<Slot> slot) {
-  std::string error = port_.get_router().describe_refusal(slot);
-  if (error != kReadOnlyError) return error;
-  role_refusal_time_ = port_.read_clock();
-  if (is_read_only_ && port_.get_demotion_time() == MonotonicTime::min()) return error;
-  return "CLUSTERDOWN This node is not the primary of its shard; nothing was executed";
-}
-
 bool ClientExecutor::admit(const shard::Request& request) {
   if (port_.get_router().may_serve_slot(request.slot)) [[likely]] {
     const shard::Admission admission = get_shard().admit(output_.get_gate(), request);
@@ -462,17 +433,18 @@ bool ClientExecutor::admit(const shard::Request& request) {
     is_request_deferred_ = admission == shard::Admission::kWait;
   }
   if (is_request_deferred_) return false;
-  get_reply().write_error(describe_refusal(request.slot));
+  get_reply().write_error(access_policy_.describe_refusal(request.slot));
   return false;
 }
 
 void ClientExecutor::write_refusal(std::string& output, std::optional<Slot> slot) {
-  const std::string error = describe_refusal(slot);
+  const std::string error = access_policy_.describe_refusal(slot);
   port_.get_statistics().record_error(error);
   resp::ReplyWriter(output).write_error(error);
 }
 
-bool ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
+[[gnu::always_inline]] inline bool ClientExecutor::finish_transaction(
+    const shard::Dependency& dependency) {
   if (get_shard().has_postponed_request()) [[unlikely]] {
     discard_attempt();
     admit(*get_shard().take_postponed_request());
@@ -480,14 +452,14 @@ bool ClientExecutor::finish_transaction(const shard::Dependency& dependency) {
   }
   if (dependency.wrote_record) port_.handle_write();
   output_.add_dependency(dependency);
-  if (!port_.nested_calls_.empty()) count_nested_calls();
+  port_.get_recorder().count_nested_calls();
   if (!port_.get_outbox().is_empty()) [[unlikely]] {
     output_.add_message_bytes(port_.publish_messages(dependency));
   }
   return true;
 }
 
-void ClientExecutor::finish_request(std::size_t reply_begin) {
+inline void ClientExecutor::finish_request(std::size_t reply_begin) {
   is_request_slow_ = false;
   if (output_.get_mode() == ReplyMode::kOn) [[likely]] {
     return;
@@ -500,29 +472,6 @@ void ClientExecutor::discard_muted_reply(std::size_t reply_begin) {
   if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
     get_reply().truncate(reply_begin);
   }
-}
-
-void ClientExecutor::record_call(const CommandSpec& spec, Arguments arguments,
-                                 std::size_t reply_begin, Duration duration) {
-  port_.get_statistics().record_call(spec.index, get_reply().get_bytes_since(reply_begin),
-                                     duration);
-  if (duration >= port_.get_settings().slow_log_threshold) [[unlikely]] {
-    record_duration(spec, arguments, duration);
-  }
-}
-
-void ClientExecutor::record_duration(const CommandSpec& spec, Arguments arguments,
-                                     Duration duration) {
-  const RuntimeSettings& settings = port_.get_settings();
-  if (duration < settings.slow_log_threshold) return;
-  // The arguments of a command flagged kSkipSlowLog can hold a password.
-  const Arguments logged_arguments =
-      spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
-  port_.get_slow_log().add_entry({.time = get_unix_milliseconds(),
-                                  .duration = duration,
-                                  .client_address = info_.address,
-                                  .client_name = info_.name},
-                                 logged_arguments, settings.slow_log_max_entry_count);
 }
 
 bool ClientExecutor::request_blocking(commands::BlockingRequest request) {
@@ -611,7 +560,7 @@ std::optional<std::string> ClientExecutor::check_script_command(const CommandSpe
       !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     return std::string(commands::kNonLocalKeyError);
   }
-  record_nested_call(spec, {});
+  port_.get_recorder().add_nested_call(spec, {});
   return std::nullopt;
 }
 

@@ -18,6 +18,7 @@
 
 #include "commands/command_context.h"
 #include "server/acl/client_authorization.h"
+#include "server/executor/access_policy.h"
 #include "server/executor/atomic_request.h"
 #include "server/executor/blocked_command.h"
 #include "server/executor/client_output.h"
@@ -25,15 +26,6 @@
 #include "server/executor/session_row.h"
 
 namespace keelkv::server {
-
-// What CLIENT LIST shows beyond the client's execution state.
-struct ClientInfo {
-  std::string address;
-  std::string name = {};
-  std::string library_name = {};
-  std::string library_version = {};
-  MonotonicTime created_at;
-};
 
 class ClientExecutor : public RequestEnvironment,
                        public Subscriber,
@@ -81,7 +73,7 @@ class ClientExecutor : public RequestEnvironment,
 
   // `flags` are those of the command, or the union of a block's.
   shard::Request make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
-    return {.access = select_access(flags, slot.has_value()), .slot = slot};
+    return {.access = access_policy_.select_access(flags, slot.has_value()), .slot = slot};
   }
   // Returns whether execute_atomically() may follow. Otherwise it has written the refusal or has
   // deferred the request.
@@ -122,8 +114,8 @@ class ClientExecutor : public RequestEnvironment,
   const commands::CommandSpec* get_last_command() const { return last_command_; }
   std::string describe_for_log() const;
   bool has_used_key() const { return has_used_key_; }
-  bool is_read_only() const { return is_read_only_; }
-  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
+  bool is_read_only() const { return access_policy_.is_read_only(); }
+  void set_read_only(bool is_read_only) { access_policy_.set_read_only(is_read_only); }
 
   // The user is null until the client has authenticated.
   const User* get_user() const { return authorization_.get_user(); }
@@ -177,9 +169,6 @@ class ClientExecutor : public RequestEnvironment,
   void write_refusal(std::string& output, std::optional<Slot> slot) final;
 
   shard::Shard& get_shard() const { return *port_.find_shard(); }
-  shard::Access select_access(std::uint32_t flags, bool has_slot) const;
-  bool may_run_on_replica(const commands::CommandSpec& spec, commands::Arguments arguments) const;
-  std::string describe_refusal(std::optional<Slot> slot);
   // These four return false if the request was refused, queued or deferred instead of executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                         const store::KeyLocation* first_key);
@@ -197,17 +186,11 @@ class ClientExecutor : public RequestEnvironment,
                    store::Transaction& transaction);
   [[gnu::cold]] void offload_request(const shard::Request& shard_request,
                                      const AtomicRequest& request);
-  void record_nested_call(const commands::CommandSpec& spec, std::string_view reply);
-  void count_nested_calls();
   void discard_attempt();
   // Returns false if the shard has undone the request, which was then deferred or refused.
   bool finish_transaction(const shard::Dependency& dependency);
   void finish_request(std::size_t reply_begin);
   void discard_muted_reply(std::size_t reply_begin);
-  void record_call(const commands::CommandSpec& spec, commands::Arguments arguments,
-                   std::size_t reply_begin, Duration duration);
-  void record_duration(const commands::CommandSpec& spec, commands::Arguments arguments,
-                       Duration duration);
 
   void start_blocking(const AtomicRequest& request, std::optional<Slot> slot);
   void execute_blocked_command(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -220,7 +203,7 @@ class ClientExecutor : public RequestEnvironment,
   ClientAuthorization authorization_;
   const commands::CommandSpec* last_command_ = nullptr;
   MonotonicTime last_request_time_;
-  bool is_read_only_ = false;
+  AccessPolicy access_policy_{port_, last_request_time_};
   bool has_used_key_ = false;
   bool is_suspended_ = false;
   bool is_request_deferred_ = false;
@@ -235,8 +218,6 @@ class ClientExecutor : public RequestEnvironment,
   WatchSet watches_;
   // This is set from the end of an offloaded request until it is submitted again.
   std::optional<Duration> offloaded_duration_;
-  // This is when a command without keys was last refused because the copy is a replica.
-  MonotonicTime role_refusal_time_ = MonotonicTime::min();
   ClientInfo info_;
 };
 

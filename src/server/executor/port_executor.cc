@@ -17,9 +17,8 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint sel
     : context_(context),
       router_(context.state, context.node_name, std::move(self)),
       outbox_(context.settings, subscriptions_),
-      hot_keys_(now) {
-  statistics_.commands.resize(context.commands.get_commands().size());
-}
+      recorder_(context.settings, context.commands.get_commands().size()),
+      hot_keys_(now) {}
 
 void PortExecutor::set_shard(shard::Shard* shard) {
   replace_shard(shard);

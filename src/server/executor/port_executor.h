@@ -12,6 +12,7 @@
 #include "server/acl/acl_log.h"
 #include "server/acl/user_directory.h"
 #include "server/executor/blocking_registry.h"
+#include "server/executor/call_recorder.h"
 #include "server/executor/client_pause.h"
 #include "server/executor/message_outbox.h"
 #include "server/executor/offload_thread.h"
@@ -19,8 +20,6 @@
 #include "server/executor/router.h"
 #include "server/executor/watch_registry.h"
 #include "server/hot_keys.h"
-#include "server/slow_log.h"
-#include "server/statistics.h"
 
 namespace keelkv::server {
 
@@ -119,14 +118,15 @@ class PortExecutor : private store::KeyObserver {
 
   // --- Statistics ---
 
-  PortStatistics& get_statistics() { return statistics_; }
+  CallRecorder& get_recorder() { return recorder_; }
+  PortStatistics& get_statistics() { return recorder_.get_statistics(); }
   struct ScriptStatistics {
     std::size_t heap_bytes = 0;
     std::size_t script_count = 0;
   };
   // While another thread has the engine, this repeats the previous result.
   const ScriptStatistics& get_script_statistics();
-  SlowLog& get_slow_log() { return slow_log_; }
+  SlowLog& get_slow_log() { return recorder_.get_slow_log(); }
   HotKeys& get_hot_keys() { return hot_keys_; }
   AclLog& get_acl_log() { return acl_log_; }
 
@@ -160,16 +160,13 @@ class PortExecutor : private store::KeyObserver {
   ClientPause pause_;
   SubscriptionRegistry subscriptions_;
   MessageOutbox outbox_;
-  PortStatistics statistics_;
+  CallRecorder recorder_;
   HotKeys hot_keys_;
   BlockingRegistry blocked_commands_;
   WatchRegistry watches_;
   commands::ScriptEngine script_engine_;
   ScriptStatistics script_statistics_;
   RequestOffloader offloader_{*this};
-  // These are the indexes of the commands that the running script or block has called.
-  std::vector<std::uint32_t> nested_calls_;
-  SlowLog slow_log_;
   AclLog acl_log_;
   std::map<std::uint64_t, ClientExecutor*> clients_;
   std::vector<Message> ungated_messages_;  // These were published while the port had no copy.

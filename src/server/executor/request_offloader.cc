@@ -5,6 +5,7 @@
 #include "server/executor/client_executor.h"
 #include "server/executor/detached_environment.h"
 #include "server/executor/owned_request.h"
+#include "shard/record_size.h"
 
 namespace keelkv::server {
 namespace {
@@ -41,6 +42,9 @@ class RequestOffloader::Execution {
     try {
       environment_.run_request(request_.get(), transaction_);
       if (transaction_.must_wait()) transaction_.roll_back();
+      is_oversized_ = shard::exceeds_record(transaction_);
+      if (is_oversized_)
+        shard::refuse_oversized_transaction(transaction_, environment_.get_reply_buffer(), 0);
     } catch (const RequestStopped& stop) {
       if (!reach_injection_point("bug_keep_writes_of_stopped_request")) transaction_.roll_back();
       stop_cause_ = stop.cause;
@@ -62,7 +66,7 @@ class RequestOffloader::Execution {
     if (stop_cause_) {
       report_stop(*stop_cause_);
     } else {
-      port_.get_outbox().set_messages(std::move(messages));
+      if (!is_oversized_) port_.get_outbox().set_messages(std::move(messages));
       if (duration >= kMinLoggedDuration) {
         log_warning("shard {}: {} of {} delayed the shard for {} ms", shard_.get_id(),
                     describe_request(request_.get()), client_description_, duration / 1ms);
@@ -107,6 +111,7 @@ class RequestOffloader::Execution {
   const MonotonicTime start_time_;
   store::Transaction& transaction_;
   std::optional<std::string> stop_cause_;
+  bool is_oversized_ = false;
 };
 
 bool RequestOffloader::try_start(ClientExecutor& client, const shard::Request& shard_request,
@@ -120,6 +125,7 @@ bool RequestOffloader::try_start(ClientExecutor& client, const shard::Request& s
     return false;
   }
   ++port_.get_statistics().offloaded_request_count;
+  // INFO repeats this result while the other thread has the script engine.
   port_.get_script_statistics();
   auto execution = std::make_unique<Execution>(*this, client, shard_request, request);
   execution_ = execution.get();

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "log/protocol/entry.h"
+#include "store/record_limit.h"
+#include "store/transaction.h"
+
+namespace keelkv::shard {
+
+static_assert(2 * store::kMaxEffectsBytes + store::kMaxBytesBesideElement <= log::kMaxRecordBytes);
+
+inline bool exceeds_record(const store::Transaction& transaction) {
+  return transaction.get_effects_bytes() > store::kMaxEffectsBytes &&
+         !store::fits_in_record(transaction.get_effects());
+}
+
+// Undoes a transaction that exceeds a record, and replaces its reply with the error.
+[[gnu::cold]] inline void refuse_oversized_transaction(store::Transaction& transaction,
+                                                       std::string& replies,
+                                                       std::size_t reply_begin) {
+  replies.resize(reply_begin);
+  replies += fmt::format(
+      "-ERR the command would log {} bytes, above the limit of {}; nothing was changed\r\n",
+      transaction.get_effects_bytes(), store::kMaxEffectsBytes);
+  transaction.roll_back();
+}
+
+}  // namespace keelkv::shard
