@@ -74,6 +74,24 @@ steal is the cores that the host withheld.
 Confirmation adds 0.11 ms to a lone read and 0.21 ms under unpipelined load, within the aim of 0.25 ms. It
 takes 10 to 22% more CPU there, which misses the aim of 10%.
 
+### The peak, and the early request
+
+At 1.8 M operations/s on 64 shards, the results follow the steal more than the mode, and decide nothing.
+In a long batch the request leaves after the first 32 commands; "late" sends it after the batch instead.
+
+| Threads | Variant | Clean read p99 | Write p99 | Cores | Steal |
+|---|---|---|---|---|---|
+| Unpinned | Lease | 5.5, 9.6, 5.3 | 10.4, 17.6, 10.5 | 14.2, 12.7, 13.8 | 1.2, 4.8, 1.5 |
+| | Confirmed, no interval | 8.3, 8.8, 6.0 | 14.0, 14.9, 10.1 | 13.4, 13.5, 14.5 | 3.6, 3.6, 1.0 |
+| | Confirmed, 200 us | 9.0, 8.1, 5.6 | 14.8, 13.4, 9.3 | 13.1, 13.6, 14.5 | 4.2, 3.3, 0.5 |
+| Pinned | Lease | 3,322, 32, 17 | 3,389, 91, 35 | 5.4, 9.5, 10.2 | 13.7, 9.7, 7.8 |
+| | Confirmed | 10.4, 15.9, 6.8 | 36, 28, 16 | 12.8, 11.3, 14.0 | 4.2, 6.4, 1.9 |
+| | Confirmed, late | 4.9, 20.7, 5.9 | 9.3, 35, 13 | 14.8, 10.6, 14.3 | 0.7, 7.4, 1.3 |
+| | Quorum | 5.2, 6.8, 5.1 | 7.3, 16.5, 6.8 | 15.5, 14.9, 15.4 | 0.2, 1.3, 0.1 |
+
+The unpinned runs with the least steal suggest 2 to 5% more CPU than with leases. The early request should
+save a reply one iteration of the worker, but these runs show no gain from it.
+
 ### Pacing
 
 One request is in flight per worker. `log.min_confirmation_interval` also spaces those that share no write
@@ -88,6 +106,11 @@ with an append. These runs at 168,000/s had unpinned threads and more steal, so 
 200 us saves about 0.8 cores, and uses up the whole 0.25 ms. The default is 150 us.
 
 ## Failover time
+
+With revocation, a crash costs under 30 ms in the simulator, of which 15 ms is the successor's rank delay.
+On real processes at the peak, the clients' longest write gap after SIGKILL was 84, 129 and 113 ms, which
+misses the target of 50 ms. That time has not been traced. It includes the kernel's teardown of the
+process before its sockets close, and the clients' search for the new primaries.
 
 In the simulator, where time is exact, a silent site costs under 340 ms (the lease of 300 ms, one rank
 delay and an election) and a handover under 15 ms. On real processes, with 512 shards on the shared machine,
