@@ -282,7 +282,9 @@ void run_search(CommandContext& context, const Search& search, std::string_view 
   for (const auto& [entry, distance] : matches) {
     members.push_back({search.stores_distance ? distance : entry.score, entry.member});
   }
-  store_members(context, *search.destination, std::move(members), store_event);
+  store_members(
+      context, *search.destination, members.size(),
+      [&](store::SortedSet::Visitor visit) { visit_in_order(members, visit); }, store_event);
 }
 
 template <bool kIsByMember, bool kAllowsStore>

@@ -11,34 +11,39 @@ void remove_ranks(CommandContext& context, Key& key, std::size_t first_rank, std
   context.transaction.remove_ranks(key, first_rank, count);
 }
 
-void sort_members(std::vector<ScoredMember>& members) {
+void visit_in_order(std::vector<ScoredMember>& members, store::SortedSet::Visitor visit) {
   if (!std::ranges::is_sorted(members)) std::ranges::sort(members);
+  std::ignore = std::ranges::all_of(members, visit);
 }
 
-void store_members(CommandContext& context, std::string_view destination,
-                   std::vector<ScoredMember> members, std::string_view event) {
+void store_members(CommandContext& context, std::string_view destination, std::size_t count,
+                   store::MemberProducer produce, std::string_view event) {
   constexpr std::size_t kMinOverheadBytes = 24;
-  std::size_t byte_count = 0;
-  for (ScoredMember& entry : members) {
-    // Adding 0 turns -0 into 0, as Transaction::set_score() does.
-    entry.score += 0.0;
-    byte_count += kMinOverheadBytes + entry.member.size();
-  }
-  context.add_byte_work(byte_count);
-  check_available_memory(context, byte_count);
-  sort_members(members);
-  store::SortedSet sorted_set;
-  sorted_set.reserve(members.size());
-  sorted_set.insert_missing(members);
+  constexpr std::size_t kCheckIntervalBytes = 64 * kKiB;
+  const auto produce_within_limits = [&](store::SortedSet::Visitor visit) {
+    std::size_t checked_bytes = count * kMinOverheadBytes;
+    std::size_t unchecked_bytes = 0;
+    produce([&](const ScoredMember& entry) {
+      unchecked_bytes += entry.member.size();
+      if (unchecked_bytes >= kCheckIntervalBytes) {
+        context.add_byte_work(unchecked_bytes);
+        checked_bytes += std::exchange(unchecked_bytes, 0);
+        check_available_memory(context, checked_bytes);
+      }
+      return visit(entry);
+    });
+  };
 
+  context.add_byte_work(count * kMinOverheadBytes);
+  check_available_memory(context, count * kMinOverheadBytes);
   Key key = context.transaction.open(destination);
-  if (members.empty()) {
+  if (count == 0) {
     delete_key_and_notify(context, key);
   } else {
-    context.transaction.put_sorted_set(key, std::move(sorted_set));
+    context.transaction.build_sorted_set(key, count, produce_within_limits);
     context.notify_event(kSortedSetEvent, event, destination);
   }
-  context.reply.write_integer(members.size());
+  context.reply.write_integer(count);
 }
 
 }  // namespace keelkv::commands

@@ -47,12 +47,13 @@ class MemberArrayWriter {
 // Removes `count` members of the sorted set `key`, from `first_rank` on.
 void remove_ranks(CommandContext& context, Key& key, std::size_t first_rank, std::size_t count);
 
-void sort_members(std::vector<ScoredMember>& members);
+// Sorts `members`, and passes them to `visit`.
+void visit_in_order(std::vector<ScoredMember>& members, store::SortedSet::Visitor visit);
 
-// Replaces key `destination` with distinct `members`, or deletes it if there are none. Reports
-// `event` and replies with their number.
-void store_members(CommandContext& context, std::string_view destination,
-                   std::vector<ScoredMember> members, std::string_view event);
+// Replaces key `destination` as Transaction::build_sorted_set() does. Reports `event` and replies
+// with `count`.
+void store_members(CommandContext& context, std::string_view destination, std::size_t count,
+                   store::MemberProducer produce, std::string_view event);
 
 // Executes ZADD with `arguments`, which start after the key.
 void add_scored_members(CommandContext& context, Arguments arguments);

@@ -125,22 +125,62 @@ double combine_scores(Aggregate aggregate, double total, double score) {
   return aggregate == Aggregate::kMin ? std::min(total, score) : std::max(total, score);
 }
 
-std::vector<ScoredMember> compute_union(const CommandContext& context, const Request& request) {
-  for (const Source& source : request.sources) source.add_work(context, kChangeWork);
-  absl::flat_hash_map<std::string_view, double> totals(request.sources.back().get_size());
-  for (const Source& source : request.sources) {
+// The members of a union. A positive weight keeps the order of a sorted set, so if the largest
+// source is one, only the members of the other sources are collected and sorted.
+class Union {
+ public:
+  Union(const CommandContext& context, const Request& request) : aggregate_(request.aggregate) {
+    for (const Source& source : request.sources) source.add_work(context, kChangeWork);
+    std::span<const Source> collected = request.sources;
+    if (collected.back().sorted_set != nullptr && collected.back().weight > 0 &&
+        std::isfinite(collected.back().weight)) {
+      streamed_ = collected.back();
+      collected = collected.first(collected.size() - 1);
+    }
+    if (!collected.empty()) totals_.reserve(collected.back().get_size());
+    for (const Source& source : collected) add_source(source);
+    size_ = totals_.size() + streamed_.get_size();
+    for (auto& [member, total] : totals_) {
+      if (const std::optional<double> score = streamed_.find_score(member)) {
+        total = combine_scores(aggregate_, total, replace_nan(*score * streamed_.weight));
+        --size_;
+      }
+    }
+  }
+
+  std::size_t size() const { return size_; }
+
+  // The order is ascending, except between members whose weighted scores round to the same value.
+  void visit_members(store::SortedSet::Visitor visit) const {
+    std::vector<ScoredMember> collected;
+    collected.reserve(totals_.size());
+    for (const auto& [member, score] : totals_) collected.push_back({score, member});
+    std::ranges::sort(collected);
+    auto next = collected.cbegin();
+    streamed_.visit_members([&](const ScoredMember& entry) {
+      if (totals_.contains(entry.member)) return true;
+      const ScoredMember weighted{entry.score * streamed_.weight, entry.member};
+      while (next != collected.cend() && *next < weighted) visit(*next++);
+      return visit(weighted);
+    });
+    std::for_each(next, collected.cend(), visit);
+  }
+
+ private:
+  void add_source(const Source& source) {
     source.visit_members([&](const ScoredMember& entry) {
       const double score = replace_nan(entry.score * source.weight);
-      const auto [total, is_new] = totals.try_emplace(entry.member, score);
-      if (!is_new) total->second = combine_scores(request.aggregate, total->second, score);
+      const auto [total, is_new] = totals_.try_emplace(entry.member, score);
+      if (!is_new) total->second = combine_scores(aggregate_, total->second, score);
       return true;
     });
   }
-  std::vector<ScoredMember> members;
-  members.reserve(totals.size());
-  for (const auto& [member, score] : totals) members.push_back({score, member});
-  return members;
-}
+
+  Aggregate aggregate_;
+  Source streamed_;
+  absl::flat_hash_map<std::string_view, double> totals_;
+  std::size_t size_ = 0;
+};
 
 void visit_intersection(const CommandContext& context, const Request& request,
                         store::SortedSet::Visitor visit) {
@@ -187,13 +227,14 @@ void visit_difference(const CommandContext& context, const Request& request,
 
 std::vector<ScoredMember> compute_members(const CommandContext& context, const Request& request,
                                           Operation operation) {
-  if (operation == kUnion) return compute_union(context, request);
   std::vector<ScoredMember> members;
   const auto collect = [&](const ScoredMember& entry) {
     members.push_back(entry);
     return true;
   };
-  (operation == kIntersection ? visit_intersection : visit_difference)(context, request, collect);
+  if (operation == kUnion) Union(context, request).visit_members(collect);
+  if (operation == kIntersection) visit_intersection(context, request, collect);
+  if (operation == kDifference) visit_difference(context, request, collect);
   return members;
 }
 
@@ -201,19 +242,30 @@ template <Operation kOperation>
 void execute_with_reply(CommandContext& context) {
   const Request request = parse_request(context, kOperation, kReply);
   std::vector<ScoredMember> members = compute_members(context, request, kOperation);
-  sort_members(members);
   const MemberArrayWriter writer(
       context.reply, MemberArrayWriter::select_layout(context.reply, request.includes_scores),
       members.size());
-  for (const ScoredMember& entry : members) writer.write_member(entry.member, entry.score);
+  visit_in_order(members, [&](const ScoredMember& entry) {
+    writer.write_member(entry.member, entry.score);
+    return true;
+  });
 }
 
 template <Operation kOperation>
 void execute_with_store(CommandContext& context) {
   constexpr std::string_view kEvents[] = {"zunionstore", "zinterstore", "zdiffstore"};
-  store_members(context, context.arguments[1],
-                compute_members(context, parse_request(context, kOperation, kStore), kOperation),
-                kEvents[std::to_underlying(kOperation)]);
+  const auto store = [&](std::size_t count, store::MemberProducer produce) {
+    store_members(context, context.arguments[1], count, produce,
+                  kEvents[std::to_underlying(kOperation)]);
+  };
+  const Request request = parse_request(context, kOperation, kStore);
+  if constexpr (kOperation == kUnion) {
+    const Union members(context, request);
+    store(members.size(), [&](auto visit) { members.visit_members(visit); });
+  } else {
+    std::vector<ScoredMember> members = compute_members(context, request, kOperation);
+    store(members.size(), [&](auto visit) { visit_in_order(members, visit); });
+  }
 }
 
 void execute_zintercard(CommandContext& context) {

@@ -176,12 +176,11 @@ void execute_zrangestore(CommandContext& context) {
   const RangeOptions options = parse_range_options(context.arguments.subspan(5), {}, false);
   const auto [view, ranks] = select_page(context, context.arguments.subspan(2), options);
   context.add_work(ranks.size() * kChangeWork);
-  std::vector<ScoredMember> members;
-  members.reserve(ranks.size());
-  view.visit_ranks(ranks.begin, ranks.size(), false, [&](std::string_view member, double score) {
-    members.push_back({score, member});
-  });
-  store_members(context, context.arguments[1], std::move(members), "zrangestore");
+  const auto produce = [&](store::SortedSet::Visitor visit) {
+    view.visit_ranks(ranks.begin, ranks.size(), false,
+                     [&](std::string_view member, double score) { visit({score, member}); });
+  };
+  store_members(context, context.arguments[1], ranks.size(), produce, "zrangestore");
 }
 
 template <RangeType kType>

@@ -27,7 +27,7 @@ void ForkScheduler::start_request(const ForkKeys& keys, std::shared_ptr<ForkedRe
                                                    std::move(request));
   // A record that deleted an expired key confirms the leadership, but is not the request's own.
   jobs_.push_back({execution, {dependency.lsn, dependency.term_id}, !keys.locked.empty()});
-  if (jobs_.back().is_write) writer_.emplace(context_, keys, now);
+  if (jobs_.back().is_write) writer_.emplace(context_, keys, execution, now);
   context_.make_task_runner(TaskLength::kLong)(
       [execution = std::move(execution)] { execute_request(*execution); });
 }
@@ -58,12 +58,12 @@ bool ForkScheduler::run_step(MonotonicTime now) {
 std::optional<ForkOutcome> ForkScheduler::advance_job(Job& job, MonotonicTime now) {
   const ForkExecution& execution = *job.execution;
   if (execution.is_cancelled) return ForkOutcome::kInterrupted;
-  if (!execution.is_finished) return std::nullopt;
   if (!job.is_write) {
+    if (!execution.is_finished) return std::nullopt;
     return execution.is_complete ? ForkOutcome::kExecuted : ForkOutcome::kInterrupted;
   }
   if (!context_.is_accepting_commands()) return std::nullopt;
-  const std::optional<ForkOutcome> outcome = writer_->run_step(job.execution, now);
+  const std::optional<ForkOutcome> outcome = writer_->run_step(now);
   if (outcome == ForkOutcome::kExecuted) {
     job.dependency.lsn = writer_->get_closing_lsn();
     job.dependency.wrote_record = true;

@@ -1,28 +1,35 @@
 #include "shard/fragment_encoder.h"
 
 #include "store/record_limit.h"
+#include "store/value_stream.h"
 
 namespace keelkv::shard {
 namespace {
 
-constexpr std::size_t kFragmentsPerBatch = 16;
+constexpr std::size_t kFragmentsPerBatch = store::ValueStream::kMinCapacity;
 
 }  // namespace
 
 FragmentEncoder::FragmentEncoder(std::shared_ptr<ForkExecution> execution, store::TaskRunner runner)
     : task_runner_(std::move(runner)) {
   pipeline_->execution = std::move(execution);
-  while (requested_count_ < kBatchCount) request_batch();
 }
 
-// The fork may hold the last reference to a large value.
 FragmentEncoder::~FragmentEncoder() {
+  pipeline_->execution->fork.abandon_fragments();
+  // The fork may hold the last reference to a large value.
   task_runner_([pipeline = std::move(pipeline_)] {});
 }
 
-void FragmentEncoder::request_batch() {
-  ++requested_count_;
-  task_runner_([pipeline = pipeline_] { pipeline->encode_next_batch(); });
+// Before the execution has finished, a batch is requested only when all its fragments exist.
+void FragmentEncoder::request_batches() {
+  const ForkExecution& execution = *pipeline_->execution;
+  while (!has_reached_end_ && requested_count_ < taken_count_ + kBatchCount &&
+         (execution.is_finished ||
+          execution.fork.get_streamed_count() / kFragmentsPerBatch > requested_count_)) {
+    ++requested_count_;
+    task_runner_([pipeline = pipeline_] { pipeline->encode_next_batch(); });
+  }
 }
 
 void FragmentEncoder::Pipeline::encode_next_batch() {
@@ -36,6 +43,7 @@ void FragmentEncoder::Pipeline::encode_next_batch() {
     if (!has_failed) fragments.push_back(*std::move(fragment));
   }
   lock.unlock();
+  if (has_failed) execution->fork.abandon_fragments();
   for (const store::Fragment& fragment : fragments) {
     batch.records.push_back(encode_fragment_record(fragment));
   }
@@ -44,6 +52,7 @@ void FragmentEncoder::Pipeline::encode_next_batch() {
 }
 
 std::optional<std::string> FragmentEncoder::take_record() {
+  request_batches();
   while (taken_count_ < requested_count_) {
     Batch& batch = pipeline_->batches[taken_count_ % kBatchCount];
     if (!batch.is_ready) break;
@@ -55,7 +64,7 @@ std::optional<std::string> FragmentEncoder::take_record() {
     has_reached_end_ |= batch.is_last;
     batch.is_ready = false;
     ++taken_count_;
-    if (!has_reached_end_) request_batch();
+    request_batches();
   }
   return std::nullopt;
 }

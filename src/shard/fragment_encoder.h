@@ -9,8 +9,8 @@
 
 namespace keelkv::shard {
 
-// Turns the effects of a finished fork into fragment records. Several tasks compress batches of
-// them at once, a bounded distance ahead of the caller, which never waits for a lock.
+// Turns the effects of a fork into fragment records, as early as the fork provides them. Several
+// tasks compress batches of them at once, a bounded distance ahead of the caller.
 class FragmentEncoder {
  public:
   FragmentEncoder(std::shared_ptr<ForkExecution> execution, store::TaskRunner runner);
@@ -39,14 +39,14 @@ class FragmentEncoder {
     void encode_next_batch();
 
     std::shared_ptr<ForkExecution> execution;
-    std::mutex mutex;  // This guards the fork and `started_count`.
+    std::mutex mutex;  // This guards Fork::take_fragment() and `started_count`.
     std::size_t started_count = 0;
     // Batch n is at index n modulo kBatchCount.
     std::array<Batch, kBatchCount> batches;
     std::atomic<bool> has_failed = false;
   };
 
-  void request_batch();
+  void request_batches();
 
   store::TaskRunner task_runner_;
   std::shared_ptr<Pipeline> pipeline_ = std::make_shared<Pipeline>();

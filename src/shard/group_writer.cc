@@ -11,45 +11,58 @@ namespace {
 // Commits pace the fragments, so another record queues behind at most this many bytes of them.
 constexpr std::size_t kMaxUncommittedBytes = 384 * kKiB;
 
+// Estimates for how long replicas stay busy with the result of `fork` after an execution that took
+// `execution_time`. An earlier commit would make their feed wait for that long.
+Duration estimate_replica_delay(const store::Fork& fork, Duration execution_time) {
+  constexpr Duration kLoadTimePerByte = std::chrono::nanoseconds(5);
+  constexpr Duration kMaxIgnoredDelay = std::chrono::milliseconds(20);
+  if (fork.get_streamed_count() > 0) return {};
+  // A removal builds nothing and is logged in a few bytes, but takes equally long on every copy.
+  const auto built_bytes = static_cast<std::int64_t>(fork.get_built_bytes());
+  const Duration delay =
+      built_bytes == 0 ? execution_time : std::min(execution_time, built_bytes * kLoadTimePerByte);
+  return delay > kMaxIgnoredDelay ? delay : Duration();
+}
+
 }  // namespace
 
-GroupWriter::GroupWriter(ForkContext& context, const ForkKeys& keys, MonotonicTime now)
+GroupWriter::GroupWriter(ForkContext& context, const ForkKeys& keys,
+                         std::shared_ptr<ForkExecution> execution, MonotonicTime now)
     : context_(context),
+      execution_(*execution),
       group_(std::make_unique<RecordGroup>(context.get_database(), keys.locked)),
       begin_lsn_(context.get_log_session().append(encode_begin_record(keys))),
-      begin_time_(now) {
+      begin_time_(now),
+      encoder_(std::in_place, std::move(execution), context.make_task_runner(TaskLength::kShort)) {
   reach_injection_point("shard_group_begun");
 }
 
-std::optional<ForkOutcome> GroupWriter::run_step(const std::shared_ptr<ForkExecution>& execution,
-                                                 MonotonicTime now) {
-  if (!encoder_) {
-    if (const auto failure = start_encoding(execution, now)) return abort_group(*failure);
+std::optional<ForkOutcome> GroupWriter::run_step(MonotonicTime now) {
+  if (!min_commit_time_ && execution_.is_finished) {
+    if (const auto failure = check_result(now)) return abort_group(*failure);
   }
-  if (encoder_->has_failed()) return abort_group(ForkOutcome::kElementTooLarge);
   has_work_ = log_next_fragment();
-  if (!encoder_->is_complete() || now < min_commit_time_ ||
-      reach_injection_point("shard_keep_group_open"))
+  // An outcome must not be reported while the request is still executing.
+  if (!min_commit_time_) return std::nullopt;
+  if (encoder_->has_failed()) return abort_group(ForkOutcome::kElementTooLarge);
+  if (!encoder_->is_complete() || now < *min_commit_time_ ||
+      reach_injection_point("shard_keep_group_open")) {
     return std::nullopt;
-  return encoder_->has_failed() ? abort_group(ForkOutcome::kElementTooLarge)
-                                : commit_group(*execution);
+  }
+  return commit_group();
 }
 
-// Returns the reason if the result must not be logged.
-std::optional<ForkOutcome> GroupWriter::start_encoding(
-    const std::shared_ptr<ForkExecution>& execution, MonotonicTime now) {
-  if (!execution->is_complete) return ForkOutcome::kInterrupted;
-  for (const store::KeyName& key : execution->fork.list_changed_keys()) {
+// Returns the reason if the finished execution must not commit.
+std::optional<ForkOutcome> GroupWriter::check_result(MonotonicTime now) {
+  if (!execution_.is_complete) return ForkOutcome::kInterrupted;
+  for (const store::KeyName& key : execution_.fork.list_changed_keys()) {
     KEELKV_CHECK(std::ranges::count(group_->get_locked_keys(), key) > 0,
                  "a forked request has written key {:?} without a lock", key.name);
   }
-  const std::size_t built_bytes = execution->fork.get_built_bytes();
-  if (built_bytes > execution->request->get_available_bytes()) return ForkOutcome::kOutOfMemory;
+  const std::size_t built_bytes = execution_.fork.get_built_bytes();
+  if (built_bytes > execution_.request->get_available_bytes()) return ForkOutcome::kOutOfMemory;
   group_->set_fork_bytes(built_bytes);
-  // Replicas build a new value while its fragments arrive. A removal is logged in a few bytes, but
-  // takes them as long as it took here, and their feed would have to wait at an earlier commit.
-  min_commit_time_ = built_bytes > 0 ? now : now + (now - begin_time_);
-  encoder_.emplace(execution, context_.make_task_runner(TaskLength::kShort));
+  min_commit_time_ = now + estimate_replica_delay(execution_.fork, now - begin_time_);
   return std::nullopt;
 }
 
@@ -70,20 +83,21 @@ bool GroupWriter::log_next_fragment() {
   return true;
 }
 
-ForkOutcome GroupWriter::commit_group(ForkExecution& execution) {
+ForkOutcome GroupWriter::commit_group() {
   log::LogSession& session = context_.get_log_session();
   session.append(encode_group_record(RecordType::kGroupPrepare));
   session.seal_entry();
-  group_->stage_changes(execution.fork);
+  group_->stage_changes(execution_.fork);
   group_->set_locked(false);
 
   store::Transaction& transaction = context_.begin_internal_transaction();
   group_->get_changes()->install(transaction);
-  execution.request->extend_commit(transaction);
+  execution_.request->extend_commit(transaction);
   const store::TransactionResult result = transaction.finish();
   KEELKV_CHECK(result.wait_reason == store::WaitReason::kNone);
   closing_lsn_ = session.append(encode_group_record(RecordType::kGroupCommit, result.effects));
   has_work_ = false;
+  encoder_.reset();
   reach_injection_point("shard_group_committing");
   return ForkOutcome::kExecuted;
 }
@@ -92,6 +106,7 @@ ForkOutcome GroupWriter::abort_group(ForkOutcome outcome) {
   closing_lsn_ = context_.get_log_session().append(encode_group_record(RecordType::kGroupAbort));
   group_->set_locked(false);
   has_work_ = false;
+  encoder_.reset();
   return outcome;
 }
 

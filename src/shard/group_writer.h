@@ -13,12 +13,12 @@ namespace keelkv::shard {
 class GroupWriter {
  public:
   // Locks the keys and logs the begin record. The fork was created after the previous record.
-  GroupWriter(ForkContext& context, const ForkKeys& keys, MonotonicTime now);
+  GroupWriter(ForkContext& context, const ForkKeys& keys, std::shared_ptr<ForkExecution> execution,
+              MonotonicTime now);
 
-  // Logs a bounded part of the result of `execution`, which has finished. Returns the outcome once
-  // the closing record, commit or abort, is logged.
-  std::optional<ForkOutcome> run_step(const std::shared_ptr<ForkExecution>& execution,
-                                      MonotonicTime now);
+  // Logs a bounded part of the result. Returns the outcome once the closing record, commit or
+  // abort, is logged.
+  std::optional<ForkOutcome> run_step(MonotonicTime now);
   // Returns whether another step can progress before the next commit, task or tick.
   bool has_work() const { return has_work_; }
 
@@ -36,17 +36,19 @@ class GroupWriter {
     std::size_t size_bytes = 0;
   };
 
-  std::optional<ForkOutcome> start_encoding(const std::shared_ptr<ForkExecution>& execution,
-                                            MonotonicTime now);
+  std::optional<ForkOutcome> check_result(MonotonicTime now);
   bool log_next_fragment();
-  ForkOutcome commit_group(ForkExecution& execution);
+  ForkOutcome commit_group();
   ForkOutcome abort_group(ForkOutcome outcome);
 
   ForkContext& context_;
+  ForkExecution& execution_;
   std::unique_ptr<RecordGroup> group_;
   const Lsn begin_lsn_;
   const MonotonicTime begin_time_;
-  MonotonicTime min_commit_time_;
+  // This is set once the result of the execution has been checked.
+  std::optional<MonotonicTime> min_commit_time_;
+  // This keeps `execution_` alive until the closing record is logged.
   std::optional<FragmentEncoder> encoder_;
   std::deque<LoggedFragment> uncommitted_fragments_;
   std::size_t uncommitted_bytes_ = 0;

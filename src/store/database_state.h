@@ -16,6 +16,8 @@
 
 namespace keelkv::store {
 
+class ValueStream;
+
 // Sees each mutation before it happens, in order to keep a snapshot at one point in time.
 class MutationListener {
  public:
@@ -105,8 +107,10 @@ struct DatabaseState {
   LayerMerger layer_merger{allocator};
   ValueCursors value_cursors{allocator};
   std::size_t fork_bytes = 0;
-  // A Fork deletes nothing that has expired, and encodes the elements of new values only later.
+  // A Fork deletes nothing that has expired. Its effects omit the elements of new values, which it
+  // either streams or encodes later.
   bool is_fork = false;
+  ValueStream* value_stream = nullptr;
   std::vector<DeferredValue> deferred_values;
 };
 

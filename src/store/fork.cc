@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "store/database_state.h"
 #include "store/snapshot/value_capture.h"
+#include "store/value_stream.h"
 
 namespace keelkv::store {
 namespace {
@@ -23,10 +24,13 @@ class Fork::Implementation final : public MutationListener {
                  .now_ms = origin.transaction_.options_.now_ms,
                  .lsn = 1,
                  .time_bounds = &time_bounds_},
+        keys_(keys.begin(), keys.end()),
+        stream_(keys_, fragment_bytes),
         output_(0, fragment_bytes, sections_) {
-    for (const KeyName& key : keys) share_key(origin.get_state(), key.locate());
+    for (const KeyName& key : keys_) share_key(origin.get_state(), key.locate());
     state_.listeners.push_back(this);
     state_.is_fork = true;
+    state_.value_stream = &stream_;
     state_.expiry_watermark = origin.get_expiry_watermark();
   }
 
@@ -36,7 +40,7 @@ class Fork::Implementation final : public MutationListener {
 
   Database& get_database() { return database_; }
   const std::set<KeyName>& get_changed_keys() const { return changed_keys_; }
-
+  ValueStream& get_stream() { return stream_; }
   std::size_t get_built_bytes() const { return built_bytes_; }
 
   Transaction& begin_transaction() { return database_.begin(options_); }
@@ -45,21 +49,28 @@ class Fork::Implementation final : public MutationListener {
     const TransactionResult result = database_.transaction_.finish();
     effects_ = result.effects;
     read_effects_from(0);
+    built_bytes_ = stream_.get_memory_bytes();
     for (const DeferredValue& deferred : state_.deferred_values)
       built_bytes_ += deferred.value->get_memory_bytes();
     return result.wait_reason == WaitReason::kNone;
   }
 
   Status apply_fragment(const Fragment& fragment) {
-    if (fragment.kind == Fragment::Kind::kEffects) return database_.apply_record(fragment.effects);
-    built_bytes_ -= database_.get_memory_bytes();
-    Status status = database_.load_snapshot_section(fragment.effects);
-    built_bytes_ += database_.get_memory_bytes();
+    Status status = fragment.kind == Fragment::Kind::kEffects
+                        ? database_.apply_record(fragment.effects)
+                        : load_section(fragment.effects);
+    // The temporary keys of streamed values stay in the fork.
+    std::erase_if(changed_keys_, [&](const KeyName& key) { return !keys_.contains(key); });
+    last_changed_key_ = nullptr;
     return status;
   }
 
-  // The effects alternate with the deferred values, and no fragment has parts of both.
+  // After the streamed values, the effects alternate with the deferred values. No fragment has
+  // parts of two of these.
   std::optional<Fragment> take_fragment() {
+    if (std::optional<std::string> section = stream_.take_section()) {
+      return Fragment{Fragment::Kind::kSection, *std::move(section)};
+    }
     while (sections_.sections.empty()) {
       section_kind_ = capture_ ? Fragment::Kind::kSection : Fragment::Kind::kEffects;
       if (capture_) {
@@ -91,11 +102,18 @@ class Fork::Implementation final : public MutationListener {
  private:
   void share_key(DatabaseState& origin, const KeyLocation& location) {
     const Entry* entry = origin.keyspace.find(location);
-    if (entry == nullptr || state_.keyspace.find(location) != nullptr) return;
+    if (entry == nullptr) return;
     state_.replace_entry(
         location, nullptr,
         state_.allocator.copy_entry(location.name, *entry, Value::SharingPurpose::kFrozenView));
     if (!entry->is_inline()) origin.layer_merger.add_value(*entry->get_value());
+  }
+
+  Status load_section(std::string_view effects) {
+    built_bytes_ -= database_.get_memory_bytes();
+    Status status = database_.load_snapshot_section(effects);
+    built_bytes_ += database_.get_memory_bytes();
+    return status;
   }
 
   // Reads up to the position of the next deferred value.
@@ -137,6 +155,8 @@ class Fork::Implementation final : public MutationListener {
   DatabaseState& state_ = database_.get_state();
   const TimeBounds time_bounds_;
   const TransactionOptions options_;
+  const std::set<KeyName> keys_;
+  ValueStream stream_;
   std::size_t built_bytes_ = 0;
   std::set<KeyName> changed_keys_;
   const KeyName* last_changed_key_ = nullptr;
@@ -172,6 +192,12 @@ Transaction& Fork::begin_transaction() { return implementation_->begin_transacti
 bool Fork::finish_transaction() { return implementation_->finish_transaction(); }
 
 std::optional<Fragment> Fork::take_fragment() { return implementation_->take_fragment(); }
+
+std::size_t Fork::get_streamed_count() const {
+  return implementation_->get_stream().get_section_count();
+}
+
+void Fork::abandon_fragments() { implementation_->get_stream().close(); }
 
 Status Fork::apply_fragment(const Fragment& fragment) {
   return implementation_->apply_fragment(fragment);

@@ -40,8 +40,13 @@ class Fork {
   Transaction& begin_transaction();
   // Returns false if the transaction was undone because it has to wait.
   bool finish_transaction();
-  // Returns the next part of the finished transaction's effects, or nothing after the last.
+  // Returns the next part of the finished transaction's effects, or nothing after the last. Another
+  // thread may take the first get_streamed_count() parts while the transaction is still running.
   std::optional<Fragment> take_fragment();
+  // Any thread may call these two at any time. The transaction blocks while many streamed
+  // fragments wait to be taken, until abandon_fragments() is called.
+  std::size_t get_streamed_count() const;
+  void abandon_fragments();
 
   // On a replica: applies the fragments of a fork that had the same keys at the same LSN, in order.
   Status apply_fragment(const Fragment& fragment);

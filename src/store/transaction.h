@@ -1,6 +1,8 @@
 // The only way to read or change a Database.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -24,7 +26,11 @@ namespace keelkv::store {
 class Value;
 struct DatabaseState;
 struct KeyedEffect;
+struct ScoredMember;
 struct UndoRecord;
+
+// Passes a sequence of members to a SortedSet::Visitor.
+using MemberProducer = absl::FunctionRef<void(absl::FunctionRef<bool(const ScoredMember&)>)>;
 
 enum class TransactionMode : std::uint8_t {
   // On a primary: reads see uncommitted writes and depend on them. Lookups delete expired keys.
@@ -163,6 +169,10 @@ class Transaction {
   void put_set(Key& key, Set&& set, UnixMilliseconds deadline = kNoDeadline);
   void put_sorted_set(Key& key, SortedSet&& sorted_set, UnixMilliseconds deadline = kNoDeadline);
   void put_stream(Key& key, SortedSet&& records, UnixMilliseconds deadline = kNoDeadline);
+  // Like put_sorted_set(), with the `count` distinct members that `produce` passes to its argument.
+  // Ascending order is fastest. `produce` may read `key`, and if it throws, nothing has changed.
+  // The bytes of the members must stay valid until this returns.
+  void build_sorted_set(Key& key, std::size_t count, MemberProducer produce);
 
   // For the statistics: a command deleted keys or fields because their new deadline had passed.
   void count_expirations(std::size_t key_count, std::size_t field_count);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
+#include "store/value_stream.h"
 
 namespace keelkv::store {
 namespace {
@@ -30,6 +31,28 @@ void check_range(const Entry* entry, std::size_t first, std::size_t count) {
       entry == nullptr || entry->is_inline() ? 0 : entry->get_value()->get_size();
   KEELKV_CHECK(first <= size && count <= size - first, "first {}, count {}, size {}", first, count,
                size);
+}
+
+// Builds a sorted set, and also writes its members to `stream` unless that is null.
+std::unique_ptr<Value> collect_members(std::size_t count, MemberProducer produce,
+                                       ValueStream* stream) {
+  auto value = std::make_unique<Value>(ValueType::kSortedSet, count);
+  boost::container::static_vector<ScoredMember, 256> batch;
+  const auto flush_batch = [&] {
+    const bool are_distinct = value->add_new_members({batch.data(), batch.size()});
+    KEELKV_CHECK(are_distinct, "the producer of a sorted set has repeated a member");
+    batch.clear();
+  };
+  produce([&](const ScoredMember& entry) {
+    // Adding 0 turns -0 into 0, as set_score() does.
+    const double score = entry.score + 0.0;
+    if (stream != nullptr) stream->write_element(effect::SetScore{entry.member, score});
+    batch.push_back({score, entry.member});
+    if (batch.size() == batch.capacity()) flush_batch();
+    return true;
+  });
+  flush_batch();
+  return value;
 }
 
 }  // namespace
@@ -252,6 +275,19 @@ void Transaction::put_sorted_set(Key& key, SortedSet&& sorted_set, UnixMilliseco
 
 void Transaction::put_stream(Key& key, SortedSet&& records, UnixMilliseconds deadline) {
   put_value(key, std::make_unique<Value>(ValueType::kStream, std::move(records)), deadline);
+}
+
+void Transaction::build_sorted_set(Key& key, std::size_t count, MemberProducer produce) {
+  if (count == 0) return put_sorted_set(key, {});
+  ValueStream* const stream = state_.value_stream;
+  if (stream != nullptr) stream->begin_value(ValueType::kSortedSet, count);
+  std::unique_ptr<Value> value = collect_members(count, produce, stream);
+  if (stream == nullptr) return put_value(key, std::move(value), kNoDeadline);
+  prepare_write(key);
+  effect::RenameFrom rename{stream->finish_value(value->get_memory_bytes())};
+  log_effect(key, rename);
+  Value& adopted = state_.allocator.adopt(std::move(value));
+  replace_entry(key, state_.allocator.create_entry(key.get_name(), adopted, kNoDeadline));
 }
 
 void Transaction::set_string(Key& key, std::string_view bytes, UnixMilliseconds deadline) {

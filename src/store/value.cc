@@ -227,6 +227,13 @@ Value::Outcome Value::apply(const effect::RemoveRanks& change, EffectWriter* inv
   return {};
 }
 
+bool Value::add_new_members(std::span<const ScoredMember> members) {
+  for (const ScoredMember& entry : members) {
+    digest_ += compute_score_digest(entry.member, entry.score);
+  }
+  return std::get<SortedSet>(container_).insert_missing(members) == members.size();
+}
+
 // Returns false on a duplicate.
 bool Value::load_scores(EffectReader& reader) {
   std::array<ScoredMember, kScoreBatchSize> batch;
@@ -236,10 +243,8 @@ bool Value::load_scores(EffectReader& reader) {
     for (count = 0; count < batch.size() && reader.read_next_if<KeyForm::kPrevious>(next);
          ++count) {
       batch[count] = {next.score + 0.0, next.member};
-      digest_ += compute_score_digest(next.member, next.score);
     }
-    if (std::get<SortedSet>(container_).insert_missing({batch.data(), count}) != count)
-      return false;
+    if (!add_new_members({batch.data(), count})) return false;
   } while (count == batch.size());
   return true;
 }

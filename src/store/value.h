@@ -92,6 +92,8 @@ class Value : public DataAllocated {
   // Adds the elements of the same key that follow in a snapshot section. Much faster than applying
   // them one by one. Reports `existed` if one was already present, which is an error.
   Outcome apply(const SnapshotRun& run, EffectWriter* inverse);
+  // Adds `members` to a sorted set. Returns false if one was already present, which is an error.
+  bool add_new_members(std::span<const ScoredMember> members);
 
   // Calls `visit` with the changes that build this value from an empty one.
   template <typename Visitor>

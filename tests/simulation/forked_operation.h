@@ -33,7 +33,10 @@ class ForkedOperation final : public shard::ForkedRequest {
     if (operation_.token % 2 == 1) {
       if (const auto* hash = key.get_hash()) transaction.put_hash(key, hash->clone());
       if (const auto* list = key.get_list()) transaction.put_list(key, list->clone());
-      if (const auto* set = key.get_sorted_set()) transaction.put_sorted_set(key, set->clone());
+      if (const auto* set = key.get_sorted_set()) {
+        transaction.build_sorted_set(key, set->size(),
+                                     [&](auto visit) { set->visit_forward(0, visit); });
+      }
     }
     reply_ = execute_operation(transaction, operation_);
   }

@@ -208,6 +208,9 @@ void RandomWorkload::put_container(Transaction& transaction, Key& key, ModelValu
     transaction.put_set(key, std::move(set), value.deadline);
   } else if (value.type == ValueType::kList) {
     transaction.put_list(key, std::move(list), value.deadline);
+  } else if (value.type == ValueType::kSortedSet && value.deadline == kNoDeadline) {
+    transaction.build_sorted_set(key, scores.size(),
+                                 [&](SortedSet::Visitor visit) { scores.visit_forward(0, visit); });
   } else if (value.type == ValueType::kSortedSet) {
     transaction.put_sorted_set(key, std::move(scores), value.deadline);
   } else {
