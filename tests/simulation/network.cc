@@ -119,8 +119,13 @@ void Network::close_side(const std::shared_ptr<Socket>& socket, int side, bool n
 
 Duration Network::draw_delay(const Socket& socket) {
   const bool is_local = socket.sides[0].node.site == socket.sides[1].node.site;
-  return (is_local ? conditions.local_delay : conditions.site_delay) +
-         scheduler_.draw_duration({}, conditions.max_jitter);
+  Duration delay = is_local ? conditions.local_delay : conditions.site_delay;
+  for (const auto& [site, extra_delay] : extra_site_delays) {
+    if ((socket.sides[0].node.site == site) != (socket.sides[1].node.site == site)) {
+      delay += extra_delay;
+    }
+  }
+  return delay + scheduler_.draw_duration({}, conditions.max_jitter);
 }
 
 SimulatedEnvironment::SimulatedEnvironment(Network& network, Thread& thread, log::NodeAddress node)

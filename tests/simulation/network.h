@@ -31,6 +31,8 @@ class Network {
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   NetworkConditions conditions;
+  // By site, the one-way delay that is added to its traffic with the other sites.
+  std::map<std::string, Duration> extra_site_delays;
 
   // Stops what `source_node` sends to `destination_node`, until as many calls of restore_path.
   void cut_path(const std::string& source_node, const std::string& destination_node);

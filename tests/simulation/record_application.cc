@@ -42,6 +42,7 @@ class RecordApplication::Copy final : public log::SessionListener {
   struct Write {
     log::Position position;
     std::string record;
+    Duration arrival_time{};
   };
   struct Read {
     ReadRound round = 0;
@@ -72,7 +73,7 @@ class RecordApplication::Copy final : public log::SessionListener {
     std::string record = encode(scheduler_.draw_integer());
     record.resize(scheduler_.draw_chance(0.002) ? scheduler_.draw_index(80 * kKiB) + 16 : 16);
     const Lsn lsn = session_->append(record);
-    writes_.push_back({{session_->get_epoch(), lsn}, std::move(record)});
+    writes_.push_back({{session_->get_epoch(), lsn}, std::move(record), scheduler_.get_time()});
   }
 
   // A read of the committed state is linearizable if no copy has shown a later state before it.
@@ -167,8 +168,10 @@ class RecordApplication::Copy final : public log::SessionListener {
         continue;
       }
       commit_record(writes_.front().position, writes_.front().record);
-      writes_.pop_front();
       const Duration now = scheduler_.get_time();
+      history_.longest_write_latency =
+          std::max(history_.longest_write_latency, now - writes_.front().arrival_time);
+      writes_.pop_front();
       history_.longest_write_outage =
           std::max(history_.longest_write_outage, now - history_.last_acknowledgement_time);
       history_.last_acknowledgement_time = now;

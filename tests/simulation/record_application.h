@@ -26,6 +26,7 @@ struct ShardHistory {
   std::map<Epoch, std::string> leader_names;
   Duration last_acknowledgement_time{};
   Duration longest_write_outage{};
+  Duration longest_write_latency{};
   Duration longest_read_latency{};
 
   Lsn get_commit_lsn() const { return records.size() - 1; }

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kSharedFeedWindowBytes = 1 * kMiB;
 constexpr std::uint64_t kMinFeedWindowBytes = 64 * kKiB;
+constexpr Duration kMaxEarlyRelease = 300us;
 
 }  // namespace
 
@@ -47,9 +48,24 @@ bool ClientContext::is_connected(ConnectionId connection) const {
 
 void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
   const auto iterator = connections_.find(connection);
-  if (iterator != connections_.end()) iterator->second.is_connected = is_connected;
+  if (iterator == connections_.end()) return;
+  iterator->second.is_connected = is_connected;
+  iterator->second.append_channel = {};
   const auto channel = confirmation_channels_.find(connection);
   if (channel != confirmation_channels_.end()) channel->second = {};
+}
+
+MonotonicTime ClientContext::release_deferred_appends(MonotonicTime now,
+                                                      std::vector<ShardId>& shard_ids) {
+  // Appends that are nearly due join a pass that sends anyway. They then need no timer, and share a
+  // packet with the confirmation request.
+  const MonotonicTime due_time = pacer_.get_last_pass_time() == now ? now + kMaxEarlyRelease : now;
+  MonotonicTime deadline = MonotonicTime::max();
+  for (auto& [id, connection] : connections_) {
+    connection.append_channel.release_deferred_shards(now, due_time, shard_ids);
+    deadline = std::min(deadline, connection.append_channel.get_deadline());
+  }
+  return deadline;
 }
 
 void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& claim) {
@@ -62,15 +78,20 @@ void ClientContext::request_clock_sample(ConnectionId connection) {
   has_unsent_claims_ = true;
 }
 
-void ClientContext::send_lease_claims() {
-  if (!std::exchange(has_unsent_claims_, false)) return;
-  const MonotonicTime now = environment_.get_time();
+MonotonicTime ClientContext::poll_lease_requests(MonotonicTime now) {
+  if (!has_unsent_claims_) return MonotonicTime::max();
+  if (const MonotonicTime pass_time = pacer_.reserve_send_time(now); pass_time > now) {
+    return pass_time;
+  }
+  has_unsent_claims_ = false;
+  const MonotonicTime send_time = environment_.get_time();
   const ReadRound round = close_read_round();
   for (auto& [id, connection] : connections_) {
-    if (std::exchange(connection.needs_clock_sample, false)) send(id, 0, LeaseRequest{now});
+    if (std::exchange(connection.needs_clock_sample, false)) send(id, 0, LeaseRequest{send_time});
     if (connection.unsent_claims.empty()) continue;
-    send(id, 0, LeaseRequest{now, std::exchange(connection.unsent_claims, {}), round});
+    send(id, 0, LeaseRequest{send_time, std::exchange(connection.unsent_claims, {}), round});
   }
+  return MonotonicTime::max();
 }
 
 ConfirmationChannel& ClientContext::get_confirmation_channel(ConnectionId connection) {
@@ -92,7 +113,12 @@ MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [connection, channel] : confirmation_channels_) {
     if (!channel.has_unsent_request() || !is_connected(connection)) continue;
-    const MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
+    MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
+    if (now >= send_time) {
+      const MonotonicTime pass_time = pacer_.reserve_send_time(now);
+      // A channel that has missed this period's pass does not wait for the next one.
+      if (channel.get_last_send_time() >= pacer_.get_last_pass_time()) send_time = pass_time;
+    }
     // A request costs no system call if it shares a write with an append.
     if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
       send_confirmation_request(connection, channel);

@@ -6,27 +6,13 @@
 #include <random>
 #include <vector>
 
+#include "log/client/append_channel.h"
 #include "log/client/confirmation_channel.h"
 #include "log/client/log_client.h"
+#include "log/client/send_pacer.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
-
-// Lets the sessions send together, in passes that are at least `interval` apart.
-class Pacer {
- public:
-  explicit Pacer(Duration interval) : interval_(interval) {}
-
-  // Returns `now` if the caller may send in the pass that began at `now`, or else when it may.
-  MonotonicTime reserve_send_time(MonotonicTime now) {
-    if (now >= last_send_time_ + interval_) last_send_time_ = now;
-    return now == last_send_time_ ? now : last_send_time_ + interval_;
-  }
-
- private:
-  const Duration interval_;
-  MonotonicTime last_send_time_;
-};
 
 class ClientContext {
  public:
@@ -54,14 +40,22 @@ class ClientContext {
   bool is_connected(ConnectionId connection) const;
   void set_connected(ConnectionId connection, bool is_connected);
 
-  Pacer& get_append_pacer() { return append_pacer_; }
-  Pacer& get_local_append_pacer() { return local_append_pacer_; }
+  SendPacer& get_pacer() { return pacer_; }
+
+  // The result is valid for as long as the connection is acquired.
+  AppendChannel& get_append_channel(ConnectionId connection) {
+    return connections_.at(connection).append_channel;
+  }
+  // Appends to `shard_ids` the shards whose deferred appends go out in this pass, and returns when
+  // the others are due.
+  MonotonicTime release_deferred_appends(MonotonicTime now, std::vector<ShardId>& shard_ids);
 
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   // Adds one request without claims for all sessions. Its result has the node's wall clock.
   void request_clock_sample(ConnectionId connection);
-  void send_lease_claims();
+  // Sends both kinds of request if the pacer permits it. Otherwise returns when it will.
+  MonotonicTime poll_lease_requests(MonotonicTime now);
 
   // Returns the round of a read that has arrived by now.
   ReadRound get_read_round() const { return read_round_; }
@@ -87,6 +81,7 @@ class ClientContext {
     bool is_connected = false;
     bool needs_clock_sample = false;
     std::vector<LeaseClaim> unsent_claims;
+    AppendChannel append_channel;
   };
 
   void send_confirmation_request(ConnectionId connection, ConfirmationChannel& channel);
@@ -98,8 +93,7 @@ class ClientContext {
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;
-  Pacer append_pacer_{options_.min_append_interval};
-  Pacer local_append_pacer_{options_.min_local_append_interval};
+  SendPacer pacer_{options_.min_append_interval};
   std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;
   ReadRound read_round_ = 1;
   bool has_unsent_claims_ = false;
@@ -132,11 +126,6 @@ class ConnectionHandle {
 // or link delays an operation and does not prevent it.
 inline Duration extend_timeout(Duration timeout, int timeout_count) {
   return timeout * (1 << std::min(timeout_count, 5));
-}
-
-// Rounds up to a multiple of `period`, so that the timers of all sessions expire together.
-inline MonotonicTime get_next_tick(MonotonicTime now, Duration period) {
-  return MonotonicTime((now.time_since_epoch() / period + 1) * period);
 }
 
 }  // namespace keelkv::log

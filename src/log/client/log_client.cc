@@ -32,6 +32,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   ReadRound get_read_round() const override { return context_.get_read_round(); }
   bool send_confirmation_requests() override { return context_.send_confirmation_requests(); }
 
+  void set_active_client_count(std::size_t client_count) override {
+    context_.get_pacer().set_active_client_count(client_count);
+  }
+
   void set_log_nodes(const std::vector<NodeAddress>& nodes) override {
     context_.set_log_nodes(nodes);
   }
@@ -85,17 +89,15 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (now >= next_deadline_) schedule_due_sessions(now);
     const MonotonicTime task_deadline =
         std::min({poll_tasks(tasks_, now), poll_tasks(queries_, now)});
-    // A session that is scheduled meanwhile is polled in the same pass.
-    for (std::size_t index = 0; index < scheduled_shards_.size(); ++index) {
-      const auto slot = slots_.find(scheduled_shards_[index]);
-      if (slot == slots_.end()) continue;
-      slot->second.deadline = slot->second.session->poll(now);
-      next_deadline_ = std::min(next_deadline_, slot->second.deadline);
-    }
-    scheduled_shards_.clear();
+    MonotonicTime send_deadline;
+    do {
+      poll_scheduled_sessions(now);
+      send_deadline =
+          std::min({context_.poll_lease_requests(now), context_.poll_confirmation_requests(now),
+                    schedule_deferred_appends(now)});
+    } while (!scheduled_shards_.empty());
     is_polling_ = false;
-    context_.send_lease_claims();
-    return std::min({next_deadline_, task_deadline, context_.poll_confirmation_requests(now)});
+    return std::min({next_deadline_, task_deadline, send_deadline});
   }
 
  private:
@@ -139,6 +141,27 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     }
   }
 
+  // A session that is scheduled meanwhile is polled in the same call.
+  void poll_scheduled_sessions(MonotonicTime now) {
+    for (std::size_t index = 0; index < scheduled_shards_.size(); ++index) {
+      const auto slot = slots_.find(scheduled_shards_[index]);
+      if (slot == slots_.end()) continue;
+      slot->second.deadline = slot->second.session->poll(now);
+      next_deadline_ = std::min(next_deadline_, slot->second.deadline);
+    }
+    scheduled_shards_.clear();
+  }
+
+  // Returns when the appends that remain deferred are due.
+  MonotonicTime schedule_deferred_appends(MonotonicTime now) {
+    released_shards_.clear();
+    const MonotonicTime deadline = context_.release_deferred_appends(now, released_shards_);
+    for (const ShardId shard_id : released_shards_) {
+      if (Session* session = find_session(shard_id)) session->request_poll();
+    }
+    return deadline;
+  }
+
   void schedule_due_sessions(MonotonicTime now) {
     next_deadline_ = MonotonicTime::max();
     for (const auto& [shard_id, slot] : slots_) {
@@ -170,6 +193,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   std::map<ShardId, Slot> slots_;
   std::vector<ShardId> scheduled_shards_;
   std::vector<ShardId> confirmed_shards_;  // A buffer that handle_confirmation() reuses.
+  std::vector<ShardId> released_shards_;   // One that schedule_deferred_appends() reuses.
   std::list<AdministrationTask> tasks_;
   std::list<LogEndQuery> queries_;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.

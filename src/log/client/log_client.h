@@ -25,13 +25,12 @@ struct LogClientOptions {
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
-  // The client sends appends at most this often, for all its sessions at once. 250 us saves about a
-  // tenth of the CPU time per write on a busy worker. Off because it adds up to as much latency;
+  // The client sends appends at most this often, even where its own pacing would not wait. That
+  // saves CPU time on a worker with few, busy clients. Off because it adds up to as much latency;
   // turn it on where CPU time matters more. See journal/append-pacing.md.
   Duration min_append_interval{};
-  // The same for the member in the own site, whose acknowledgement is needed only once another
-  // site's has arrived. 1 ms saves about as much. Off because it adds latency if it exceeds the
-  // round trip between sites; set it to half of that round trip.
+  // The same for the member in the own site. Off because the client already batches those appends
+  // for half of the round trip between sites, up to 2 ms; set it only for more distant sites.
   Duration min_local_append_interval{};
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.
@@ -65,6 +64,10 @@ class LogClient : public Endpoint {
   // Sends the confirmation requests that would otherwise wait for poll(), so that their round trip
   // overlaps with a long batch of commands. Returns whether it sent any.
   virtual bool send_confirmation_requests() = 0;
+
+  // Reports how many clients have recently had a request served. The more there are, the more of
+  // their appends and confirmations share a packet.
+  virtual void set_active_client_count(std::size_t client_count) = 0;
 
   // Names every log node of the cluster. An election that depends on a damaged member asks them
   // whether the log has moved.

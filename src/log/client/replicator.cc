@@ -10,6 +10,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxAppendBytes = 256 * kKiB;
+// This much data is worth a packet of its own.
+constexpr std::size_t kMaxDeferredBytes = 32 * kKiB;
 // A slow or silent member holds at most this much of the sender's memory per connection.
 constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
 constexpr Duration kCongestionRetryDelay = 1ms;
@@ -120,40 +122,54 @@ void Replicator::handle_connection_change(ConnectionId connection) {
 
 MonotonicTime Replicator::poll(MonotonicTime now) {
   if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
-  if (buffer_.get_open_entry_bytes() > 0) {
-    const MonotonicTime append_time = context_.get_append_pacer().reserve_send_time(now);
-    if (append_time > now) return append_time;
-    seal_entry();
-  }
   MonotonicTime deadline = MonotonicTime::max();
+  if (buffer_.get_open_entry_bytes() > 0) {
+    const MonotonicTime append_time = context_.get_pacer().reserve_append_time(now);
+    if (append_time > now) {
+      deadline = append_time;
+    } else {
+      seal_entry();
+    }
+  }
   bool has_unannounced_commit = false;
   for (Stream& stream : streams_) {
     if (!stream.is_connected) continue;
     deadline = std::min(deadline, poll_stream(stream, now));
-    has_unannounced_commit |=
-        stream.state == StreamState::kStreaming && stream.announced_commit_lsn < commit_.lsn;
+    has_unannounced_commit |= needs_announcement(stream);
   }
   if (!has_unannounced_commit) {
     announcement_time_ = MonotonicTime::max();
   } else if (announcement_time_ == MonotonicTime::max()) {
     announcement_time_ = get_next_tick(now + kAnnouncementInterval / 2, kAnnouncementInterval / 2);
   } else if (now >= announcement_time_) {
-    announce_commit();
+    announcement_time_ = MonotonicTime::max();
+    for (Stream& stream : streams_) {
+      if (needs_announcement(stream)) send_announcement(stream);
+    }
   }
   return std::min(deadline, announcement_time_);
 }
 
 void Replicator::announce_commit() {
-  announcement_time_ = MonotonicTime::max();
   for (Stream& stream : streams_) {
-    if (stream.state != StreamState::kStreaming || stream.announced_commit_lsn >= commit_.lsn ||
-        stream.sent_lsn < buffer_.get_base().lsn) {
+    if (stream.state != StreamState::kStreaming || stream.sent_lsn < buffer_.get_base().lsn) {
       continue;
     }
-    context_.send(stream.connection.get_id(), shard_id_,
-                  Append{epoch_, buffer_.get_position(stream.sent_lsn), commit_.lsn});
-    stream.announced_commit_lsn = commit_.lsn;
+    if (stream.sent_lsn < commit_.lsn) send_entries(stream, context_.get_environment().get_time());
+    if (stream.announced_commit_lsn < commit_.lsn) send_announcement(stream);
   }
+}
+
+// A stream with unsent entries needs none, because they carry the commit position.
+bool Replicator::needs_announcement(const Stream& stream) const {
+  return stream.state == StreamState::kStreaming && stream.announced_commit_lsn < commit_.lsn &&
+         stream.sent_lsn == buffer_.get_sealed_end().lsn;
+}
+
+void Replicator::send_announcement(Stream& stream) {
+  context_.send(stream.connection.get_id(), shard_id_,
+                Append{epoch_, buffer_.get_position(stream.sent_lsn), commit_.lsn});
+  stream.announced_commit_lsn = commit_.lsn;
 }
 
 void Replicator::run_maintenance() {
@@ -173,6 +189,7 @@ void Replicator::release_entries() {
 
 Replicator::Stream Replicator::make_stream(const NodeAddress& node, Incarnation incarnation) {
   Stream stream{.connection = ConnectionHandle(context_, node), .incarnation = incarnation};
+  stream.channel = &context_.get_append_channel(stream.connection.get_id());
   stream.is_local = node.site == context_.get_options().site;
   stream.is_connected = context_.is_connected(stream.connection.get_id());
   return stream;
@@ -182,11 +199,10 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   if (stream.state == StreamState::kStreaming) {
     const bool has_timed_out = stream.durable_lsn < stream.sent_lsn && now >= stream.deadline;
     if (!has_timed_out && stream.sent_lsn >= buffer_.get_base().lsn) [[likely]] {
-      if (stream.is_local && stream.sent_lsn < buffer_.get_sealed_end().lsn) {
-        const MonotonicTime send_time = context_.get_local_append_pacer().reserve_send_time(now);
-        if (send_time > now) return send_time;
-      }
-      if (!send_entries(stream, now)) return now + kCongestionRetryDelay;
+      const bool should_send =
+          stream.sent_lsn < buffer_.get_sealed_end().lsn &&
+          stream.channel->reserve_send(shard_id_, get_append_interval(stream, now), now);
+      if (should_send && !send_entries(stream, now)) return now + kCongestionRetryDelay;
       return stream.durable_lsn < stream.sent_lsn ? stream.deadline : MonotonicTime::max();
     }
     reach_injection_point(has_timed_out ? "log_stream_timed_out" : "log_stream_left_buffer");
@@ -197,6 +213,26 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   return stream.deadline;
 }
 
+Duration Replicator::get_append_interval(const Stream& stream, MonotonicTime now) const {
+  if (is_learner(stream) || commit_.lsn < epoch_record_lsn_ ||
+      buffer_.get_bytes_after(stream.sent_lsn) >= kMaxDeferredBytes) {
+    return {};
+  }
+  MemberLatencies latencies;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const Stream& member = streams_[index];
+    std::optional<Duration>& latency = latencies[index];
+    if (member.state == StreamState::kStreaming) latency = member.channel->get_latency();
+    // A member whose acknowledgement is overdue by a third loses its rank before it answers.
+    if (latency && member.timed_lsn != 0) {
+      latency = std::max(*latency, (now - member.timed_send_time) * 3 / 4);
+    }
+  }
+  const Duration interval = compute_append_intervals(latencies)[&stream - streams_.data()];
+  return stream.is_local ? std::max(interval, context_.get_options().min_local_append_interval)
+                         : interval;
+}
+
 // Returns false if the connection is congested.
 bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
   const ConnectionId connection = stream.connection.get_id();
@@ -205,6 +241,10 @@ bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
     if (stream.durable_lsn >= stream.sent_lsn) stream.deadline = now + kAcknowledgementTimeout;
     const EntryBuffer::Range range = buffer_.read_after(stream.sent_lsn, kMaxAppendBytes);
     context_.send(connection, shard_id_, Append{epoch_, range.previous, commit_.lsn}, range.bytes);
+    if (stream.timed_lsn == 0) {
+      stream.timed_lsn = range.last_lsn;
+      stream.timed_send_time = now;
+    }
     stream.sent_lsn = range.last_lsn;
     stream.announced_commit_lsn = commit_.lsn;
   }
@@ -230,6 +270,7 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
 void Replicator::start_streaming(Stream& stream, Lsn lsn, MonotonicTime now) {
   stream.state = StreamState::kStreaming;
   stream.sent_lsn = lsn;
+  stream.timed_lsn = 0;
   stream.announced_commit_lsn = 0;
   stream.deadline = now + kAcknowledgementTimeout;
 }
@@ -252,6 +293,10 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     if (!is_learner(stream) && std::ranges::any_of(members, is_ahead)) progress_time_ = now;
     stream.durable_lsn = result.durable_lsn;
     stream.restart_count = 0;
+    if (stream.timed_lsn != 0 && stream.timed_lsn <= stream.durable_lsn) {
+      stream.channel->record_latency(now - stream.timed_send_time);
+      stream.timed_lsn = 0;
+    }
     if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;
   }
   // A member that restarts loses what it had matched but not synced.

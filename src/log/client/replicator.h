@@ -72,7 +72,7 @@ class Replicator {
   // Sends new entries, repeats what seems lost, and returns when to call it again.
   MonotonicTime poll(MonotonicTime now);
 
-  // Sends the commit position to every member that is not known to have it.
+  // Sends the commit position, and any deferred entries up to it, to every member that lacks them.
   void announce_commit();
   // Call about once a second. Repeats announcements that may have been lost, and frees memory.
   void run_maintenance();
@@ -103,12 +103,19 @@ class Replicator {
     // While streaming, when the unacknowledged entries count as lost. Otherwise, the next Lead.
     MonotonicTime deadline = MonotonicTime::min();
     int restart_count = 0;  // Since the last progress.
+    AppendChannel* channel = nullptr;
+    // One append at a time is timed until its acknowledgement. `timed_lsn` is 0 if none is.
+    Lsn timed_lsn = 0;
+    MonotonicTime timed_send_time;
   };
 
   bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
   Stream make_stream(const NodeAddress& node, Incarnation incarnation);
   MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
+  Duration get_append_interval(const Stream& stream, MonotonicTime now) const;
   bool send_entries(Stream& stream, MonotonicTime now);
+  bool needs_announcement(const Stream& stream) const;
+  void send_announcement(Stream& stream);
   void send_lead(Stream& stream, MonotonicTime now);
   void start_streaming(Stream& stream, Lsn lsn, MonotonicTime now);
   void update_stream(Stream& stream, const AppendResult& result, MonotonicTime now);

@@ -1,0 +1,113 @@
+// Batching must save messages without delaying a commit or a read beyond its stated bounds.
+#include "log/client/send_pacer.h"
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr std::size_t kManyClients = 1000;
+constexpr Duration kSyncDuration = 100us;
+// One round trip with its jitter, a sync that waits for the previous one, and the iterations.
+constexpr double kUnbatchedWriteMs = 2.45;
+constexpr double kUnbatchedReadMs = 0.3;
+constexpr double kPeriodMs = 0.3;
+
+class AppendPacing : public LogScenario {
+ protected:
+  void start_load(Duration mean_write_interval, std::size_t client_count = 0) {
+    start({}, {.mean_write_interval = mean_write_interval});
+    get_data_node(kSiteA).get_log_client().set_active_client_count(client_count);
+    for (const auto& node : cluster_->get_log_nodes()) {
+      node->min_sync_duration = node->max_sync_duration = kSyncDuration;
+    }
+    start_measurement();
+  }
+
+  void start_measurement() {
+    run_for(200ms);
+    get_history().longest_write_latency = get_history().longest_read_latency = {};
+    for (const std::size_t site : {kSiteA, kSiteB, kSiteC}) {
+      initial_counters_[site] = get_counters(site);
+    }
+  }
+
+  const log::LogServiceCounters& get_counters(std::size_t site) {
+    return get_log_node(site).get_service()->get_counters();
+  }
+  std::uint64_t count_appends(std::size_t site) {
+    return get_counters(site).appended_entry_count - initial_counters_[site].appended_entry_count;
+  }
+  std::uint64_t count_confirmations() {
+    return get_counters(kSiteA).confirmation_count - initial_counters_[kSiteA].confirmation_count;
+  }
+  double get_longest_write_ms() { return to_milliseconds(get_history().longest_write_latency); }
+  double get_longest_read_ms() { return to_milliseconds(get_history().longest_read_latency); }
+
+  std::array<log::LogServiceCounters, log::kMemberCount> initial_counters_;
+};
+
+TEST_F(AppendPacing, OnlyTheNearerRemoteMemberGetsEachEntryAtOnce) {
+  start_load(100us);
+  for (const auto& [near_site, far_site] : {std::pair(kSiteB, kSiteC), std::pair(kSiteC, kSiteB)}) {
+    cluster_->get_network().extra_site_delays = {
+        {get_log_node(far_site).get_address().site, 500us}};
+    start_measurement();
+    run_for(500ms);
+    EXPECT_LT(get_longest_write_ms(), kUnbatchedWriteMs);
+    EXPECT_LT(count_appends(kSiteA), count_appends(near_site) / 5);
+    EXPECT_LT(count_appends(far_site), count_appends(near_site) / 5);
+  }
+}
+
+TEST_F(AppendPacing, ManyClientsShareOneAppendAndConfirmationPerPeriod) {
+  start_load(50us, kManyClients);
+  run_for(1000 * log::SendPacer::kMaxPeriod);
+  // The workload's rare large records seal their entries themselves.
+  EXPECT_LT(count_appends(kSiteB) + count_appends(kSiteC), 1400);
+  EXPECT_LT(count_confirmations(), 1010);
+  EXPECT_LT(get_longest_write_ms(), kUnbatchedWriteMs + kPeriodMs);
+  EXPECT_LT(get_longest_read_ms(), kUnbatchedReadMs + kPeriodMs);
+}
+
+TEST_F(AppendPacing, StalledMemberDelaysWritesByLessThanOneRoundTrip) {
+  start_load(100us);
+  for (const std::size_t site : {kSiteA, kSiteB, kSiteC}) {
+    start_measurement();
+    get_log_node(site).stall_disk_for(50ms);
+    run_for(15ms);
+    EXPECT_LT(get_longest_write_ms(), 1.5 * kUnbatchedWriteMs) << site;
+    get_history().longest_write_latency = {};
+    run_for(100ms);
+    EXPECT_LT(get_longest_write_ms(), kUnbatchedWriteMs) << site;
+  }
+}
+
+TEST_F(AppendPacing, NoMemberFallsBehindTheCommitPosition) {
+  start_load(100us, kManyClients);
+  for (int sample_index = 0; sample_index < 500; ++sample_index) {
+    const Lsn commit_lsn = get_session(kSiteA).get_commit_lsn();
+    run_for(500us);
+    for (const std::size_t site : {kSiteA, kSiteB, kSiteC}) {
+      ASSERT_GE(get_log_node(site).find_log(kShardId)->get_end().lsn, commit_lsn) << site;
+    }
+  }
+}
+
+TEST(SendPacer, DelaysNeitherLoneMessagesNorFewClients) {
+  log::SendPacer pacer({});
+  MonotonicTime now(1s);
+  pacer.set_active_client_count(kManyClients);
+  for (int index = 0; index < 100; ++index) {
+    now += log::SendPacer::kMaxPeriod + 7us;
+    ASSERT_EQ(pacer.reserve_append_time(now), now);
+    ASSERT_GT(pacer.reserve_append_time(now + 1ns), now + 1ns);
+  }
+  pacer.set_active_client_count(50);
+  for (int index = 0; index < 100; ++index) {
+    now += 1us;
+    ASSERT_EQ(pacer.reserve_append_time(now), now);
+  }
+}
+
+}  // namespace
+}  // namespace keelkv::simulation
