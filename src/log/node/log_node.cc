@@ -125,6 +125,7 @@ class LogNode final : private Endpoint {
                         storage.error().message);
     }
     storage_ = *std::move(storage);
+    executor_.flush_journal = [this] { storage_->flush(); };
     return {};
   }
 

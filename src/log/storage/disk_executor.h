@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <functional>
 
+#include "log/storage/file_system.h"
+
 namespace keelkv::log {
 
 // Each queue has its own threads, so a slow job delays only its own kind.
@@ -22,10 +24,24 @@ class DiskExecutor {
   // Returns the completion, which then runs on the event loop's thread.
   using Job = std::move_only_function<Task()>;
 
+  using WriteCallback = std::move_only_function<void(Status)>;
+
   virtual ~DiskExecutor() = default;
 
   // Never runs `job` or its completion before returning.
   virtual void submit(DiskQueue queue, Job job) = 0;
+
+  // Durably overwrites allocated blocks of a direct file, as a job of DiskQueue::kJournal would.
+  // `file` and `bytes` must stay valid until `callback` runs on the event loop's thread.
+  virtual void submit_journal_write(File& file, std::uint64_t offset, std::string_view bytes,
+                                    WriteCallback callback) {
+    submit(DiskQueue::kJournal, [&file, offset, bytes, callback = std::move(callback)]() mutable {
+      return [status = file.write_durably(offset, bytes),
+              callback = std::move(callback)]() mutable { callback(std::move(status)); };
+    });
+  }
+
+  virtual bool can_start_journal_write() { return true; }
 };
 
 }  // namespace keelkv::log

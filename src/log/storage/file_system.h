@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,6 +32,15 @@ class File {
 
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status sync() = 0;
+
+  // Like write() followed by sync(), but only `bytes` become durable.
+  virtual Status write_durably(std::uint64_t offset, std::string_view bytes) {
+    KEELKV_RETURN_IF_ERROR(write(offset, bytes));
+    return sync();
+  }
+
+  // Returns a descriptor through which existing bytes may be overwritten, if there is one.
+  virtual std::optional<int> get_descriptor() const { return std::nullopt; }
 
   // Sends buffered data to the disk, so that a later sync() has little to do. Makes nothing
   // durable.

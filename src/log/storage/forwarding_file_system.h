@@ -21,6 +21,9 @@ class ForwardingFile : public File {
   Status truncate(std::uint64_t size) override { return file_->truncate(size); }
   Status allocate(std::uint64_t size) override { return file_->allocate(size); }
 
+ protected:
+  File& get_target() const { return *file_; }
+
  private:
   std::unique_ptr<File> file_;
 };

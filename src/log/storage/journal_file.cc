@@ -80,13 +80,17 @@ Status JournalFile::shrink(std::uint64_t size_bytes) {
   return old_size > size_bytes ? file_->truncate(size_bytes) : Status();
 }
 
-Status JournalFile::write_frame(const JournalLayout& layout, AlignedBuffer& frame) {
+void JournalFile::seal_frame(const JournalLayout& layout, AlignedBuffer& frame) {
   auto header = load_unaligned<FrameHeader>(frame.get_view().data());
   header.payload_checksum = compute_checksum(frame.get_view().substr(sizeof(header)));
   header.header_checksum = compute_header_checksum(header, layout.salt);
   store_unaligned(frame.get_span().data(), header);
   frame.pad_to_block();
+}
 
+Status JournalFile::write_frame(const JournalLayout& layout, AlignedBuffer& frame) {
+  seal_frame(layout, frame);
+  const auto header = load_unaligned<FrameHeader>(frame.get_view().data());
   const std::uint64_t file_offset = header.offset % layout.size_bytes;
   const std::string_view before_wrap = frame.get_view().substr(0, layout.size_bytes - file_offset);
   KEELKV_RETURN_IF_ERROR(file_->write(file_offset, before_wrap));

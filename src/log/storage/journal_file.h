@@ -44,8 +44,12 @@ class JournalFile {
   Status extend(std::uint64_t size_bytes);
   Status shrink(std::uint64_t size_bytes);
 
-  // Fills in the checksums of `frame`, which starts with a FrameHeader, then writes and syncs it.
-  // Thread-safe.
+  File& get_file() { return *file_; }
+
+  // Fills in the checksums of `frame`, which starts with a FrameHeader, and pads it to a block.
+  static void seal_frame(const JournalLayout& layout, AlignedBuffer& frame);
+
+  // Seals `frame` and writes it durably. Thread-safe.
   Status write_frame(const JournalLayout& layout, AlignedBuffer& frame);
 
   // Visits the consecutive valid frames from `offset` and returns the offset after the last one.

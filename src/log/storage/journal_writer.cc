@@ -8,6 +8,8 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::uint64_t kMaxSpareBufferBytes = 16 * kMiB;
+// The event loop would spend more than 50 microseconds on the checksum of a larger frame.
+constexpr std::uint64_t kMaxInlineFrameBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -46,23 +48,46 @@ void JournalWriter::flush() {
     reach_injection_point("journal_full");
     return;
   }
+  if (!executor_.can_start_journal_write()) return;
   store_unaligned(pending_.get_span().data(), FrameHeader{.offset = next_offset_,
                                                           .synced_offset = synced_offset_,
                                                           .first_sequence = pending_first_sequence_,
                                                           .payload_bytes = get_pending_bytes()});
-  next_offset_ += round_up_to_block(pending_.get_size());
-  submitted_frames_.push_back({.end_offset = next_offset_, .last_sequence = last_sequence_});
-  executor_.submit(
-      DiskQueue::kJournal, [this, file = file_, layout = options_.layout, end_offset = next_offset_,
-                            frame = std::move(pending_)]() mutable {
-        Status status = file->write_frame(layout, frame);
-        return [this, end_offset, status = std::move(status), frame = std::move(frame)]() mutable {
-          if (status) complete_frame(end_offset, std::move(frame));
-          callback_(std::move(status));
-        };
-      });
+  submit_frame(std::move(pending_));
   pending_first_sequence_ = last_sequence_ + 1;
   start_pending_frame();
+}
+
+void JournalWriter::submit_frame(AlignedBuffer frame) {
+  const JournalLayout layout = options_.layout;
+  const std::uint64_t file_offset = next_offset_ % layout.size_bytes;
+  const std::uint64_t frame_bytes = round_up_to_block(frame.get_size());
+  next_offset_ += frame_bytes;
+  submitted_frames_.push_back({.end_offset = next_offset_, .last_sequence = last_sequence_});
+  auto handle_result = [this, end_offset = next_offset_](Status status, AlignedBuffer buffer) {
+    if (status) complete_frame(end_offset, std::move(buffer));
+    callback_(std::move(status));
+  };
+
+  static const bool kUsesSeparateSync = std::getenv("KEELKV_JOURNAL_FDATASYNC") != nullptr;
+  if (kUsesSeparateSync ||
+      frame_bytes > std::min(kMaxInlineFrameBytes, layout.size_bytes - file_offset)) {
+    executor_.submit(DiskQueue::kJournal, [handle_result, file = file_, layout,
+                                           frame = std::move(frame)]() mutable {
+      Status status = file->write_frame(layout, frame);
+      return [handle_result, status = std::move(status), frame = std::move(frame)]() mutable {
+        handle_result(std::move(status), std::move(frame));
+      };
+    });
+    return;
+  }
+  JournalFile::seal_frame(layout, frame);
+  const std::string_view bytes = frame.get_view();
+  executor_.submit_journal_write(
+      file_->get_file(), file_offset, bytes,
+      [handle_result, file = file_, frame = std::move(frame)](Status status) mutable {
+        handle_result(std::move(status), std::move(frame));
+      });
 }
 
 void JournalWriter::release(const Position& position) {

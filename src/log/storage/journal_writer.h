@@ -63,6 +63,7 @@ class JournalWriter {
   };
 
   void start_pending_frame();
+  void submit_frame(AlignedBuffer frame);
   void complete_frame(std::uint64_t end_offset, AlignedBuffer buffer);
 
   std::shared_ptr<JournalFile> file_;

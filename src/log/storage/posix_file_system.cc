@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -52,17 +53,16 @@ class PosixFile final : public File {
   }
 
   Status write(std::uint64_t offset, std::string_view bytes) override {
-    if (reach_injection_point("log_slow_disk")) {
-      std::this_thread::sleep_for(Duration(1s) * bytes.size() / kSlowDiskBytesPerSecond);
-    }
-    while (!bytes.empty()) {
-      const ssize_t count = pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset);
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return make_path_error("write", path_);
-      bytes.remove_prefix(count);
-      offset += count;
-    }
-    return {};
+    return write_with_flags(offset, bytes, 0);
+  }
+
+  Status write_durably(std::uint64_t offset, std::string_view bytes) override {
+    return write_with_flags(offset, bytes, RWF_DSYNC);
+  }
+
+  std::optional<int> get_descriptor() const override {
+    if (reach_injection_point("log_slow_disk")) return std::nullopt;
+    return descriptor_.get();
   }
 
   Status sync() override { return check_call(fdatasync(descriptor_.get()), "fdatasync", path_); }
@@ -88,6 +88,21 @@ class PosixFile final : public File {
   }
 
  private:
+  Status write_with_flags(std::uint64_t offset, std::string_view bytes, int flags) {
+    if (reach_injection_point("log_slow_disk")) {
+      std::this_thread::sleep_for(Duration(1s) * bytes.size() / kSlowDiskBytesPerSecond);
+    }
+    while (!bytes.empty()) {
+      const iovec buffer{const_cast<char*>(bytes.data()), bytes.size()};
+      const ssize_t count = pwritev2(descriptor_.get(), &buffer, 1, offset, flags);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_path_error("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
   FileDescriptor descriptor_;
   std::filesystem::path path_;
   bool is_direct_;

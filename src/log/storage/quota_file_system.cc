@@ -66,6 +66,13 @@ class QuotaFile final : public ForwardingFile {
     return ForwardingFile::write(offset, bytes);
   }
 
+  Status write_durably(std::uint64_t offset, std::string_view bytes) override {
+    KEELKV_RETURN_IF_ERROR(quota_.grow_file(name_, offset + bytes.size()));
+    return get_target().write_durably(offset, bytes);
+  }
+
+  std::optional<int> get_descriptor() const override { return get_target().get_descriptor(); }
+
   Status truncate(std::uint64_t size) override {
     quota_.set_file_size(name_, size);
     return ForwardingFile::truncate(size);
