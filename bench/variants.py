@@ -13,6 +13,7 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     shards        the number of shards
     workers       the workers of each data node; the default is that of `keelkv local up`
     bench.OPTION  an option of `keelkv bench`; a flag has an empty value
+    side.OPTION   an option of a second `keelkv bench`, whose latency is not reported
     env.NAME      an environment variable of the nodes and the relay
 
 For example: default:peak quorum:peak,log.read_mode=quorum small:density,bench.rate=50000
@@ -48,6 +49,11 @@ SCENARIOS = {
     "writes": f"shards=1,workers=4,{STRINGS},bench.keys=100000,bench.connections=1000,"
     "bench.pipeline=1,bench.write_fraction=1",
     "hot": "shards=1,workers=4,bench.players=100000,bench.connections=1000,bench.pipeline=1",
+    "large": "shards=64,bench.players=100000,bench.rate=300000,bench.connections=512,"
+    "bench.pipeline=256,bench.arrival_interval=0.00025,bench.threads=4,side.workload=strings,"
+    "side.skew=0,side.keys=512,side.value_bytes=262144,side.write_fraction=1,side.rate=382,"
+    "side.threads=1",
+    "mix64k": "shards=6,bench.workload=strings,bench.keys=8192,bench.value_bytes=65536",
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
 }
@@ -148,10 +154,14 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         **{name: value or True for name, value in variant.take_group("bench.").items()},
     }
     options["executable"] = Path(variant.values.pop("generator", KEELKV))
+    side_options = variant.take_group("side.")
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup)
         is_keelkv = isinstance(server.cluster, LocalCluster)
         floor = measure_floor(server, FLOOR_SECONDS) if is_keelkv else {}
+        if side_options:
+            side_load = start_bench(server, duration=3600, no_audit=True, **side_options)
+            cleanup.enter_context(side_load).wait_until_measuring()
         samplers = [CpuSampler(partial(sum_cpu_seconds, pids)) for pids in pid_groups]
         samplers.append(CpuSampler(read_steal_seconds))
         for sampler in samplers:

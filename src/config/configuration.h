@@ -75,6 +75,10 @@ struct LogSettings {
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
   std::uint32_t max_concurrent_syncs = 1;
+  // Saves a tenth of a core per log node at the peak. It is off because completions then wait for a
+  // kernel thread on the core of the disk's interrupt. Turn it on if no busy thread runs on that
+  // core. See journal/log-storage.md.
+  bool async_journal_writes = false;
 };
 
 // [server]

@@ -47,6 +47,7 @@ void read_log(TableReader& reader, LogSettings& settings) {
   reader.read_byte_count("journal_size", settings.journal_bytes, 4 * kMiB);
   reader.read_byte_count("tail_cache_size", settings.tail_cache_bytes, kMiB);
   reader.read_integer("max_concurrent_syncs", settings.max_concurrent_syncs, 1, 16);
+  reader.read_boolean("async_journal_writes", settings.async_journal_writes);
 }
 
 void read_server(TableReader& reader, ServerSettings& settings) {

@@ -55,6 +55,7 @@ void SimulatedLogNode::start() {
 
   log::StorageOptions options = make_storage_options(address_.name, scheduler_.draw_integer());
   if (varies_segment_size && options.seed % 2 != 0) options.segment_bytes = 512;
+  if (varies_segment_size && options.seed % 3 == 0) options.large_entry_bytes = 128;
   options.handle_sync = [&process] { process.environment.request_poll(); };
   options.handle_failure = [this, &process](const Error&) {
     process.disk_thread.schedule({}, [this] { loses_power_on_failure_ ? lose_power() : kill(); });
@@ -156,9 +157,7 @@ log::DiskLog* SimulatedLogNode::find_log(ShardId shard_id) const {
   return is_running() ? process_->storage->find_log(shard_id) : nullptr;
 }
 
-bool SimulatedLogNode::is_synced() const {
-  return is_running() && get_synced_sequence() == get_write_sequence();
-}
+bool SimulatedLogNode::is_synced() const { return is_running() && process_->storage->is_synced(); }
 
 std::uint64_t SimulatedLogNode::get_write_sequence() const {
   return process_->storage->get_write_sequence();

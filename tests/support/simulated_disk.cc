@@ -50,7 +50,19 @@ class SimulatedFileSystem::OpenFile final : public File {
     return {};
   }
 
-  Status write_back(bool /*should_wait*/) override { return disk_.check_available(); }
+  // Like RWF_DSYNC, this leaves the file's other changes unsynced.
+  Status write_durably(std::uint64_t offset, std::string_view bytes) override {
+    KEELKV_RETURN_IF_ERROR(write(offset, bytes));
+    KEELKV_RETURN_IF_ERROR(disk_.count_operation());
+    Inode& inode = get_inode();
+    std::erase_if(inode.unsynced_changes, [&](const Change& change) {
+      const bool overlaps = change.offset < offset + bytes.size() &&
+                            (change.is_truncation || offset < change.offset + change.bytes.size());
+      if (overlaps) apply_change(change, inode.synced_contents);
+      return overlaps;
+    });
+    return {};
+  }
 
   Result<std::uint64_t> get_size() override {
     KEELKV_RETURN_IF_ERROR(disk_.check_available());

@@ -1,6 +1,5 @@
 #include "log/node/async_writer.h"
 
-#include <liburing.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -31,14 +30,7 @@ AsyncWriter::AsyncWriter(io::EventLoop& loop, aio_context_t context, std::size_t
       completion_hook_(loop, [this] { reap_completions(); }),
       // The watcher is edge-triggered, so the counter need not be read.
       completion_watcher_(loop.get_backend(), completion_event_.get(), EPOLLIN | EPOLLET,
-                          [this](std::uint32_t) { completion_hook_.schedule(); }) {
-  if (const char* mode = std::getenv("KEELKV_JOURNAL_URING")) {
-    ring_ = new io_uring;
-    KEELKV_CHECK(io_uring_queue_init(16, ring_, 0) == 0);
-    KEELKV_CHECK(io_uring_register_eventfd(ring_, completion_event_.get()) == 0);
-    ring_flags_ = std::string_view(mode) == "async" ? IOSQE_ASYNC : 0;
-  }
-}
+                          [this](std::uint32_t) { completion_hook_.schedule(); }) {}
 
 AsyncWriter::~AsyncWriter() { syscall(SYS_io_destroy, context_); }
 
@@ -46,16 +38,6 @@ void AsyncWriter::submit_write(int descriptor, std::uint64_t offset, std::string
                                Callback callback) {
   const auto slot = std::ranges::find_if(callbacks_, std::logical_not{});
   KEELKV_CHECK(slot != callbacks_.end(), "{} writes are already in flight", callbacks_.size());
-  if (ring_ != nullptr) {
-    io_uring_sqe* entry = io_uring_get_sqe(ring_);
-    io_uring_prep_write(entry, descriptor, bytes.data(), bytes.size(), offset);
-    entry->rw_flags = RWF_DSYNC;
-    entry->flags = ring_flags_;
-    entry->user_data = slot - callbacks_.begin();
-    *slot = std::move(callback);
-    KEELKV_CHECK(io_uring_submit(ring_) == 1);
-    return;
-  }
   iocb request{};
   request.aio_data = slot - callbacks_.begin();
   request.aio_lio_opcode = IOCB_CMD_PWRITE;
@@ -75,15 +57,6 @@ void AsyncWriter::submit_write(int descriptor, std::uint64_t offset, std::string
 }
 
 void AsyncWriter::reap_completions() {
-  if (ring_ != nullptr) {
-    for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(ring_, &entry) == 0;) {
-      Callback callback = std::exchange(callbacks_[entry->user_data], nullptr);
-      const int result = entry->res;
-      io_uring_cqe_seen(ring_, entry);
-      callback(result);
-    }
-    return;
-  }
   timespec timeout{};
   const long event_count =
       syscall(SYS_io_getevents, context_, 0L, events_.size(), events_.data(), &timeout);

@@ -10,8 +10,6 @@
 #include "io/event_loop.h"
 #include "io/watcher.h"
 
-struct io_uring;
-
 namespace keelkv::log {
 
 // Submits durable direct writes from an event loop with Linux AIO. Unlike with io_uring, a killed
@@ -44,8 +42,6 @@ class AsyncWriter {
   io::FileDescriptor completion_event_;
   io::IterationHook completion_hook_;
   io::Watcher completion_watcher_;
-  io_uring* ring_ = nullptr;
-  unsigned ring_flags_ = 0;
 };
 
 }  // namespace keelkv::log

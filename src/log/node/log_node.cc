@@ -30,6 +30,7 @@ namespace {
 constexpr std::size_t kMaxQueuedStatusBytes = kMiB;
 constexpr std::size_t kSnapshotRequestBytes = 128 * kKiB;
 constexpr std::size_t kRebuildRequestBytes = kMiB;
+constexpr double kLoadBytesPerSecond = 2 * kMiB;
 constexpr Duration kShutdownTimeout = 5s;
 
 void start_thread(const char* name, std::function<void()> function) {
@@ -48,7 +49,8 @@ class LogNode final : private Endpoint {
         node_(node),
         context_(std::move(context)),
         loop_({.should_pin_thread = configuration.cluster.pin_threads}),
-        executor_(loop_, configuration.log.max_concurrent_syncs),
+        executor_(loop_,
+                  {configuration.log.max_concurrent_syncs, configuration.log.async_journal_writes}),
         environment_(loop_, context_),
         tick_timer_(loop_, [this] { tick(); }),
         signal_watcher_(loop_, {SIGTERM, SIGINT, SIGHUP},
@@ -108,6 +110,7 @@ class LogNode final : private Endpoint {
                                .total_appended_bytes = service_->get_counters().appended_bytes,
                                .snapshot_count = resources_->receiving_shards.copy_values().size(),
                                .is_space_low = statistics.is_space_low()});
+    resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
     storage_->tick();
   }
 
@@ -125,7 +128,6 @@ class LogNode final : private Endpoint {
                         storage.error().message);
     }
     storage_ = *std::move(storage);
-    executor_.flush_journal = [this] { storage_->flush(); };
     return {};
   }
 

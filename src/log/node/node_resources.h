@@ -66,6 +66,7 @@ struct NodeResources {
   std::unique_ptr<FileSystem> rebuild_files;
   ConcurrentMultiset<ShardId> receiving_shards;  // Those of the existing SnapshotReceivers.
   BackgroundCounters counters;
+  std::atomic<bool> is_under_load = false;  // Appends arrive often enough to notice other I/O.
 };
 
 }  // namespace keelkv::log

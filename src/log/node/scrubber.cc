@@ -9,11 +9,10 @@
 namespace keelkv::log {
 namespace {
 
-constexpr std::uint64_t kBytesPerSecond = 32 * kMiB;
+// At the mean rate, 2 TB take a week. A node without load reads faster, and pauses afterwards.
+constexpr std::uint64_t kMeanBytesPerSecond = 3300 * kKiB;
+constexpr std::uint64_t kIdleBytesPerSecond = 32 * kMiB;
 constexpr std::size_t kRequestBytes = 64 * kKiB;
-
-// The scrubber is active a tenth of the time, so it reads 2 TB in a week.
-constexpr int kPauseFactor = 9;
 constexpr Duration kMinPause = 5s;
 
 }  // namespace
@@ -21,18 +20,25 @@ constexpr Duration kMinPause = 5s;
 Scrubber::Scrubber(NodeResources& resources, SegmentRepairer& repairer)
     : resources_(resources),
       repairer_(repairer),
-      file_system_(
-          apply_pacing(resources.file_system, {[] { return kBytesPerSecond; }, kRequestBytes})) {}
+      file_system_(apply_pacing(resources.file_system, {[&resources] {
+                                                          return resources.is_under_load
+                                                                     ? kMeanBytesPerSecond
+                                                                     : kIdleBytesPerSecond;
+                                                        },
+                                                        kRequestBytes})) {}
 
 void Scrubber::run() {
   while (true) {
     const MonotonicTime start_time = MonotonicClock::now();
+    const std::uint64_t start_bytes = resources_.counters.scrubbed_bytes;
     for (const LogOverview& log : resources_.catalog.list_logs()) {
       scrub_segments(log.extent.shard);
       if (log.extent.is_snapshot_intact) scrub_snapshot(log.extent.shard);
     }
     const Duration pass_duration = MonotonicClock::now() - start_time;
-    std::this_thread::sleep_for(std::max(kMinPause, kPauseFactor * pass_duration));
+    const Duration period = std::chrono::seconds(
+        (resources_.counters.scrubbed_bytes - start_bytes) / kMeanBytesPerSecond);
+    std::this_thread::sleep_for(std::max(kMinPause, period - pass_duration));
   }
 }
 
@@ -58,7 +64,7 @@ Status Scrubber::verify_segment(ShardId shard, const SegmentDescriptor& segment,
   KEELKV_ASSIGN_OR_RETURN(
       SegmentReader reader,
       SegmentReader::open(*file_system_, get_segment_file_name(shard, segment.file_id),
-                          {segment.first_lsn, 0}, {.direct = true}));
+                          {segment.first_lsn, 0}));
   while (reader.get_cursor().lsn <= last_lsn) {
     KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
     resources_.counters.scrubbed_bytes += entry.bytes.size();

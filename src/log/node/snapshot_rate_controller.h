@@ -26,6 +26,9 @@ class SnapshotRateController {
   // Thread-safe.
   std::uint64_t get_bytes_per_second() const { return bytes_per_second_; }
 
+  // Returns a moving average, in bytes per second.
+  double get_append_rate() const { return append_rate_; }
+
   void add_sample(const Sample& sample) {
     const auto appended_bytes =
         static_cast<double>(sample.total_appended_bytes - total_appended_bytes_);

@@ -1,9 +1,14 @@
 #include "log/node/thread_disk_executor.h"
 
+#include <ctime>
+
+#include "base/logging.h"
+
 namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 4;
+constexpr std::size_t kLargeEntryThreadCount = 4;
 
 // Reads the clock from which the kernel takes modification times. It advances every 1 to 10 ms.
 Duration read_file_time() {
@@ -14,29 +19,27 @@ Duration read_file_time() {
 
 }  // namespace
 
-ThreadDiskExecutor::ThreadDiskExecutor(io::EventLoop& loop, std::size_t journal_thread_count)
+ThreadDiskExecutor::ThreadDiskExecutor(io::EventLoop& loop, const Options& options)
     : loop_(loop),
-      pools_{io::ThreadPool("journal", journal_thread_count), io::ThreadPool("writeback", 1),
-             io::ThreadPool("segment-read", kReadThreadCount)} {
-  if (std::getenv("KEELKV_JOURNAL_THREAD") != nullptr) return;
-  async_writer_ = AsyncWriter::create(loop, journal_thread_count).value_or(nullptr);
-}
-
-bool ThreadDiskExecutor::can_start_journal_write() {
-  static const char* const kInterval = std::getenv("KEELKV_JOURNAL_INTERVAL_US");
-  if (kInterval == nullptr) return true;
-  if (interval_timer_.is_running()) return false;
-  interval_timer_.start_after(std::stoi(kInterval) * 1us);
-  return true;
+      pools_{io::ThreadPool("journal", options.max_concurrent_syncs),
+             io::ThreadPool("writeback", 1), io::ThreadPool("segment-read", kReadThreadCount),
+             io::ThreadPool("large-entry", kLargeEntryThreadCount)} {
+  if (!options.uses_async_io) return;
+  if (auto writer = AsyncWriter::create(loop, options.max_concurrent_syncs)) {
+    async_writer_ = *std::move(writer);
+  } else {
+    log_info("a thread will write the journal: {}", writer.error().message);
+  }
 }
 
 void ThreadDiskExecutor::submit_journal_write(File& file, std::uint64_t offset,
                                               std::string_view bytes, WriteCallback callback) {
   const std::optional<int> descriptor = file.get_descriptor();
-  static const bool kChecksTick = std::getenv("KEELKV_JOURNAL_TICK") != nullptr;
-  const Duration tick = read_file_time();
-  const bool updates_file_time = std::exchange(last_write_tick_, tick) != tick;
-  if (!async_writer_ || !descriptor || (kChecksTick && updates_file_time)) {
+  // A write that changes the modification time may wait for the file system's own journal. XFS
+  // refuses such a write under RWF_NOWAIT, but ext4 would block.
+  const Duration file_time = read_file_time();
+  const bool changes_file_time = std::exchange(journal_modification_time_, file_time) != file_time;
+  if (!async_writer_ || !descriptor || changes_file_time) {
     return DiskExecutor::submit_journal_write(file, offset, bytes, std::move(callback));
   }
   async_writer_->submit_write(

@@ -10,13 +10,17 @@ namespace keelkv::log {
 // Runs disk jobs on threads and posts their completions to `loop`.
 class ThreadDiskExecutor final : public DiskExecutor {
  public:
-  ThreadDiskExecutor(io::EventLoop& loop, std::size_t journal_thread_count);
+  struct Options {
+    std::size_t max_concurrent_syncs = 1;
+    // The loop submits a journal write itself, unless the kernel might block it or refuses AIO.
+    bool uses_async_io = false;
+  };
+
+  ThreadDiskExecutor(io::EventLoop& loop, const Options& options);
 
   void submit(DiskQueue queue, Job job) override;
   void submit_journal_write(File& file, std::uint64_t offset, std::string_view bytes,
                             WriteCallback callback) override;
-  bool can_start_journal_write() override;
-  std::function<void()> flush_journal;
 
   // Nanoseconds from the submission of each journal write to its completion.
   const Histogram& get_sync_latency() const { return sync_latency_; }
@@ -25,8 +29,7 @@ class ThreadDiskExecutor final : public DiskExecutor {
   io::EventLoop& loop_;
   Histogram sync_latency_;
   std::unique_ptr<AsyncWriter> async_writer_;
-  Duration last_write_tick_{};
-  io::Timer interval_timer_{loop_, [this] { flush_journal(); }};
+  Duration journal_modification_time_{};
   std::array<io::ThreadPool, kDiskQueueCount> pools_;
 };
 

@@ -82,14 +82,22 @@ void HostedLog::schedule_acknowledgement() {
     scheduled_lsn_ = 0;
     durable_lsn_ = 0;
   }
-  if (acknowledged_epoch_ == 0 || acceptor_.get_matched_lsn() <= scheduled_lsn_) return;
-  scheduled_lsn_ = acceptor_.get_matched_lsn();
+  has_unsequenced_match_ = false;
+  const Lsn matched_lsn = acceptor_.get_matched_lsn();
+  if (acknowledged_epoch_ == 0 || matched_lsn <= scheduled_lsn_) return;
+  const Lsn sequenced_lsn = reach_injection_point("bug_acknowledge_unsequenced_entry")
+                                ? matched_lsn
+                                : std::min(matched_lsn, acceptor_.get_log()->get_sequenced_lsn());
+  has_unsequenced_match_ = sequenced_lsn < matched_lsn;
+  if (sequenced_lsn <= scheduled_lsn_) return;
+  scheduled_lsn_ = sequenced_lsn;
   const bool skips_sync = reach_injection_point("bug_acknowledge_before_sync");
   unsynced_matches_.push_back(
       {skips_sync ? 0 : context_.storage.get_write_sequence(), scheduled_lsn_});
 }
 
 void HostedLog::send_synced_replies() {
+  if (has_unsequenced_match_) schedule_acknowledgement();
   const std::uint64_t synced_sequence = context_.storage.get_synced_sequence();
   if (unsynced_promise_ && unsynced_promise_->write_sequence <= synced_sequence) {
     const auto [sequence, connection, epoch] = *std::exchange(unsynced_promise_, std::nullopt);

@@ -41,7 +41,9 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
 
   // Sends the promises and the acknowledgement that the synced sequence covers.
   void send_synced_replies();
-  bool is_waiting_for_sync() const { return !unsynced_matches_.empty() || unsynced_promise_; }
+  bool is_waiting_for_sync() const {
+    return has_unsequenced_match_ || !unsynced_matches_.empty() || unsynced_promise_;
+  }
 
   bool has_unsent_commits() const { return acceptor_.get_commit_lsn() != fed_commit_lsn_; }
   void send_feeds();
@@ -105,6 +107,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   std::deque<UnsyncedMatch> unsynced_matches_;
   Lsn scheduled_lsn_ = 0;
   Lsn durable_lsn_ = 0;
+  bool has_unsequenced_match_ = false;  // See StoredLog::get_sequenced_lsn().
   std::optional<UnsyncedPromise> unsynced_promise_;
 
   std::vector<Watcher> watchers_;

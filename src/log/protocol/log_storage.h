@@ -2,6 +2,8 @@
 //
 // A mutation changes memory at once, never blocks or fails, and raises the write sequence. It is
 // durable once the synced sequence has reached that value. A crash keeps a prefix of all mutations.
+// The exception is that a log's last appends may get their sequence numbers later: see
+// StoredLog::get_sequenced_lsn().
 #pragma once
 
 #include <algorithm>
@@ -40,6 +42,9 @@ class StoredLog {
   virtual Lsn get_commit_hint() const = 0;
   // Includes recent epochs whose entries have been trimmed.
   virtual EpochHistory get_epoch_history() const = 0;
+  // Returns the last LSN that the write sequence covers. It is below the end while a large entry is
+  // being written. Any mutation of this log other than append() raises it to the end.
+  virtual Lsn get_sequenced_lsn() const = 0;
 
   // Returns the last stored position that is known to be committed.
   Position get_commit_position() const {

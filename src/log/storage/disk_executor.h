@@ -9,12 +9,13 @@ namespace keelkv::log {
 
 // Each queue has its own threads, so a slow job delays only its own kind.
 enum class DiskQueue {
-  kJournal,    // Jobs may overlap, up to StorageOptions::max_concurrent_syncs.
-  kWriteback,  // Jobs run one at a time, in order.
-  kRead,       // Jobs may overlap.
+  kJournal,     // Jobs may overlap, up to StorageOptions::max_concurrent_syncs.
+  kWriteback,   // Jobs run one at a time, in order.
+  kRead,        // Jobs may overlap.
+  kLargeEntry,  // Jobs may overlap.
 };
 
-inline constexpr std::size_t kDiskQueueCount = 3;
+inline constexpr std::size_t kDiskQueueCount = 4;
 
 // Runs blocking file operations away from the event loop.
 class DiskExecutor {
@@ -40,8 +41,6 @@ class DiskExecutor {
               callback = std::move(callback)]() mutable { callback(std::move(status)); };
     });
   }
-
-  virtual bool can_start_journal_write() { return true; }
 };
 
 }  // namespace keelkv::log

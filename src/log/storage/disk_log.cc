@@ -15,7 +15,8 @@ struct DiskLog::SegmentRead {
 
   Result<std::string> read_entries(FileSystem& file_system) {
     KEELKV_ASSIGN_OR_RETURN(SegmentReader reader,
-                            SegmentReader::open(file_system, file_name, location.cursor));
+                            SegmentReader::open(file_system, file_name, location.cursor,
+                                                max_bytes + SegmentReader::kDefaultReadAheadBytes));
     KEELKV_ASSIGN_OR_RETURN(const EntryView first_entry, reader.seek_entry(first_lsn));
     std::string entries(first_entry.bytes);
     while (entries.size() < max_bytes && reader.get_cursor().lsn <= last_lsn) {
@@ -43,7 +44,13 @@ EpochHistory DiskLog::get_epoch_history() const {
   return history;
 }
 
+Lsn DiskLog::get_sequenced_lsn() const {
+  const ShardId shard = contents_.get_manifest().shard;
+  return storage_.large_entries_.find_first_deferred_lsn(shard).value_or(get_end().lsn + 1) - 1;
+}
+
 void DiskLog::persist_idle_commit_hint() {
+  if (get_sequenced_lsn() < get_end().lsn) return;
   if (std::exchange(has_appended_, false) || get_commit_hint() <= written_commit_hint_) return;
   written_commit_hint_ = get_commit_hint();
   write_mutation(RaiseCommitHint{written_commit_hint_});
@@ -58,7 +65,7 @@ void DiskLog::write_state(std::string_view state) { write_mutation(WriteState{},
 void DiskLog::append(const EntryView& entry) {
   has_appended_ = true;
   written_commit_hint_ = get_commit_hint();
-  write_mutation(AppendEntry{written_commit_hint_}, entry.bytes);
+  storage_.append_entry(contents_, entry);
 }
 
 void DiskLog::truncate_after(Lsn lsn) {

@@ -21,6 +21,7 @@ class DiskLog final : public StoredLog {
   std::string_view get_state() const override { return contents_.get_manifest().state; }
   Lsn get_commit_hint() const override { return contents_.get_manifest().commit_hint; }
   EpochHistory get_epoch_history() const override;
+  Lsn get_sequenced_lsn() const override;
 
   void write_state(std::string_view state) override;
   void append(const EntryView& entry) override;

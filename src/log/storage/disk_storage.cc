@@ -1,7 +1,6 @@
 #include "log/storage/disk_storage.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/logging.h"
 
 namespace keelkv::log {
@@ -34,7 +33,12 @@ DiskStorage::DiskStorage(FileSystem& file_system, DiskExecutor& executor, Restar
                 .last_sequence = recovered.sequence,
                 .max_concurrent_syncs = options_->max_concurrent_syncs},
                [this](const Status& status) { handle_disk_result(status); }),
-      writeback_(recovered, journal_, executor,
+      large_entries_(file_system, journal_, executor,
+                     [this](const Status& status) {
+                       handle_disk_result(status);
+                       if (!has_failed_) options_->handle_sync();
+                     }),
+      writeback_(recovered, journal_, large_entries_, executor,
                  [this](const Status& status) { handle_disk_result(status); }),
       state_(std::move(recovered.state)),
       synced_sequence_(recovered.sequence) {
@@ -100,9 +104,13 @@ void DiskStorage::discard_quarantined_log(QuarantineId id) {
 }
 
 bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
-  // The rest of the journal is for promises. An entry that overflows it waits for a checkpoint.
-  const std::uint64_t max_used_bytes = options_->journal_bytes / 8 * 7;
-  return !writeback_.is_disk_full() && journal_.get_used_bytes() < max_used_bytes;
+  // An entry that overflows the journal waits for a checkpoint.
+  return !writeback_.is_disk_full() && has_journal_room(0);
+}
+
+bool DiskStorage::has_journal_room(std::size_t byte_count) const {
+  // The rest of the journal is for promises.
+  return writeback_.get_replay_bytes() + byte_count < options_->journal_bytes / 8 * 7;
 }
 
 std::vector<SnapshotHandle> DiskStorage::list_open_snapshots(ShardId shard) const {
@@ -127,11 +135,31 @@ StorageStatistics DiskStorage::get_statistics() const {
 }
 
 void DiskStorage::write_mutation(const Mutation& mutation, std::string_view body) {
-  encoded_mutation_.clear();
-  ByteWriter writer(encoded_mutation_);
-  encode_value(writer, mutation);
-  journal_.append_record(encoded_mutation_, body);
+  large_entries_.journal_deferred_appends(mutation.shard);
+  journal_.append_mutation(mutation, body);
   state_->apply_mutation(mutation, body);
+}
+
+void DiskStorage::append_entry(LogContents& log, const EntryView& entry) {
+  const ShardId shard = log.get_manifest().shard;
+  const Lsn commit_hint = log.get_manifest().commit_hint;
+  const std::size_t size = entry.bytes.size();
+  log.append(entry);
+  const bool bypasses_journal = size >= options_->large_entry_bytes && has_journal_room(size) &&
+                                !writeback_.is_checkpoint_waiting() && !writeback_.is_disk_full();
+  if (!bypasses_journal && !large_entries_.find_first_deferred_lsn(shard)) [[likely]] {
+    return journal_.append_mutation({shard, AppendEntry{commit_hint}}, entry.bytes);
+  }
+  const std::shared_ptr<Chunk>& chunk = log.get_tail().get_last_chunk();
+  LargeEntryWriter::DeferredAppend append{.commit_hint = commit_hint,
+                                          .first_lsn = entry.header.first_lsn,
+                                          .bytes = {chunk->data.get() + chunk->size - size, size},
+                                          .chunk = chunk};
+  if (bypasses_journal) {
+    large_entries_.write_entry(shard, std::move(append));
+  } else {
+    large_entries_.defer_append(shard, std::move(append));
+  }
 }
 
 void DiskStorage::handle_disk_result(const Status& status) {

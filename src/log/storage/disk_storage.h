@@ -1,5 +1,6 @@
 // The LogStorage of a log node. Every mutation is appended to one journal, so one sync serves all
 // logs. Entries are copied to per-log segment files behind it, and a checkpoint frees the journal.
+// Large entries go straight to their segments.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -66,6 +67,11 @@ class DiskStorage final : public LogStorage {
   std::uint64_t get_write_sequence() const override { return journal_.get_last_sequence(); }
   std::uint64_t get_synced_sequence() const override { return synced_sequence_; }
 
+  // True if every mutation so far is durable.
+  bool is_synced() const {
+    return large_entries_.is_idle() && get_synced_sequence() == get_write_sequence();
+  }
+
   // Returns the shard's superseded snapshots that still have a handle.
   std::vector<SnapshotHandle> list_open_snapshots(ShardId shard) const;
 
@@ -86,6 +92,8 @@ class DiskStorage final : public LogStorage {
               std::unique_ptr<StorageOptions> options, RecoveredStorage recovered);
 
   void write_mutation(const Mutation& mutation, std::string_view body = {});
+  void append_entry(LogContents& log, const EntryView& entry);
+  bool has_journal_room(std::size_t byte_count) const;
   void handle_disk_result(const Status& status);
 
   FileSystem& file_system_;
@@ -94,10 +102,10 @@ class DiskStorage final : public LogStorage {
   std::unique_ptr<StorageOptions> options_;
   StartKind start_kind_;
   JournalWriter journal_;
+  LargeEntryWriter large_entries_;
   WritebackScheduler writeback_;
   std::unique_ptr<StorageState> state_;
   absl::btree_map<ShardId, std::unique_ptr<DiskLog>> logs_;
-  std::string encoded_mutation_;
   std::uint64_t synced_sequence_;
   bool has_failed_ = false;
 };

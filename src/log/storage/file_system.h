@@ -42,10 +42,6 @@ class File {
   // Returns a descriptor through which existing bytes may be overwritten, if there is one.
   virtual std::optional<int> get_descriptor() const { return std::nullopt; }
 
-  // Sends buffered data to the disk, so that a later sync() has little to do. Makes nothing
-  // durable.
-  virtual Status write_back(bool should_wait) = 0;
-
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Status truncate(std::uint64_t size) = 0;
 

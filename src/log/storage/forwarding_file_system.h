@@ -16,7 +16,6 @@ class ForwardingFile : public File {
     return file_->write(offset, bytes);
   }
   Status sync() override { return file_->sync(); }
-  Status write_back(bool should_wait) override { return file_->write_back(should_wait); }
   Result<std::uint64_t> get_size() override { return file_->get_size(); }
   Status truncate(std::uint64_t size) override { return file_->truncate(size); }
   Status allocate(std::uint64_t size) override { return file_->allocate(size); }

@@ -1,6 +1,7 @@
 #include "log/storage/journal_writer.h"
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/injection.h"
 #include "base/types.h"
 
@@ -25,7 +26,11 @@ JournalWriter::JournalWriter(std::shared_ptr<JournalFile> file, DiskExecutor& ex
   start_pending_frame();
 }
 
-void JournalWriter::append_record(std::string_view prefix, std::string_view body) {
+void JournalWriter::append_mutation(const Mutation& mutation, std::string_view body) {
+  encoded_mutation_.clear();
+  ByteWriter writer(encoded_mutation_);
+  encode_value(writer, mutation);
+  const std::string_view prefix = encoded_mutation_;
   const std::uint64_t record_bytes = prefix.size() + body.size();
   const std::size_t offset = pending_.get_size();
   pending_.resize(offset + get_varint_size(record_bytes) + record_bytes);
@@ -48,7 +53,6 @@ void JournalWriter::flush() {
     reach_injection_point("journal_full");
     return;
   }
-  if (!executor_.can_start_journal_write()) return;
   store_unaligned(pending_.get_span().data(), FrameHeader{.offset = next_offset_,
                                                           .synced_offset = synced_offset_,
                                                           .first_sequence = pending_first_sequence_,
@@ -69,9 +73,7 @@ void JournalWriter::submit_frame(AlignedBuffer frame) {
     callback_(std::move(status));
   };
 
-  static const bool kUsesSeparateSync = std::getenv("KEELKV_JOURNAL_FDATASYNC") != nullptr;
-  if (kUsesSeparateSync ||
-      frame_bytes > std::min(kMaxInlineFrameBytes, layout.size_bytes - file_offset)) {
+  if (frame_bytes > std::min(kMaxInlineFrameBytes, layout.size_bytes - file_offset)) {
     executor_.submit(DiskQueue::kJournal, [handle_result, file = file_, layout,
                                            frame = std::move(frame)]() mutable {
       Status status = file->write_frame(layout, frame);

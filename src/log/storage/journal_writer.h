@@ -8,6 +8,7 @@
 
 #include "log/storage/disk_executor.h"
 #include "log/storage/journal_file.h"
+#include "log/storage/mutation.h"
 
 namespace keelkv::log {
 
@@ -37,8 +38,8 @@ class JournalWriter {
   JournalWriter(std::shared_ptr<JournalFile> file, DiskExecutor& executor, const Options& options,
                 WriteCallback callback);
 
-  // Adds the record `prefix` + `body` to the pending frame.
-  void append_record(std::string_view prefix, std::string_view body);
+  // Adds the record of `mutation` and its `body` to the pending frame.
+  void append_mutation(const Mutation& mutation, std::string_view body);
 
   // Submits the pending frame, unless it is empty or has to wait.
   void flush();
@@ -71,6 +72,7 @@ class JournalWriter {
   Options options_;
   WriteCallback callback_;
 
+  std::string encoded_mutation_;
   AlignedBuffer pending_;
   std::vector<AlignedBuffer> spare_buffers_;
   std::deque<SubmittedFrame> submitted_frames_;

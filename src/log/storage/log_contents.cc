@@ -59,18 +59,21 @@ void LogContents::append(const EntryView& entry) {
     manifest_.segments.push_back({.file_id = context_.random(), .first_lsn = header.first_lsn});
   }
   SegmentDescriptor& segment = manifest_.segments.back();
-  const std::uint64_t offset = segment.size_bytes;
-  tail_.append(entry, segment.file_id, offset);
+  // A large entry has blocks of its own, so that it can be written before its predecessors.
+  const bool is_large = entry.bytes.size() >= context_.options.large_entry_bytes;
+  if (is_large || !tail_.has_room(entry.bytes.size())) [[unlikely]] {
+    pad_last_segment();
+    tail_.open_chunk(entry.bytes.size(), segment.file_id, segment.size_bytes);
+    segment.last_lsn = entry.get_last_lsn();
+    add_cursor(segment.file_id, {header.first_lsn, segment.size_bytes});
+  }
+  tail_.append(entry);
   manifest_.end = entry.get_end();
   segment.last_lsn = manifest_.end.lsn;
   segment.size_bytes += entry.bytes.size();
   size_bytes_ += entry.bytes.size();
-
-  const std::uint64_t spacing = context_.options.chunk_bytes;
-  if (offset / spacing != segment.size_bytes / spacing) {
-    add_cursor(segment.file_id, {header.first_lsn, offset});
-  }
-  is_last_segment_sealed_ = segment.size_bytes >= context_.options.segment_bytes;
+  if (is_large) tail_.seal_chunk();
+  if (segment.size_bytes >= context_.options.segment_bytes) seal_last_segment();
 }
 
 void LogContents::append_segment(const AppendSegment& change) {
@@ -87,9 +90,15 @@ void LogContents::append_segment(const AppendSegment& change) {
 
 void LogContents::pad_last_segment() {
   if (is_last_segment_sealed_) return;
+  tail_.seal_chunk();
   std::uint64_t& segment_bytes = manifest_.segments.back().size_bytes;
   size_bytes_ += round_up_to_block(segment_bytes) - segment_bytes;
   segment_bytes = round_up_to_block(segment_bytes);
+}
+
+void LogContents::seal_last_segment() {
+  tail_.seal_chunk();
+  is_last_segment_sealed_ = true;
 }
 
 void LogContents::truncate_after(Lsn lsn) {

@@ -76,7 +76,7 @@ class LogContents {
   void pad_last_segment();
 
   // Makes later appends go to a new segment.
-  void seal_last_segment() { is_last_segment_sealed_ = true; }
+  void seal_last_segment();
   bool is_last_segment_sealed() const { return is_last_segment_sealed_; }
 
   // Returns false unless segment `file_id` exists and `replacement` has all its untrimmed entries.

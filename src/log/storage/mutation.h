@@ -57,11 +57,18 @@ struct RemoveQuarantinedLog {
   QuarantineId id = 0;
 };
 
+// Appends the entry that is already durable at `file_offset` of the log's segment `file_id`.
+struct AppendStoredEntry {
+  Lsn commit_hint = 0;
+  std::uint64_t file_id = 0;
+  std::uint64_t file_offset = 0;
+};
+
 struct Mutation {
   ShardId shard = 0;
   std::variant<AppendEntry, WriteState, TruncateEntries, TrimEntries, ResetEntries, ReplaceSnapshot,
                RemoveLog, ClearDamage, AppendSegment, RaiseCommitHint, QuarantineLog,
-               RemoveQuarantinedLog>
+               RemoveQuarantinedLog, AppendStoredEntry>
       change;
 };
 

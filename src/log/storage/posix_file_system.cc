@@ -67,11 +67,6 @@ class PosixFile final : public File {
 
   Status sync() override { return check_call(fdatasync(descriptor_.get()), "fdatasync", path_); }
 
-  Status write_back(bool should_wait) override {
-    const unsigned flags = SYNC_FILE_RANGE_WRITE | (should_wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
-    return check_call(sync_file_range(descriptor_.get(), 0, 0, flags), "sync_file_range", path_);
-  }
-
   Result<std::uint64_t> get_size() override {
     struct stat status{};
     KEELKV_RETURN_IF_ERROR(check_call(fstat(descriptor_.get(), &status), "fstat", path_));

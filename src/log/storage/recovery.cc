@@ -9,24 +9,6 @@
 namespace keelkv::log {
 namespace {
 
-// Applies the records of one frame that follow `sequence`, and advances it.
-Status replay_frame(std::uint64_t record_sequence, std::string_view payload, StorageState& state,
-                    std::uint64_t& sequence) {
-  for (ByteReader records(payload); !records.is_at_end(); ++record_sequence) {
-    ByteReader record(records.read_string());
-    if (record_sequence <= sequence) continue;
-    Mutation mutation;
-    decode_value(record, mutation);
-    if (record.has_failed() || record_sequence != sequence + 1) {
-      return make_error(ErrorCode::kCorruption, "journal record {} after record {} is malformed",
-                        record_sequence, sequence);
-    }
-    state.apply_mutation(mutation, record.get_remaining());
-    ++sequence;
-  }
-  return {};
-}
-
 class Recovery {
  public:
   Recovery(FileSystem& file_system, RestartProof& proof, const StorageOptions& options)
@@ -68,6 +50,9 @@ class Recovery {
       return make_error(ErrorCode::kInvalidArgument, "the directory belongs to {:?}, not to {:?}",
                         manifest->identity.owner, options_.owner);
     }
+    for (const LogManifest& log : manifest->logs) {
+      for (const SegmentDescriptor& segment : log.segments) known_file_ids_.insert(segment.file_id);
+    }
     result_.sequence = manifest->sequence;
     old_layout_ = manifest->journal_layout;
     journal_offset_ = manifest->journal_offset;
@@ -79,10 +64,46 @@ class Recovery {
     if (!has_manifest_) return {};
     Result<std::uint64_t> end_offset = result_.journal_file->replay(
         old_layout_, journal_offset_, [this](std::uint64_t sequence, std::string_view payload) {
-          return replay_frame(sequence, payload, *result_.state, result_.sequence);
+          return replay_frame(sequence, payload);
         });
     if (!end_offset) return note_damage(std::move(end_offset).error());
     journal_offset_ = *end_offset;
+    return {};
+  }
+
+  // Applies the records of one frame that follow result_.sequence, and advances it.
+  Status replay_frame(std::uint64_t record_sequence, std::string_view payload) {
+    for (ByteReader records(payload); !records.is_at_end(); ++record_sequence) {
+      ByteReader record(records.read_string());
+      if (record_sequence <= result_.sequence) continue;
+      Mutation mutation;
+      decode_value(record, mutation);
+      if (record.has_failed() || record_sequence != result_.sequence + 1) {
+        return make_error(ErrorCode::kCorruption, "journal record {} after record {} is malformed",
+                          record_sequence, result_.sequence);
+      }
+      if (std::holds_alternative<AppendStoredEntry>(mutation.change)) {
+        KEELKV_RETURN_IF_ERROR(replay_stored_entry(mutation));
+      } else {
+        result_.state->apply_mutation(mutation, record.get_remaining());
+      }
+      ++result_.sequence;
+    }
+    return {};
+  }
+
+  // Like any replayed entry, this one is copied to a new segment.
+  Status replay_stored_entry(const Mutation& mutation) {
+    reach_injection_point("large_entry_replayed");
+    StorageState& state = *result_.state;
+    const auto& change = std::get<AppendStoredEntry>(mutation.change);
+    const std::string name = get_segment_file_name(mutation.shard, change.file_id);
+    if (known_file_ids_.insert(change.file_id).second) state.get_obsolete_files().push_back({name});
+    const Lsn lsn = state.get_logs().at(mutation.shard)->get_manifest().end.lsn + 1;
+    KEELKV_ASSIGN_OR_RETURN(SegmentReader reader,
+                            SegmentReader::open(file_system_, name, {lsn, change.file_offset}));
+    KEELKV_ASSIGN_OR_RETURN(const EntryView entry, reader.read_entry());
+    state.apply_mutation(mutation, entry.bytes);
     return {};
   }
 
@@ -154,7 +175,7 @@ class Recovery {
 
   Status write_first_checkpoint() {
     StorageState& state = *result_.state;
-    WritebackJob job{.writes = state.list_segment_writes(/*is_checkpoint=*/true),
+    WritebackJob job{.writes = state.prepare_segment_writes(/*is_checkpoint=*/true),
                      .manifest = Manifest{.identity = get_identity(),
                                           .sequence = result_.sequence,
                                           .journal_layout = result_.journal_layout,
@@ -189,6 +210,7 @@ class Recovery {
   JournalLayout old_layout_;
   std::uint64_t journal_offset_ = 0;
   std::optional<std::string> damage_;
+  std::set<std::uint64_t> known_file_ids_;  // These segments are in use or listed as obsolete.
 };
 
 }  // namespace

@@ -1,17 +1,13 @@
 #include "log/storage/segment_reader.h"
 
 namespace keelkv::log {
-namespace {
-
-constexpr std::uint64_t kReadAheadBytes = 256 * kKiB;
-
-}  // namespace
 
 Result<SegmentReader> SegmentReader::open(FileSystem& file_system, const std::string& name,
-                                          SegmentCursor cursor, OpenOptions options) {
-  auto file = file_system.open_file(name, options);
+                                          SegmentCursor cursor, std::size_t read_ahead_bytes) {
+  // Segments are written directly, and open(2) advises against mixing that with buffered reads.
+  auto file = file_system.open_file(name, {.direct = true});
   if (!file) return std::unexpected(report_missing_file_as_corruption(std::move(file).error()));
-  return SegmentReader(*std::move(file), name, cursor);
+  return SegmentReader(*std::move(file), name, cursor, read_ahead_bytes);
 }
 
 Result<EntryView> SegmentReader::read_entry() {
@@ -63,7 +59,7 @@ Result<std::string_view> SegmentReader::peek_bytes(std::uint64_t size) {
     const std::uint64_t lead_bytes = cursor_.offset % kBlockBytes;
     buffer_offset_ = cursor_.offset - lead_bytes;
     buffer_.resize(0);
-    buffer_.resize(round_up_to_block(std::max(lead_bytes + size, kReadAheadBytes)));
+    buffer_.resize(round_up_to_block(std::max(lead_bytes + size, read_ahead_bytes_)));
     KEELKV_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                             file_->read(buffer_offset_, buffer_.get_span()));
     buffer_.resize(read_bytes);

@@ -17,8 +17,11 @@ struct SegmentCursor {
 // file as kCorruption.
 class SegmentReader {
  public:
+  static constexpr std::size_t kDefaultReadAheadBytes = 256 * kKiB;
+
   static Result<SegmentReader> open(FileSystem& file_system, const std::string& name,
-                                    SegmentCursor cursor, OpenOptions options = {});
+                                    SegmentCursor cursor,
+                                    std::size_t read_ahead_bytes = kDefaultReadAheadBytes);
 
   SegmentCursor get_cursor() const { return cursor_; }
 
@@ -30,8 +33,12 @@ class SegmentReader {
   Result<EntryView> seek_entry(Lsn lsn);
 
  private:
-  SegmentReader(std::unique_ptr<File> file, std::string name, SegmentCursor cursor)
-      : file_(std::move(file)), name_(std::move(name)), cursor_(cursor) {}
+  SegmentReader(std::unique_ptr<File> file, std::string name, SegmentCursor cursor,
+                std::size_t read_ahead_bytes)
+      : file_(std::move(file)),
+        name_(std::move(name)),
+        cursor_(cursor),
+        read_ahead_bytes_(read_ahead_bytes) {}
 
   Status skip_padding();
 
@@ -41,6 +48,7 @@ class SegmentReader {
   std::unique_ptr<File> file_;
   std::string name_;
   SegmentCursor cursor_;
+  std::uint64_t read_ahead_bytes_;
   AlignedBuffer buffer_;
   std::uint64_t buffer_offset_ = 0;
 };

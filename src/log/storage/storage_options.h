@@ -21,13 +21,15 @@ struct StorageOptions {
   std::uint64_t tail_cache_bytes = 256 * kMiB;
   std::uint64_t segment_bytes = 16 * kMiB;
   std::size_t chunk_bytes = 128 * kKiB;
+  // An entry of this size or more bypasses the journal. See LargeEntryWriter.
+  std::size_t large_entry_bytes = 128 * kKiB;
   std::size_t max_concurrent_syncs = 1;
 
   // Deletes a file that is no longer needed, now or later; the next start deletes it otherwise. The
   // default blocks, which suits only a simulated disk.
   std::function<void(std::string name)> delete_file;
 
-  // Called after the synced sequence has advanced.
+  // Called after the synced sequence or a log's sequenced LSN has advanced.
   std::function<void()> handle_sync = [] {};
 
   // Called when a read finds a damaged segment.

@@ -33,13 +33,15 @@ void StorageState::apply_mutation(const Mutation& mutation, std::string_view bod
     KEELKV_CHECK(found != logs_.end(), "shard {} has no log", mutation.shard);
     return *found->second;
   };
+  const auto append_entry = [&](Lsn commit_hint) {
+    LogContents& log = get_log();
+    log.raise_commit_hint(commit_hint);
+    log.append(parse_entry(body).value());
+  };
   std::visit(
       Overloaded{
-          [&](const AppendEntry& change) {
-            LogContents& log = get_log();
-            log.raise_commit_hint(change.commit_hint);
-            log.append(parse_entry(body).value());
-          },
+          [&](const AppendEntry& change) { append_entry(change.commit_hint); },
+          [&](const AppendStoredEntry& change) { append_entry(change.commit_hint); },
           [&](const WriteState&) {
             std::unique_ptr<LogContents>& log = logs_[mutation.shard];
             if (!log) {
@@ -70,19 +72,16 @@ void StorageState::apply_mutation(const Mutation& mutation, std::string_view bod
       mutation.change);
 }
 
-std::vector<SegmentWrite> StorageState::list_segment_writes(bool is_checkpoint) const {
+std::vector<SegmentWrite> StorageState::prepare_segment_writes(bool is_checkpoint) {
   std::vector<SegmentWrite> writes;
-  for (const LogContents* log : list_all_logs()) {
-    const ShardId shard = log->get_manifest().shard;
-    for (const std::shared_ptr<Chunk>& chunk : log->get_tail().list_unwritten_chunks()) {
-      if (!is_checkpoint && !chunk->is_sealed) continue;
-      const std::string_view bytes(chunk->data.get(), chunk->size);
-      writes.push_back({.file_name = get_segment_file_name(shard, chunk->file_id),
-                        .file_offset = chunk->file_offset + chunk->written_bytes,
-                        .bytes = bytes.substr(chunk->written_bytes),
-                        .chunk = chunk});
+  const auto add_writes = [&](LogContents& log) {
+    if (is_checkpoint) log.get_tail().seal_chunk();
+    for (const std::shared_ptr<Chunk>& chunk : log.get_tail().list_sealed_chunks()) {
+      writes.push_back(make_segment_write(log.get_manifest().shard, chunk));
     }
-  }
+  };
+  for (const auto& [shard, log] : logs_) add_writes(*log);
+  for (const auto& [id, log] : quarantined_logs_) add_writes(*log);
   return writes;
 }
 
@@ -103,7 +102,7 @@ std::map<QuarantineId, LogManifest> StorageState::copy_quarantined_manifests() c
 }
 
 void StorageState::complete_segment_writes(const std::vector<SegmentWrite>& writes) {
-  for (const SegmentWrite& write : writes) write.chunk->written_bytes += write.bytes.size();
+  for (const SegmentWrite& write : writes) write.chunk->state = ChunkState::kWritten;
   for (const auto& [id, log] : quarantined_logs_) {
     while (log->get_tail().can_evict()) log->get_tail().evict_oldest_chunk();
   }

@@ -35,11 +35,12 @@ class StorageState {
   // Never returns 0.
   std::uint64_t generate_identifier() { return context_.random() | 1; }
 
+  // For an AppendStoredEntry, `body` is the entry that it refers to.
   void apply_mutation(const Mutation& mutation, std::string_view body);
 
-  // Returns the writes of the unwritten chunks. A chunk that still grows is included only for a
-  // checkpoint, so that most writes are large.
-  std::vector<SegmentWrite> list_segment_writes(bool is_checkpoint) const;
+  // Returns the writes of the sealed chunks. Open chunks are sealed only for a checkpoint, so that
+  // most writes are large.
+  std::vector<SegmentWrite> prepare_segment_writes(bool is_checkpoint);
   // Returns the manifests of all logs, and makes their later entries start in new blocks.
   std::vector<LogManifest> begin_checkpoint();
   std::map<QuarantineId, LogManifest> copy_quarantined_manifests() const;

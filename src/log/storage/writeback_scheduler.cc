@@ -16,9 +16,11 @@ constexpr std::uint64_t kMaxTicksBetweenCheckpoints = 300;
 }  // namespace
 
 WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal,
+                                       const LargeEntryWriter& large_entries,
                                        DiskExecutor& executor, JobCallback callback)
     : state_(*recovered.state),
       journal_(journal),
+      large_entries_(large_entries),
       journal_layout_(recovered.journal_layout),
       executor_(executor),
       worker_(std::move(recovered.worker)),
@@ -31,9 +33,10 @@ WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWrite
 void WritebackScheduler::poll() {
   if (is_job_running_ || (is_waiting_for_space_ && !is_tick_pending_)) return;
   const bool is_checkpoint = is_checkpoint_due();
+  is_checkpoint_waiting_ = is_checkpoint && !large_entries_.is_idle();
+  if (is_checkpoint_waiting_) return;
   const std::uint64_t interval = std::min(kWritebackIntervalBytes, journal_layout_.size_bytes / 8);
-  if (is_checkpoint || is_tick_pending_ ||
-      journal_.get_position().offset - last_job_offset_ >= interval) {
+  if (is_checkpoint || is_tick_pending_ || get_write_offset() - last_job_offset_ >= interval) {
     start_job(is_checkpoint);
   }
 }
@@ -44,8 +47,17 @@ void WritebackScheduler::tick() {
   poll();
 }
 
+std::uint64_t WritebackScheduler::get_replay_bytes() const {
+  return journal_.get_used_bytes() + large_entries_.get_written_bytes() -
+         checkpointed_large_entry_bytes_;
+}
+
+std::uint64_t WritebackScheduler::get_write_offset() const {
+  return journal_.get_position().offset + large_entries_.get_written_bytes();
+}
+
 bool WritebackScheduler::is_checkpoint_due() const {
-  if (journal_.get_used_bytes() >= journal_layout_.size_bytes / 2) return true;
+  if (get_replay_bytes() >= journal_layout_.size_bytes / 2) return true;
   if (is_checkpoint_requested()) return true;
   if (!is_tick_pending_) return false;
   return state_.get_obsolete_files().size() > deletable_file_count_ ||
@@ -54,7 +66,7 @@ bool WritebackScheduler::is_checkpoint_due() const {
 
 void WritebackScheduler::start_job(bool is_checkpoint) {
   const JournalWriter::Position position = journal_.get_position();
-  WritebackJob job{.writes = state_.list_segment_writes(is_checkpoint),
+  WritebackJob job{.writes = state_.prepare_segment_writes(is_checkpoint),
                    .headroom_bytes = headroom_bytes_};
   if (std::exchange(is_tick_pending_, false)) delete_obsolete_files();
   if (is_checkpoint) {
@@ -66,8 +78,9 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .logs = state_.begin_checkpoint(),
                             .quarantined_logs = state_.copy_quarantined_manifests()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
+    covered_large_entry_bytes_ = large_entries_.get_written_bytes();
   }
-  last_job_offset_ = position.offset;
+  last_job_offset_ = get_write_offset();
   is_job_running_ = true;
   executor_.submit(DiskQueue::kWriteback,
                    [this, worker = worker_, position, job = std::move(job),
@@ -102,6 +115,7 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
   if (outcome.is_written) state_.complete_segment_writes(job.writes);
   if (job.manifest && outcome.is_written) {
     journal_.release(position);
+    checkpointed_large_entry_bytes_ = covered_large_entry_bytes_;
     deletable_file_count_ = checkpointed_file_count_;
     checkpointed_sequence_ = position.sequence;
     ticks_since_checkpoint_ = 0;

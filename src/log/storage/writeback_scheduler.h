@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "log/storage/journal_writer.h"
+#include "log/storage/large_entry_writer.h"
 #include "log/storage/recovery.h"
 
 namespace keelkv::log {
@@ -15,8 +16,10 @@ class WritebackScheduler {
   // Receives the result of each job.
   using JobCallback = std::function<void(Status)>;
 
-  // Takes over recovered.worker. `recovered.state` and `journal` must outlive the scheduler.
-  WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal, DiskExecutor& executor,
+  // Takes over recovered.worker. `recovered.state` and the other arguments must outlive the
+  // scheduler.
+  WritebackScheduler(RecoveredStorage& recovered, JournalWriter& journal,
+                     const LargeEntryWriter& large_entries, DiskExecutor& executor,
                      JobCallback callback);
 
   // Starts a job if the journal's use calls for one.
@@ -31,11 +34,18 @@ class WritebackScheduler {
   // True while appends would use the space of the reserve file or of the next snapshot.
   bool is_disk_full() const { return is_disk_full_; }
 
+  // Returns how much a restart would replay: the journal, and the entries that it refers to.
+  std::uint64_t get_replay_bytes() const;
+
+  // True while a checkpoint waits for the LargeEntryWriter, which then must get no further entry.
+  bool is_checkpoint_waiting() const { return is_checkpoint_waiting_; }
+
   DiskSpace get_space() const { return space_; }
   std::uint64_t get_headroom_bytes() const { return headroom_bytes_; }
   std::uint64_t get_checkpoint_count() const { return checkpoint_number_; }
 
  private:
+  std::uint64_t get_write_offset() const;
   bool is_checkpoint_due() const;
   void start_job(bool is_checkpoint);
   void delete_obsolete_files();
@@ -45,19 +55,24 @@ class WritebackScheduler {
 
   StorageState& state_;
   JournalWriter& journal_;
+  const LargeEntryWriter& large_entries_;
   const JournalLayout journal_layout_;
   DiskExecutor& executor_;
   std::shared_ptr<WritebackWorker> worker_;
   JobCallback callback_;
 
   bool is_job_running_ = false;
+  bool is_checkpoint_waiting_ = false;
+  // LargeEntryWriter::get_written_bytes() as of the last durable and the last started checkpoint.
+  std::uint64_t checkpointed_large_entry_bytes_ = 0;
+  std::uint64_t covered_large_entry_bytes_ = 0;
   bool is_tick_pending_ = false;
   std::uint64_t ticks_since_checkpoint_ = 0;
   bool is_waiting_for_space_ = false;
   std::uint64_t checkpoint_number_ = 0;
   std::uint64_t checkpointed_sequence_;
   std::uint64_t requested_sequence_ = 0;
-  std::uint64_t last_job_offset_ = 0;  // The journal's offset when the last job began.
+  std::uint64_t last_job_offset_ = 0;  // get_write_offset() when the last job began.
   // This prefix of the state's obsolete files is in neither manifest copy.
   std::size_t deletable_file_count_ = 0;
   std::size_t checkpointed_file_count_ = 0;  // The same, once the running checkpoint is durable.

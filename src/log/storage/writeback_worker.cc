@@ -8,21 +8,38 @@ namespace {
 constexpr const char* kReserveName = "reserve";
 
 // Up to this backlog, one chunk at a time is in the disk's queue, and a journal write waits for no
-// more than that. Above it, throughput comes first. See journal/log-storage.md.
+// more than that. Above it, adjacent chunks are merged for throughput. See journal/log-storage.md.
 constexpr std::uint64_t kMaxPacedBacklogBytes = 16 * kMiB;
+constexpr std::uint64_t kMaxMergedBytes = 2 * kMiB;
 
 bool is_disk_full(const Status& status) {
   return !status && status.error().code == ErrorCode::kNoSpace;
 }
 
-// Extending the file later from an unaligned size could rewrite its last block.
-Status pad_to_block(File& file) {
-  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, file.get_size());
-  if (size % kBlockBytes == 0) return {};
-  return file.write(size, std::string(round_up_to_block(size) - size, '\0'));
+// Returns how many leading `writes` fit into one request, which is at least one.
+std::size_t count_mergeable_writes(std::span<const SegmentWrite> writes) {
+  std::uint64_t size = writes.front().bytes.size();
+  std::size_t count = 1;
+  for (const SegmentWrite& write : writes.subspan(1)) {
+    if (write.file_offset != writes.front().file_offset + size ||
+        write.file_name != writes.front().file_name ||
+        size + write.bytes.size() > kMaxMergedBytes) {
+      break;
+    }
+    size += write.bytes.size();
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
+
+SegmentWrite make_segment_write(ShardId shard, const std::shared_ptr<Chunk>& chunk) {
+  return {.file_name = get_segment_file_name(shard, chunk->file_id),
+          .file_offset = chunk->file_offset,
+          .bytes = {chunk->data.get(), round_up_to_block(chunk->size)},
+          .chunk = chunk};
+}
 
 Result<WritebackOutcome> WritebackWorker::run_job(const WritebackJob& job) {
   Status status = write_job(job);
@@ -48,23 +65,32 @@ Status WritebackWorker::write_job(const WritebackJob& job) {
 Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) {
   std::uint64_t remaining_bytes = 0;
   for (const SegmentWrite& write : writes) remaining_bytes += write.bytes.size();
-  for (const SegmentWrite& write : writes) {
-    auto file = unsynced_files_.find(write.file_name);
+  for (std::span remaining(writes); !remaining.empty();) {
+    const SegmentWrite& first = remaining.front();
+    auto file = unsynced_files_.find(first.file_name);
     if (file == unsynced_files_.end()) {
-      KEELKV_ASSIGN_OR_RETURN(auto opened,
-                              file_system_.open_file(write.file_name, {.create = true}));
-      file = unsynced_files_.emplace(write.file_name, std::move(opened)).first;
+      KEELKV_ASSIGN_OR_RETURN(
+          auto opened, file_system_.open_file(first.file_name, {.create = true, .direct = true}));
+      file = unsynced_files_.emplace(first.file_name, std::move(opened)).first;
     }
-    KEELKV_RETURN_IF_ERROR(file->second->write(write.file_offset, write.bytes));
-    const bool should_wait = remaining_bytes <= kMaxPacedBacklogBytes;
-    KEELKV_RETURN_IF_ERROR(make_fatal(file->second->write_back(should_wait)));
-    remaining_bytes -= write.bytes.size();
+    const std::size_t write_count =
+        remaining_bytes > kMaxPacedBacklogBytes ? count_mergeable_writes(remaining) : 1;
+    std::string_view bytes = first.bytes;
+    if (write_count > 1) {
+      merge_buffer_.resize(0);
+      for (const SegmentWrite& write : remaining.first(write_count)) {
+        merge_buffer_.append(write.bytes);
+      }
+      bytes = merge_buffer_.get_view();
+    }
+    KEELKV_RETURN_IF_ERROR(file->second->write(first.file_offset, bytes));
+    remaining_bytes -= bytes.size();
+    remaining = remaining.subspan(write_count);
   }
   return {};
 }
 
 Status WritebackWorker::write_checkpoint(const Manifest& manifest) {
-  for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(pad_to_block(*file));
   for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(make_fatal(file->sync()));
   unsynced_files_.clear();
   KEELKV_RETURN_IF_ERROR(make_fatal(file_system_.sync_directory()));

@@ -17,6 +17,9 @@ struct SegmentWrite {
   std::shared_ptr<Chunk> chunk;  // Owns `bytes`. Only the event loop accesses its fields.
 };
 
+// Precondition: `chunk` is not open.
+SegmentWrite make_segment_write(ShardId shard, const std::shared_ptr<Chunk>& chunk);
+
 struct WritebackJob {
   std::vector<SegmentWrite> writes;
   std::optional<Manifest> manifest;  // Set for a checkpoint.
@@ -54,7 +57,8 @@ class WritebackWorker {
   ManifestFiles manifest_files_;
   std::uint64_t reserve_bytes_;
   bool has_reserve_ = false;
-  // Kept open until they are synced: Linux may forget the writeback error of a closed file.
+  AlignedBuffer merge_buffer_;
+  // These stay open until they are synced, because Linux may forget the error of a closed file.
   std::map<std::string, std::unique_ptr<File>> unsynced_files_;
 };
 

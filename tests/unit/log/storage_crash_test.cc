@@ -27,6 +27,7 @@ class CrashSimulation {
  public:
   explicit CrashSimulation(std::uint64_t seed) : random_(seed), node_(seed) {
     node_.options.max_concurrent_syncs = 1 + draw(3);
+    if (draw(4) != 0) node_.options.large_entry_bytes = 200 + draw(2000);
     node_.start();
   }
 
@@ -53,13 +54,14 @@ class CrashSimulation {
 
   // A tick may write commit hints, which the model does not track.
   void tick() {
-    std::uint64_t sequence = node_.storage->get_write_sequence();
     node_.storage->tick();
-    while (sequence < node_.storage->get_write_sequence()) history_[++sequence] = model_;
+    record_model();
   }
 
   void run_job() {
-    const DiskQueue queue = draw(3) == 0 ? DiskQueue::kWriteback : DiskQueue::kJournal;
+    constexpr std::array kQueues{DiskQueue::kWriteback, DiskQueue::kLargeEntry, DiskQueue::kJournal,
+                                 DiskQueue::kJournal};
+    const DiskQueue queue = kQueues.at(draw(kQueues.size()));
     if (const std::size_t count = node_.executor.get_job_count(queue)) {
       completions_.push_back(node_.executor.run_job(queue, draw(count)));
     }
@@ -72,6 +74,7 @@ class CrashSimulation {
     DiskExecutor::Task completion = std::move(completions_.back());
     completions_.pop_back();
     completion();
+    record_model();
   }
 
   void mutate() {
@@ -82,17 +85,54 @@ class CrashSimulation {
     } else if (draw(200) == 0) {
       node_.storage->delete_log(shard);
       model_.erase(shard);
+    } else if (draw(100) < 82) {
+      append_entry(*log, model_.at(shard));
+      unsequenced_appends_[shard].push_back(model_.at(shard));
+      return record_model();
     } else {
       mutate_log(*log, model_.at(shard));
     }
-    record_model();
+    record_mutation(shard);
   }
 
-  void record_model() { history_[node_.storage->get_write_sequence()] = model_; }
+  // Returns the model of the next sequence number, as a copy of the previous one.
+  Model& extend_history() {
+    const auto& [sequence, model] = *history_.rbegin();
+    return history_[sequence + 1] = model;
+  }
+
+  bool is_history_complete() const {
+    return history_.rbegin()->first >= node_.storage->get_write_sequence();
+  }
+
+  void record_appends(ShardId shard, Lsn last_lsn) {
+    std::deque<ModelLog>& appends = unsequenced_appends_[shard];
+    for (; !appends.empty() && appends.front().end.lsn <= last_lsn; appends.pop_front()) {
+      extend_history()[shard] = std::move(appends.front());
+    }
+  }
+
+  // Records the appends that have been sequenced. One step does that for at most one log.
+  void record_model() {
+    for (const ShardId shard : node_.storage->list_logs()) {
+      record_appends(shard, node_.storage->find_log(shard)->get_sequenced_lsn());
+    }
+    ASSERT_LE(history_.rbegin()->first, node_.storage->get_write_sequence());
+    while (!is_history_complete()) extend_history();
+  }
+
+  // Records a mutation other than an append, if there was one. It follows the log's appends.
+  void record_mutation(ShardId shard) {
+    if (is_history_complete()) return;
+    record_appends(shard, std::numeric_limits<Lsn>::max());
+    Model& model = extend_history();
+    model.erase(shard);
+    if (model_.contains(shard)) model[shard] = model_.at(shard);
+    ASSERT_EQ(history_.rbegin()->first, node_.storage->get_write_sequence());
+  }
 
   void mutate_log(DiskLog& log, ModelLog& model) {
-    const std::uint64_t choice = draw(100);
-    if (choice < 82) return append_entry(log, model);
+    const std::uint64_t choice = 82 + draw(18);
     if (choice < 85) return append_segment(log, model);
     if (choice < 90) return log.write_state(model.state = std::to_string(random_()));
     if (choice < 91) return install_snapshot(log, model);
@@ -144,7 +184,7 @@ class CrashSimulation {
   bool store_snapshot(DiskLog& log, ModelLog& model, Position position) {
     if (!log.store_snapshot({.file_id = random_() | 1, .position = position})) return false;
     model.snapshot = position;
-    record_model();
+    record_mutation(log.get_contents().get_manifest().shard);
     return true;
   }
 
@@ -208,6 +248,7 @@ class CrashSimulation {
     ASSERT_GE(sequence, synced_sequence);
     model_ = history_.at(sequence);
     history_ = {{sequence, model_}};
+    unsequenced_appends_.clear();
     ASSERT_EQ(node_.storage->list_logs().size(), model_.size());
     for (const auto& [shard, model] : model_) check_log(shard, model);
   }
@@ -240,6 +281,8 @@ class CrashSimulation {
   std::vector<DiskExecutor::Task> completions_;
   Model model_;
   std::map<std::uint64_t, Model> history_ = {{0, {}}};  // By write sequence.
+  // For each log, its state after each append that has no sequence number yet.
+  std::map<ShardId, std::deque<ModelLog>> unsequenced_appends_;
 };
 
 TEST(StorageCrashTest, RecoveryKeepsAPrefixWithAllSyncedMutations) {

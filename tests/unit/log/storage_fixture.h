@@ -27,7 +27,7 @@ struct StorageFixture {
     options.journal_bytes = 64 * kKiB;
     options.tail_cache_bytes = 4 * kKiB;
     options.segment_bytes = 8 * kKiB;
-    options.chunk_bytes = kKiB;
+    options.chunk_bytes = kBlockBytes;
     options.handle_corruption = [this](ShardId, std::uint64_t file_id, const Error&) {
       reported_file_id = file_id;
     };

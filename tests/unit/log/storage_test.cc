@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "base/injection.h"
 #include "base/logging.h"
 #include "base/random.h"
 #include "log/storage/quota_file_system.h"
@@ -357,6 +358,121 @@ TEST_F(StorageTest, StalledFrameIsNotOverwrittenAfterACheckpointCoversIt) {
   get_log().write_state(std::string(options.journal_bytes - kBlockBytes / 2, 'x'));
   storage->flush();
   EXPECT_EQ(executor.get_job_count(DiskQueue::kJournal), 1U);
+}
+
+class LargeEntryTest : public StorageTest {
+ protected:
+  static constexpr std::size_t kLargeRecordBytes = 10 * kKiB;
+
+  LargeEntryTest() { options.large_entry_bytes = 8 * kKiB; }
+
+  std::string append_unsynced_entry(std::size_t record_bytes) {
+    std::string entry = make_entry(1, get_log().get_end().lsn + 1, record_bytes);
+    get_log().append(*parse_entry(entry));
+    return entry;
+  }
+
+  void sync_journal() {
+    storage->flush();
+    executor.run_job(DiskQueue::kJournal)();
+  }
+};
+
+TEST_F(LargeEntryTest, ReachesTheDiskOnceAndSurvivesAPowerLoss) {
+  std::string entries = append_entries(kShard, 1, 1);
+  entries += append_entries(kShard, 1, 1, kLargeRecordBytes);
+  entries += append_entries(kShard, 1, 1);
+  EXPECT_EQ(storage->get_statistics().journal_written_bytes, 3 * kBlockBytes);
+  lose_power();
+  EXPECT_EQ(start(), StartKind::kUnproven);
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(LargeEntryTest, DelaysOnlyItsOwnLog) {
+  const std::string entries = append_entries(kShard, 1, 1);
+  append_unsynced_entry(kLargeRecordBytes);
+  append_unsynced_entry(10);
+  const std::string other_entry = make_entry(1, 1, 10);
+  storage->create_log(kShard + 1, "state").append(*parse_entry(other_entry));
+  sync_journal();
+  EXPECT_EQ(storage->get_synced_sequence(), storage->get_write_sequence());
+  EXPECT_EQ(get_log().get_sequenced_lsn(), 1U);
+  lose_power();
+  start();
+  EXPECT_EQ(read_all(kShard), entries);
+  EXPECT_EQ(read_all(kShard + 1), other_entry);
+}
+
+TEST_F(LargeEntryTest, IsDurableBeforeALaterPromise) {
+  std::string entries = append_entries(kShard, 1, 1);
+  entries += append_unsynced_entry(kLargeRecordBytes);
+  get_log().write_state("promise");
+  sync_journal();
+  lose_power();
+  start();
+  EXPECT_EQ(get_log().get_state(), "promise");
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(LargeEntryTest, PassesThroughTheJournalOnASuddenlyFullDisk) {
+  disk.set_capacity(disk.get_used_bytes());
+  const std::string entries = append_entries(kShard, 1, 1, kLargeRecordBytes);
+  EXPECT_TRUE(storage->is_synced());
+  lose_power();
+  start();
+  EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(LargeEntryTest, BitFlipBeforeTheCheckpointIsDamage) {
+  append_entries(kShard, 1, 1, kLargeRecordBytes);
+  lose_power();
+  disk.flip_bit(list_files("segment").at(0), 100);
+  EXPECT_EQ(start(), StartKind::kDamaged);
+}
+
+// Returns how many of 50 power losses lose a large entry that was reported as synced.
+int count_lost_large_entries(std::string_view enabled_bug) {
+  static std::string_view bug;
+  bug = enabled_bug;
+  const InjectionHandler old_handler =
+      std::exchange(injection_handler, [](std::string_view name) { return name == bug; });
+  int loss_count = 0;
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    StorageFixture node(seed);
+    node.options.large_entry_bytes = kKiB;
+    node.start();
+    const std::string entries = node.append_entries(kShard, 1, 1, 2 * kKiB);
+    node.lose_power();
+    node.start();
+    loss_count += node.read_all(kShard) == entries ? 0 : 1;
+  }
+  injection_handler = old_handler;
+  return loss_count;
+}
+
+TEST(LargeEntryBugTest, PowerLossRevealsEachMissingSync) {
+  set_log_level(LogLevel::kError);
+  EXPECT_EQ(count_lost_large_entries("none"), 0);
+  EXPECT_GT(count_lost_large_entries("bug_skip_large_entry_sync"), 0);
+  EXPECT_GT(count_lost_large_entries("bug_skip_large_entry_directory_sync"), 0);
+}
+
+TEST(WritebackTest, MergedWritesOfALargeBacklogKeepEveryEntry) {
+  StorageFixture node;
+  node.options.segment_bytes = 3 * kMiB;
+  node.options.chunk_bytes = 128 * kKiB;
+  node.start();
+  DiskLog& log = node.storage->create_log(kShard, "state");
+  std::string entries;
+  for (Lsn lsn = 1; entries.size() < 24 * kMiB; ++lsn) {
+    const std::string entry = make_entry(1, lsn, 50'000);
+    log.append(*parse_entry(entry));
+    entries += entry;
+  }
+  node.sync();
+  node.lose_power();
+  node.start();
+  EXPECT_TRUE(node.read_all(kShard) == entries);
 }
 
 // Two interrupted stores in a row must not tear both copies, nor revert to an older manifest than
