@@ -1,10 +1,11 @@
 #include "rdb/cluster_exporter.h"
 
 #include <algorithm>
+#include <future>
 #include <map>
 #include <string>
 
-#include "store/database.h"
+#include "rdb/paged_key_writer.h"
 
 namespace keelkv::rdb {
 namespace {
@@ -83,25 +84,27 @@ Result<std::size_t> dump_keys(ClusterClient& client, FileWriter& writer,
 
 // Returns whether the key still existed.
 Result<bool> export_large_key(ClusterClient& client, FileWriter& writer, const std::string& name) {
-  store::Database database;
-  Request request{get_key_slot(name), {"DUMPSCAN", name, "0"}};
-  do {
-    KEELKV_ASSIGN_OR_RETURN(const resp::Reply page,
-                            std::move(client.execute_once({&request, 1}).front()));
-    if (page.is_null()) return false;
-    if (page.elements.size() != 2) {
-      return make_error(ErrorCode::kCorruption, "DUMPSCAN returned {} elements",
-                        page.elements.size());
+  const auto read_page = [&](const std::string& cursor) {
+    const Request request{get_key_slot(name), {"DUMPSCAN", name, cursor}};
+    return std::move(client.execute_once({&request, 1}).front());
+  };
+  PagedKeyWriter key_writer(writer, name);
+  KEELKV_ASSIGN_OR_RETURN(resp::Reply page, read_page("0"));
+  if (page.is_null()) return false;
+  while (page.elements.size() == 2) {
+    // The server encodes the next page while this thread converts the current one.
+    std::future<Result<resp::Reply>> next_page;
+    if (page.elements[0].text != "0") {
+      next_page = std::async(std::launch::async, read_page, page.elements[0].text);
     }
-    KEELKV_RETURN_IF_ERROR(database.load_snapshot_section(page.elements[1].text));
-    request.command[2] = page.elements[0].text;
-  } while (request.command[2] != "0");
-  const store::Key key = database.begin({.mode = store::TransactionMode::kReplica}).open(name);
-  const bool has_deadline = key.get_deadline() != store::kNoDeadline;
-  KEELKV_RETURN_IF_ERROR(
-      writer.add_key(name, dump_value(make_view(key)),
-                     has_deadline ? std::optional(key.get_deadline()) : std::nullopt));
-  return true;
+    KEELKV_RETURN_IF_ERROR(key_writer.add_page(page.elements[1].text));
+    if (!next_page.valid()) {
+      KEELKV_RETURN_IF_ERROR(key_writer.finish());
+      return true;
+    }
+    KEELKV_ASSIGN_OR_RETURN(page, next_page.get());
+  }
+  return make_error(ErrorCode::kCorruption, "DUMPSCAN returned {} elements", page.elements.size());
 }
 
 // Returns the number of keys that still existed.

@@ -42,6 +42,28 @@ void FileWriter::add_function_library(std::string_view source) {
   encoder.write_string(source);
 }
 
+void FileWriter::begin_key(std::string_view name, Type type,
+                           std::optional<UnixMilliseconds> deadline) {
+  Encoder encoder(buffer_);
+  if (deadline) {
+    encoder.write_opcode(Opcode::kDeadlineMilliseconds);
+    encoder.write_fixed(*deadline);
+  }
+  encoder.write_type(type);
+  encoder.write_string(name);
+}
+
+void FileWriter::begin_collection(std::string_view name, Type type, std::uint64_t element_count,
+                                  std::optional<UnixMilliseconds> deadline) {
+  begin_key(name, type, deadline);
+  Encoder(buffer_).write_length(element_count);
+}
+
+Status FileWriter::add_elements(std::string_view encoded) {
+  buffer_ += encoded;
+  return buffer_.size() >= kBufferBytes ? flush_buffer() : Status();
+}
+
 Status FileWriter::add_key(std::string_view name, std::string_view payload,
                            std::optional<UnixMilliseconds> deadline) try {
   KEELKV_ASSIGN_OR_RETURN(PayloadContents contents, open_payload(payload));
@@ -55,17 +77,8 @@ Status FileWriter::add_key(std::string_view name, std::string_view payload,
     contents.data = converted;
   }
   version_ = std::max(version_, contents.version);
-
-  Encoder encoder(buffer_);
-  if (deadline) {
-    encoder.write_opcode(Opcode::kDeadlineMilliseconds);
-    encoder.write_fixed(*deadline);
-  }
-  // In a file, the name comes between the type and the value.
-  encoder.write_bytes(contents.data.substr(0, 1));
-  encoder.write_string(name);
-  encoder.write_bytes(contents.data.substr(1));
-  return buffer_.size() >= kBufferBytes ? flush_buffer() : Status();
+  begin_key(name, static_cast<Type>(contents.data.front()), deadline);
+  return add_elements(contents.data.substr(1));
 } catch (const FormatError& error) {
   return make_error(ErrorCode::kInvalidArgument, "key {:?}: {}", name.substr(0, 200), error.what());
 }

@@ -25,11 +25,16 @@ class FileWriter {
   // `payload` is the reply of DUMP.
   Status add_key(std::string_view name, std::string_view payload,
                  std::optional<UnixMilliseconds> deadline);
+  // Starts a key whose `element_count` encoded elements follow in calls of add_elements().
+  void begin_collection(std::string_view name, Type type, std::uint64_t element_count,
+                        std::optional<UnixMilliseconds> deadline);
+  Status add_elements(std::string_view encoded);
   Status finish();
 
  private:
   FileWriter(io::OutputFile file, Dialect dialect);
 
+  void begin_key(std::string_view name, Type type, std::optional<UnixMilliseconds> deadline);
   Status flush_buffer();
 
   io::OutputFile file_;

@@ -78,7 +78,13 @@ def test_export_includes_keys_above_the_reply_limit(start_cluster, tmp_path):
     with source.connect_to_primary() as connection:
         fill_sorted_set(connection, BOARD, 200_000)
         fill_key(connection, "RPUSH", "list", 20_000, lambda index: [format_member(index, 100)])
+        fill_key(connection, "SADD", "set", 20_000, lambda index: [format_member(index, 100)])
+        fill_key(
+            connection, "HSET", "hash", 20_000, lambda index: [index, format_member(index, 100)]
+        )
+        connection.execute("SETRANGE", "string", 2**21, "end")
         connection.execute("PEXPIREAT", BOARD, 2**42)
+        connection.execute("PEXPIREAT", "hash", 2**42 + 1)
     path = tmp_path / "dump.rdb"
     run_keelkv("export", "--address", source.address, path)
 
@@ -90,6 +96,9 @@ def test_export_includes_keys_above_the_reply_limit(start_cluster, tmp_path):
         )
         assert connection.execute("PEXPIRETIME", BOARD) == 2**42
         assert connection.execute("LINDEX", "list", -1) == format_member(19_999, 100)
+        assert connection.execute("SCARD", "set") == connection.execute("HLEN", "hash") == 20_000
+        assert connection.execute("PEXPIRETIME", "hash") == 2**42 + 1
+        assert connection.execute("GETRANGE", "string", 2**21, -1) == "end"
 
 
 def test_result_that_exceeds_the_memory_limit_is_refused(cluster):

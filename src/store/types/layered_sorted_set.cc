@@ -140,21 +140,34 @@ void LayeredSortedSet::erase_ranks(std::size_t first_rank, std::size_t count) {
   }
 }
 
+// Corrects a rank in the base by the changes before it. Sparse changes make this converge quickly.
+auto LayeredSortedSet::estimate_boundary(std::size_t member_count) const -> Boundary {
+  constexpr int kIterationCount = 2;
+  Boundary estimate;
+  for (int iteration = 0; iteration < kIterationCount && !base_->empty(); ++iteration) {
+    const std::size_t count = member_count + estimate.removed_count;
+    estimate.base_count =
+        std::min(count - std::min(count, estimate.added_count), base_->size() - 1);
+    const ScoredMember entry = base_->get_at_rank(estimate.base_count);
+    estimate.removed_count = removed_.count_before(entry);
+    estimate.added_count = added_.count_before(entry);
+  }
+  return estimate;
+}
+
 // Returns a boundary with `member_count` members of the contents before it. `is_after_removed`
 // selects on which side of the adjacent removed members it lies.
 auto LayeredSortedSet::find_boundary(std::size_t member_count, bool is_after_removed) const
     -> Boundary {
-  const auto estimate_count = [&](const SortedSet& layer) {
-    return layer.size() * member_count / std::max<std::size_t>(size(), 1);
-  };
+  const Boundary estimate = estimate_boundary(member_count);
   const std::size_t added_count =
-      find_partition_point(added_.size(), estimate_count(added_), [&](std::size_t rank) {
+      find_partition_point(added_.size(), estimate.added_count, [&](std::size_t rank) {
         const ScoredMember entry = added_.get_at_rank(rank);
         return rank + base_->count_before(entry) - removed_.count_before(entry) < member_count;
       });
   const std::size_t kept_count = member_count - added_count;
   const std::size_t removed_count =
-      find_partition_point(removed_.size(), estimate_count(removed_), [&](std::size_t rank) {
+      find_partition_point(removed_.size(), estimate.removed_count, [&](std::size_t rank) {
         return base_->count_before(removed_.get_at_rank(rank)) - rank <
                kept_count + (is_after_removed ? 1 : 0);
       });

@@ -57,6 +57,7 @@ class LayeredSortedSet {
     return !removed_.empty() && removed_.find_score(member).has_value();
   }
   std::optional<double> remove_from_base(std::string_view member);
+  Boundary estimate_boundary(std::size_t member_count) const;
   Boundary find_boundary(std::size_t member_count, bool is_after_removed) const;
   std::optional<std::size_t> visit_until_gap(const Boundary& start, bool is_reversed,
                                              SortedSet::Visitor visit) const;
