@@ -16,6 +16,7 @@ function(add_test_executable name directory library)
 endfunction()
 
 add_library(clock_shim MODULE tests/clock_shim/clock_shim.cc)
+add_library(resolver_shim MODULE tests/resolver_shim/resolver_shim.cc)
 
 # tests/support holds code that several test executables share.
 file(GLOB_RECURSE support_sources CONFIGURE_DEPENDS tests/support/*.cc)

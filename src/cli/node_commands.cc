@@ -1,6 +1,7 @@
 // `keelkv log-node` and `keelkv data-node`.
 #include <memory>
 
+#include "cli/node_environment.h"
 #include "cli/subcommands.h"
 #include "config/configuration.h"
 #include "log/node/log_node.h"
@@ -17,11 +18,12 @@ struct NodeArguments {
 };
 
 Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode run_node) {
-  KEELKV_ASSIGN_OR_RETURN(const config::Configuration configuration,
+  KEELKV_ASSIGN_OR_RETURN(config::Configuration configuration,
                           config::load_configuration(arguments.configuration_path));
-  KEELKV_ASSIGN_OR_RETURN(const config::NodeConfiguration node,
+  KEELKV_ASSIGN_OR_RETURN(config::NodeConfiguration node,
                           config::find_node(configuration, arguments.node_name, role));
   set_log_level(configuration.cluster.log_level);
+  KEELKV_RETURN_IF_ERROR(prepare_node_environment(configuration, node));
   return run_node(configuration, node);
 }
 

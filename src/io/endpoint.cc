@@ -8,20 +8,40 @@
 #include <cstring>
 #include <memory>
 
+#include "io/host_resolver.h"
+
 namespace keelkv::io {
 namespace {
+
+Endpoint make_numeric_endpoint(const sockaddr* address, socklen_t size) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
+}
 
 template <typename GetAddress>
 Endpoint get_endpoint(int socket, GetAddress get_address) {
   SocketAddress address;
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (get_address(socket, address.get_pointer(), &address.size) != 0 ||
-      getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), port.data(),
-                  port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
-    return {};
+  if (get_address(socket, address.get_pointer(), &address.size) != 0) return {};
+  return make_numeric_endpoint(address.get_pointer(), address.size);
+}
+
+using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+Result<AddressList> query_addresses(const Endpoint& endpoint) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  const int error =
+      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &first);
+  if (error != 0) {
+    return make_error(ErrorCode::kUnavailable, "cannot resolve host {:?}: {}", endpoint.host,
+                      gai_strerror(error));
   }
-  return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
+  return AddressList(first, freeaddrinfo);
 }
 
 }  // namespace
@@ -56,21 +76,24 @@ bool is_numeric_host(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
-Result<SocketAddress> resolve_endpoint(const Endpoint& endpoint) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* first = nullptr;
-  const int error =
-      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &first);
-  if (error != 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve host {:?}: {}", endpoint.host,
-                      gai_strerror(error));
+Result<std::vector<std::string>> look_up_host(const std::string& host) {
+  KEELKV_ASSIGN_OR_RETURN(const AddressList list, query_addresses({host}));
+  std::vector<std::string> addresses;
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const addrinfo* item = list.get(); item != nullptr; item = item->ai_next) {
+      if (item->ai_family != family) continue;
+      addresses.push_back(make_numeric_endpoint(item->ai_addr, item->ai_addrlen).host);
+    }
   }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
-  const addrinfo* chosen = first;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = first;
-  SocketAddress address{.size = chosen->ai_addrlen};
-  std::memcpy(&address.storage, chosen->ai_addr, chosen->ai_addrlen);
+  return addresses;
+}
+
+Result<SocketAddress> resolve_endpoint(const Endpoint& endpoint) {
+  KEELKV_ASSIGN_OR_RETURN(const HostAddresses hosts,
+                          HostResolver::get_instance().wait_for_addresses(endpoint.host));
+  KEELKV_ASSIGN_OR_RETURN(const AddressList list, query_addresses({hosts.front(), endpoint.port}));
+  SocketAddress address{.size = list->ai_addrlen};
+  std::memcpy(&address.storage, list->ai_addr, list->ai_addrlen);
   return address;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -35,7 +36,10 @@ struct SocketAddress {
   const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
-// Prefers IPv4. Blocks on the resolver unless the host is numeric.
+// Returns the numeric addresses of `host`, IPv4 first. Blocks on the name service.
+Result<std::vector<std::string>> look_up_host(const std::string& host);
+
+// Returns the first address that HostResolver knows. Blocks only for a name that is new to it.
 Result<SocketAddress> resolve_endpoint(const Endpoint& endpoint);
 
 // Both return an empty endpoint if `socket` is not connected.

@@ -41,15 +41,6 @@ config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   return node;
 }
 
-void reserve_client_descriptors(std::uint64_t client_count) {
-  constexpr std::uint64_t kOtherDescriptorCount = 4096;
-  const std::uint64_t descriptor_count = client_count + kOtherDescriptorCount;
-  if (const std::uint64_t limit = io::reserve_descriptors(descriptor_count);
-      limit < descriptor_count) {
-    log_warning("the open file limit {} is too low for max_clients {}", limit, client_count);
-  }
-}
-
 Status load_credentials(NodeContext& node) {
   const config::SecuritySettings& security = node.configuration.security;
   KEELKV_ASSIGN_OR_RETURN(node.peer_context,
@@ -238,7 +229,6 @@ void reload_certificates(const NodeContext& node) {
 Status run_data_node(const config::Configuration& configuration,
                      const config::NodeConfiguration& self) {
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
-  reserve_client_descriptors(configuration.server.max_clients);
 
   const std::jthread heap_thread = store::start_heap_maintenance();
   NodeContext node{.configuration = configuration,

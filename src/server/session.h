@@ -38,7 +38,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // The socket is not read while this much input waits for execution. The second limit applies
   // while output is stalled, because many clients send a whole pipeline before they read.
   static constexpr std::size_t kMaxWaitingInputBytes = 256 * kKiB;
-  static constexpr std::size_t kMaxStalledInputBytes = 64 * kMiB;
+  static constexpr std::size_t kMaxStalledInputBytes = 512 * kMiB;
   // Buffers above this size count toward the node's max_client_buffer_bytes.
   static constexpr std::size_t kLargeBufferBytes = 256 * kKiB;
 

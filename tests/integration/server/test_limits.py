@@ -43,6 +43,16 @@ def test_pipeline_that_is_sent_before_any_reply_is_read_completes(client, tag):
     assert client.execute_pipeline([("ECHO", payload)] * 500) == [payload] * 500
 
 
+def test_four_million_reads_can_be_sent_before_the_first_reply_is_read(client, tag):
+    key, request_count = f"{tag}:session:0123456789", 4_000_000
+    client.execute("SET", key, "value")
+    client.socket.settimeout(300)
+    client.socket.sendall(encode_command("GET", key) * request_count)
+    expected = b"$5\r\nvalue\r\n" * request_count
+    is_complete = client.socket.makefile("rb").read(len(expected)) == expected
+    assert is_complete
+
+
 def test_client_that_never_reads_is_disconnected(connect, client, tag):
     client.execute("SET", tag, "x" * MIB)
     stalled = connect()
