@@ -27,9 +27,10 @@ struct Endpoint {
   std::string site;
   std::string host;
   std::uint16_t port = 0;
-  std::string cluster_node_id;  // 40 hexadecimal digits, stable for (node, port).
-  bool is_reachable = false;    // Its data node reports status.
-  bool is_serving = false;      // It is reachable and has finished loading.
+  std::string cluster_node_id;    // 40 hexadecimal digits, stable for (node, port).
+  bool is_reachable = false;      // Its data node reports status.
+  bool is_serving = false;        // It is reachable and has finished loading.
+  std::uint16_t shared_port = 0;  // See CopyStatus.
 
   bool operator==(const Endpoint&) const = default;
 };
