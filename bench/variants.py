@@ -114,8 +114,6 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
     server = cleanup.enter_context(
         start_keelkv(shard_count, worker_count, settings=values, **options)
     )
-    if offset := values.get("server.shared_port_offset"):
-        server.addresses = [f"127.0.0.1:{server.cluster.base_port + int(offset)}"]
     status = server.cluster.get_status()
     relay_pid = status["relay"]["pid"]
     if relay:

@@ -94,10 +94,6 @@ struct ServerSettings {
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
   bool move_copies = true;         // A busy worker moves shard copies to a less busy one.
-  // Worker n also serves all its primaries on client_port + this + n, which lets clients batch
-  // across shards. It is off (0) because one shard then delays the others, and a command without
-  // keys can miss a shard. Set it only for measurements (journal/shared-endpoints.md).
-  std::uint32_t shared_port_offset = 0;
   // Polling for 3 ms saves about 0.1 ms per write and 0.07 ms per read on a lightly loaded node. It
   // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it
   // on for dedicated cores and few requests (journal/event-loop.md).

@@ -60,7 +60,6 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_boolean("read_committed_version", settings.read_committed_version);
   reader.read_boolean("spread_connections", settings.spread_connections);
   reader.read_boolean("move_copies", settings.move_copies);
-  reader.read_integer("shared_port_offset", settings.shared_port_offset, 0, 10'000);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
   reader.read_duration("batch_interval", settings.batch_interval, 0s);
 }

@@ -53,7 +53,6 @@ struct CopyStatus {
 
   log::CommitLoss commit_loss;                 // From log::SessionStatus.
   std::vector<log::ClockOffset> wrong_clocks;  // These are off by kMinReportedClockOffset or more.
-  std::uint32_t shared_port = 0;  // The port that serves all copies of its worker, or 0.
 
   bool operator==(const CopyStatus&) const = default;
 };

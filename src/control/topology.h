@@ -27,10 +27,9 @@ struct Endpoint {
   std::string site;
   std::string host;
   std::uint16_t port = 0;
-  std::string cluster_node_id;    // 40 hexadecimal digits, stable for (node, port).
-  bool is_reachable = false;      // Its data node reports status.
-  bool is_serving = false;        // It is reachable and has finished loading.
-  std::uint16_t shared_port = 0;  // See CopyStatus.
+  std::string cluster_node_id;  // 40 hexadecimal digits, stable for (node, port).
+  bool is_reachable = false;    // Its data node reports status.
+  bool is_serving = false;      // It is reachable and has finished loading.
 
   bool operator==(const Endpoint&) const = default;
 };

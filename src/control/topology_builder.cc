@@ -55,7 +55,6 @@ ShardRoute build_route(const std::string& cluster_name, const ClusterMap& map,
     const CopyStatus* status = view.find_copy(copy.node, shard.id);
     endpoint.is_reachable = view.get_node(copy.node).is_reachable;
     endpoint.is_serving = status != nullptr && status->role != CopyRole::kLoading;
-    if (status != nullptr) endpoint.shared_port = status->shared_port;
     route.copies.push_back(std::move(endpoint));
   }
   return route;

@@ -199,12 +199,6 @@ void ClientPort::accept_connection(io::FileDescriptor socket) {
   sessions_.emplace_hint(sessions_.end(), id, std::move(session));
 }
 
-Session& ClientPort::open_session(SessionSink& sink) {
-  ++get_node().client_count;
-  const std::uint64_t id = get_node().next_client_id++;
-  return *(sessions_[id] = std::make_unique<Session>(*this, id, io::FileDescriptor(), &sink));
-}
-
 Session* ClientPort::find_session(std::uint64_t id) const {
   const auto entry = sessions_.find(id);
   return entry == sessions_.end() ? nullptr : entry->second.get();

@@ -68,7 +68,6 @@ class ClientPort final : public PortExecutor {
   // --- Sessions ---
 
   const SessionMap& get_sessions() const { return sessions_; }
-  Session& open_session(SessionSink& sink);
   Session* find_session(std::uint64_t id) const;
   void destroy_session(std::uint64_t id);
   void schedule_session_destruction(std::uint64_t id);

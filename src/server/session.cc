@@ -5,17 +5,15 @@
 
 namespace keelkv::server {
 
-Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket, SessionSink* sink)
+Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
     : ClientExecutor(port, id),
       port_(port),
-      sink_(sink),
       connection_(port.get_worker().get_exchange(), id, std::move(socket), *this,
                   {.tls = port.get_node().client_tls}) {
   reset();
 }
 
 Session::~Session() {
-  if (sink_ != nullptr) sink_->handle_session_end();
   port_.unsubscribe_all(*this);
   account_buffers(0);
 }
@@ -106,12 +104,6 @@ void Session::finish_turn(bool is_input_exhausted) {
 void Session::release_replies() {
   if (is_aborted_) return;
   shard::ReplyGate& gate = get_output().get_gate();
-  if (sink_ != nullptr) {
-    gate.release_replies(sink_->output);
-    if (!sink_->output.empty()) sink_->handle_session_output();
-    if (is_closing_ && gate.is_empty()) abort();
-    return;
-  }
   if (!gate.is_empty()) {
     const std::size_t byte_count =
         connection_.append_output([&gate](std::string& output) { gate.release_replies(output); });

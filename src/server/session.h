@@ -16,15 +16,6 @@ namespace keelkv::server {
 
 class ClientPort;
 
-// Takes the output of a session that has no socket.
-struct SessionSink {
-  virtual ~SessionSink() = default;
-  virtual void handle_session_output() = 0;
-  virtual void handle_session_end() = 0;
-
-  std::string output;
-};
-
 class Session final : public ClientExecutor, private io::StreamHandler {
  public:
   using ListHook = boost::intrusive::list_member_hook<
@@ -51,12 +42,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Buffers above this size count toward the node's max_client_buffer_bytes.
   static constexpr std::size_t kLargeBufferBytes = 256 * kKiB;
 
-  Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket,
-          SessionSink* sink = nullptr);
+  Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket);
   ~Session() override;
-
-  // Passes requests to a session that has a sink instead of a socket.
-  void receive_input(std::string_view input) { handle_input(input); }
 
   // --- For RequestScheduler ---
 
@@ -155,7 +142,6 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void abort_at_limit(std::string_view cause);
 
   ClientPort& port_;
-  SessionSink* const sink_;
   bool is_closing_ = false;
   bool is_aborted_ = false;
   bool is_moving_ = false;

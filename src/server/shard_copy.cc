@@ -5,7 +5,6 @@
 #include "base/logging.h"
 #include "control/control_plane.h"
 #include "server/client_port.h"
-#include "server/shared_port/shared_port.h"
 
 namespace keelkv::server {
 namespace {
@@ -146,7 +145,6 @@ control::CopyStatus ShardCopy::get_status() {
                        : port_.get_listener_problem();
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
-  status.shared_port = SharedPort::get_port_number(port_.get_worker());
   snapshots_.fill_status(status);
   return status;
 }

@@ -4,7 +4,6 @@
 #include "base/logging.h"
 #include "server/client_port.h"
 #include "server/connection/balancing_policy.h"
-#include "server/shared_port/shared_port.h"
 
 namespace keelkv::server {
 namespace {
@@ -143,9 +142,6 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   for (const auto& [port_index, port] : ports_) {
     if (const auto* assignment = find_assignment(port_index)) port->apply_assignment(assignment);
   }
-  if (SharedPort::get_port_number(*this) == 0) return;
-  if (!shared_port_) shared_port_ = std::make_unique<SharedPort>(*this);
-  shared_port_->apply_state();
 }
 
 void Worker::record_confirmation(MonotonicTime time) {

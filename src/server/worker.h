@@ -19,7 +19,6 @@
 namespace keelkv::server {
 
 class ClientPort;
-class SharedPort;
 
 // One event loop, with the client ports and shard copies that it owns and their connection to the
 // log. Created, run and destroyed on one thread; only the methods marked so are thread-safe.
@@ -111,7 +110,6 @@ class Worker {
   std::atomic<std::uint64_t> dropped_message_count_ = 0;
 
   PortMap ports_;
-  std::unique_ptr<SharedPort> shared_port_;
   std::unique_ptr<Shutdown> shutdown_;
 };
 

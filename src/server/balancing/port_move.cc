@@ -138,8 +138,7 @@ class PortMove : public std::enable_shared_from_this<PortMove> {
 // Each worker delivers its own messages before it forwards them, so a subscriber that changed its
 // worker could miss a message or receive it twice.
 bool is_movable(const ClientPort& port) {
-  return port.get_node().configuration.server.shared_port_offset == 0 &&
-         port.find_copy() != nullptr && port.get_subscriptions().is_empty() &&
+  return port.find_copy() != nullptr && port.get_subscriptions().is_empty() &&
          port.get_copy().is_movable();
 }
 

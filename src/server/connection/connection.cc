@@ -7,11 +7,7 @@ using EventType = ConnectionExchange::EventType;
 Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
                        io::StreamHandler& handler, const io::StreamOptions& options)
     : exchange_(&exchange), id_(id), handler_(handler) {
-  if (socket.is_valid()) {
-    stream_.emplace(exchange.loop_, std::move(socket), handler, options);
-  } else {
-    state_ = State::kDetached;
-  }
+  stream_.emplace(exchange.loop_, std::move(socket), handler, options);
 }
 
 Connection::~Connection() {
