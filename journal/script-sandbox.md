@@ -61,3 +61,32 @@ user who has set it low would have had working scripts stopped, so the limit has
 If only `SCRIPT LOAD` were durable, `EVAL` followed by `EVALSHA` would fail after a failover. If every `EVAL`
 were kept, generated scripts would grow the shard without bound. A shard keeps the newest 500. It is first in,
 first out, not least recently used, which would make every call a write.
+
+## State that outlived a call
+
+`cjson.encode_number_precision(1)` in one user's `EVAL_RO` made another user's 12345 encode as `1e+04`. The
+tests had checked that every shared *table* is read-only. This state is in a C structure behind a function, so they
+missed it. A search for other state that is not a table found:
+
+| State | Effect | Fix |
+|---|---|---|
+| Six settings of `cjson` | Wrong numbers, refused input | A setter sets a flag, and the next run restores the defaults. |
+| The random generator | One user could choose, or infer, another user's numbers. | It is seeded at its first use in each run. |
+| `KEYS` and `ARGV` | They stayed in the globals, where the next `FUNCTION LOAD` could read them. | They are cleared before top-level code. |
+| The heap size | `collectgarbage('count')` showed the size of other users' data. | It reports the growth within the run. |
+| Upvalues and tables of a library | Even `FCALL_RO` could change them. They differed between copies, and a rollback did not undo them. | Below |
+
+The collector's settings and the metatables were already protected. Of the 25 cases in `test_script_isolation.py`,
+24 fail on the previous release.
+
+Options for libraries:
+
+| Option | Verdict |
+|---|---|
+| One interpreter for each user | It still shares state between calls, and a request that is executed twice would see its own first attempt. |
+| Run the top-level code before each call | Every call would pay for the whole library. Not built. |
+| Read-only proxies | Lua 5.1 has no `__len` for tables, and nothing intercepts an assignment to an upvalue. |
+| Record what each function can reach, compare it after the call, and run the top-level code again if it differs | Chosen. A function without upvalues pays nothing. |
+
+The record keeps its objects alive, or a new string could take the address of a collected one and compare as equal. A
+coroutine cannot be compared, so a library that holds one is reloaded after each call, and so is one whose call fails.
