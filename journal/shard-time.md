@@ -58,9 +58,12 @@ while the remote samples are delayed or old, and the nearest member, which knows
 Coverage states the needed property directly, and made the jump detection and its exemptions unnecessary.
 The same range of 4,000 seeds then passed.
 
-One error remains. If a primary is suspended with stopped clocks too briefly to be replaced, a lifetime
-of 60 s or more that it sets in the next 50 ms is short by the suspension. Removing that would add a
-round trip inside the site, and a second execution, to most writes of the game workload.
+That left one error, which was at first documented as a caveat: after a suspension too brief for a failover, a lifetime of
+60 s or more that was set in the next 50 ms was short by the suspension. Covering those requests would add a round trip inside
+the site, and a second execution, to most writes of the game workload. But a minute is ample time to repair a deadline afterwards.
+`ProvisionalDeadlines` keeps the names of such keys, tokens and fields for two ticks, with the difference between the shard's time and the
+elapsed-time clock. If a sample raises that difference, the primary logs later deadlines for them. Those set up to 100 ms *before* the suspension
+cannot be told apart, and are lengthened by it, which is the safe direction.
 
 A request is judged as of its first covered attempt. With each retry's own time, `KEYS` on a shard in
 which keys expire every millisecond would never find every deadline decided.

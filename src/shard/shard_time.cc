@@ -3,6 +3,7 @@
 
 #include "base/injection.h"
 #include "shard/shard.h"
+#include "store/provisional_deadlines.h"
 
 namespace keelkv::shard {
 namespace {
@@ -12,6 +13,10 @@ constexpr std::uint64_t kMaxExpiryBacklogBytes = 128 * kKiB;
 // A watermark this far ahead of the shard's time comes from several clocks that were wrong at once.
 constexpr std::int64_t kMaxWatermarkLeadMs = 1000;
 
+std::int64_t compute_clock_offset(UnixMilliseconds shard_time, MonotonicTime now) {
+  return shard_time - now.time_since_epoch() / 1ms;
+}
+
 }  // namespace
 
 void Shard::refresh_time() {
@@ -19,6 +24,7 @@ void Shard::refresh_time() {
   wall_time_ = host_.read_wall_clock();
   time_ = session_->get_clock().compute_time(now_, wall_time_);
   time_bounds_ = compute_time_bounds(time_, role_ == Role::kPrimary);
+  time_bounds_.clock_offset_ms = compute_clock_offset(time_.now_ms, now_);
 }
 
 std::chrono::milliseconds Shard::get_clock_correction() const {
@@ -51,7 +57,9 @@ store::Transaction& Shard::begin_command(ReplyGate& gate, const Request& request
 
 store::Transaction& Shard::begin_internal_transaction() {
   refresh_time();
-  const store::TimeBounds bounds{time_.confirmed_ms, time_.confirmed_ms};
+  const store::TimeBounds bounds{.passed_before_ms = time_.confirmed_ms,
+                                 .future_from_ms = time_.confirmed_ms,
+                                 .clock_offset_ms = time_bounds_.clock_offset_ms};
   return database_->begin(
       {.now_ms = time_.now_ms, .lsn = session_->get_last_lsn() + 1, .time_bounds = &bounds});
 }
@@ -75,6 +83,19 @@ void Shard::handle_clock_sample() {
 }
 
 void Shard::schedule_expiry() {
+  std::vector<store::DeadlineExtension> extensions;
+  const auto find_short_deadlines = [&](store::Transaction& transaction) {
+    // Reading the elapsed time last keeps a preemption from looking like a suspension.
+    const std::int64_t offset_ms = compute_clock_offset(time_.now_ms, host_.read_monotonic_clock());
+    extensions = transaction.get_provisional_deadlines().take_extensions(
+        {now_, time_.sample_request_time, offset_ms});
+  };
+  execute_internal(find_short_deadlines, nullptr);
+  for (const store::DeadlineExtension& extension : extensions) {
+    execute_internal(
+        [&](store::Transaction& transaction) { transaction.extend_deadline(extension); }, nullptr);
+  }
+
   // These samples confirm the next tick's expiry, and reveal a suspension of this machine soon.
   if (database_->may_have_expired_keys(std::numeric_limits<UnixMilliseconds>::max())) {
     session_->request_clock_samples();

@@ -9,10 +9,8 @@ namespace {
 
 constexpr UnixMilliseconds kEndOfTime = std::numeric_limits<UnixMilliseconds>::max();
 
-// A machine that was suspended with its clocks stopped believes in an earlier time, until its next
-// sample. A primary that was suspended for longer than this has been replaced, and cannot reply.
-constexpr std::int64_t kMaxPrimarySuspensionMs = 1000;
 // A shorter lifetime is counted only from a time that was sampled after its request arrived.
+// store::ProvisionalDeadlines corrects a longer one afterwards, which delays no request.
 constexpr std::int64_t kMinUnsampledLifetimeMs = 60'000;
 // If more attempts take no time at all, the elapsed-time clock has stopped and no timeout will
 // come.
@@ -31,7 +29,7 @@ store::TimeBounds compute_time_bounds(const log::ShardTime& time, bool is_primar
     return {time.confirmed_ms, time.now_ms};
   }
   // Nothing limits how long a replica may have been suspended.
-  return {time.confirmed_ms, is_primary ? time.now_ms + kMaxPrimarySuspensionMs : kEndOfTime,
+  return {time.confirmed_ms, is_primary ? time.now_ms + store::kMaxPrimarySuspensionMs : kEndOfTime,
           kMinUnsampledLifetimeMs};
 }
 

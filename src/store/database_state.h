@@ -10,6 +10,7 @@
 #include "store/key_locks.h"
 #include "store/keyspace.h"
 #include "store/layer_merger.h"
+#include "store/provisional_deadlines.h"
 #include "store/undo_log.h"
 #include "store/value.h"
 #include "store/value_cursors.h"
@@ -95,6 +96,7 @@ struct DatabaseState {
 
   // This caches the metadata key kExpiryWatermarkName.
   UnixMilliseconds expiry_watermark = 0;
+  ProvisionalDeadlines provisional_deadlines;
   // The background deletion has yet to finish these hashes.
   std::vector<std::string> partly_expired_hash_names;
 

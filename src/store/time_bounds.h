@@ -11,6 +11,10 @@ namespace keelkv::store {
 // has expired, on every copy, whether or not it has been deleted yet.
 inline constexpr std::string_view kExpiryWatermarkName = "expiry:1";
 
+// A machine that was suspended with its clocks stopped believes in an earlier time, until its next
+// sample. A primary that was suspended for longer than this has been replaced, and cannot reply.
+inline constexpr std::int64_t kMaxPrimarySuspensionMs = 1000;
+
 // How far a transaction may rely on TransactionOptions::now_ms. If it needs more, it has to wait.
 struct TimeBounds {
   // A deadline before `passed_before_ms` has passed, and one from `future_from_ms` on has not.
@@ -20,6 +24,8 @@ struct TimeBounds {
   std::int64_t min_lifetime_ms = 0;
   // Whether `now_ms` may be used at all.
   bool is_known = true;
+  // See ProvisionalDeadlines, which needs it only if `min_lifetime_ms` is positive.
+  std::int64_t clock_offset_ms = 0;
 };
 
 // Why a transaction could not complete.

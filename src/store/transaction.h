@@ -23,8 +23,10 @@
 
 namespace keelkv::store {
 
+class ProvisionalDeadlines;
 class Value;
 struct DatabaseState;
+struct DeadlineExtension;
 struct KeyedEffect;
 struct ScoredMember;
 struct UndoRecord;
@@ -229,6 +231,10 @@ class Transaction {
   // Precondition: `watermark` is above the present one, or nothing expired is left to delete.
   void set_expiry_watermark(UnixMilliseconds watermark);
 
+  ProvisionalDeadlines& get_provisional_deadlines();
+  // Does nothing if the deadline has changed since, or if its slot is no longer served.
+  void extend_deadline(const DeadlineExtension& extension);
+
   // Executes effects that another database produced (slot migration), as writes of this
   // transaction.
   Status apply_effects(std::string_view effects);
@@ -275,6 +281,9 @@ class Transaction {
   void apply_deadlines(Key& key);
   void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
   void find_keys_among_expired(std::vector<ScannedKey>& keys);
+  void track_deadline(const Key& key, std::optional<std::string_view> field,
+                      UnixMilliseconds deadline);
+  void track_inherited_deadline(const Key& key);
   bool prepare_expiry_write();
   bool try_reserve_inline_deletions(std::size_t count);
   void rely_on_watermark(bool must_raise);
@@ -314,6 +323,7 @@ class Transaction {
   // Applying committed records, which need neither effects nor undo records.
   bool is_replaying_ = false;
   bool has_read_old_version_ = false;
+  bool has_provisional_lifetime_ = false;
   bool must_retry_ = false;
 };
 

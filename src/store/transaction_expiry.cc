@@ -37,13 +37,46 @@ void Transaction::reset_time(UnixMilliseconds now_ms, const TimeBounds* bounds) 
   time_.passed_before_ms = is_read_only() ? watermark : std::max(time_.passed_before_ms, watermark);
   time_.future_from_ms = std::max(time_.future_from_ms, time_.passed_before_ms);
   inline_deletion_count_ = 0;
+  has_provisional_lifetime_ = false;
   wait_reason_ = WaitReason::kNone;
 }
 
 UnixMilliseconds Transaction::get_lifetime_start(std::int64_t lifetime_ms) {
   if (lifetime_ms <= 0 && time_.passed_before_ms > 0) return time_.passed_before_ms;
   if (lifetime_ms < time_.min_lifetime_ms) wait_reason_ = WaitReason::kTime;
+  has_provisional_lifetime_ = time_.min_lifetime_ms > 0 && !must_wait();
   return get_now_ms();
+}
+
+void Transaction::track_deadline(const Key& key, std::optional<std::string_view> field,
+                                 UnixMilliseconds deadline) {
+  if (deadline == kNoDeadline) return;
+  state_.provisional_deadlines.add_deadline(key.location_, field, deadline, time_.clock_offset_ms);
+}
+
+void Transaction::track_inherited_deadline(const Key& key) {
+  if (is_replaying_ || key.get_deadline() == kNoDeadline) return;
+  state_.provisional_deadlines.add_deadline(key.location_, std::nullopt, key.get_deadline(),
+                                            ProvisionalDeadlines::kInherited);
+}
+
+ProvisionalDeadlines& Transaction::get_provisional_deadlines() {
+  return state_.provisional_deadlines;
+}
+
+void Transaction::extend_deadline(const DeadlineExtension& extension) {
+  static_assert(kFirstTokenTable == kSlotCount);
+  if (!state_.keyspace.get_served_slots()[extension.table % kSlotCount]) return;
+  has_provisional_lifetime_ = true;  // A further sample may reveal more missed time.
+  Key key = open(locate_key(extension.table, extension.name));
+  if (!extension.field) {
+    if (key.get_deadline() == extension.old_deadline) set_deadline(key, extension.new_deadline);
+  } else if (!key.has_other_type(ValueType::kHash)) {
+    const std::optional<HashField> field = key.get_live_fields().find_field(*extension.field);
+    if (field && field->deadline_ms == extension.old_deadline) {
+      set_field_deadline(key, *extension.field, extension.new_deadline);
+    }
+  }
 }
 
 bool Transaction::has_reached(UnixMilliseconds deadline) {

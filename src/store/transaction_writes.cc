@@ -147,6 +147,7 @@ void Transaction::set_deadline(Key& key, UnixMilliseconds deadline) {
   KEELKV_CHECK(deadline >= 0, "deadline is {}", deadline);
   prepare_write(key);
   if (!key.exists() || (deadline == kNoDeadline && !key.entry_->has_deadline())) return;
+  if (has_provisional_lifetime_) track_deadline(key, std::nullopt, deadline);
   effect::SetDeadline update{deadline};
   log_effect(key, update);
   if (deadline == kNoDeadline || !key.entry_->has_deadline()) {
@@ -172,6 +173,7 @@ void Transaction::rename_key(Key& source, Key& destination) {
   replace_entry(source, nullptr);
   prepare_write(destination);
   replace_entry(destination, entry);
+  track_inherited_deadline(destination);
 }
 
 void Transaction::copy_key(const Key& source, Key& destination) {
@@ -182,6 +184,7 @@ void Transaction::copy_key(const Key& source, Key& destination) {
   log_effect(destination, copy);
   replace_entry(destination, state_.allocator.copy_entry(destination.get_name(), *original,
                                                          Value::SharingPurpose::kCopy));
+  track_inherited_deadline(destination);
 }
 
 // Replaces the key with another reference to the value of `entry`, or deletes it. Logs no effect.
@@ -296,6 +299,7 @@ void Transaction::set_string(Key& key, std::string_view bytes, UnixMilliseconds 
     return put_value(key, std::make_unique<Value>(bytes), deadline);
   }
   prepare_write(key);
+  if (has_provisional_lifetime_) track_deadline(key, std::nullopt, deadline);
   effect::SetString update{bytes, deadline};
   log_effect(key, update);
   replace_entry(key, state_.allocator.create_entry(key.get_name(), bytes, deadline));
@@ -327,6 +331,7 @@ void Transaction::write_string_range(Key& key, std::size_t offset, std::string_v
 bool Transaction::set_field(Key& key, std::string_view field, std::string_view value,
                             UnixMilliseconds deadline) {
   KEELKV_CHECK(deadline >= 0, "deadline is {}", deadline);
+  if (has_provisional_lifetime_) track_deadline(key, field, deadline);
   const bool was_absent = key.hidden_before_ms_ != 0 && !key.get_live_fields().find_field(field);
   return !change_value(key, ValueType::kHash, effect::SetField{field, value, deadline}).existed ||
          was_absent;

@@ -93,18 +93,51 @@ def test_key_expires_at_its_deadline_whatever_the_primary_clock_shows(cluster, f
         assert primary.execute("GET", "lock") is None
 
 
-def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster):
+@pytest.fixture
+def suspend_primary(cluster):
     node = cluster.wait_for_primary()["node"]
     clocks = cluster.get_clocks(node)
     pid = cluster.get_node(node)["pid"]
 
-    def suspend_primary():
+    def suspend():
         os.kill(pid, signal.SIGSTOP)
         time.sleep(0.13)
         clocks.wall.shift_by(-0.12)
         clocks.elapsed.shift_by(-0.12)
         os.kill(pid, signal.SIGCONT)
 
+    return suspend
+
+
+def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, suspend_primary):
+    lifetime_ms = 1_800_000
+    writes = [
+        ("SET", "{a}session", 1, "PX", lifetime_ms),
+        ("COPY", "{a}session", "{a}copy"),
+        ("HSETEX", "{a}items", "PX", lifetime_ms, "FIELDS", 1, "boost", 1),
+        ("PEXPIRE", "{a}items", lifetime_ms),
+    ]
+    with cluster.create_client() as client:
+
+        def read_deadlines():
+            deadlines = [
+                client.execute("PEXPIRETIME", f"{{a}}{name}")
+                for name in ("session", "copy", "items")
+            ]
+            return deadlines + client.execute("HPEXPIRETIME", "{a}items", "FIELDS", 1, "boost")
+
+        client.execute("SET", "{a}earlier", 1, "PX", lifetime_ms)
+        earlier_deadline_ms = client.execute("PEXPIRETIME", "{a}earlier")
+        time.sleep(1)
+        suspend_primary()
+        min_deadline_ms = read_time_ms() + lifetime_ms - 3
+        for write in writes:
+            client.execute(*write)
+        wait_until(lambda: min(read_deadlines()) >= min_deadline_ms, "no deadline is early", 10)
+        assert client.execute("PEXPIRETIME", "{a}earlier") == earlier_deadline_ms
+
+
+def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster, suspend_primary):
     with cluster.create_client() as client:
         deadline_ms = read_time_ms() + 500
         client.execute("SET", "old lock", 1, "PXAT", deadline_ms)
