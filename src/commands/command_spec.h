@@ -139,6 +139,8 @@ struct CommandSpec {
   std::uint32_t index = 0;
   const CommandSpec* parent = nullptr;
   std::span<const CommandSpec> subcommands = {};
+  // It can only shrink the data, so it is admitted on nearly full log disks.
+  bool only_deletes = false;
 
   // Returns whether any bit of `mask` is set.
   bool has_flag(std::uint32_t mask) const { return (flags & mask) != 0; }
@@ -150,6 +152,11 @@ struct CommandSpec {
                      : argument_count >= static_cast<std::size_t>(-arity);
   }
 };
+
+constexpr CommandSpec mark_as_deleting(CommandSpec spec) {
+  spec.only_deletes = true;
+  return spec;
+}
 
 // Builds the rows of one family: `constexpr RowFactory make_row{kStringCategory};`.
 struct RowFactory {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/space_level.h"
 #include "commands/command_spec.h"
 
 namespace keelkv::commands {
@@ -105,6 +106,8 @@ class Environment {
 
   // Returns whether commands flagged kDenyOom are refused.
   virtual bool is_memory_limit_reached() const = 0;
+  // Returns the level that limits writes; see log_space.h. It is constant during one request.
+  virtual SpaceLevel get_log_space_level() const { return SpaceLevel::kAvailable; }
   // Returns how much the data may still grow.
   virtual std::size_t get_available_memory_bytes() const { return SIZE_MAX; }
 

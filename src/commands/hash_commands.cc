@@ -206,7 +206,7 @@ void execute_hscan(CommandContext& context) {
 constexpr RowFactory make_row{kHashCategory};
 
 constexpr CommandSpec kCommands[] = {
-    make_row("hdel", -3, kWrite | kFast, kOneKey, execute_hdel, "key field ..."),
+    mark_as_deleting(make_row("hdel", -3, kWrite | kFast, kOneKey, execute_hdel, "key field ...")),
     make_row("hexists", 3, kReadOnly | kFast, kOneKey, execute_hexists, "key field"),
     make_row("hget", 3, kReadOnly | kFast, kOneKey, execute_hget, "key field"),
     make_row("hgetall", 2, kReadOnly, kOneKey, execute_hgetall<true, true>, "key"),

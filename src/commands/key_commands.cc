@@ -231,10 +231,12 @@ constexpr CommandSpec kCommands[] = {
     make_row("copy", -3, kWrite | kDenyOom, kTwoKeys, execute_copy,
              "source destination [DB 0] [REPLACE]"),
     make_row("dbsize", 1, kReadOnly | kFast, kNoKeys, execute_dbsize),
-    make_row("del", -2, kWrite, kAllKeys, execute_del, "key ..."),
+    mark_as_deleting(make_row("del", -2, kWrite, kAllKeys, execute_del, "key ...")),
     make_row("exists", -2, kReadOnly | kFast, kAllKeys, execute_exists, "key ..."),
-    make_dangerous_row("flushall", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]"),
-    make_dangerous_row("flushdb", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]"),
+    mark_as_deleting(
+        make_dangerous_row("flushall", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
+    mark_as_deleting(
+        make_dangerous_row("flushdb", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
     make_dangerous_row("keys", 2, kReadOnly, kNoKeys, execute_keys, "pattern"),
     make_row("memory|usage", -3, kReadOnly, kSubcommandKey, execute_memory_usage,
              "key [SAMPLES count]"),
@@ -253,7 +255,7 @@ constexpr CommandSpec kCommands[] = {
     make_dangerous_row("swapdb", 3, kWrite | kFast, kNoKeys, execute_swapdb, "index1 index2"),
     make_row("touch", -2, kReadOnly | kFast, kAllKeys, execute_exists, "key ..."),
     make_row("type", 2, kReadOnly | kFast, kOneKey, execute_type, "key"),
-    make_row("unlink", -2, kWrite | kFast, kAllKeys, execute_del, "key ..."),
+    mark_as_deleting(make_row("unlink", -2, kWrite | kFast, kAllKeys, execute_del, "key ...")),
 };
 
 }  // namespace

@@ -314,7 +314,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("smove", 4, kWrite | kFast, kTwoKeys, execute_smove, "source destination member"),
     make_row("spop", -2, kWrite | kFast, kOneKey, execute_spop, "key [count]"),
     make_row("srandmember", -2, kReadOnly, kOneKey, execute_srandmember, "key [count]"),
-    make_row("srem", -3, kWrite | kFast, kOneKey, execute_srem, "key member ..."),
+    mark_as_deleting(make_row("srem", -3, kWrite | kFast, kOneKey, execute_srem, "key member ...")),
     make_row("sscan", -3, kReadOnly, kOneKey, execute_sscan,
              "key cursor [MATCH pattern] [COUNT count]"),
     make_row("sunion", -2, kReadOnly, kAllKeys, execute_set_operation<visit_union>, "key ..."),

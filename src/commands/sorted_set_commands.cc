@@ -309,7 +309,7 @@ constexpr CommandSpec kCommands[] = {
              "key [count [WITHSCORES]]"),
     make_row("zrank", -3, kReadOnly | kFast, kOneKey, execute_zrank<false>,
              "key member [WITHSCORE]"),
-    make_row("zrem", -3, kWrite | kFast, kOneKey, execute_zrem, "key member ..."),
+    mark_as_deleting(make_row("zrem", -3, kWrite | kFast, kOneKey, execute_zrem, "key member ...")),
     make_row("zrevrank", -3, kReadOnly | kFast, kOneKey, execute_zrank<true>,
              "key member [WITHSCORE]"),
     make_row("zscan", -3, kReadOnly, kOneKey, execute_zscan,

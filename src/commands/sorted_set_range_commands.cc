@@ -214,9 +214,12 @@ constexpr CommandSpec kCommands[] = {
              "key min max [WITHSCORES] [LIMIT offset count]"),
     make_row("zrangestore", -5, kWrite | kWritesFirstKey | kDenyOom, kTwoKeys, execute_zrangestore,
              "destination source start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]"),
-    make_row("zremrangebylex", 4, kWrite, kOneKey, execute_zremrange<kMember>, "key min max"),
-    make_row("zremrangebyrank", 4, kWrite, kOneKey, execute_zremrange<kRank>, "key start stop"),
-    make_row("zremrangebyscore", 4, kWrite, kOneKey, execute_zremrange<kScore>, "key min max"),
+    mark_as_deleting(
+        make_row("zremrangebylex", 4, kWrite, kOneKey, execute_zremrange<kMember>, "key min max")),
+    mark_as_deleting(make_row("zremrangebyrank", 4, kWrite, kOneKey, execute_zremrange<kRank>,
+                              "key start stop")),
+    mark_as_deleting(
+        make_row("zremrangebyscore", 4, kWrite, kOneKey, execute_zremrange<kScore>, "key min max")),
     make_row("zrevrange", -4, kReadOnly, kOneKey, execute_fixed_zrange<kRank, true>,
              "key start stop [WITHSCORES]"),
     make_row("zrevrangebylex", -4, kReadOnly, kOneKey, execute_fixed_zrange<kMember, true>,

@@ -239,7 +239,7 @@ constexpr CommandSpec kCommands[] = {
     make_row("xadd", -5, kWrite | kDenyOom | kFast, kOneKey, execute_xadd,
              "key [NOMKSTREAM] [(MAXLEN | MINID) [= | ~] threshold [LIMIT count]] (* | id) "
              "field value ..."),
-    make_row("xdel", -3, kWrite | kFast, kOneKey, execute_xdel, "key id ..."),
+    mark_as_deleting(make_row("xdel", -3, kWrite | kFast, kOneKey, execute_xdel, "key id ...")),
     make_row("xlen", 2, kReadOnly | kFast, kOneKey, execute_xlen, "key"),
     make_row("xrange", -4, kReadOnly, kOneKey, execute_xrange<false>,
              "key start end [COUNT count]"),
@@ -247,8 +247,8 @@ constexpr CommandSpec kCommands[] = {
              "key end start [COUNT count]"),
     make_row("xsetid", -3, kWrite | kDenyOom | kFast, kOneKey, execute_xsetid,
              "key last-id [ENTRIESADDED count] [MAXDELETEDID id]"),
-    make_row("xtrim", -4, kWrite, kOneKey, execute_xtrim,
-             "key (MAXLEN | MINID) [= | ~] threshold [LIMIT count]"),
+    mark_as_deleting(make_row("xtrim", -4, kWrite, kOneKey, execute_xtrim,
+                              "key (MAXLEN | MINID) [= | ~] threshold [LIMIT count]")),
 };
 
 }  // namespace

@@ -30,6 +30,7 @@ struct NodeView {
   std::vector<ShardId> held_logs;           // A backup has yet to read these to their end.
   std::uint64_t quarantined_log_count = 0;  // Log nodes only.
   std::map<ShardId, CopyStatus> copies;     // Includes the system shard. Kept while unreachable.
+  bool is_disk_full = false;                // Log nodes only.
 
   // Log nodes only, from the MemberLagMonitor.
   bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.

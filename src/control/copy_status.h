@@ -53,6 +53,7 @@ struct CopyStatus {
 
   log::CommitLoss commit_loss;                 // From log::SessionStatus.
   std::vector<log::ClockOffset> wrong_clocks;  // These are off by kMinReportedClockOffset or more.
+  Lsn last_change_lsn = 0;                     // No later record has changed a key.
 
   bool operator==(const CopyStatus&) const = default;
 };

@@ -18,7 +18,7 @@ constexpr std::size_t kNodesPerIntervalFactor = 32;
 constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
 
 std::string describe_log_node_problem(const log::LogNodeStatus& status) {
-  if (status.is_disk_full) return "its disk is full, so it refuses appends";
+  if (status.is_disk_full) return "its disk is full, so it takes no more data";
   if (status.damaged_file_count == 0) return {};
   return fmt::format("{} damaged files wait for repair", status.damaged_file_count);
 }
@@ -136,6 +136,7 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   if (!status) return log_warning("status from {}: {}", node, status.error().message);
   NodeView& view = view_.nodes[node];
   view.disk_used_bytes = status->disk_used_bytes;
+  view.is_disk_full = status->is_disk_full;
   view.stored_bytes = status->stored_bytes;
   view.capacity_bytes = status->disk_capacity_bytes;
   view.problem = describe_log_node_problem(*status);

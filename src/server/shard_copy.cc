@@ -113,6 +113,17 @@ const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
   return committed_statistics_;
 }
 
+Lsn ShardCopy::find_last_change_lsn() {
+  if (shard_.is_offloaded()) return last_change_lsn_;
+  const std::uint64_t digest = shard_.get_database().get_digest();
+  if (std::exchange(last_digest_, digest) != digest) {
+    last_change_lsn_ = shard_.get_applied_lsn();
+  }
+  // A copy can load a snapshot and apply a flush between two calls.
+  if (shard_.get_role() == shard::Role::kLoading) last_digest_.reset();
+  return last_change_lsn_;
+}
+
 control::CopyStatus ShardCopy::get_status() {
   const log::SessionStatus& log_status = shard_.get_log_session().get_status();
   const DataStatistics& statistics = get_committed_statistics();
@@ -126,6 +137,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.snapshot_lsn = log_status.snapshot.lsn;
   status.trim_lsn = log_status.trim_lsn;
   status.log_bytes = log_status.log_bytes;
+  status.last_change_lsn = find_last_change_lsn();
   status.key_count = statistics.database.key_count;
   status.memory_bytes = statistics.memory_bytes;
   status.command_count = port_.get_statistics().command_count;

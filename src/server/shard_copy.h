@@ -62,6 +62,8 @@ class ShardCopy final : private shard::ShardHost {
   }
 
  private:
+  Lsn find_last_change_lsn();
+
   static constexpr Duration kLatencyWindow = 5s;
 
   struct UncommittedStatistics {
@@ -98,6 +100,8 @@ class ShardCopy final : private shard::ShardHost {
   std::int64_t accounted_bytes_ = 0;
   Lsn last_tick_lsn_ = 0;
   DataStatistics committed_statistics_;
+  std::optional<std::uint64_t> last_digest_;
+  Lsn last_change_lsn_ = 0;  // The LSN at which last_digest_ was first seen.
   std::optional<UncommittedStatistics> uncommitted_statistics_;
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};

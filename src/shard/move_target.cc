@@ -34,7 +34,9 @@ void MoveTarget::resume_keyless_commands() {
 void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
   const bool is_current = import_ && import_->attempt == chunk.transfer.attempt;
   if (is_current && chunk.index < import_->chunk_count) return;  // A duplicate.
-  const bool is_next = context_.is_accepting_commands() &&
+  const bool has_log_space =
+      context_.get_log_session().get_status().space_level == SpaceLevel::kAvailable;
+  const bool is_next = context_.is_accepting_commands() && has_log_space &&
                        (is_current ? chunk.index == import_->chunk_count
                                    : chunk.index == 0 && start_import(chunk, now));
   if (!is_next) {

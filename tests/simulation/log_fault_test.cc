@@ -58,7 +58,6 @@ TEST_P(LogBugs, IsFoundByRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(, LogBugs,
                          testing::Values("bug_commit_on_one_site", "bug_acknowledge_before_sync",
-                                         "bug_acknowledge_unsequenced_entry",
                                          "bug_skip_lease_check", "bug_serve_before_epoch_commit",
                                          "bug_use_lease_reads_with_faulty_clock",
                                          "bug_trust_primary_clock", "bug_trust_confirmer_clock"),

@@ -102,13 +102,12 @@ TEST_F(LogScenario, LeaderStepsDownWhenOnlyOneMemberAndLearnerStoreEntries) {
   get_log_node(kSiteB).start();
 }
 
-TEST_F(LogScenario, LeaderStepsDownWhenDisksAreFull) {
+TEST_F(LogScenario, LeaderStepsDownWhenDisksStall) {
   start();
-  for (const auto& node : cluster_->get_log_nodes()) node->limit_disk(0);
+  for (const auto& node : cluster_->get_log_nodes()) node->stall_disk_for(8s);
   while (commits_within(200ms)) continue;
   EXPECT_TRUE(cluster_->get_scheduler().run_until(
       6s, [this] { return !get_session(kSiteA).is_leader(); }, 1ms));
-  for (const auto& node : cluster_->get_log_nodes()) node->limit_disk(std::nullopt);
 }
 
 TEST_F(LogScenario, CatchUpReadsManyChunksPerRoundTrip) {

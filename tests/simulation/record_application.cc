@@ -71,7 +71,12 @@ class RecordApplication::Copy final : public log::SessionListener {
   void execute_write() {
     if (session_->is_backlog_full()) return;
     std::string record = encode(scheduler_.draw_integer());
-    record.resize(scheduler_.draw_chance(0.002) ? scheduler_.draw_index(80 * kKiB) + 16 : 16);
+    // Small records stand for deletions, which a shard admits until its log's space is exhausted.
+    const SpaceLevel space_level = session_->get_status().space_level;
+    if (space_level == SpaceLevel::kExhausted) return;
+    record.resize(space_level == SpaceLevel::kAvailable && scheduler_.draw_chance(0.002)
+                      ? scheduler_.draw_index(80 * kKiB) + 16
+                      : 16);
     const Lsn lsn = session_->append(record);
     writes_.push_back({{session_->get_epoch(), lsn}, std::move(record), scheduler_.get_time()});
   }

@@ -56,6 +56,7 @@ void SimulatedLogNode::start() {
   log::StorageOptions options = make_storage_options(address_.name, scheduler_.draw_integer());
   if (varies_segment_size && options.seed % 2 != 0) options.segment_bytes = 512;
   if (varies_segment_size && options.seed % 3 == 0) options.large_entry_bytes = 128;
+  if (large_entry_bytes) options.large_entry_bytes = *large_entry_bytes;
   options.handle_sync = [&process] { process.environment.request_poll(); };
   options.handle_failure = [this, &process](const Error&) {
     process.disk_thread.schedule({}, [this] { loses_power_on_failure_ ? lose_power() : kill(); });

@@ -49,6 +49,7 @@ class SimulatedLogNode {
   Duration max_sync_duration = 300us;
   // Half of the starts then use tiny segments, which makes segment copies frequent and reads slow.
   bool varies_segment_size = false;
+  std::optional<std::size_t> large_entry_bytes;  // It applies from the next start.
 
   // Each of these stops the node first.
   void wipe_disk();

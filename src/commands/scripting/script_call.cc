@@ -2,6 +2,7 @@
 
 #include "commands/command_error.h"
 #include "commands/command_table.h"
+#include "commands/log_space.h"
 #include "commands/scripting/script_header.h"
 #include "store/transaction.h"
 
@@ -70,6 +71,10 @@ std::optional<std::string> ScriptCall::find_refusal(const CommandSpec* spec, Arg
     return error;
   if (spec->has_flag(kWrite) && context_.transaction.is_read_only()) {
     return "READONLY You can't write against a read only replica.";
+  }
+  // Deletions are refused too, so that a script is never stopped between two of its writes.
+  if (spec->has_flag(kWrite) && environment.get_log_space_level() != SpaceLevel::kAvailable) {
+    return std::string(kLogSpaceError);
   }
   if (is_subject_to_memory_limit_ && spec->has_flag(kDenyOom) &&
       environment.is_memory_limit_reached()) {

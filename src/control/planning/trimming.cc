@@ -9,6 +9,7 @@ namespace {
 // A smaller log is not worth a snapshot: the disk is then full of something else.
 constexpr std::uint64_t kMinLogBytes = 1 * kMiB;
 constexpr std::uint64_t kMaxDataBytesPerLogByte = 8;
+constexpr Duration kRotationInterval = 2s;
 
 bool is_worth_trimming(const CopyStatus& copy) {
   return copy.commit_lsn > copy.snapshot_lsn && copy.trim_lsn >= copy.snapshot_lsn &&
@@ -36,6 +37,34 @@ std::optional<ShardId> find_log_to_trim(const ClusterView& view, const NodeView&
   return largest->shard_id;
 }
 
+// Deleting data logs little, and frees disk space only through the next snapshot. So on a full disk
+// every changed shard gets one, as many at a time as fit.
+std::vector<ShardId> list_outdated_snapshots(const PlanningInput& input, const NodeView& node) {
+  std::vector<const CopyStatus*> changed_copies;
+  for (const ShardId id : node.stored_logs) {
+    const std::optional<LocatedCopy> newest = input.view.find_newest_copy(id);
+    if (!newest || id == kSystemShardId) continue;
+    for (const LocatedCopy& copy : input.view.list_copies(id)) {
+      if (copy.status->is_taking_snapshot && !copy.status->is_stalled) return {};
+    }
+    if (newest->status->last_change_lsn > newest->status->snapshot_lsn ||
+        is_worth_trimming(*newest->status)) {
+      changed_copies.push_back(newest->status);
+    }
+  }
+  // The first choice rotates, so that a snapshot that keeps failing does not block the others.
+  const std::size_t first_index = input.now.time_since_epoch() / kRotationInterval;
+  std::vector<ShardId> shard_ids;
+  std::uint64_t used_bytes = node.disk_used_bytes;
+  for (std::size_t index = 0; index < changed_copies.size(); ++index) {
+    const CopyStatus& copy = *changed_copies[(first_index + index) % changed_copies.size()];
+    if (index > 0 && used_bytes + copy.memory_bytes > node.capacity_bytes) continue;
+    used_bytes += copy.memory_bytes;
+    shard_ids.push_back(copy.shard_id);
+  }
+  return shard_ids;
+}
+
 }  // namespace
 
 std::optional<CopyCommand> plan_snapshot(const ClusterView& view, ShardId shard_id) {
@@ -59,8 +88,12 @@ void plan_trimming(const ClusterMap& map, const PlanningInput& input,
   std::set<ShardId> shard_ids;
   for (const auto& [name, node] : map.nodes) {
     if (node.role != config::NodeRole::kLog || !input.view.is_available(name)) continue;
-    if (const auto id = find_log_to_trim(input.view, input.view.get_node(name)))
+    const NodeView& log_node = input.view.get_node(name);
+    if (log_node.is_disk_full) {
+      for (const ShardId id : list_outdated_snapshots(input, log_node)) shard_ids.insert(id);
+    } else if (const auto id = find_log_to_trim(input.view, log_node)) {
       shard_ids.insert(*id);
+    }
   }
   for (const ShardId id : shard_ids) {
     if (auto command = plan_snapshot(input.view, id)) commands.push_back(std::move(*command));

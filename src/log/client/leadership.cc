@@ -88,6 +88,7 @@ MonotonicTime Leadership::poll(MonotonicTime now, bool is_serving) {
   if (now >= next_check_time_) [[unlikely]] {
     next_check_time_ = get_next_tick(now, kCheckInterval);
     lease_->record_worker_progress(now);
+    if (replicator_) replicator_->set_space_level(members_.compute_space_level());
     check_health(now, is_serving);
     if (replicator_ && failure_.empty()) check_members(now, is_serving);
   }
@@ -137,6 +138,8 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
   const auto connected_count = std::ranges::count_if(
       connections_, [this](const auto& handle) { return context_.is_connected(handle.get_id()); });
   if (connected_count >= std::ptrdiff_t{kQuorumSize}) connected_time_ = now;
+  // On full disks, no other copy would commit either.
+  if (replicator_ && replicator_->get_space_level() >= SpaceLevel::kCritical) full_disk_time_ = now;
   const Duration timeout = kIsolationTimeoutInLeases * context_.get_options().lease_duration;
   if (replicator_ && replicator_->has_lost_records()) {
     failure_ = "its machine was reverted";
@@ -145,7 +148,8 @@ void Leadership::check_health(MonotonicTime now, bool is_serving) {
   } else if (now - connected_time_ > timeout + context_.get_options().worker_stall_timeout) {
     failure_ = "it is not connected to a majority of the log nodes";
   } else if (is_serving && is_waiting_for_commit() &&
-             now - replicator_->get_progress_time() > kCommitStallTimeout) {
+             now - std::max(replicator_->get_progress_time(), full_disk_time_) >
+                 kCommitStallTimeout) {
     failure_ = "its records do not commit";
   }
   if (reconfiguration_ &&

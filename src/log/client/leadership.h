@@ -72,6 +72,7 @@ class Leadership {
   std::string_view failure_;
   MonotonicTime next_check_time_ = MonotonicTime::min();
   MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
+  MonotonicTime full_disk_time_;  // When the space level was last critical or worse.
 
   ExclusionPolicy exclusion_policy_;
   std::optional<Exclusion> next_exclusion_;  // For the next reconfiguration.

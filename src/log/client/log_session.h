@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/read_mode.h"
+#include "base/space_level.h"
 #include "log/client/shard_clock.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/membership.h"
@@ -92,6 +93,8 @@ struct SessionStatus {
   Lsn known_commit_lsn = 0;           // The highest that a member has reported.
   std::uint64_t log_bytes = 0;        // The largest among the reachable members.
   CommitLoss commit_loss;
+  // The level of the two members with the most space. The leader must refuse writes accordingly.
+  SpaceLevel space_level = SpaceLevel::kAvailable;
 
   bool operator==(const SessionStatus&) const = default;
 };

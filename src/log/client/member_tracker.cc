@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/injection.h"
 #include "log/client/exclusion_rules.h"
 
 namespace keelkv::log {
@@ -110,6 +111,23 @@ bool MemberTracker::has_heard_from(ConnectionId connection) const {
   });
 }
 
+SpaceLevel MemberTracker::compute_space_level() const {
+  const MemberReports reports = get_reports();
+  std::vector<SpaceLevel> voting_levels;
+  SpaceLevel highest_level = SpaceLevel::kAvailable;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus* status = reports[index];
+    if (status == nullptr || reach_injection_point("bug_ignore_space_level")) continue;
+    highest_level = std::max(highest_level, status->space_level);
+    if (get_member_health((*membership_)[index], status) == MemberHealth::kVoting) {
+      voting_levels.push_back(status->space_level);
+    }
+  }
+  if (voting_levels.size() < kQuorumSize) return highest_level;
+  std::ranges::sort(voting_levels);
+  return voting_levels[kQuorumSize - 1];
+}
+
 SessionStatus MemberTracker::summarize() const {
   SessionStatus summary;
   if (!membership_) return summary;
@@ -130,6 +148,7 @@ SessionStatus MemberTracker::summarize() const {
       trim_lsn = std::min(trim_lsn.value_or(status->start.lsn), status->start.lsn);
     }
   }
+  summary.space_level = compute_space_level();
   summary.trim_lsn = trim_lsn.value_or(0);
   summarize_leader(summary);
   summarize_exclusion(summary);

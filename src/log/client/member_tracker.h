@@ -70,6 +70,8 @@ class MemberTracker {
   bool has_heard_from(ConnectionId connection) const;
 
   SessionStatus summarize() const;
+  // See SessionStatus::space_level.
+  SpaceLevel compute_space_level() const;
 
  private:
   Peer* find_peer(ConnectionId connection);

@@ -85,6 +85,12 @@ std::vector<std::uint64_t> Replicator::list_uncommitted_checksums() const {
   return checksums;
 }
 
+void Replicator::set_space_level(SpaceLevel level) {
+  if (std::exchange(space_level_, level) == level) return;
+  // A restart repeats the Lead until the member answers.
+  for (const Stream& stream : streams_) handle_connection_change(stream.connection.get_id());
+}
+
 void Replicator::set_learner(const NodeAddress& node, Incarnation incarnation) {
   if (streams_.size() > kMemberCount) {
     if (streams_.back().incarnation == incarnation) return;
@@ -262,7 +268,8 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
                      .commit = std::max(commit_, snapshot_),
                      .history = history_,
                      .exclusion = exclusion_,
-                     .acknowledged_lsn = stream.acknowledged_lsn});
+                     .acknowledged_lsn = stream.acknowledged_lsn,
+                     .space_level = space_level_});
   stream.catch_up_lsn = buffer_.get_base().lsn;
   stream.deadline = now + kLeadInterval;
 }

@@ -61,6 +61,10 @@ class Replicator {
     if (position > snapshot_ && buffer_.contains(position)) snapshot_ = position;
   }
 
+  // Tells the members that the leader now admits only the writes that `level` allows.
+  void set_space_level(SpaceLevel level);
+  SpaceLevel get_space_level() const { return space_level_; }
+
   // A learner receives the log like a member, but does not count toward commits.
   void set_learner(const NodeAddress& node, Incarnation incarnation);
   bool is_learner_current() const;
@@ -134,6 +138,7 @@ class Replicator {
   Membership membership_;
   std::optional<Exclusion> exclusion_;
   EpochHistory history_;
+  SpaceLevel space_level_ = SpaceLevel::kAvailable;
   bool has_lost_records_ = false;
   std::vector<Stream> streams_;  // By member index, followed by the learner.
   MonotonicTime announcement_time_ = MonotonicTime::max();

@@ -53,6 +53,7 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.lease = lease_.get_status(now);
   if (log_ == nullptr) return status;
   status.exists = true;
+  status.space_level = storage_.get_space_level();
   status.state = state_;
   status.start = log_->get_start();
   status.end = log_->get_end();
@@ -159,6 +160,7 @@ bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
   }
   leader_commit_lsn_ = std::max(leader_commit_lsn_, lead.commit.lsn);
   catch_up_lsn_ = std::max(catch_up_lsn_, lead.base.lsn);
+  leader_space_level_ = lead.space_level;
   record_reported_commit(lead.commit);
   match_position(lead.base);
   match_position(lead.commit);
@@ -173,8 +175,10 @@ bool Acceptor::append(const Append& request, std::string_view entries) {
   bool is_accepted = request.previous.lsn <= matched_lsn_;
   if (is_accepted && !entries.empty()) {
     // An election must succeed on a full disk, or the shard could never snapshot and trim.
-    const bool has_room =
-        storage_.can_append(entries.size()) || log_->get_epoch_at(matched_lsn_) < request.epoch;
+    const bool has_room = storage_.can_append(entries.size()) ||
+                          log_->get_epoch_at(matched_lsn_) < request.epoch ||
+                          (storage_.get_space_level() <= leader_space_level_ &&
+                           storage_.can_append_despite_low_space());
     // A full disk can neither append up to a snapshot that is ahead, nor trim before it has.
     if (!has_room) skip_to_snapshot();
     is_accepted = has_room && store_entries(entries, std::numeric_limits<Lsn>::max());

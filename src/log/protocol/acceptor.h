@@ -92,6 +92,7 @@ class Acceptor {
 
   Epoch leader_epoch_ = 0;
   std::string leader_name_;
+  SpaceLevel leader_space_level_ = SpaceLevel::kAvailable;
   Lsn leader_commit_lsn_ = 0;
   Lsn matched_lsn_ = 0;
   Lsn catch_up_lsn_ = 0;

@@ -63,6 +63,7 @@ class LogServiceImplementation final : public LogService {
   MonotonicTime poll() override {
     const MonotonicTime now = context_.environment.get_time();
     if (now >= lease_check_time_) find_changed_leases(now);
+    report_space_level();
 
     std::vector<std::shared_ptr<HostedLog>> changed_logs;
     const MonotonicTime catch_up_time = catch_up_.poll(now, changed_logs);
@@ -231,6 +232,15 @@ class LogServiceImplementation final : public LogService {
     context_.sender.send(connection, 0, std::move(result));
   }
 
+  void report_space_level() {
+    const SpaceLevel level = context_.storage.get_space_level();
+    if (std::exchange(reported_space_level_, level) == level) return;
+    for (auto& [shard_id, slot] : slots_) {
+      slot.log->schedule_status();
+      activate_slot(slot);
+    }
+  }
+
   void find_changed_leases(MonotonicTime now) {
     lease_check_time_ = MonotonicTime::max();
     for (auto& [shard_id, slot] : slots_) {
@@ -249,6 +259,7 @@ class LogServiceImplementation final : public LogService {
   CatchUp catch_up_;
   MonotonicTime lease_check_time_ = MonotonicTime::max();
   MonotonicTime next_feed_time_;
+  SpaceLevel reported_space_level_ = SpaceLevel::kAvailable;
 };
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/space_level.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/epoch_history.h"
 #include "log/protocol/membership.h"
@@ -95,9 +96,12 @@ class LogStorage {
   // Like delete_log, but keeps all data after `common_lsn` until an operator discards it.
   virtual void quarantine_log(ShardId shard_id, Lsn common_lsn) = 0;
 
-  // False while the write backlog or the disk is full. Advisory: an election ignores it for the
-  // previous primary's uncommitted entries and the epoch record.
+  // False while the journal is full or the space is critical. Advisory: an election ignores it for
+  // the previous primary's uncommitted entries and the epoch record.
   virtual bool can_append(std::size_t byte_count) const = 0;
+  // False only while the journal is full.
+  virtual bool can_append_despite_low_space() const = 0;
+  virtual SpaceLevel get_space_level() const = 0;
 
   virtual std::uint64_t get_write_sequence() const = 0;
   virtual std::uint64_t get_synced_sequence() const = 0;

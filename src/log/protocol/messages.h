@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/read_mode.h"
+#include "base/space_level.h"
 #include "log/protocol/entry.h"
 #include "log/protocol/environment.h"
 #include "log/protocol/epoch_history.h"
@@ -68,6 +69,7 @@ struct LogStatus {
   Position latest_commit;      // The latest committed position that it has stored or heard of.
   std::uint64_t synced_sequence = 0;
   TieBreaker tie_breaker;  // One of the watchers that have offered to be one.
+  SpaceLevel space_level = SpaceLevel::kAvailable;
 };
 
 // Asks for the status once.
@@ -163,6 +165,8 @@ struct Lead {
   // The highest LSN that any incarnation of the member has acknowledged in earlier epochs of this
   // leader's term. It is empty in the term's first epoch.
   std::optional<Lsn> acknowledged_lsn;
+  // The leader admits only the writes that this level allows, so a member up to it takes them all.
+  SpaceLevel space_level = SpaceLevel::kAvailable;
 };
 
 // The conditional append. Without a payload it only announces `commit_lsn`.

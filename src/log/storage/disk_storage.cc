@@ -104,8 +104,7 @@ void DiskStorage::discard_quarantined_log(QuarantineId id) {
 }
 
 bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
-  // An entry that overflows the journal waits for a checkpoint.
-  return !writeback_.is_disk_full() && has_journal_room(0);
+  return get_space_level() < SpaceLevel::kCritical && can_append_despite_low_space();
 }
 
 bool DiskStorage::has_journal_room(std::size_t byte_count) const {

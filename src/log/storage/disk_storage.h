@@ -17,7 +17,7 @@ namespace keelkv::log {
 
 struct StorageStatistics {
   DiskSpace space;
-  std::uint64_t headroom_bytes = 0;  // Appends are refused once the free space falls to this.
+  std::uint64_t headroom_bytes = 0;  // The next snapshot is expected to need this much.
   bool is_disk_full = false;
   std::uint64_t cached_bytes = 0;
   std::uint64_t journal_used_bytes = 0;
@@ -63,6 +63,9 @@ class DiskStorage final : public LogStorage {
   void discard_quarantined_log(QuarantineId id);
 
   bool can_append(std::size_t byte_count) const override;
+  // An entry that overflows the journal waits for a checkpoint, so its size does not matter.
+  bool can_append_despite_low_space() const override { return has_journal_room(0); }
+  SpaceLevel get_space_level() const override { return writeback_.get_space_level(); }
 
   std::uint64_t get_write_sequence() const override { return journal_.get_last_sequence(); }
   std::uint64_t get_synced_sequence() const override { return synced_sequence_; }

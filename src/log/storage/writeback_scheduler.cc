@@ -123,18 +123,30 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
   update_space(outcome);
 }
 
+SpaceLevel WritebackScheduler::compute_space_level(const WritebackOutcome& outcome) const {
+  const std::uint64_t reserve_bytes = journal_layout_.size_bytes;
+  if (!outcome.is_written || (!outcome.has_reserve && space_.free_bytes < reserve_bytes / 4)) {
+    return SpaceLevel::kExhausted;
+  }
+  if (!outcome.has_reserve || space_.free_bytes <= headroom_bytes_) return SpaceLevel::kCritical;
+  // The margin takes the writes that the primaries have executed before they learn of kLow.
+  const std::uint64_t margin_bytes = std::min(reserve_bytes, space_.total_bytes / 64);
+  return space_.free_bytes <= headroom_bytes_ + margin_bytes ? SpaceLevel::kLow
+                                                             : SpaceLevel::kAvailable;
+}
+
 void WritebackScheduler::update_space(const WritebackOutcome& outcome) {
   space_ = outcome.space;
   headroom_bytes_ = state_.estimate_snapshot_headroom(space_.total_bytes);
-  const bool is_full =
-      !outcome.is_written || !outcome.has_reserve || space_.free_bytes <= headroom_bytes_;
-  if (is_full == std::exchange(is_disk_full_, is_full)) return;
-  if (is_full) {
-    log_warning("the disk is full, refusing appends: {} bytes are free and {} are reserved",
+  const bool was_full = is_disk_full();
+  space_level_ = compute_space_level(outcome);
+  if (is_disk_full() == was_full) return;
+  if (is_disk_full()) {
+    log_warning("the disk is full, so the data cannot grow: {} bytes are free and {} are reserved",
                 space_.free_bytes,
                 headroom_bytes_ + (outcome.has_reserve ? 0 : journal_layout_.size_bytes));
   } else {
-    log_info("the disk has {} free bytes, accepting appends again", space_.free_bytes);
+    log_info("the disk has {} free bytes, so the data can grow again", space_.free_bytes);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/space_level.h"
 #include "log/storage/journal_writer.h"
 #include "log/storage/large_entry_writer.h"
 #include "log/storage/recovery.h"
@@ -31,8 +32,8 @@ class WritebackScheduler {
   void request_checkpoint() { requested_sequence_ = journal_.get_last_sequence(); }
   bool is_checkpoint_requested() const { return checkpointed_sequence_ < requested_sequence_; }
 
-  // True while appends would use the space of the reserve file or of the next snapshot.
-  bool is_disk_full() const { return is_disk_full_; }
+  SpaceLevel get_space_level() const { return space_level_; }
+  bool is_disk_full() const { return space_level_ != SpaceLevel::kAvailable; }
 
   // Returns how much a restart would replay: the journal, and the entries that it refers to.
   std::uint64_t get_replay_bytes() const;
@@ -51,6 +52,7 @@ class WritebackScheduler {
   void delete_obsolete_files();
   void complete_job(const WritebackJob& job, const JournalWriter::Position& position,
                     const WritebackOutcome& outcome);
+  SpaceLevel compute_space_level(const WritebackOutcome& outcome) const;
   void update_space(const WritebackOutcome& outcome);
 
   StorageState& state_;
@@ -79,7 +81,7 @@ class WritebackScheduler {
 
   DiskSpace space_;
   std::uint64_t headroom_bytes_ = 0;
-  bool is_disk_full_ = false;
+  SpaceLevel space_level_ = SpaceLevel::kAvailable;
 };
 
 }  // namespace keelkv::log

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "commands/command_error.h"
+#include "commands/log_space.h"
 
 namespace keelkv::server {
 namespace {
@@ -28,6 +29,9 @@ struct RequestRun {
       return;
     }
     if (environment.is_memory_limit_reached()) throw_error("{}", kOutOfMemoryError);
+    if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level())) {
+      throw_error("{}", commands::kLogSpaceError);
+    }
     const std::size_t reply_begin = reply.get_position();
     const std::size_t effects_bytes = transaction.get_effects_bytes();
     run_command();
@@ -77,6 +81,13 @@ struct RequestRun {
     if (environment.is_memory_limit_reached() &&
         (request.token != nullptr || std::ranges::any_of(request.block, can_grow_data))) {
       throw_error("{}", describe_discarded_block(kOutOfMemoryError));
+    }
+    const auto is_refused = [level =
+                                 environment.get_log_space_level()](const QueuedCommand& command) {
+      return commands::is_refused_for_space(*command.spec, level);
+    };
+    if (std::ranges::any_of(request.block, is_refused)) {
+      throw_error("{}", describe_discarded_block(commands::kLogSpaceError));
     }
     return true;
   }

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "commands/command_error.h"
 #include "commands/interruption.h"
+#include "commands/log_space.h"
 #include "commands/script_engine.h"
 #include "server/executor/forked_client_request.h"
 
@@ -266,6 +267,10 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
   }
   if (spec.has_flag(commands::kDenyOom) && is_memory_limit_reached()) [[unlikely]] {
     return reject_request(&spec, kOutOfMemoryError);
+  }
+  if (spec.has_flag(commands::kWrite) &&
+      commands::is_refused_for_space(spec, get_log_space_level())) [[unlikely]] {
+    return reject_request(&spec, commands::kLogSpaceError);
   }
   // After WATCH, an older version of a key would hide a write that precedes the watch.
   request.may_read_committed =
@@ -575,6 +580,15 @@ void ClientExecutor::log_command(std::string_view name) {
 bool ClientExecutor::is_memory_limit_reached() const {
   return std::cmp_greater_equal(port_.get_context().data_bytes.load(std::memory_order_relaxed),
                                 port_.get_settings().max_memory_bytes);
+}
+
+SpaceLevel ClientExecutor::get_log_space_level() const {
+  // After each trim, this much log is allowed for writes such as EXPIRE, which free space later.
+  constexpr std::uint64_t kCriticalLogAllowanceBytes = 4 * kMiB;
+  const log::SessionStatus& status = get_shard().get_log_session().get_status();
+  const bool has_allowance =
+      status.space_level == SpaceLevel::kCritical && status.log_bytes < kCriticalLogAllowanceBytes;
+  return has_allowance ? SpaceLevel::kLow : status.space_level;
 }
 
 void ClientExecutor::discard_command_messages() {

@@ -144,6 +144,7 @@ class ClientExecutor : public RequestEnvironment,
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) final;
   bool is_memory_limit_reached() const final;
+  SpaceLevel get_log_space_level() const final;
   std::size_t get_available_memory_bytes() const final {
     return port_.get_available_memory_bytes();
   }

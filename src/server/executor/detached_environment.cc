@@ -25,6 +25,7 @@ DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& 
       slots_(port_.find_shard()->get_slot_ownership()),
       is_blocking_retry_(client.is_blocking_retry()),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
+      log_space_level_(client.get_log_space_level()),
       start_time_(port_.read_clock()),
       client_(&client),
       user_(*client.get_user()),

@@ -63,6 +63,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override { return is_memory_limit_reached_; }
+  SpaceLevel get_log_space_level() const override { return log_space_level_; }
   void discard_command_messages() override;
   void use_session(absl::FunctionRef<void(Environment&)> action) override;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -98,6 +99,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   const shard::SlotOwnership slots_;
   const bool is_blocking_retry_;
   const bool is_memory_limit_reached_;
+  const SpaceLevel log_space_level_;
   const MonotonicTime start_time_;
   std::atomic<bool> is_cancelled_ = false;
 
