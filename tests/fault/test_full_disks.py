@@ -14,7 +14,7 @@ SETTINGS = {"log_nodes.max_disk_size": "160MiB", "log.journal_size": "16MiB"}
 
 
 def make_value(index):
-    return random.Random(index).randbytes(VALUE_BYTES).decode(errors="surrogateescape")
+    return random.Random(index).randbytes(VALUE_BYTES // 2).hex()
 
 
 def try_write(connection, *arguments):
@@ -31,7 +31,7 @@ def fill_disks(connection):
     key_count = 0
     last_success_time = time.monotonic()
     while time.monotonic() < last_success_time + OBSERVATION_S:
-        assert key_count < 1000
+        assert key_count < 2000
         if try_write(connection, "SET", f"key{key_count}", make_value(key_count)):
             key_count += 1
             last_success_time = time.monotonic()
