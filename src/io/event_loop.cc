@@ -3,11 +3,17 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
+#include <cstdlib>
+
 #include "base/check.h"
 #include "io/backend.h"
 #include "io/core_pinner.h"
 #include "io/watcher.h"
-
+#define KNOB(name, fallback)                                                                 \
+  ([] {                                                                                      \
+    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
+    return value;                                                                            \
+  }())
 namespace keelkv::io {
 namespace {
 
@@ -65,8 +71,9 @@ EventLoop::EventLoop(const EventLoopOptions& options)
     // io_uring cannot wait for the urgent streams alone, so a delay would apply to them too.
     const bool can_batch = options.backend == BackendKind::kEpoll;
     backend_->enable_urgent_polling(can_batch ? options.batch_interval : Duration::zero());
-    batch_timer_ = std::make_unique<WakeupTimer>(
-        *backend_, [this] { backend_->get_input_batcher().end_delay(); });
+    batch_timer_ = std::make_unique<WakeupTimer>(*backend_, [this](MonotonicTime deadline) {
+      backend_->get_input_batcher().handle_timer_expiry(deadline);
+    });
   }
   // Edge-triggered, so the counter need not be read.
   wake_watcher_ = std::make_unique<Watcher>(
@@ -224,7 +231,7 @@ void EventLoop::run_hooks() {
 // Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
 // wait for the next iteration, and often share a send with their stream's other output.
 void EventLoop::send_output() {
-  if (options_.should_poll_urgent_streams) {
+  if (KNOB("URGENT", 1) && options_.should_poll_urgent_streams) {
     int poll_count = 0;
     do {
       backend_->flush_urgent_sockets();

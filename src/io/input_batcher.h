@@ -36,7 +36,10 @@ class InputBatcher {
     return now + (interval_ / 4) < next_poll_time_;
   }
   MonotonicTime get_next_poll_time() const { return next_poll_time_; }
-  void end_delay() { next_poll_time_ = {}; }
+  // This ends the delay even if the clock has stopped. After an early poll, `deadline` is obsolete.
+  void handle_timer_expiry(MonotonicTime deadline) {
+    if (deadline == next_poll_time_) next_poll_time_ = {};
+  }
 
  private:
   // A client that sends this soon after a reply has probably waited for that reply. A delay would

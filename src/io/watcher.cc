@@ -43,14 +43,11 @@ void Watcher::set_events(std::uint32_t events) {
 }
 
 // The watcher is edge-triggered, and each start resets the counter, so it need not be read.
-WakeupTimer::WakeupTimer(Backend& backend, const std::function<void()>& callback)
+WakeupTimer::WakeupTimer(Backend& backend, const std::function<void(MonotonicTime)>& callback)
     : descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
       watcher_(
           backend, descriptor_.get(), EPOLLIN | EPOLLET,
-          [this, callback](std::uint32_t) {
-            deadline_ = {};
-            callback();
-          },
+          [this, callback](std::uint32_t) { callback(std::exchange(deadline_, {})); },
           /*is_urgent=*/true) {}
 
 void WakeupTimer::start_at(MonotonicTime deadline, MonotonicTime now) {

@@ -42,7 +42,7 @@ class Watcher {
 // timer twice for every event that ends the wait early.
 class WakeupTimer {
  public:
-  WakeupTimer(Backend& backend, const std::function<void()>& callback);
+  WakeupTimer(Backend& backend, const std::function<void(MonotonicTime deadline)>& callback);
 
   // `deadline` is after `now`. Repeating the pending deadline has no effect.
   void start_at(MonotonicTime deadline, MonotonicTime now);

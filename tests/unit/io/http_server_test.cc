@@ -79,7 +79,7 @@ TEST(MetricSetTest, ExportsCumulativeBucketsInSeconds) {
   metrics.add_latency_histogram("wait_seconds", "Wait.", nanoseconds);
   EXPECT_THAT(
       metrics.render_text(),
-      HasSubstr("wait_seconds_bucket{le=\"0.002\"} 0\nwait_seconds_bucket{le=\"0.003\"} 1\n"));
+      HasSubstr("wait_seconds_bucket{le=\"0.00225\"} 0\nwait_seconds_bucket{le=\"0.0025\"} 1\n"));
   EXPECT_THAT(metrics.render_text(), EndsWith("wait_seconds_sum 0.0025\nwait_seconds_count 1\n"));
 }
 
