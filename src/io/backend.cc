@@ -1,16 +1,11 @@
 #include "io/backend.h"
 
-#include <cstdlib>
 #include <span>
 
 #include "base/check.h"
 #include "io/socket.h"
 #include "io/watcher.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::io {
 namespace {
 
@@ -33,9 +28,7 @@ void Backend::enable_urgent_polling(Duration batch_interval) {
 
 bool Backend::wait_for_epoll(const FileDescriptor& epoll, Duration timeout) {
   const timespec limit{timeout / 1s, (timeout % 1s).count()};
-  event_count_ =
-      epoll_pwait2(epoll.get(), events_.data(),
-                   urgent_epoll_.is_valid() ? KNOB("EVENTS", 128) : 128, &limit, nullptr);
+  event_count_ = epoll_pwait2(epoll.get(), events_.data(), events_.size(), &limit, nullptr);
   // A stopped process that continues gets EINTR, with input waiting.
   if (event_count_ < 0 && errno == EINTR) return wait_for_epoll(epoll, {});
   KEELKV_CHECK(event_count_ >= 0, "epoll_pwait2 failed with errno {}", errno);

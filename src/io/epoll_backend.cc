@@ -1,16 +1,11 @@
 // Moves socket bytes with one recv per readiness event and one send per flush.
-#include <cstdlib>
 #include <optional>
 
 #include "base/types.h"
 #include "io/backend.h"
 #include "io/socket.h"
 #include "io/watcher.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::io {
 namespace {
 
@@ -51,21 +46,7 @@ class EpollSocket final : public Socket {
     if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) update_receiving();
   }
 
-  void stop_io() override {
-    discard_peeked_bytes();
-    watcher_.reset();
-  }
-
-  void finish_receiving() override {
-    if (!discard_peeked_bytes()) fail(ECONNRESET, "receive");
-  }
-
-  // Returns false if the connection has failed.
-  bool discard_peeked_bytes() {
-    const ssize_t byte_count = std::exchange(peeked_bytes_, 0);
-    return byte_count == 0 ||
-           recv(get_descriptor(), receive_buffer_, byte_count, MSG_TRUNC) == byte_count;
-  }
+  void stop_io() override { watcher_.reset(); }
 
   void handle_events(std::uint32_t events) {
     if ((events & EPOLLOUT) != 0 && is_send_blocked_) start_sending();
@@ -80,20 +61,13 @@ class EpollSocket final : public Socket {
     }
   }
 
-  // A receive that empties the socket after two small segments sends a TCP acknowledgement, which
-  // costs as much as a reply. Peeking until the iteration's sends lets a reply carry it instead.
   void receive() {
-    const int flags = KNOB("PEEK", 0) && is_peer_pipelining() ? MSG_PEEK : 0;
     const std::span buffer(receive_buffer_, is_urgent() ? kUrgentReceiveBytes : kReceiveBytes);
     SocketWaitSampler& sampler = backend_.get_socket_wait_sampler();
     const ssize_t result = sampler.is_requested() && !is_urgent()
-                               ? sampler.receive_bytes(get_descriptor(), buffer, flags)
-                               : recv(get_descriptor(), buffer.data(), buffer.size(), flags);
+                               ? sampler.receive_bytes(get_descriptor(), buffer)
+                               : recv(get_descriptor(), buffer.data(), buffer.size(), 0);
     if (result > 0) {
-      if (flags == MSG_PEEK) {
-        peeked_bytes_ = result;
-        schedule_notification();
-      }
       handle_received(std::string_view(receive_buffer_, result));
     } else if (result == 0) {
       handle_end_of_input();
@@ -110,7 +84,6 @@ class EpollSocket final : public Socket {
 
   char* const receive_buffer_;
   std::optional<Watcher> watcher_;
-  ssize_t peeked_bytes_ = 0;  // The handler has seen these, and the kernel still holds them.
   bool is_send_blocked_ = false;
   bool has_peer_closed_ = false;
 };

@@ -3,17 +3,11 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
-#include <cstdlib>
-
 #include "base/check.h"
 #include "io/backend.h"
 #include "io/core_pinner.h"
 #include "io/watcher.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::io {
 namespace {
 
@@ -231,7 +225,7 @@ void EventLoop::run_hooks() {
 // Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
 // wait for the next iteration, and often share a send with their stream's other output.
 void EventLoop::send_output() {
-  if (KNOB("URGENT", 1) && options_.should_poll_urgent_streams) {
+  if (options_.should_poll_urgent_streams) {
     int poll_count = 0;
     do {
       backend_->flush_urgent_sockets();

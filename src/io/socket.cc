@@ -197,9 +197,6 @@ void Socket::handle_sent(std::size_t byte_count) {
 }
 
 void Socket::report_input(std::size_t byte_count) {
-  constexpr int kMaxPipeliningScore = 8;
-  pipelining_score_ =
-      has_sent_since_input_ ? std::max(pipelining_score_ - 1, 0) : kMaxPipeliningScore;
   InputBatcher& batcher = backend_.get_input_batcher();
   batcher.record_input(std::exchange(has_sent_since_input_, false)
                            ? loop_->get_busy_since() - last_send_time_
@@ -277,7 +274,6 @@ void Socket::handle_end_of_input() {
 }
 
 void Socket::notify_handler() {
-  finish_receiving();
   is_notification_scheduled_ = false;
   const auto is_active = [this] {
     return handler_ != nullptr && !close_reason_ && !is_handshake_running_;

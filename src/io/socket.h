@@ -51,8 +51,6 @@ class Socket {
   virtual void update_receiving() = 0;
   // Sends get_unsent(), and calls handle_sent() or fail() for each result, now or later.
   virtual void start_sending() = 0;
-  // This runs after the sends of an iteration in which schedule_notification() was called.
-  virtual void finish_receiving() {}
   // Stops all I/O. The descriptor is closed afterwards.
   virtual void stop_io() = 0;
   // Whether the kernel will still complete an operation of this socket.
@@ -65,8 +63,6 @@ class Socket {
   bool should_receive() const {
     return is_open() && !is_input_paused_ && !has_input_ended_ && !is_handshake_running_;
   }
-  // Returns whether the peer has recently sent again without waiting for output.
-  bool is_peer_pipelining() const { return pipelining_score_ > 0; }
   bool has_input_ended() const { return has_input_ended_; }
   std::string_view get_unsent() const { return std::string_view(sending_).substr(sent_bytes_); }
 
@@ -97,8 +93,7 @@ class Socket {
   std::size_t sent_bytes_ = 0;
   std::uint64_t total_sent_bytes_ = 0;
   MonotonicTime last_send_time_;
-  bool has_sent_since_input_ = true;
-  std::uint8_t pipelining_score_ = 0;
+  bool has_sent_since_input_ = false;
   bool is_urgent_ = false;
   bool is_sending_ = false;
   bool is_flush_scheduled_ = false;

@@ -9,7 +9,7 @@
 namespace keelkv::io {
 
 // The kernel stamps the packets of all sockets while any socket has this option.
-ssize_t SocketWaitSampler::receive_bytes(int socket, std::span<char> buffer, int flags) {
+ssize_t SocketWaitSampler::receive_bytes(int socket, std::span<char> buffer) {
   const int is_enabled = 1;
   setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
   iovec part{buffer.data(), buffer.size()};
@@ -18,7 +18,7 @@ ssize_t SocketWaitSampler::receive_bytes(int socket, std::span<char> buffer, int
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
-  const ssize_t result = recvmsg(socket, &message, flags);
+  const ssize_t result = recvmsg(socket, &message, 0);
   sample_.reset();
   const cmsghdr* const header = result > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
   if (header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {

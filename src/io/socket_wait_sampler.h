@@ -24,7 +24,7 @@ class SocketWaitSampler {
   }
 
   // Acts like recv(2), and takes the sample.
-  ssize_t receive_bytes(int socket, std::span<char> buffer, int flags);
+  ssize_t receive_bytes(int socket, std::span<char> buffer);
 
  private:
   bool is_requested_ = false;

@@ -3,17 +3,12 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <vector>
 
 #include "io/cores.h"
 #include "io/thread_pool.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::io {
 namespace {
 
@@ -114,7 +109,7 @@ Duration ThreadConfiner::measure_run_queue_duration() {
 
 cpu_set_t ThreadConfiner::find_unreserved_cores() const {
   const cpu_set_t cores = remove_reserved_cores(allowed_cores_);
-  return KNOB("CONFINE", 1) && CPU_COUNT(&cores) > 0 ? cores : allowed_cores_;
+  return CPU_COUNT(&cores) > 0 ? cores : allowed_cores_;
 }
 
 void ThreadConfiner::confine_threads(const cpu_set_t& cores) {

@@ -1,16 +1,9 @@
 #include "server/request_scheduler.h"
 
-#include <cstdlib>
-
-#include "io/backend.h"
 #include "resp/numbers.h"
 #include "server/client_port.h"
 #include "store/key_prefetcher.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::server {
 namespace {
 
@@ -88,23 +81,13 @@ void RequestScheduler::run_wakeups() {
 void RequestScheduler::run_ready_sessions(Duration max_duration) {
   if (ready_sessions_.empty()) return;
   MonotonicTime now = MonotonicClock::now();
-  for (MonotonicTime deadline = now + max_duration; !ready_sessions_.empty() && now < deadline;) {
+  for (const MonotonicTime deadline = now + max_duration;
+       !ready_sessions_.empty() && now < deadline;) {
     while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
       parse_next_turn(ready_sessions_);
     }
     execute_batch(ready_sessions_, deadline, now);
     if (!ready_sessions_.empty()) start_confirmation();
-    thread_local MonotonicTime served;
-    if (KNOB("SERVE", 0) && !ready_sessions_.empty() &&
-        now - std::max(served, loop_.get_busy_since()) > KNOB("SERVE", 0) * 1us) {
-      if (loop_.get_backend().wait_for_urgent_events({})) {
-        loop_.get_backend().dispatch_watcher_events();
-        run_wakeups();
-        loop_.flush_streams();
-      }
-      served = MonotonicClock::now();
-      deadline += served - now;
-    }
   }
 }
 

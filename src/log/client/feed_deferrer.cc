@@ -1,13 +1,7 @@
 #include "log/client/feed_deferrer.h"
 
-#include <cstdlib>
-
 #include "log/protocol/messages.h"
-#define KNOB(name, fallback)                                                                 \
-  ([] {                                                                                      \
-    static const long value = std::getenv(name) ? std::atol(std::getenv(name)) : (fallback); \
-    return value;                                                                            \
-  }())
+
 namespace keelkv::log {
 namespace {
 
@@ -34,7 +28,7 @@ void FeedDeferrer::handle_disconnected(ConnectionId connection) {
 
 void FeedDeferrer::handle_message(ConnectionId connection, std::string_view bytes) {
   const std::optional<Message> message = decode_message(bytes);
-  if (KNOB("DEFER", 1) && message && std::holds_alternative<FeedData>(message->body)) {
+  if (message && std::holds_alternative<FeedData>(message->body)) {
     Queue& queue = queues_[message->shard_id];
     if (queue.empty()) nonempty_queues_.push_back(&queue);
     queue.push_back({connection, environment_.get_time(), std::string(bytes)});
