@@ -61,7 +61,7 @@ enum class Admission : std::uint8_t {
   kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
 };
 
-// Callbacks come from inside the Shard, so none may call it back: schedule that work instead.
+// The callback rule of docs/architecture.md applies: a callback only reads state and queues work.
 class ShardHost {
  public:
   virtual ~ShardHost() = default;
@@ -81,8 +81,7 @@ class ShardHost {
   // The same, but at `time`. Replaces the time of the previous call.
   virtual void schedule_background_work_at(MonotonicTime time) = 0;
 
-  // A background transaction has deleted expired keys. Events about them have `dependency`. This
-  // callback alone may call run_when_released().
+  // A background transaction has deleted expired keys. Events about them have `dependency`.
   virtual void handle_expiry(const Dependency& dependency) = 0;
 
   // Loads the newest snapshot at or above `min_lsn`, and passes it to install_database(). The log's
