@@ -68,6 +68,20 @@ bool needs_key(const Effect& effect) {
          !std::holds_alternative<effect::ReserveTable>(effect);
 }
 
+// Prefetches the members of the next few effects of `reader`, as long as they set a score in
+// `sorted_set`. Returns their number.
+std::size_t prefetch_next_members(const SortedSet& sorted_set, EffectReader reader) {
+  MemberPrefetcher prefetcher;
+  std::size_t count = 0;
+  for (effect::SetScore next;
+       count < MemberPrefetcher::kMaxLookupCount && reader.read_next_if<KeyForm::kPrevious>(next);
+       ++count) {
+    prefetcher.add_lookup(sorted_set, next.member);
+  }
+  if (count > 0) prefetcher.prefetch_all();
+  return count;
+}
+
 std::unexpected<Error> make_mismatch_error(const Key& key, const Effect& effect) {
   return make_error(
       ErrorCode::kCorruption, "effect with opcode {} does not apply to key {:?}, which has type {}",
@@ -97,6 +111,7 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
   EffectReader reader(effects);
   Key key;
   bool has_key = false;
+  std::size_t prefetched_count = 0;
   for (KeyedEffect next; reader.read_next(next);) {
     if (next.form == KeyForm::kNone) {
       key = {};
@@ -104,6 +119,11 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
     } else if (next.form != KeyForm::kPrevious) {
       key = find(locate_key(next.table, next.name));
       has_key = true;
+    }
+    if (prefetched_count > 0) {
+      --prefetched_count;
+    } else if (std::holds_alternative<effect::SetScore>(next.effect) && key.get_sorted_set()) {
+      prefetched_count = prefetch_next_members(*key.get_sorted_set(), reader);
     }
     if (has_key != needs_key(next.effect) || !is_applicable(key, next.effect) ||
         !execute_effect(key, next, is_snapshot ? kMaxSnapshotReservedCount : kMaxReservedCount))
