@@ -77,6 +77,8 @@ class Environment {
 
   // The time limit of scripts uses this clock.
   virtual MonotonicTime read_clock() const { return MonotonicClock::now(); }
+  // This may throw a RequestInterruption to stop more than the script.
+  virtual void handle_script_timeout() {}
 
   // Names the client and the command in the node's log, for commands that operators must know of.
   virtual void log_command(std::string_view /*name*/) {}
@@ -114,7 +116,7 @@ class Environment {
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}
 
-  // Calls `action` on the thread of the client's session, with that session. Handlers must not cast
+  // Calls `action` with exclusive access to the client's session. Handlers must not cast
   // this environment itself, because a slow request has a substitute on another thread.
   virtual void use_session(absl::FunctionRef<void(Environment&)> action) { action(*this); }
 

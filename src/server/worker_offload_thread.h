@@ -19,13 +19,19 @@ class WorkerOffloadThread final : public OffloadThread {
 
   void start_task(std::move_only_function<void()> task) override;
   void call_on_worker(absl::FunctionRef<void()> action) override;
+  void run_exclusively(absl::FunctionRef<void()> action) override;
   void finish_tasks() override;
 
  private:
   struct Channel;
 
+  void post_action(absl::FunctionRef<void()> action, bool pauses_worker);
+
   std::shared_ptr<io::Mailbox> mailbox_;
   const std::shared_ptr<Channel> channel_;
+  // Only the tasks use these two.
+  MonotonicTime last_call_time_;
+  int frequent_call_count_ = 0;
   std::optional<io::ThreadPool> thread_;
 };
 

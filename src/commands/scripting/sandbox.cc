@@ -132,6 +132,7 @@ std::optional<Sandbox::ScriptError> Sandbox::run_protected(
   if (interruption_ && abort_cause_.empty()) [[unlikely]] {
     lua_settop(lua_, kOperationRunnerIndex);
     operation_exception_ = nullptr;
+    if (!environment.is_inline()) collect_garbage();
     std::rethrow_exception(std::exchange(interruption_, {}));
   }
   std::optional<ScriptError> error;
@@ -164,10 +165,14 @@ int Sandbox::run_operation(lua_State* lua) {
       !sandbox.environment_->is_inline()) {
     // No limit applies any longer, because the reply has been written.
     sandbox.operation_ = nullptr;
-    lua_sethook(lua, nullptr, 0, 0);
-    lua_gc(lua, LUA_GCCOLLECT, 0);
+    sandbox.collect_garbage();
   }
   return 0;
+}
+
+void Sandbox::collect_garbage() {
+  lua_sethook(lua_, nullptr, 0, 0);
+  lua_gc(lua_, LUA_GCCOLLECT, 0);
 }
 
 // Converts an error value to a message with an error code, without running any script code.
@@ -234,6 +239,7 @@ void Sandbox::check_limits() {
         duration > environment_->get_settings().max_inline_script_duration) {
       throw WorkLimitExceeded();
     }
+    if (duration > timeout_ && current_call != nullptr) environment_->handle_script_timeout();
   } catch (const RequestInterruption&) {
     interrupt_script();
   }

@@ -112,6 +112,7 @@ class Sandbox {
   static int describe_error(lua_State* lua);
   bool may_grow_heap(std::size_t byte_count);
   void check_limits();
+  void collect_garbage();
   void update_hook(lua_State* lua) const;
 
   std::size_t heap_bytes_ = 0;

@@ -429,17 +429,9 @@ bool ClientExecutor::check_watches(store::Transaction& transaction) {
   return !watches_.is_invalid();
 }
 
-bool ClientExecutor::admit(const shard::Request& request) {
-  if (port_.get_router().may_serve_slot(request.slot)) [[likely]] {
-    const shard::Admission admission = get_shard().admit(output_.get_gate(), request);
-    if (admission == shard::Admission::kExecute) [[likely]] {
-      return true;
-    }
-    is_request_deferred_ = admission == shard::Admission::kWait;
-  }
-  if (is_request_deferred_) return false;
-  get_reply().write_error(access_policy_.describe_refusal(request.slot));
-  return false;
+void ClientExecutor::defer_or_refuse(shard::Admission admission, std::optional<Slot> slot) {
+  is_request_deferred_ = admission == shard::Admission::kWait;
+  if (!is_request_deferred_) get_reply().write_error(access_policy_.describe_refusal(slot));
 }
 
 void ClientExecutor::write_refusal(std::string& output, std::optional<Slot> slot) {

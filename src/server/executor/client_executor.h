@@ -77,7 +77,16 @@ class ClientExecutor : public RequestEnvironment,
   }
   // Returns whether execute_atomically() may follow. Otherwise it has written the refusal or has
   // deferred the request.
-  bool admit(const shard::Request& request);
+  [[gnu::always_inline]] bool admit(const shard::Request& request) {
+    const shard::Admission admission = port_.get_router().may_serve_slot(request.slot)
+                                           ? get_shard().admit(output_.get_gate(), request)
+                                           : shard::Admission::kSlotMoved;
+    if (admission == shard::Admission::kExecute) [[likely]] {
+      return true;
+    }
+    defer_or_refuse(admission, request.slot);
+    return false;
+  }
   // Executes `request` as one record and writes its reply, or defers it.
   void execute_atomically(const shard::Request& shard_request, const AtomicRequest& request);
   bool is_in_nested_command() const { return is_in_nested_command_; }
@@ -170,6 +179,7 @@ class ClientExecutor : public RequestEnvironment,
   void write_refusal(std::string& output, std::optional<Slot> slot) final;
 
   shard::Shard& get_shard() const { return *port_.find_shard(); }
+  void defer_or_refuse(shard::Admission admission, std::optional<Slot> slot);
   // These four return false if the request was refused, queued or deferred instead of executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
                         const store::KeyLocation* first_key);

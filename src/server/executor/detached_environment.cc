@@ -26,7 +26,6 @@ DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& 
       is_blocking_retry_(client.is_blocking_retry()),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
       log_space_level_(client.get_log_space_level()),
-      start_time_(port_.read_clock()),
       client_(&client),
       user_(*client.get_user()),
       reply_(reply_buffer_, client.get_reply().get_protocol()) {
@@ -45,8 +44,8 @@ std::vector<Message> DetachedEnvironment::take_messages() {
 
 void DetachedEnvironment::run_request(const AtomicRequest& request,
                                       store::Transaction& transaction) {
-  if (request.has_time_limit()) deadline_ = start_time_ + settings_.script_timeout;
   check_limits();
+  has_time_limit_ = request.has_time_limit();
   if (request.is_single_command()) {
     notify_client([](ClientExecutor& client) { client.begin_command_messages(); });
     run_handler(*request.spec, request.arguments, transaction);
@@ -91,14 +90,21 @@ void DetachedEnvironment::handle_work_limit(std::size_t unit_count) {
   check_limits(kMinWorkUnitDuration * std::min(unit_count, kMaxUnitCount));
 }
 
-void DetachedEnvironment::check_limits(Duration expected_duration) const {
+void DetachedEnvironment::check_limits(Duration expected_duration) {
   if (is_cancelled_) throw RequestStopped();
-  if (!deadline_) return;
+  if (!has_time_limit_) return;
   const MonotonicTime now = port_.read_clock();
+  if (!deadline_) deadline_ = now + settings_.script_timeout;
   if (now + expected_duration <= *deadline_) return;
   throw RequestStopped(fmt::format("it {} longer than {} ms",
                                    now + 1ms > *deadline_ ? "ran" : "would run",
                                    settings_.script_timeout.count()));
+}
+
+// The script may be part of a block, or have a token, and those must be undone with it.
+void DetachedEnvironment::handle_script_timeout() {
+  deadline_ = MonotonicTime::min();
+  check_limits();
 }
 
 const commands::CommandTable& DetachedEnvironment::get_command_table() const {
@@ -202,7 +208,7 @@ void DetachedEnvironment::on_hash_fields_expired(std::string_view name, bool is_
 
 // This never throws, because the store calls its observer in the middle of a write.
 void DetachedEnvironment::notify_client(Notification notification) {
-  if (is_on_worker_) return notification(*client_);
+  if (is_in_client_call_) return notification(*client_);
   notifications_.push_back(std::move(notification));
   if (notifications_.size() >= kMaxPendingNotificationCount) {
     try_call_client([](ClientExecutor&) {});
@@ -211,7 +217,7 @@ void DetachedEnvironment::notify_client(Notification notification) {
 
 bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
   bool has_client = false;
-  thread_.call_on_worker([&] {
+  thread_.run_exclusively([&] {
     has_client = client_ != nullptr;
     has_client ? run_on_client(action) : notifications_.clear();
   });
@@ -229,11 +235,11 @@ void DetachedEnvironment::run_on_client(absl::FunctionRef<void(ClientExecutor&)>
   resp::ReplyWriter& client_reply = client_->get_reply();
   const std::size_t reply_begin = client_reply.get_position();
   port_.get_outbox().set_messages(std::move(messages_));
-  is_on_worker_ = true;
+  is_in_client_call_ = true;
   for (Notification& notification : notifications_) notification(*client_);
   notifications_.clear();
   action(*client_);
-  is_on_worker_ = false;
+  is_in_client_call_ = false;
   messages_ = port_.get_outbox().take_messages();
   reply_buffer_ += client_reply.get_bytes_since(reply_begin);
   client_reply.truncate(reply_begin);

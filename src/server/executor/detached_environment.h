@@ -53,6 +53,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   // RequestEnvironment
   const commands::CommandTable& get_command_table() const override;
   MonotonicTime read_clock() const override;
+  void handle_script_timeout() override;
   commands::ScriptEngine& get_script_engine() override;
   void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
                               std::string_view key) override;
@@ -86,9 +87,9 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
                    store::Transaction& transaction);
   // Throws RequestStopped if the time limit has passed, or will within `expected_duration`.
-  void check_limits(Duration expected_duration = {}) const;
+  void check_limits(Duration expected_duration = {});
   void notify_client(Notification notification);
-  // Runs `action` on the worker. Returns false if the client no longer exists.
+  // Runs `action` while the worker does nothing else. Returns false if the client no longer exists.
   bool try_call_client(absl::FunctionRef<void(ClientExecutor&)> action);
   void call_client(absl::FunctionRef<void(ClientExecutor&)> action);
   void run_on_client(absl::FunctionRef<void(ClientExecutor&)> action);
@@ -100,10 +101,9 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   const bool is_blocking_retry_;
   const bool is_memory_limit_reached_;
   const SpaceLevel log_space_level_;
-  const MonotonicTime start_time_;
   std::atomic<bool> is_cancelled_ = false;
 
-  // Only the worker uses these.
+  // The other thread uses these only while the worker waits for it.
   ClientExecutor* client_;
   std::vector<Message> messages_;
 
@@ -112,8 +112,9 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::string reply_buffer_;
   resp::ReplyWriter reply_;
   std::vector<Notification> notifications_;
-  std::optional<MonotonicTime> deadline_;
-  bool is_on_worker_ = false;
+  bool has_time_limit_ = false;
+  std::optional<MonotonicTime> deadline_;  // The first check of the limits sets this.
+  bool is_in_client_call_ = false;
   bool is_in_nested_command_ = false;
 };
 

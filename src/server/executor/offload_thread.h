@@ -18,6 +18,10 @@ class OffloadThread {
   // then.
   virtual void call_on_worker(absl::FunctionRef<void()> action) = 0;
 
+  // This is like call_on_worker(), but may run `action` on the task's thread while the worker
+  // waits.
+  virtual void run_exclusively(absl::FunctionRef<void()> action) { call_on_worker(action); }
+
   // The worker calls this to wait until all tasks have ended. Their actions run meanwhile.
   virtual void finish_tasks() = 0;
 };

@@ -36,6 +36,25 @@ def test_slow_script_publishes_each_event_once(connect, client, tag):
     assert [subscriber.read_reply()[2] for _ in expected] == expected
 
 
+def test_slow_script_can_call_its_session_in_a_loop(connect, client):
+    subscriber = connect()
+    subscriber.execute("SUBSCRIBE", "news")
+    script = """local count = 0
+                for i = 1, 5000 do count = count + redis.call('PUBLISH', 'news', i) end
+                return count"""
+    assert client.execute("EVAL", script, 0) == 5000
+    assert [int(subscriber.read_reply()[2]) for _ in range(5000)] == list(range(1, 5001))
+
+
+def test_stopped_script_leaves_its_token_unused(client, tag):
+    script = "while not redis.call('GET', KEYS[1]) do end return 1"
+    command = ("IDEMPOTENT", f"{tag}stopped", "EVAL", script, 1, tag)
+    with pytest.raises(ReplyError, match="Script stopped"):
+        client.execute(*command)
+    client.execute("SET", tag, 1)
+    assert client.execute(*command) == 1
+
+
 def test_slow_script_is_subject_to_permissions_and_slots(shared_cluster, connect, client, tag):
     client.execute("ACL", "SETUSER", "limited", "on", ">secret", f"~{tag}own", "+@all")
     limited = connect()

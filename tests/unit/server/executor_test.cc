@@ -122,13 +122,16 @@ TEST_F(ExecutorTest, UndoneRetryOfABlockedCommandDoesNotTriggerItself) {
 }
 
 TEST_F(ExecutorTest, StoppedRequestLeavesItsTokenUnused) {
-  Command command = kSlowIncrement;
-  command.insert(command.begin(), {"IDEMPOTENT", "{k}token"});
-  client_.send({command});
+  const std::initializer_list<Command> block{
+      {"MULTI"}, {"IDEMPOTENT", "{k}token"}, kSlowIncrement, {"PING"}, {"EXEC"}};
+  client_.send(block);
+  // These steps check the watches, and run the commands up to PING.
+  for (int step = 0; step < 3; ++step) node_.port.offload_thread.run_step();
   node_.copy.advance_time(1100ms);
-  EXPECT_THAT(client_.execute({}), ElementsAre(StartsWith("-ERR Script stopped")));
+  EXPECT_THAT(client_.execute({}).back(), StartsWith("-ERR Transaction stopped"));
   node_.copy.advance_time(1s);
-  EXPECT_THAT(client_.execute({command, command}), ElementsAre("1", "1"));
+  EXPECT_EQ(client_.execute(block).back(), "[OK, 1, PONG]");
+  EXPECT_EQ(client_.execute(block).back(), "[DUPLICATE, 1, PONG]");
 }
 
 TEST_F(ExecutorTest, DeposedPrimaryUndoesAndRefusesAFinishedRequest) {
@@ -166,6 +169,17 @@ TEST(OffloadedRequest, IsRepeatedIfAnEpochRecordTakesItsLsn) {
   };
   EXPECT_TRUE(leaks_write_after_epoch_record());
   injection_handler = nullptr;
+}
+
+TEST_F(ExecutorTest, EntryThatArrivesDuringASlowBlockingReadUnblocksIt) {
+  client_.send({{"XADD", "k", "1", "field", "value"}});
+  const std::string record = node_.copy.session->uncommitted_records.back();
+  node_.copy.session->depose();
+  node_.copy.session->announce_leader("other");
+  node_.port.settings.commands.max_inline_work = 1;
+  other_.send({{"READONLY"}, {"XREAD", "BLOCK", "0", "STREAMS", "k", "0"}});
+  node_.copy.session->deliver({record}, /*is_own=*/true);
+  EXPECT_THAT(other_.execute({}), ElementsAre("OK", testing::HasSubstr("value")));
 }
 
 TEST_F(ExecutorTest, ClosedConnectionCancelsItsRequest) {
