@@ -1,5 +1,6 @@
 // Batching must save messages without delaying a commit or a read beyond its stated bounds.
 #include "log/client/send_pacer.h"
+#include "log/protocol/sync_scheduler.h"
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {
@@ -59,6 +60,13 @@ TEST_F(AppendPacing, OnlyTheNearerRemoteMemberGetsEachEntryAtOnce) {
   }
 }
 
+TEST_F(AppendPacing, NextSiteIsPreferredAtEqualDistances) {
+  start_load(100us);
+  run_for(300ms);
+  EXPECT_LT(count_appends(kSiteC), count_appends(kSiteB) / 5);
+  EXPECT_TRUE(scope_.get_counts().contains("log_sync_deferred"));
+}
+
 TEST_F(AppendPacing, ManyClientsShareOneAppendAndConfirmationPerPeriod) {
   start_load(50us, kManyClients);
   run_for(1000 * log::SendPacer::kMaxPeriod);
@@ -91,6 +99,24 @@ TEST_F(AppendPacing, NoMemberFallsBehindTheCommitPosition) {
       ASSERT_GE(get_log_node(site).find_log(kShardId)->get_end().lsn, commit_lsn) << site;
     }
   }
+}
+
+TEST(SyncScheduler, DeferredMutationsWaitForTheirDeadlineOrAnotherMutation) {
+  log::SyncScheduler scheduler;
+  const MonotonicTime now(1s);
+  scheduler.defer_mutations(0, 2, now + 1ms);
+  scheduler.defer_mutations(2, 3, now + 2ms);
+  EXPECT_FALSE(scheduler.update_due_sequence(3, 0, now));
+  EXPECT_EQ(scheduler.get_deadline(), now + 1ms);
+  EXPECT_TRUE(scheduler.update_due_sequence(3, 0, now + 1ms));
+
+  // Mutation 5 follows a deferred one, and mutation 6 precedes one.
+  scheduler.defer_mutations(3, 4, now + 9ms);
+  EXPECT_FALSE(scheduler.update_due_sequence(4, 3, now + 2ms));
+  EXPECT_TRUE(scheduler.update_due_sequence(5, 3, now + 2ms));
+  scheduler.defer_mutations(6, 7, now + 9ms);
+  EXPECT_TRUE(scheduler.update_due_sequence(7, 5, now + 3ms));
+  EXPECT_EQ(scheduler.get_deadline(), MonotonicTime::max());
 }
 
 TEST(SendPacer, DelaysNeitherLoneMessagesNorFewClients) {

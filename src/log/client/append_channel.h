@@ -17,8 +17,10 @@ namespace keelkv::log {
 // member that has not been measured or does not accept appends.
 using MemberLatencies = std::array<std::optional<Duration>, kMemberCount>;
 
-// Returns by member index the minimum time between appends that delays no commit.
-std::array<Duration, kMemberCount> compute_append_intervals(const MemberLatencies& latencies);
+// Returns by member index the minimum time between appends that delays no commit. If the two slower
+// members are about equally fast, the one at `preferred_index` counts as the faster.
+std::array<Duration, kMemberCount> compute_append_intervals(const MemberLatencies& latencies,
+                                                            std::size_t preferred_index);
 
 // The appends on one connection, which all sessions of a LogClient share. A pass is one call of
 // LogClient::poll(), and is identified by its `now`.
@@ -32,6 +34,12 @@ class AppendChannel {
   // has passed. Otherwise the shard is deferred until release_deferred_shards() returns it.
   bool reserve_send(ShardId shard_id, Duration min_interval, MonotonicTime now);
 
+  // Returns true if this pass sends a batch of deferred appends whose sync may wait too. Some
+  // batches never do, because they measure the latency.
+  bool can_defer_sync(MonotonicTime now) const {
+    return now == last_batch_time_ && now != last_timed_batch_time_;
+  }
+
   // Returns when the deferred shards are due, or MonotonicTime::max() if there are none.
   MonotonicTime get_deadline() const { return deadline_; }
   // If the deferred shards are due at `due_time` or another shard has sent in this pass, lets them
@@ -40,8 +48,12 @@ class AppendChannel {
                                std::vector<ShardId>& shard_ids);
 
  private:
+  void record_send(MonotonicTime now);
+
   std::optional<Duration> latency_;
   MonotonicTime last_send_time_;
+  MonotonicTime last_batch_time_;
+  MonotonicTime last_timed_batch_time_;
   MonotonicTime deadline_ = MonotonicTime::max();
   std::vector<ShardId> deferred_shards_;
 };

@@ -22,6 +22,14 @@ constexpr int kMaxRestartDelayDoublings = 7;
 // A commit position travels with the next append, or alone after at most this long.
 constexpr Duration kAnnouncementInterval = 4ms;
 
+// Returns the index of the member whose site follows `site` in the cyclic order of names.
+std::size_t find_next_site_index(const Membership& membership, std::string_view site) {
+  const auto get_order = [site](const Member& member) {
+    return std::pair(member.node.site <= site, std::string_view(member.node.site));
+  };
+  return std::ranges::min_element(membership, {}, get_order) - membership.begin();
+}
+
 }  // namespace
 
 Replicator::Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id,
@@ -40,6 +48,7 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   seal_entry();
   epoch_ = epoch;
   membership_ = membership;
+  preferred_index_ = find_next_site_index(membership, context_.get_options().site);
   exclusion_ = exclusion;
   epoch_record_lsn_ = append({});
   history_.append_epoch({epoch, epoch_record_lsn_});
@@ -205,10 +214,7 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   if (stream.state == StreamState::kStreaming) {
     const bool has_timed_out = stream.durable_lsn < stream.sent_lsn && now >= stream.deadline;
     if (!has_timed_out && stream.sent_lsn >= buffer_.get_base().lsn) [[likely]] {
-      const bool should_send =
-          stream.sent_lsn < buffer_.get_sealed_end().lsn &&
-          stream.channel->reserve_send(shard_id_, get_append_interval(stream, now), now);
-      if (should_send && !send_entries(stream, now)) return now + kCongestionRetryDelay;
+      if (!send_due_entries(stream, now)) return now + kCongestionRetryDelay;
       return stream.durable_lsn < stream.sent_lsn ? stream.deadline : MonotonicTime::max();
     }
     reach_injection_point(has_timed_out ? "log_stream_timed_out" : "log_stream_left_buffer");
@@ -217,6 +223,17 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   }
   if (now >= stream.deadline) send_lead(stream, now);
   return stream.deadline;
+}
+
+// Returns false if the connection is congested.
+bool Replicator::send_due_entries(Stream& stream, MonotonicTime now) {
+  if (stream.sent_lsn >= buffer_.get_sealed_end().lsn) return true;
+  const Duration interval = get_append_interval(stream, now);
+  const Duration min_interval =
+      stream.is_local ? context_.get_options().min_local_append_interval : Duration::zero();
+  if (!stream.channel->reserve_send(shard_id_, std::max(interval, min_interval), now)) return true;
+  return send_entries(stream, now,
+                      stream.channel->can_defer_sync(now) ? interval * 2 / 5 : Duration::zero());
 }
 
 Duration Replicator::get_append_interval(const Stream& stream, MonotonicTime now) const {
@@ -231,23 +248,25 @@ Duration Replicator::get_append_interval(const Stream& stream, MonotonicTime now
     if (member.state == StreamState::kStreaming) latency = member.channel->get_latency();
     // A member whose acknowledgement is overdue by a third loses its rank before it answers.
     if (latency && member.timed_lsn != 0) {
-      latency = std::max(*latency, (now - member.timed_send_time) * 3 / 4);
+      latency =
+          std::max(*latency, (now - member.timed_send_time - member.timed_sync_delay) * 3 / 4);
     }
   }
-  const Duration interval = compute_append_intervals(latencies)[&stream - streams_.data()];
-  return stream.is_local ? std::max(interval, context_.get_options().min_local_append_interval)
-                         : interval;
+  return compute_append_intervals(latencies, preferred_index_)[&stream - streams_.data()];
 }
 
 // Returns false if the connection is congested.
-bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
+bool Replicator::send_entries(Stream& stream, MonotonicTime now, Duration max_sync_delay) {
   const ConnectionId connection = stream.connection.get_id();
   while (stream.sent_lsn < buffer_.get_sealed_end().lsn) {
     if (context_.get_environment().get_queued_bytes(connection) > kMaxQueuedBytes) return false;
     if (stream.durable_lsn >= stream.sent_lsn) stream.deadline = now + kAcknowledgementTimeout;
     const EntryBuffer::Range range = buffer_.read_after(stream.sent_lsn, kMaxAppendBytes);
-    context_.send(connection, shard_id_, Append{epoch_, range.previous, commit_.lsn}, range.bytes);
-    if (stream.timed_lsn == 0) {
+    context_.send(connection, shard_id_,
+                  Append{epoch_, range.previous, commit_.lsn, max_sync_delay}, range.bytes);
+    // Only an append whose sync starts at once yields a sample.
+    if (stream.timed_lsn == 0 || (max_sync_delay == 0ns && stream.timed_sync_delay > 0ns)) {
+      stream.timed_sync_delay = max_sync_delay;
       stream.timed_lsn = range.last_lsn;
       stream.timed_send_time = now;
     }
@@ -301,7 +320,9 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     stream.durable_lsn = result.durable_lsn;
     stream.restart_count = 0;
     if (stream.timed_lsn != 0 && stream.timed_lsn <= stream.durable_lsn) {
-      stream.channel->record_latency(now - stream.timed_send_time);
+      if (stream.timed_sync_delay == 0ns) {
+        stream.channel->record_latency(now - stream.timed_send_time);
+      }
       stream.timed_lsn = 0;
     }
     if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;

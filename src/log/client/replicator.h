@@ -111,13 +111,15 @@ class Replicator {
     // One append at a time is timed until its acknowledgement. `timed_lsn` is 0 if none is.
     Lsn timed_lsn = 0;
     MonotonicTime timed_send_time;
+    Duration timed_sync_delay{};
   };
 
   bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
   Stream make_stream(const NodeAddress& node, Incarnation incarnation);
   MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
+  bool send_due_entries(Stream& stream, MonotonicTime now);
   Duration get_append_interval(const Stream& stream, MonotonicTime now) const;
-  bool send_entries(Stream& stream, MonotonicTime now);
+  bool send_entries(Stream& stream, MonotonicTime now, Duration max_sync_delay = {});
   bool needs_announcement(const Stream& stream) const;
   void send_announcement(Stream& stream);
   void send_lead(Stream& stream, MonotonicTime now);
@@ -136,6 +138,8 @@ class Replicator {
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Membership membership_;
+  // Each site prefers the next one, so that a log node syncs at once for only one other site.
+  std::size_t preferred_index_ = 0;
   std::optional<Exclusion> exclusion_;
   EpochHistory history_;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;

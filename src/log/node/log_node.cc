@@ -97,9 +97,10 @@ class LogNode final : private Endpoint {
   }
 
   MonotonicTime poll() override {
-    storage_->flush();  // The sync runs while the service feeds the replicas.
+    // The sync runs while the service feeds the replicas.
+    if (service_->is_flush_due()) storage_->flush();
     const MonotonicTime deadline = service_->poll();
-    storage_->flush();
+    if (service_->is_flush_due()) storage_->flush();
     return deadline;
   }
 
