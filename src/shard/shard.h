@@ -279,6 +279,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   };
 
   // log::SessionListener
+  void prefetch_entries(std::string_view entries) override;
   void apply_entry(const log::EntryView& entry, bool is_own) override;
   void handle_leadership_started() override;
   void handle_commit(Lsn commit_lsn) override;
@@ -382,7 +383,8 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   bool is_expiry_due_ = false;
   bool is_waiting_for_clock_sample_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
-  Lsn applied_lsn_ = 0;      // Of the committed state.
+  Lsn applied_lsn_ = 0;  // Of the committed state.
+  Lsn prefetched_lsn_ = 0;
   Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt.
   Epoch announced_epoch_ = 0;
   std::string primary_node_;

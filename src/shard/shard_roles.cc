@@ -3,25 +3,46 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "shard/shard.h"
+#include "store/key_prefetcher.h"
 
 namespace keelkv::shard {
 namespace {
 
 // Keeps a log that this copy cannot apply from being replayed in a tight loop.
 constexpr Duration kMinRebuildInterval = 1s;
+// The database prefetches a larger entry in batches of its own.
+constexpr std::size_t kMaxPrefetchedRecordCount = 32;
 
 }  // namespace
+
+// A busy worker has many shards, so an entry often has too few records to prefetch them by itself.
+void Shard::prefetch_entries(std::string_view entries) {
+  if (is_offloaded() || applied_lsn_ < prefetched_lsn_) return;
+  store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
+  prefetched_lsn_ = applied_lsn_;
+  while (const std::optional<log::EntryView> entry = log::parse_entry(entries)) {
+    if (entry->get_last_lsn() - applied_lsn_ > kMaxPrefetchedRecordCount) break;
+    prefetched_lsn_ = entry->get_last_lsn();
+    entries.remove_prefix(entry->bytes.size());
+    entry->for_each_record([&](Lsn, std::string_view record) {
+      const std::optional<store::KeyLookup> lookup = store::peek_first_lookup(record);
+      if (lookup) prefetcher.add_lookup(database_->get_state(), lookup->location) = *lookup;
+    });
+  }
+  prefetcher.prefetch_all();
+}
 
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   if (is_offloaded()) return defer_entry(entry, is_own);
   if (rebuild_state_ != RebuildState::kNone) return;
   const UnixMilliseconds watermark = database_->get_expiry_watermark();
+  const std::uint64_t metadata_digest = database_->get_metadata_digest();
   if (const Status status = apply_records(entry); !status) {
     report_corruption(status.error());
     return;
   }
   applied_lsn_ = entry.get_last_lsn();
-  reload_slots();
+  if (database_->get_metadata_digest() != metadata_digest) reload_slots();
   if (has_unresolved_term_ && is_own) {
     reach_injection_point("shard_own_entry_committed_after_demotion");
     tracker_->advance_commit(applied_lsn_);
@@ -36,6 +57,7 @@ void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
 
 Status Shard::apply_records(const log::EntryView& entry) {
   Status status;
+  const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
   const auto apply_batch = [&] {
     if (status) status = database_->apply_records(record_batch_);
     record_batch_.clear();
@@ -51,6 +73,7 @@ Status Shard::apply_records(const log::EntryView& entry) {
       if (status) status = apply_group_record(record);
     } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
       record_batch_.push_back(record);
+      if (is_prefetched) apply_batch();  // A batch of one is not prefetched again.
     }
   });
   apply_batch();
@@ -153,7 +176,7 @@ void Shard::start_rebuild() {
 void Shard::install_database(std::unique_ptr<store::Database> database, log::Position position) {
   KEELKV_CHECK(rebuild_state_ == RebuildState::kLoading);
   replace_database(std::move(database));
-  applied_lsn_ = position.lsn;
+  applied_lsn_ = prefetched_lsn_ = position.lsn;
   rebuild_state_ = RebuildState::kNone;
   reload_slots();
   session_->restart_from(position);

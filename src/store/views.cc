@@ -268,7 +268,7 @@ std::optional<std::string_view> HashView::find_value(std::string_view field) con
 
 void HashView::visit_fields(Visitor visit) const {
   fields_.visit_fields([&](const HashField& field) {
-    const FieldChange* change = find_change(changes_, field.name);
+    const FieldChange* change = changes_.empty() ? nullptr : find_change(changes_, field.name);
     if (change == nullptr) {
       visit(field.name, field.value);
     } else if (change->old_value) {

@@ -23,6 +23,9 @@ class SessionListener {
  public:
   virtual ~SessionListener() = default;
 
+  // Precedes apply_entry() with that entry and those received behind it, which are unverified.
+  virtual void prefetch_entries(std::string_view /*entries*/) {}
+
   // Applies the next committed entry, completely. Not called while this copy is the leader.
   //
   // `is_own` tells a deposed leader the outcome of its uncommitted records: those in an entry with

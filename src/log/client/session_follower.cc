@@ -56,6 +56,7 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
 
   const std::size_t payload_bytes = entries.size();
   while (!entries.empty() && !has_failed) {
+    listener_.prefetch_entries(entries);
     const std::optional<EntryView> entry = take_verified_entry(entries);
     has_failed = !entry || entry->header.first_lsn != applied_.lsn + 1;
     if (!has_failed && !apply_entry(*entry)) return;
