@@ -12,6 +12,8 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     relay         the executable whose `relay` delays the traffic between sites
     shards        the number of shards
     workers       the workers of each data node; the default is that of `keelkv local up`
+    fault         what happens halfway: crash, silence (of a site), handover, delay or none; adds
+                  a line with the write outage and the number of elections
     bench.OPTION  an option of `keelkv bench`; a flag has an empty value
     side.OPTION   an option of a second `keelkv bench`, whose latency is not reported
     env.NAME      an environment variable of the nodes and the relay
@@ -30,6 +32,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from comparison.faults import FAULT_HEADER, format_fault, inject_fault
 from comparison.measuring import CpuSampler, measure_floor, start_bench, sum_cpu_seconds
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
 from comparison.stages import STAGE_HEADER, format_stages, scrape_data_nodes
@@ -155,6 +158,7 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     }
     options["executable"] = Path(variant.values.pop("generator", KEELKV))
     side_options = variant.take_group("side.")
+    fault_kind = variant.values.pop("fault", None)
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup)
         is_keelkv = isinstance(server.cluster, LocalCluster)
@@ -167,12 +171,20 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         for sampler in samplers:
             cleanup.enter_context(sampler)
         bench = cleanup.enter_context(start_bench(server, **options))
-        has_stages = should_print_stages and is_keelkv
-        stages = measure_stages(server.cluster, bench, seconds) if has_stages else ""
+        has_stages = should_print_stages and is_keelkv and not fault_kind
+        details = measure_stages(server.cluster, bench, seconds) if has_stages else ""
+        if fault_kind:
+            bench.wait_until_measuring()
+            time.sleep(max(seconds / 2 - 1, 0))
+            fault = inject_fault(server.cluster, fault_kind)
         (run,) = bench.wait_for_report()["measurements"]
+        if fault_kind:
+            details += "\n" + format_fault(
+                server.cluster, fault, run["start_unix_ms"] / 1000, run["longest_write_gap_ms"]
+            )
     period = run["start_unix_ms"] / 1000, run["seconds"]
     core_counts = [sampler.compute_core_count(*period) for sampler in samplers]
-    return format_row(run, floor, core_counts) + stages
+    return format_row(run, floor, core_counts) + details
 
 
 def main() -> None:
@@ -184,6 +196,8 @@ def main() -> None:
     print(HEADER)
     if arguments.stages:
         print(STAGE_HEADER)
+    if any("fault" in variant.values for variant in arguments.variants):
+        print(FAULT_HEADER)
     for variant in arguments.variants:
         try:
             row = measure_variant(variant, arguments.seconds, arguments.stages)

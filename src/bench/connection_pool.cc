@@ -45,6 +45,7 @@ class ConnectionPool::Connection final : private io::StreamHandler {
     stream_.reset();
     // The back-off also keeps the listener's retries out of requests_ during the loop.
     pool_.back_off(now);
+    pool_.waiting_since_ = MonotonicTime::min();
     while (!requests_.empty()) {
       pool_.listener_.handle_loss(take_request(),
                                   has_sent ? Outcome::kUnknown : Outcome::kNotExecuted, now);

@@ -55,7 +55,8 @@ class ConnectionPool {
   // Sends nothing for a moment, after the server refused a request.
   void back_off(MonotonicTime now);
 
-  // Whether a request has been waiting for a while with no successful reply from this server.
+  // Whether a request is pending, and this server has sent no successful reply for a while or since
+  // a connection to it was lost.
   bool is_unresponsive(MonotonicTime now) const;
 
   // Closes the connections that have sent a request before `time` and have no reply to it yet.

@@ -9,6 +9,8 @@ namespace keelkv::bench {
 namespace {
 
 constexpr Duration kCheckInterval = 10ms;
+// While a primary does not answer, each check asks one server for the slot map.
+constexpr Duration kFailoverCheckInterval = 2500us;
 // These promise that the command was not executed, and that it may succeed later.
 constexpr auto kRetryCodes = std::to_array<std::string_view>(
     {"ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS"});
@@ -36,7 +38,7 @@ Router::Router(io::EventLoop& loop, const Options& options, const Dataset& datas
               &get_pool(endpoints.front()));
   }
   add_known_endpoints(topology);
-  check_timer_.start_periodic(kCheckInterval);
+  check_timer_.start_after(kCheckInterval);
 }
 
 void Router::configure(PoolLimits limits, RetryPolicy policy) {
@@ -138,6 +140,7 @@ void Router::check_pools() {
     has_unresponsive_pool |= pool->is_unresponsive(now);
   }
   if (has_unresponsive_pool) query_topology();
+  check_timer_.start_after(has_unresponsive_pool ? kFailoverCheckInterval : kCheckInterval);
   flush_hook_.schedule();
 }
 

@@ -46,7 +46,7 @@ class Router final : private PoolListener {
 
  private:
   // The oldest query is dropped, which gives each a timeout.
-  static constexpr std::size_t kMaxQueryCount = 32;
+  static constexpr std::size_t kMaxQueryCount = 128;
 
   void handle_reply(const Request& request, std::string_view replies, MonotonicTime now) override;
   void handle_error(ConnectionPool& pool, const Request& request, std::string_view error,

@@ -67,6 +67,7 @@ struct LogSettings {
   ReadMode read_mode = ReadMode::kConfirmed;
   Duration min_confirmation_interval = 150us;  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
+  Duration min_lease_duration = 120ms;   // A node whose renewals are punctual requests this.
   Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.
   Duration min_local_append_interval{};  // The same, to the log node in its own site.

@@ -38,7 +38,17 @@ void read_log(TableReader& reader, LogSettings& settings) {
                       {"lease", ReadMode::kLease},
                       {"quorum", ReadMode::kQuorum}});
   reader.read_duration("min_confirmation_interval", settings.min_confirmation_interval, 0ms);
-  reader.read_duration("lease_duration", settings.lease_duration, 50ms);
+  Duration lease_duration{};
+  reader.read_duration("lease_duration", lease_duration, 50ms);
+  if (lease_duration != Duration::zero()) {
+    settings.min_lease_duration = settings.lease_duration = lease_duration;
+  }
+  reader.read_duration("min_lease_duration", settings.min_lease_duration, 50ms);
+  if (settings.min_lease_duration > settings.lease_duration) {
+    reader.reject("min_lease_duration",
+                  fmt::format("must not exceed lease_duration, which is {} ms",
+                              to_milliseconds(settings.lease_duration)));
+  }
   reader.read_duration("worker_stall_timeout", settings.worker_stall_timeout, 100ms);
   reader.read_duration("min_append_interval", settings.min_append_interval, 0ms);
   reader.read_duration("min_local_append_interval", settings.min_local_append_interval, 0ms);

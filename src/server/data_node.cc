@@ -13,6 +13,7 @@
 #include "base/logging.h"
 #include "config/peer_context.h"
 #include "io/cores.h"
+#include "io/memory_holder.h"
 #include "io/tls.h"
 #include "io/watcher.h"
 #include "server/balancing/port_balancer.h"
@@ -39,6 +40,15 @@ config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
         kDefaultMemoryFraction * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   }
   return node;
+}
+
+// The sanitizers, whose builds have no jemalloc, do not support a shared address space.
+io::FileDescriptor try_start_memory_holder() {
+  if (!KEELKV_USE_JEMALLOC) return {};
+  Result<io::FileDescriptor> holder = io::start_memory_holder();
+  if (holder) return *std::move(holder);
+  log_warning("failover after a crash will be slower: {}", holder.error().message);
+  return {};
 }
 
 Status load_credentials(NodeContext& node) {
@@ -91,7 +101,8 @@ class DataNode final : public control::DataNodeHost {
       : node_(node),
         state_(make_shared_state(node, user_codec_, {}, std::make_shared<control::Topology>())),
         placement_(node.self.worker_count),
-        lease_thread_(node.peer_context, node.configuration.log.lease_duration),
+        lease_thread_(node.peer_context, {node.configuration.log.min_lease_duration,
+                                          node.configuration.log.lease_duration}),
         workers_created_(node.self.worker_count),
         workers_stopped_(node.self.worker_count) {
     node_.lease_table = &lease_thread_.get_lease_table();
@@ -229,6 +240,7 @@ void reload_certificates(const NodeContext& node) {
 Status run_data_node(const config::Configuration& configuration,
                      const config::NodeConfiguration& self) {
   io::block_signals({SIGTERM, SIGINT, SIGHUP});
+  const io::FileDescriptor memory_holder = try_start_memory_holder();
 
   const std::jthread heap_thread = store::start_heap_maintenance();
   NodeContext node{.configuration = configuration,

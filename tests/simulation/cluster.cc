@@ -49,6 +49,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     client_options.site = make_site_name(index);
     data_nodes_.push_back(std::make_unique<SimulatedDataNode>(
         scheduler_, network_, index, std::move(client_options), options_.max_clock_rate_error));
+    data_nodes_.back()->min_lease_duration = options_.min_lease_duration;
     for (const auto& node : log_nodes_)
       data_nodes_.back()->log_nodes.push_back(node->get_address());
   }

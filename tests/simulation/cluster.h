@@ -21,6 +21,8 @@ struct ClusterOptions {
   // In these sites, data node i runs on the machine of log node i.
   std::set<std::string> shared_machine_sites;
   log::LogClientOptions client;  // Without node_name and site.
+  // Leases adapt if this is below client.lease_duration.
+  Duration min_lease_duration = Duration::max();
 };
 
 struct StoredSnapshot {

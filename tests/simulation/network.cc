@@ -12,6 +12,8 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr int kMaxSilentCheckCount = 4;  // The idle timeout of io::PeerChannel.
 constexpr Duration kMaxReconnectDelay = 100ms;
 constexpr Duration kMaxReorderingDelay = 2s;
+// TCP detects the loss of a lease renewal when the next one is acknowledged.
+constexpr Duration kRetransmissionDelay = 20ms;
 constexpr Duration kIterationDuration = 5us;
 
 }  // namespace
@@ -124,6 +126,11 @@ Duration Network::draw_delay(const Socket& socket) {
     if ((socket.sides[0].node.site == site) != (socket.sides[1].node.site == site)) {
       delay += extra_delay;
     }
+  }
+  for (const auto& [name, impairment] : node_impairments) {
+    if (socket.sides[0].node.name != name && socket.sides[1].node.name != name) continue;
+    delay += impairment.delay;
+    if (scheduler_.draw_chance(impairment.packet_loss_probability)) delay += kRetransmissionDelay;
   }
   return delay + scheduler_.draw_duration({}, conditions.max_jitter);
 }

@@ -34,6 +34,14 @@ class Network {
   // By site, the one-way delay that is added to its traffic with the other sites.
   std::map<std::string, Duration> extra_site_delays;
 
+  // A gray failure of all traffic from and to one node.
+  struct NodeImpairment {
+    Duration delay{};  // One way.
+    // A lost packet is retransmitted, and delays the rest of its connection until then.
+    double packet_loss_probability = 0;
+  };
+  std::map<std::string, NodeImpairment> node_impairments;
+
   // Stops what `source_node` sends to `destination_node`, until as many calls of restore_path.
   void cut_path(const std::string& source_node, const std::string& destination_node);
   void restore_path(const std::string& source_node, const std::string& destination_node);

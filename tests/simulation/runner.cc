@@ -49,6 +49,7 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
   options.client.worker_stall_timeout = 1s;
   options.client.max_backlog_bytes = random.draw_chance(0.5) ? 2 * kKiB : 1 * kMiB;
   options.client.max_retained_bytes = random.draw_chance(0.5) ? 1 * kKiB : 1 * kMiB;
+  if (random.draw_chance(0.5)) options.min_lease_duration = options.client.lease_duration / 2;
   return options;
 }
 

@@ -6,12 +6,13 @@ namespace keelkv::simulation {
 
 struct SimulatedDataNode::Process {
   Process(Scheduler& scheduler, Network& network, const Clock& clock,
-          const log::LogClientOptions& options)
+          const log::LogClientOptions& options, Duration min_lease_duration)
       : worker(scheduler, clock),
         keeper_thread(scheduler, clock),
         worker_environment(network, worker, {options.node_name, options.site}),
         keeper_environment(network, keeper_thread, {options.node_name, options.site}),
-        keeper(options.lease_duration, keeper_environment, lease_table),
+        keeper({std::min(min_lease_duration, options.lease_duration), options.lease_duration},
+               keeper_environment, lease_table),
         client(log::LogClient::create(options, worker_environment, lease_table,
                                       scheduler.draw_integer())) {
     worker_environment.set_endpoint(*client);
@@ -40,12 +41,13 @@ SimulatedDataNode::~SimulatedDataNode() = default;
 
 Thread& SimulatedDataNode::get_worker() const { return process_->worker; }
 log::LogClient& SimulatedDataNode::get_log_client() const { return *process_->client; }
+log::LeaseTable& SimulatedDataNode::get_lease_table() const { return process_->lease_table; }
 NodeApplication& SimulatedDataNode::get_application() const { return *process_->application; }
 
 void SimulatedDataNode::start(Application& application) {
   if (is_running()) return;
   scheduler_.trace("{} starts", get_name());
-  process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_);
+  process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_, min_lease_duration);
   process_->client->set_log_nodes(log_nodes);
   // Every second node paces its messages.
   process_->client->set_active_client_count(index_ % 2 * 1000);

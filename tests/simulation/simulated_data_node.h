@@ -26,6 +26,7 @@ class SimulatedDataNode {
   // These require a running node. Application code runs only in actions of the worker.
   Thread& get_worker() const;
   log::LogClient& get_log_client() const;
+  log::LeaseTable& get_lease_table() const;
   NodeApplication& get_application() const;
 
   // start() does nothing on a running node, and the others nothing on a stopped one.
@@ -39,7 +40,9 @@ class SimulatedDataNode {
   // Resets the worker's connections to the log nodes of its own site.
   void reset_local_connections();
 
-  std::vector<log::NodeAddress> log_nodes;  // Of the cluster. start() reads it.
+  // start() reads these.
+  std::vector<log::NodeAddress> log_nodes;
+  Duration min_lease_duration = Duration::max();
 
  private:
   struct Process;

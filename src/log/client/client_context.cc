@@ -51,6 +51,8 @@ void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
   if (iterator == connections_.end()) return;
   iterator->second.is_connected = is_connected;
   iterator->second.append_channel = {};
+  // A node that has restarted would accept a claim whose binding has been replaced since.
+  iterator->second.unsent_claims.clear();
   const auto channel = confirmation_channels_.find(connection);
   if (channel != confirmation_channels_.end()) channel->second = {};
 }

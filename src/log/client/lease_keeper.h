@@ -1,10 +1,11 @@
-// Renews the leases of all primaries of a data node, with one message per log node and interval.
-// It has its own thread and connections, so that neither a long command nor bulk data on a worker's
-// connection delays a renewal. Performs no I/O.
+// Renews the leases of all primaries of a data node, with one message per log node and interval,
+// and times the answers. It has its own thread and connections, so that neither a long command nor
+// bulk data on a worker's connection delays a renewal. Performs no I/O.
 #pragma once
 
 #include <map>
 
+#include "log/client/lease_duration_policy.h"
 #include "log/client/lease_table.h"
 #include "log/protocol/environment.h"
 #include "log/protocol/messages.h"
@@ -13,7 +14,7 @@ namespace keelkv::log {
 
 class LeaseKeeper final : public Endpoint {
  public:
-  LeaseKeeper(Duration lease_duration, Environment& environment, LeaseTable& lease_table);
+  LeaseKeeper(LeaseDurationRange durations, Environment& environment, LeaseTable& lease_table);
 
   void handle_connected(ConnectionId connection) override;
   void handle_disconnected(ConnectionId /*connection*/) override {}
@@ -21,14 +22,22 @@ class LeaseKeeper final : public Endpoint {
   MonotonicTime poll() override;
 
  private:
-  void send_renewals(MonotonicTime now);
+  struct Connection {
+    NodeAddress node;
+    MonotonicTime last_use_time;
+  };
 
-  const Duration renewal_interval_;
+  void send_renewals(MonotonicTime now);
+  ConnectionId use_connection(const NodeAddress& node, MonotonicTime now);
+
   Environment& environment_;
   LeaseTable& lease_table_;
   MessageSender sender_;
-  std::map<ConnectionId, MonotonicTime> last_use_times_;
+  LeaseDurationPolicy duration_policy_;
+  PathMonitor path_monitor_;
+  std::map<ConnectionId, Connection> connections_;
   MonotonicTime next_renewal_time_;
+  Duration timer_delay_{};  // The last renewals were sent this long after they were due.
 };
 
 }  // namespace keelkv::log

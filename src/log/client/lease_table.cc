@@ -1,6 +1,7 @@
 #include "log/client/lease_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/injection.h"
@@ -29,7 +30,8 @@ Value get_majority_value(std::array<Value, kMemberCount> values) {
 Lease::Lease(Options options, MonotonicTime election_time)
     : options_(options),
       majority_contact_time_(election_time),
-      worker_progress_time_(election_time) {}
+      worker_progress_time_(election_time),
+      binding_{.duration = options.lease_duration} {}
 
 void Lease::set_membership(Epoch epoch, const Membership& membership) {
   const std::lock_guard lock(mutex_);
@@ -51,8 +53,15 @@ std::array<NodeAddress, kMemberCount> Lease::get_nodes() const {
 void Lease::bind_confirmer(const ConfirmerReading& reading) {
   KEELKV_CHECK(options_.read_mode != ReadMode::kLease, "lease reads would outlast a revocation");
   const std::lock_guard lock(mutex_);
-  binding_ = {binding_.version + 1, reading};
+  binding_ = {binding_.version + 1, reading, binding_.duration};
   if (!reach_injection_point("bug_confirm_after_revocation")) discard_grants();
+}
+
+void Lease::set_duration(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(binding_.duration, duration) == duration) return;
+  ++binding_.version;
+  if (!reach_injection_point("bug_keep_grants_of_longer_lease")) discard_grants();
 }
 
 std::optional<LeaseClaim> Lease::make_claim(MonotonicTime now) const {
@@ -79,7 +88,8 @@ void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
   quorum_round_ = std::max(get_quorum_round(), get_majority_value(granted_rounds_));
   if (claim.confirmer.version != binding_.version) return;
 
-  const Duration duration = get_usable_duration(options_.read_mode, result.lease_duration);
+  const Duration duration = get_usable_duration(
+      options_.read_mode, std::min(result.lease_duration, claim.confirmer.duration));
   local_expiries_[index] = std::max(local_expiries_[index], result.send_time + duration);
   confirmer_expiries_[index] =
       std::max(confirmer_expiries_[index], claim.confirmer.reading.time + duration);
@@ -133,6 +143,26 @@ void LeaseTable::record_grants(const LeaseResult& result) const {
     const auto iterator = leases_.find(claim.proposer);
     if (iterator != leases_.end()) iterator->second->record_grant(result, claim);
   }
+}
+
+void LeaseTable::set_probed_nodes(std::vector<NodeAddress> nodes) {
+  const std::lock_guard lock(mutex_);
+  probed_nodes_ = std::move(nodes);
+}
+
+std::vector<NodeAddress> LeaseTable::list_probed_nodes() const {
+  const std::lock_guard lock(mutex_);
+  return probed_nodes_;
+}
+
+void LeaseTable::set_path_delays(std::vector<PathDelay> delays) {
+  const std::lock_guard lock(mutex_);
+  path_delays_ = std::move(delays);
+}
+
+std::vector<PathDelay> LeaseTable::list_path_delays() const {
+  const std::lock_guard lock(mutex_);
+  return path_delays_;
 }
 
 }  // namespace keelkv::log

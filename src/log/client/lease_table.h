@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "log/client/path_monitor.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
@@ -35,6 +36,8 @@ class Lease {
 
   // From now on, only grants that are bound to `reading.id`, which may be invalid, count.
   void bind_confirmer(const ConfirmerReading& reading);
+  // From now on, only grants that were requested with `duration` count.
+  void set_duration(Duration duration);
 
   // The worker shows that it is running. Renewal stops when it does not.
   void record_worker_progress(MonotonicTime now) { worker_progress_time_.store(now); }
@@ -88,9 +91,17 @@ class LeaseTable {
   // Passes each claim of `result` to its lease, if that still exists.
   void record_grants(const LeaseResult& result) const;
 
+  // The LeaseKeeper times its paths to these nodes, in addition to those that grant a lease.
+  void set_probed_nodes(std::vector<NodeAddress> nodes);
+  std::vector<NodeAddress> list_probed_nodes() const;
+  void set_path_delays(std::vector<PathDelay> delays);
+  std::vector<PathDelay> list_path_delays() const;
+
  private:
   mutable std::mutex mutex_;
   std::map<ProposerId, std::shared_ptr<Lease>> leases_;
+  std::vector<NodeAddress> probed_nodes_;
+  std::vector<PathDelay> path_delays_;
 };
 
 }  // namespace keelkv::log

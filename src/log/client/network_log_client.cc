@@ -7,11 +7,11 @@
 
 namespace keelkv::log {
 
-LeaseThread::LeaseThread(io::PeerContext context, Duration lease_duration)
-    : thread_([this, context = std::move(context), lease_duration] {
+LeaseThread::LeaseThread(io::PeerContext context, LeaseDurationRange durations)
+    : thread_([this, context = std::move(context), durations] {
         pthread_setname_np(pthread_self(), "lease-keeper");
         PeerEnvironment environment(loop_, context);
-        LeaseKeeper keeper(lease_duration, environment, lease_table_);
+        LeaseKeeper keeper(durations, environment, lease_table_);
         environment.set_endpoint(keeper);
         loop_.run();
       }) {}

@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "io/peer_channel.h"
 #include "log/client/feed_deferrer.h"
+#include "log/client/lease_duration_policy.h"
 #include "log/client/lease_table.h"
 #include "log/client/log_client.h"
 #include "log/client/peer_environment.h"
@@ -17,7 +18,7 @@ namespace keelkv::log {
 // Runs a LeaseKeeper until it is destroyed, which must happen after every client that uses it.
 class LeaseThread {
  public:
-  LeaseThread(io::PeerContext context, Duration lease_duration);
+  LeaseThread(io::PeerContext context, LeaseDurationRange durations);
   ~LeaseThread();
 
   LeaseTable& get_lease_table() { return lease_table_; }

@@ -41,8 +41,10 @@ struct ConfirmerReading {
 
 // The holder's undertaking to rely on a grant only together with answers under `reading.id`.
 struct ConfirmerBinding {
-  std::uint64_t version = 0;  // Rises whenever the holder changes its confirmer.
+  std::uint64_t version = 0;  // Rises whenever the holder changes its confirmer or `duration`.
   ConfirmerReading reading;   // The last one that it received before it sent the renewal.
+  // The holder relies on no longer lease than this, so a grantor may shorten its own to it.
+  Duration duration = Duration::max();
 };
 
 // Identifies one extension of a lease among those of all log nodes and their runs.

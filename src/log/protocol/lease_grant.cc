@@ -1,11 +1,13 @@
 #include "log/protocol/lease_grant.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace keelkv::log {
 
 LeaseStatus LeaseGrant::get_status(MonotonicTime now) const {
-  LeaseStatus status{.duration = grantor_.lease_duration, .machine_id = grantor_.machine_id};
+  LeaseStatus status{.duration = duration_, .machine_id = grantor_.machine_id};
   if (expiry_ == MonotonicTime::min()) return status;
   status.confirmer_id = confirmer_id_;
   status.is_revoked = is_revoked_;
@@ -21,11 +23,12 @@ LeaseStatus LeaseGrant::get_status(MonotonicTime now) const {
 MonotonicTime LeaseGrant::get_phase_end(LeasePhase phase) const {
   if (phase != LeasePhase::kCurrent && phase != LeasePhase::kOverdue) return MonotonicTime::max();
   if (phase == LeasePhase::kOverdue || expiry_ == MonotonicTime::min()) return expiry_;
-  return expiry_ - get_observed_duration(grantor_.lease_duration);
+  return expiry_ - get_observed_duration(duration_);
 }
 
 void LeaseGrant::extend(MonotonicTime now) {
-  expiry_ = now + grantor_.lease_duration;
+  duration_ = std::min(grantor_.lease_duration, requested_duration_);
+  expiry_ = now + duration_;
   renewal_id_ = ++grantor_.last_renewal_id;
 }
 
@@ -39,8 +42,9 @@ void LeaseGrant::bind_confirmer(Epoch epoch, const ConfirmerBinding& binding) {
   const std::pair version(epoch, binding.version);
   if (version <= binding_version_) return;
   binding_version_ = version;
+  is_revoked_ = is_revoked_ && confirmer_id_ == binding.reading.id;
   confirmer_id_ = binding.reading.id;
-  is_revoked_ = false;
+  requested_duration_ = binding.duration;
 }
 
 bool LeaseGrant::revoke(const ConfirmerId& confirmer_id) {

@@ -8,7 +8,7 @@ namespace keelkv::log {
 
 // What the leases of all logs of one log node share.
 struct LeaseGrantor {
-  Duration lease_duration{};
+  Duration lease_duration{};  // A holder may request a shorter one.
   MachineId machine_id = 0;
   RenewalId last_renewal_id = 0;  // Starts at a random value in each run.
 };
@@ -39,6 +39,8 @@ class LeaseGrant {
   LeaseGrantor& grantor_;
   MonotonicTime expiry_ = MonotonicTime::min();  // min() while the lease is released.
   RenewalId renewal_id_ = 0;
+  Duration duration_ = grantor_.lease_duration;  // The last renewal had this duration.
+  Duration requested_duration_ = Duration::max();
   std::pair<Epoch, std::uint64_t> binding_version_;
   ConfirmerId confirmer_id_;
   bool is_revoked_ = false;

@@ -73,7 +73,8 @@ class LogLoad {
   LogLoad(const Arguments& arguments, const config::Configuration& configuration)
       : arguments_(arguments),
         context_{.cluster = configuration.cluster.name, .node = "log-load"},
-        lease_thread_(context_, configuration.log.lease_duration),
+        lease_thread_(context_,
+                      {configuration.log.min_lease_duration, configuration.log.lease_duration}),
         client_(loop_, context_, {.node_name = context_.node}, lease_thread_.get_lease_table()) {
     for (const config::NodeConfiguration& node : configuration.nodes) {
       if (node.role != config::NodeRole::kLog) continue;

@@ -75,6 +75,7 @@ TEST(Configuration, AppliesDefaultsAndResolvesPaths) {
   EXPECT_EQ(configuration->nodes[1].directory, "/etc/keelkv/a");
   EXPECT_EQ(configuration->nodes[3].directory, "/var/c");
   EXPECT_EQ(configuration->log.lease_duration, 300ms);
+  EXPECT_EQ(configuration->log.min_lease_duration, 120ms);
 }
 
 TEST(Configuration, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
@@ -85,11 +86,14 @@ TEST(Configuration, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
   ASSERT_TRUE(configuration) << configuration.error().message;
   EXPECT_EQ(configuration->log.read_mode, ReadMode::kQuorum);
   EXPECT_EQ(configuration->log.lease_duration, 1s);
+  EXPECT_EQ(configuration->log.min_lease_duration, 1s);
 }
 
 TEST(Configuration, ErrorNamesFileLineAndCause) {
   EXPECT_THAT(get_error(prepend_settings("[log]\n\nlease = \"1s\"")),
               StartsWith("/etc/keelkv/keelkv.toml:3: unknown setting \"lease\" in [log]"));
+  EXPECT_THAT(get_error(prepend_settings("[log]\nmin_lease_duration = \"1s\"")),
+              HasSubstr("must not exceed lease_duration"));
   EXPECT_THAT(get_error(prepend_settings("[log]\nlease_duration = 300")),
               HasSubstr(":2: lease_duration in [log]: must be a string, such as \"300ms\""));
   EXPECT_THAT(get_error(prepend_settings("[log]\nlease_duration = \"1ms\"")),
