@@ -74,8 +74,10 @@ void Controller::schedule_step() {
 
 MonotonicTime Controller::poll(MonotonicTime now) {
   if (now >= next_step_time_) {
+    // After a pause, this node may have yet to learn that it was deposed and had failed itself.
+    const bool was_paused = now - next_step_time_ > kStepInterval;
     next_step_time_ = now + kStepInterval;
-    run_step(now);
+    if (!was_paused) run_step(now);
   }
   return next_step_time_;
 }
