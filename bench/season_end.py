@@ -156,7 +156,8 @@ def main() -> None:
 
     print(f"\n{arguments.members} members; game load of {arguments.rate}/s; latencies in ms")
     print(
-        "step    KeelKV s Valkey s   ratio  write p99/max  read p99/max  source max  errors  elections"
+        "step    KeelKV s Valkey s   ratio  write p99/max  read p99/max",
+        " source max  errors  elections",
     )
     for name, row in rows.items():
         valkey = valkey_seconds.get(name, math.nan)
@@ -164,7 +165,8 @@ def main() -> None:
             "{p99_ms:.1f}/{max_ms:.1f}".format(**row.game[kind]) for kind in ("write", "read")
         )
         print(
-            f"{name:7} {row.seconds:8.3f} {valkey:8.3f} {valkey / row.seconds:7.1f} {write:>14} {read:>13}",
+            f"{name:7} {row.seconds:8.3f} {valkey:8.3f} {valkey / row.seconds:7.1f}",
+            f"{write:>14} {read:>13}",
             f"{row.max_source_write_ms:11.1f} {row.game['errors']:7} {row.election_count:10}",
         )
 

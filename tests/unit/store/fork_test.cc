@@ -128,6 +128,32 @@ TEST_P(ForkTest, PagesShowEachKeyAsOfItsFirstPage) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForkTest, testing::Range(0, 8));
 
+TEST(ForkStreamTest, BuildingBlocksUntilItsFragmentsAreTakenOrAbandoned) {
+  constexpr std::size_t kMemberCount = 100;
+  Database database;
+  const KeyName key_name = make_key_name("result");
+  Fork fork(database, {&key_name, 1});
+  const std::string bytes(1 * kMiB + kMemberCount, 'm');
+  const std::jthread thread([&] {
+    Transaction& transaction = fork.begin_transaction();
+    Key key = transaction.open(key_name.name);
+    transaction.build_sorted_set(key, kMemberCount, [&](SortedSet::Visitor visit) {
+      for (std::size_t index = 0; index < kMemberCount; ++index) {
+        visit({static_cast<double>(index), std::string_view(bytes).substr(index)});
+      }
+    });
+  });
+
+  // Each member fills one fragment, and 64 MiB of fragments may wait.
+  for (std::size_t expected_count = 64; expected_count < 70; ++expected_count) {
+    while (fork.get_streamed_count() < expected_count) std::this_thread::yield();
+    std::this_thread::sleep_for(10ms);
+    EXPECT_EQ(fork.get_streamed_count(), expected_count);
+    EXPECT_TRUE(fork.take_fragment());
+  }
+  fork.abandon_fragments();
+}
+
 TEST(LayerMergerTest, WrittenCopyGetsItsOwnBaseFromOneTask) {
   Database database;
   std::vector<BackgroundTask> tasks;
