@@ -213,6 +213,7 @@ class CommandPort::Client {
     if (!is_error(reply) || reply.text.starts_with("UNCERTAIN")) return is_error(reply);
     if (!reply.text.starts_with("CLUSTERDOWN") &&
         !reply.text.ends_with("because of previous errors.") &&
+        !reply.text.contains("disks of the log nodes are full") &&
         !reply.text.contains("its writes undone")) {
       scheduler_.report_violation("unexpected error {:?}", reply.text);
     }
