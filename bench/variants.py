@@ -56,6 +56,10 @@ SCENARIOS = {
     "bench.pipeline=256,bench.arrival_interval=0.00025,bench.threads=4,side.workload=strings,"
     "side.skew=0,side.keys=512,side.value_bytes=262144,side.write_fraction=1,side.rate=382,"
     "side.threads=1",
+    "skewed": "shards=64,bench.players=200000,bench.rate=1000000,bench.connections=512,"
+    "bench.pipeline=256,bench.arrival_interval=0.00025,bench.threads=6,bench.warmup=8,"
+    "side.slots=0-255,side.players=20000,side.leaderboards=1,side.rate=160000,side.threads=1,"
+    "side.connections=8,side.pipeline=256,side.arrival_interval=0.00005",
     "mix64k": "shards=6,bench.workload=strings,bench.keys=8192,bench.value_bytes=65536",
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
