@@ -181,6 +181,12 @@ void execute_flushall(CommandContext& context) {
   context.reply.write_ok();
 }
 
+void execute_flushtokens(CommandContext& context) {
+  context.environment.use_session([](Environment& session) { session.log_command("FLUSHTOKENS"); });
+  context.transaction.delete_all_tokens();
+  context.reply.write_ok();
+}
+
 // Returns the name of the closest Valkey encoding.
 std::string_view get_encoding_name(const Key& key) {
   constexpr std::size_t kMaxEmbeddedBytes = 44;
@@ -237,6 +243,8 @@ constexpr CommandSpec kCommands[] = {
         make_dangerous_row("flushall", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
     mark_as_deleting(
         make_dangerous_row("flushdb", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
+    make_dangerous_row("flushtokens", 1, kWrite | kNoScript | kNoMulti, kNoKeys,
+                       execute_flushtokens, {}),
     make_dangerous_row("keys", 2, kReadOnly, kNoKeys, execute_keys, "pattern"),
     make_row("memory|usage", -3, kReadOnly, kSubcommandKey, execute_memory_usage,
              "key [SAMPLES count]"),

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/checksum.h"
+#include "io/process_memory.h"
 
 namespace keelkv::config {
 
@@ -43,8 +44,15 @@ Result<NodeConfiguration> find_node(const Configuration& configuration, std::str
 
 std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node) {
   constexpr std::uint64_t kDefaultPercent = 80;
-  if (node.max_memory_bytes != 0) return node.max_memory_bytes;
-  return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 100 * kDefaultPercent;
+  // Resident memory can exceed max_memory by 10%, and the kernel kills a process at the limit.
+  constexpr std::uint64_t kMaxCgroupPercent = 90;
+  // The limit is read once, because all threads of a node must use the same one.
+  static const std::uint64_t cgroup_bytes = io::read_cgroup_memory_limit();
+  if (node.max_memory_bytes != 0) {
+    return std::min(node.max_memory_bytes, cgroup_bytes / 100 * kMaxCgroupPercent);
+  }
+  const std::uint64_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min(physical_bytes, cgroup_bytes) / 100 * kDefaultPercent;
 }
 
 MachineId get_machine_id(const NodeConfiguration& node) {

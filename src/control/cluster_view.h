@@ -24,6 +24,7 @@ struct NodeView {
   std::string problem;
   UnixMilliseconds certificate_expiry_time = io::TlsContext::kNoExpiry;
   std::uint64_t capacity_bytes = 0;         // Memory of a data node, disk of a log node.
+  std::uint64_t resident_bytes = 0;         // Data nodes only.
   std::uint64_t disk_used_bytes = 0;        // Log nodes only.
   std::uint64_t stored_bytes = 0;           // This is the log node's own part of that.
   std::vector<ShardId> stored_logs;         // Log nodes only.
@@ -39,6 +40,11 @@ struct NodeView {
 
   // Memory of a data node, disk of a log node.
   std::uint64_t get_used_bytes() const;
+  // Returns UINT64_MAX until the node has reported its memory.
+  std::uint64_t get_free_memory_bytes() const {
+    if (resident_bytes == 0) return UINT64_MAX;
+    return capacity_bytes - std::min(resident_bytes, capacity_bytes);
+  }
   bool keeps_up() const { return !is_behind && !is_slow; }
   void set_reachable(bool is_now_reachable, MonotonicTime now);
 };

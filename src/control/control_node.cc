@@ -168,6 +168,11 @@ void ControlNode::report_copies(std::vector<CopyStatus> copies) {
   }
 }
 
+void ControlNode::report_resident_memory(std::uint64_t resident_bytes) {
+  if (local_status_.set_resident_bytes(resident_bytes)) schedule_update();
+  publish_memory_headroom();
+}
+
 void ControlNode::begin_shutdown() {
   local_status_.mark_shutting_down();
   schedule_update();
@@ -265,11 +270,13 @@ void ControlNode::run_update() {
   system_log_.set_eligible(is_member && view_.is_available(self_.name));
 
   publish_topology();
+  publish_memory_headroom();
   service_.publish_status();
   system_shard_.schedule_planning();
 }
 
 void ControlNode::run_tick() {
+  publish_memory_headroom();
   report_system_log();
   local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());
@@ -299,6 +306,13 @@ void ControlNode::publish_topology() {
   local_status_.set_assignments(topology.local_copies);
   topology_ = std::make_shared<Topology>(std::move(topology));
   host_.apply_topology(topology_);
+}
+
+void ControlNode::publish_memory_headroom() {
+  MemoryHeadroom headroom = compute_memory_headroom(*topology_, view_);
+  if (headroom == memory_headroom_) return;
+  memory_headroom_ = std::move(headroom);
+  host_.apply_memory_headroom(memory_headroom_);
 }
 
 void ControlNode::execute_command(CopyCommand command) {

@@ -33,6 +33,7 @@ class ControlNode final : private SystemShardHost {
   std::vector<NodeRecord> list_nodes() const;
 
   void report_copies(std::vector<CopyStatus> copies);
+  void report_resident_memory(std::uint64_t resident_bytes);
   void begin_shutdown();
   void broadcast(std::string payload) { peers_.broadcast(std::move(payload)); }
   void send_command(CopyCommand command) override;
@@ -71,6 +72,7 @@ class ControlNode final : private SystemShardHost {
   void run_tick();
   void report_system_log();
   void publish_topology();
+  void publish_memory_headroom();
   void execute_command(CopyCommand command);
 
   io::EventLoop& loop_;
@@ -81,6 +83,7 @@ class ControlNode final : private SystemShardHost {
   LocalStatus local_status_;
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
+  MemoryHeadroom memory_headroom_;
   // The state of the system log when the Topology was last built.
   Lsn published_lsn_ = 0;
   bool was_loaded_when_published_ = false;

@@ -35,6 +35,10 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::report_copies, std::move(copies));
   }
 
+  void report_resident_memory(std::uint64_t resident_bytes) override {
+    post(&ControlNode::report_resident_memory, resident_bytes);
+  }
+
   void execute_command(Requester requester, std::vector<std::string> arguments,
                        ReplyCallback callback) override {
     post(execute_admin_command,

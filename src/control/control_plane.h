@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "config/configuration.h"
 #include "control/copy_status.h"
+#include "control/memory_headroom.h"
 #include "control/shared_state_policy.h"
 #include "control/topology.h"
 #include "io/peer_channel.h"
@@ -35,6 +36,9 @@ class DataNodeHost {
   virtual ~DataNodeHost() = default;
 
   virtual void apply_topology(std::shared_ptr<const Topology> topology) = 0;
+
+  // Covers the copies of the last Topology.
+  virtual void apply_memory_headroom(const MemoryHeadroom& headroom) = 0;
 
   // The last Topology has every change of users and settings that was acknowledged before `time`.
   virtual void apply_confirmation(MonotonicTime time) = 0;
@@ -77,6 +81,9 @@ class ControlPlane {
   // Replaces the status of these copies. Each worker reports all its copies every 250 ms, and a
   // single copy at once when its role, epoch or owned slots change.
   virtual void report_copies(std::vector<CopyStatus> copies) = 0;
+
+  // From the node's max_memory on, every shard with a copy here refuses to grow.
+  virtual void report_resident_memory(std::uint64_t resident_bytes) = 0;
 
   // Executes the subcommand of KEELKV that `requester` names. `arguments` follow the subcommand.
   virtual void execute_command(Requester requester, std::vector<std::string> arguments,

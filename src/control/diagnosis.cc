@@ -194,7 +194,8 @@ class Diagnosis {
           node.name, view.problem,
           "see its log. If its disk is full, run `keelkv cluster snapshot`, " + advice);
     }
-    if (view.get_used_bytes() > kMaxFillRatio * view.capacity_bytes) {
+    if (std::max(view.get_used_bytes(), view.resident_bytes) >
+        kMaxFillRatio * view.capacity_bytes) {
       add_node_problem(
           node.name,
           fmt::format("more than {:.0f}% of {} is used; at the limit writes are refused",

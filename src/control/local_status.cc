@@ -17,6 +17,13 @@ bool store_copy(NodeView& node, CopyStatus copy) {
   return is_urgent;
 }
 
+// Returns whether the change is urgent.
+bool store_resident_bytes(NodeView& node, std::uint64_t resident_bytes) {
+  const bool was_full = node.get_free_memory_bytes() == 0;
+  node.resident_bytes = resident_bytes;
+  return was_full != (node.get_free_memory_bytes() == 0);
+}
+
 }  // namespace
 
 bool LocalStatus::update_copy(CopyStatus copy, MonotonicTime now) {
@@ -67,6 +74,11 @@ void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
   has_node_changed_ |= std::exchange(node_.certificate_expiry_time, time) != time;
 }
 
+bool LocalStatus::set_resident_bytes(std::uint64_t resident_bytes) {
+  has_node_changed_ = true;
+  return store_resident_bytes(node_, resident_bytes);
+}
+
 NodeStatus LocalStatus::make_complete_status() const {
   NodeStatus status = make_empty_status();
   for (const auto& [id, copy] : node_.copies) status.changed_copies.push_back(copy);
@@ -89,6 +101,7 @@ std::optional<NodeStatus> LocalStatus::take_changes() {
 NodeStatus LocalStatus::make_empty_status() const {
   return {.version = node_.version,
           .memory_capacity_bytes = node_.capacity_bytes,
+          .resident_bytes = node_.resident_bytes,
           .is_shutting_down = node_.is_shutting_down,
           .certificate_expiry_time = node_.certificate_expiry_time};
 }
@@ -97,6 +110,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   bool is_urgent = node.is_shutting_down != status.is_shutting_down;
   node.version = std::move(status.version);
   node.capacity_bytes = status.memory_capacity_bytes;
+  is_urgent |= store_resident_bytes(node, status.resident_bytes);
   node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));

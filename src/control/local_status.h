@@ -24,6 +24,8 @@ class LocalStatus {
   void mark_stalled_copies(MonotonicTime now);
   void mark_shutting_down();
   void set_certificate_expiry_time(UnixMilliseconds time);
+  // Returns whether the node has reached or left its limit, which the others need to know at once.
+  bool set_resident_bytes(std::uint64_t resident_bytes);
 
   NodeStatus make_complete_status() const;
   // Returns what has changed since the previous call, if anything.

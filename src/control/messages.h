@@ -143,6 +143,7 @@ struct NodeStatus {
   static constexpr std::string_view kSchema = "keelkv.schema.NodeStatus";
   std::string version;
   std::uint64_t memory_capacity_bytes = 0;
+  std::uint64_t resident_bytes = 0;
   bool is_shutting_down = false;
   std::vector<CopyStatus> changed_copies;
   std::vector<ShardId> removed_copies;

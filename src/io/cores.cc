@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "io/cgroup.h"
 #include "io/event_loop.h"
 
 namespace keelkv::io {
@@ -35,20 +36,15 @@ cpu_set_t get_thread_cores() {
 }
 
 std::optional<double> read_core_quota(const std::filesystem::path& root) {
-  constexpr std::string_view kUnifiedPrefix = "0::/";
-  std::filesystem::path group;
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (line.starts_with(kUnifiedPrefix)) group = line.substr(kUnifiedPrefix.size());
-  }
-  for (std::optional<double> core_quota;; group = group.parent_path()) {
+  std::optional<double> core_quota;
+  for (const std::filesystem::path& directory : list_cgroup_directories(root, {})) {
     // Without a limit, the first word is "max".
-    std::ifstream limit(root / "sys/fs/cgroup" / group / "cpu.max");
+    std::ifstream limit(directory / "cpu.max");
     if (double quota = 0, period = 0; limit >> quota >> period) {
       core_quota = std::min(core_quota.value_or(quota / period), quota / period);
     }
-    if (group.empty()) return core_quota;
   }
+  return core_quota;
 }
 
 std::size_t compute_loop_count(int core_count, std::optional<double> core_quota) {

@@ -20,6 +20,7 @@
 #include "server/balancing/port_placement.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
+#include "server/memory/memory_monitor.h"
 #include "server/monitoring.h"
 #include "server/shared_state_editor.h"
 #include "store/heap.h"
@@ -28,16 +29,16 @@
 namespace keelkv::server {
 namespace {
 
-constexpr double kDefaultMemoryFraction = 0.8;
-
 config::NodeConfiguration resolve_defaults(config::NodeConfiguration node) {
   if (node.worker_count == 0) {
     const cpu_set_t cores = io::get_thread_cores();
     node.worker_count = io::compute_loop_count(CPU_COUNT(&cores), io::read_core_quota());
   }
-  if (node.max_memory_bytes == 0) {
-    node.max_memory_bytes = static_cast<std::uint64_t>(
-        kDefaultMemoryFraction * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const std::uint64_t configured_bytes =
+      std::exchange(node.max_memory_bytes, config::resolve_max_memory_bytes(node));
+  if (node.max_memory_bytes < configured_bytes) {
+    log_warning("max_memory is lowered from {} to {} bytes, to fit the cgroup's memory limit",
+                configured_bytes, node.max_memory_bytes);
   }
   return node;
 }
@@ -166,6 +167,14 @@ class DataNode final : public control::DataNodeHost {
     });
   }
 
+  void apply_memory_headroom(const control::MemoryHeadroom& headroom) override {
+    run_on_workers(node_, [headroom](Worker& worker) {
+      for (const auto& [port_index, port] : worker.get_ports()) {
+        if (headroom.contains(port_index)) port->set_memory_headroom(headroom.at(port_index));
+      }
+    });
+  }
+
   void apply_confirmation(MonotonicTime time) override {
     run_on_workers(node_, [time](Worker& worker) { worker.record_confirmation(time); });
   }
@@ -251,13 +260,13 @@ Status run_data_node(const config::Configuration& configuration,
   KEELKV_ASSIGN_OR_RETURN(node.loop_options, make_loop_options(configuration));
 
   node.snapshots = std::make_shared<SnapshotContext>(configuration.snapshots, node.peer_context);
+  node.snapshots->max_memory_bytes = node.self.max_memory_bytes;
 
   DataNode data_node(node);
   KEELKV_RETURN_IF_ERROR(data_node.start());
   io::EventLoop loop;
   KEELKV_ASSIGN_OR_RETURN(const auto monitoring_server, open_monitoring_server(loop, node));
-  io::Timer heap_timer(loop, [&node] { node.disposal_pool.submit(store::release_excess_pages); });
-  heap_timer.start_periodic(1s);
+  MemoryMonitor memory_monitor(loop, node);
   const io::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&](int signal) {
     signal == SIGHUP ? reload_certificates(node) : loop.stop();
   });

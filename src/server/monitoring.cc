@@ -3,10 +3,10 @@
 #include <mutex>
 
 #include "control/cluster_view.h"
+#include "io/process_memory.h"
 #include "io/prometheus.h"
 #include "io/tls.h"
 #include "server/client_port.h"
-#include "server/commands/info_commands.h"
 
 namespace keelkv::server {
 namespace {
@@ -59,6 +59,9 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
             status.snapshot_time / 1000.0);
   add_gauge("keelkv_shard_keys", "Keys.", status.key_count);
   add_gauge("keelkv_shard_memory_bytes", "Memory of this copy's data.", status.memory_bytes);
+  const store::DatabaseStatistics data = port.get_copy().get_committed_statistics().database;
+  add_gauge("keelkv_shard_tokens", "Idempotency tokens.", data.token_count);
+  add_gauge("keelkv_shard_token_bytes", "Memory of the idempotency tokens.", data.token_bytes);
   add_gauge("keelkv_shard_commit_p99_seconds", "99th percentile of the commit wait, over 5 s.",
             to_seconds(status.commit_latency_p99));
   add_gauge("keelkv_shard_connections", "Client connections.", port.get_sessions().size());
@@ -153,7 +156,16 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
       "keelkv_node_info", "Identity of this data node.", 1,
       {{"node", node.self.name}, {"site", node.self.site}, {"version", KEELKV_VERSION}});
   metrics.add_gauge("keelkv_memory_bytes", "Memory of the data of all copies.", node.data_bytes);
-  metrics.add_gauge("process_resident_memory_bytes", "Resident set size.", read_resident_bytes());
+  metrics.add_gauge("process_resident_memory_bytes", "Resident set size.",
+                    io::read_resident_bytes());
+  metrics.add_gauge("keelkv_resident_memory_limit_bytes",
+                    "Growth is refused at this resident size.", node.self.max_memory_bytes);
+  metrics.add_gauge("keelkv_fragmented_bytes", "Free memory between the allocations of the data.",
+                    node.fragmented_bytes);
+  metrics.add_gauge("keelkv_defragmenting_workers", "Workers that are defragmenting their copies.",
+                    node.defragmenting_worker_count);
+  metrics.add_counter("keelkv_defragmented_bytes_total", "Data that defragmentation has moved.",
+                      node.defragmented_bytes);
   metrics.add_gauge("keelkv_connections", "Client connections.", node.client_count);
   metrics.add_gauge("keelkv_connections_limit", "The setting max_clients.",
                     node.configuration.server.max_clients);

@@ -56,6 +56,10 @@ struct NodeContext {
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
   std::atomic<std::uint64_t> moved_copy_count = 0;
+  std::atomic<bool> is_near_memory_limit = false;
+  std::atomic<std::size_t> defragmenting_worker_count = 0;
+  std::atomic<std::uint64_t> fragmented_bytes = 0;
+  std::atomic<std::uint64_t> defragmented_bytes = 0;  // Defragmentation has moved this much.
   std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
   // Of the sessions whose buffers exceed Session::kLargeBufferBytes.
   std::atomic<std::int64_t> large_buffer_bytes = 0;

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "control/control_plane.h"
 #include "server/client_port.h"
+#include "store/heap.h"
 
 namespace keelkv::server {
 namespace {
@@ -204,7 +205,13 @@ void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {
     std::ignore = database.release();
     return;
   }
-  port_.get_node().disposal_pool.submit([database = std::move(database)] {});
+  port_.get_node().disposal_pool.submit(
+      [database = std::move(database),
+       permit = port_.get_node().snapshots->disposals.try_acquire(SIZE_MAX)]() mutable {
+        database.reset();
+        store::flush_thread_cache();
+        store::release_free_pages();
+      });
 }
 
 void ShardCopy::start_background_work() {

@@ -12,6 +12,7 @@
 #include "log/client/network_log_client.h"
 #include "server/acl/user_directory.h"
 #include "server/connection/balancing_policy.h"
+#include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
 #include "server/shared_state.h"
@@ -50,6 +51,8 @@ class Worker {
   using SessionTask = std::move_only_function<void(Session&)>;
   std::function<void(SessionTask)> make_session_poster(std::uint16_t port_index,
                                                        std::uint64_t session_id);
+
+  void start_defragmentation() { defragmentation_job_.start_pass(); }
 
   // Sends the status of all copies to the control thread.
   void report_copies();
@@ -109,6 +112,7 @@ class Worker {
   std::atomic<std::size_t> incoming_message_bytes_ = 0;
   std::atomic<std::uint64_t> dropped_message_count_ = 0;
 
+  DefragmentationJob defragmentation_job_{*this};
   PortMap ports_;
   std::unique_ptr<Shutdown> shutdown_;
 };

@@ -23,6 +23,17 @@ void Allocator::empty_free_lists() {
   free_list_bytes_ = 0;
 }
 
+std::size_t Allocator::free_recycled_entry() {
+  auto* const free_list = std::ranges::find_if_not(free_lists_, &std::vector<char*>::empty);
+  if (free_list == free_lists_.end()) return 0;
+  const std::size_t size = get_size_class((free_list - free_lists_.begin()) * kFreeListStepBytes);
+  const RelocationScope scope(free_list->back());
+  free_bytes(free_list->back(), size);
+  free_list->pop_back();
+  free_list_bytes_ -= size;
+  return size;
+}
+
 void Allocator::adopt_all(Allocator& other) {
   while (other.get_pending_count() > 0) other.run_step();
   memory_bytes_ += std::exchange(other.memory_bytes_, 0);

@@ -79,6 +79,10 @@ class Allocator {
     free_lists_[size / kFreeListStepBytes].push_back(reinterpret_cast<char*>(entry));
   }
 
+  std::size_t get_recycled_bytes() const { return free_list_bytes_; }
+  // Frees one entry that recycle() has kept. Returns its size, or 0 if there is none.
+  std::size_t free_recycled_entry();
+
   void release(Value& value);
   // Frees the tables and their entries. count_tables() must have been called for them.
   void release(DetachedTables tables);

@@ -123,6 +123,8 @@ DatabaseStatistics Database::get_statistics() const {
   return {.key_count = state_->keyspace.get_counts().key_count,
           .key_with_deadline_count = state_->keyspace.get_counts().deadline_count,
           .key_with_field_deadline_count = state_->keyspace.get_counts().field_deadline_count,
+          .token_count = state_->keyspace.get_token_totals().count,
+          .token_bytes = state_->keyspace.get_token_totals().memory_bytes,
           .expired_key_count = state_->expired_key_count,
           .expired_field_count = state_->expired_field_count,
           .pending_free_count = state_->allocator.get_pending_count(),

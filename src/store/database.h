@@ -38,6 +38,8 @@ struct DatabaseStatistics {
   std::uint64_t key_with_deadline_count = 0;
   // Hashes in which at least one field has a deadline.
   std::uint64_t key_with_field_deadline_count = 0;
+  std::uint64_t token_count = 0;
+  std::uint64_t token_bytes = 0;
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;
   std::uint64_t pending_free_count = 0;

@@ -65,6 +65,11 @@ class Entry {
   // Returns null for an inline string.
   Value* get_value() const { return is_inline() ? nullptr : load_unaligned<Value*>(get_payload()); }
 
+  // Call this after the Value has moved. Precondition: !is_inline().
+  void update_value_address(Value* value) {
+    store_unaligned(reinterpret_cast<char*>(this) + (get_payload() - get_bytes()), value);
+  }
+
   // Precondition: get_type() is kString.
   std::string_view get_string() const {
     return is_inline() ? load_string(get_payload()) : get_referenced_string();

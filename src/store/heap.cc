@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <map>
 #include <mutex>
+#include <vector>
 
 #include "base/check.h"
 #include "base/types.h"
@@ -31,13 +33,14 @@ const char* malloc_conf =
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kMinExcessBytes = 8 * kMiB;
-constexpr std::size_t kMinExcessPercent = 2;
+// A size class is left alone unless more than one in this many of its regions is free.
+constexpr std::size_t kRegionsPerToleratedHole = 256;
 constexpr ssize_t kDecayMs = 400;
 constexpr ssize_t kNoDecay = -1;
-// Larger allocations would leave much of a huge page unused. This is also the largest size that a
-// thread cache holds, so the caches for data never hold memory of another arena.
-constexpr std::size_t kMaxHugePageAllocationBytes = 32 * kKiB;
+// This is the largest size class that has slabs. jemalloc adds a page to a larger allocation, which
+// is up to 25%. That page stays untouched if the allocation is aligned and outside a huge page.
+constexpr std::size_t kMaxHugePageAllocationBytes = 14 * kKiB;
+constexpr int kLargeAllocationFlags = MALLOCX_LG_ALIGN(12) | MALLOCX_TCACHE_NONE;
 
 template <typename T>
 T read_control(const std::string& name) {
@@ -84,7 +87,7 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
                                      is_committed, arena);
   }
   *is_zeroed = *is_committed = true;
-  return heap.pages.take_page();
+  return heap.pages.take_page(arena);
 }
 
 // Returns an arena that grows by one huge page at a time.
@@ -117,33 +120,74 @@ class DataCache {
     write_control("tcache.destroy", cache_);
   }
 
+  void flush() const { write_control("tcache.flush", cache_); }
+
  private:
   unsigned arena_ = 0;
   unsigned cache_ = read_control<unsigned>("tcache.create");
 };
 
+const DataCache& get_data_cache() {
+  thread_local const DataCache cache;
+  return cache;
+}
+
 int get_data_flags() {
   if (data_flags == 0) [[unlikely]] {
-    thread_local const DataCache cache;
+    get_data_cache();
   }
   return data_flags;
 }
 
-int get_cell_flags() {
+unsigned get_cell_arena() {
   static const unsigned arena = create_arena(kDecayMs);
-  return MALLOCX_ARENA(arena) | MALLOCX_TCACHE_NONE;
+  return arena;
 }
 
-std::size_t read_arena_bytes(unsigned arena, std::string_view page_state) {
-  return read_control<std::size_t>(fmt::format("stats.arenas.{}.{}", arena, page_state)) *
-         getpagesize();
+int get_cell_flags() { return MALLOCX_ARENA(get_cell_arena()) | MALLOCX_TCACHE_NONE; }
+
+std::vector<unsigned> list_arenas() {
+  std::vector<unsigned> arenas = {get_cell_arena()};
+  const std::scoped_lock lock(get_heap().mutex);
+  for (const auto& [thread_arena, arena] : get_heap().data_arenas) arenas.push_back(arena);
+  return arenas;
+}
+
+std::size_t read_arena_statistic(unsigned arena, std::string_view name) {
+  return read_control<std::size_t>(fmt::format("stats.arenas.{}.{}", arena, name));
+}
+
+// The result of jemalloc's experimental.utilization.query. A bin is one size class of one arena.
+struct SlabUtilization {
+  const char* next_slab = nullptr;  // The bin's next allocation comes from this slab.
+  std::size_t free_region_count = 0;
+  std::size_t region_count = 0;
+  std::size_t slab_bytes = 0;
+  std::size_t bin_free_region_count = 0;
+  std::size_t bin_region_count = 0;
+};
+
+SlabUtilization query_slab(const void* address) {
+  static const auto name = [] {
+    std::array<std::size_t, 3> components{};
+    std::size_t count = components.size();
+    KEELKV_CHECK(mallctlnametomib("experimental.utilization.query", components.data(), &count) == 0,
+                 "this version of jemalloc cannot report the utilization of a slab");
+    return components;
+  }();
+  SlabUtilization slab;
+  std::size_t size = sizeof(slab);
+  KEELKV_CHECK(mallctlbymib(name.data(), name.size(), &slab, &size, static_cast<void*>(&address),
+                            sizeof(address)) == 0,
+               "cannot query the slab of {}", address);
+  return slab;
 }
 
 }  // namespace
 
 char* allocate_bytes(std::size_t size) {
   void* bytes = size > kMaxHugePageAllocationBytes
-                    ? std::malloc(size)
+                    ? mallocx(size, kLargeAllocationFlags)
                     : mallocx(std::max<std::size_t>(size, 1), get_data_flags());
   KEELKV_CHECK(bytes != nullptr, "allocation of {} bytes failed", size);
   return static_cast<char*>(bytes);
@@ -153,7 +197,10 @@ void free_bytes(void* bytes) {
   if (bytes != nullptr) dallocx(bytes, get_data_flags());
 }
 
-void free_bytes(void* bytes, std::size_t size) { sdallocx(bytes, size, get_data_flags()); }
+void free_bytes(void* bytes, std::size_t size) {
+  sdallocx(bytes, size,
+           size > kMaxHugePageAllocationBytes ? kLargeAllocationFlags : get_data_flags());
+}
 
 std::uint64_t* allocate_cell_array(std::size_t cell_count) {
   void* cells = mallocx(cell_count * sizeof(std::uint64_t), get_cell_flags());
@@ -171,25 +218,53 @@ std::jthread start_heap_maintenance() {
   });
 }
 
-void release_excess_pages() {
-  const std::map<unsigned, unsigned> data_arenas = [] {
-    const std::scoped_lock lock(get_heap().mutex);
-    return get_heap().data_arenas;
-  }();
-  // Refreshes the statistics.
+HeapUsage measure_heap() {
+  // An arena that is newer than the statistics has none.
+  const std::vector<unsigned> arenas = list_arenas();
   write_control<std::uint64_t>("epoch", 1);
-  std::size_t unused_bytes = 0;
-  std::size_t used_bytes = 0;
-  for (const auto& [thread_arena, arena] : data_arenas) {
-    unused_bytes += read_arena_bytes(arena, "pdirty");
-    used_bytes += read_arena_bytes(arena, "pactive");
+  HeapUsage usage;
+  for (const unsigned arena : arenas) {
+    const std::size_t allocated_bytes = read_arena_statistic(arena, "small.allocated") +
+                                        read_arena_statistic(arena, "large.allocated");
+    const std::size_t active_bytes = read_arena_statistic(arena, "pactive") * getpagesize();
+    usage.allocated_bytes += allocated_bytes;
+    usage.fragmented_bytes += active_bytes - std::min(allocated_bytes, active_bytes);
+    usage.free_page_bytes += read_arena_statistic(arena, "pdirty") * getpagesize();
   }
-  if (unused_bytes <= std::max(kMinExcessBytes, used_bytes / 100 * kMinExcessPercent)) return;
-  for (const auto& [thread_arena, arena] : data_arenas) {
+  // These pages decay by themselves.
+  usage.free_page_bytes -= read_arena_statistic(get_cell_arena(), "pdirty") * getpagesize();
+  return usage;
+}
+
+void release_free_pages() {
+  for (const unsigned arena : list_arenas()) {
     const std::string name = fmt::format("arena.{}.purge", arena);
     KEELKV_CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0, "cannot call {}", name);
   }
 }
+
+void update_huge_page_advice() { get_heap().pages.update_advice(); }
+
+void flush_thread_cache() { get_data_cache().flush(); }
+
+bool is_in_sparse_slab(const void* address) {
+  if (get_heap().pages.get_owner(address) == HugePagePool::kNoOwner) return false;
+  const SlabUtilization slab = query_slab(address);
+  const bool is_being_filled =
+      reinterpret_cast<std::uintptr_t>(address) - reinterpret_cast<std::uintptr_t>(slab.next_slab) <
+      slab.slab_bytes;
+  return slab.free_region_count > 0 && !is_being_filled &&
+         slab.bin_free_region_count >=
+             std::max(slab.region_count, slab.bin_region_count / kRegionsPerToleratedHole);
+}
+
+// jemalloc's own arenas.lookup would wait for the lock that measure_heap() holds.
+RelocationScope::RelocationScope(const void* address) : previous_flags_(get_data_flags()) {
+  const unsigned arena = get_heap().pages.get_owner(address);
+  if (arena != HugePagePool::kNoOwner) data_flags = MALLOCX_ARENA(arena) | MALLOCX_TCACHE_NONE;
+}
+
+RelocationScope::~RelocationScope() { data_flags = previous_flags_; }
 
 }  // namespace keelkv::store
 
@@ -212,10 +287,18 @@ void free_bytes(void* bytes, std::size_t size) {
                malloc_usable_size(bytes), size);
   std::free(bytes);
 }
-std::uint64_t* allocate_cell_array(std::size_t cell_count) { return new std::uint64_t[cell_count]; }
-void free_cell_array(std::uint64_t* cells) { delete[] cells; }
+std::uint64_t* allocate_cell_array(std::size_t cell_count) {
+  return reinterpret_cast<std::uint64_t*>(allocate_bytes(cell_count * sizeof(std::uint64_t)));
+}
+void free_cell_array(std::uint64_t* cells) { free_bytes(cells); }
 std::jthread start_heap_maintenance() { return {}; }
-void release_excess_pages() {}
+HeapUsage measure_heap() { return {}; }
+void release_free_pages() {}
+void update_huge_page_advice() {}
+void flush_thread_cache() {}
+bool is_in_sparse_slab(const void* /*address*/) { return false; }
+RelocationScope::RelocationScope(const void* /*address*/) {}
+RelocationScope::~RelocationScope() = default;
 
 }  // namespace keelkv::store
 

@@ -23,6 +23,22 @@ struct DataAllocated {
   static void operator delete(void* object, std::size_t size) { free_bytes(object, size); }
 };
 
+// Lets a standard container allocate with allocate_bytes().
+template <typename T>
+struct DataAllocator {
+  using value_type = T;
+
+  DataAllocator() = default;
+  template <typename Other>
+  explicit(false) DataAllocator(const DataAllocator<Other>& /*other*/) {}
+
+  T* allocate(std::size_t count) { return reinterpret_cast<T*>(allocate_bytes(count * sizeof(T))); }
+  void deallocate(T* elements, std::size_t count) {
+    free_bytes(static_cast<void*>(elements), count * sizeof(T));
+  }
+  bool operator==(const DataAllocator&) const = default;
+};
+
 // The tables of all slots outgrow their cell arrays at the same time. These arrays therefore have
 // an arena of their own, which returns free pages without splitting those of the entries.
 std::uint64_t* allocate_cell_array(std::size_t cell_count);
@@ -32,8 +48,39 @@ void free_cell_array(std::uint64_t* cells);
 // allocator return free buffer pages within a second. The returned thread prefaults huge pages.
 [[nodiscard]] std::jthread start_heap_maintenance();
 
-// Returns the free data pages to the kernel if they exceed both 8 MiB and 2% of the data. Nothing
-// else returns them, so call it regularly. May block.
-void release_excess_pages();
+// Covers the allocations of up to 14 KiB from this file. All are 0 in a sanitizer build.
+struct HeapUsage {
+  std::size_t allocated_bytes = 0;
+  // The free parts of slabs that are in use. Only moving allocations can return them.
+  std::size_t fragmented_bytes = 0;
+  // Free pages that are still resident.
+  std::size_t free_page_bytes = 0;
+};
+
+// These three may block.
+HeapUsage measure_heap();
+// Returns the free data pages to the kernel. Nothing else does.
+void release_free_pages();
+// See HugePagePool::update_advice(). Call it about once a second.
+void update_huge_page_advice();
+
+// Frees the allocations that the calling thread has cached, each of which keeps a slab resident.
+void flush_thread_cache();
+
+// Returns whether moving the allocation that contains `address` helps to empty its slab.
+bool is_in_sparse_slab(const void* address);
+
+// While it exists, the calling thread bypasses its cache and allocates in the arena of `address`.
+// An allocation then fills that arena's oldest slab that has a free region.
+class RelocationScope {
+ public:
+  explicit RelocationScope(const void* address);
+  RelocationScope(const RelocationScope&) = delete;
+  RelocationScope& operator=(const RelocationScope&) = delete;
+  ~RelocationScope();
+
+ private:
+  [[maybe_unused]] int previous_flags_ = 0;
+};
 
 }  // namespace keelkv::store

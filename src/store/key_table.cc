@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "store/heap.h"
 #include "store/types/key_hash.h"
+#include "store/types/relocator.h"
 
 namespace keelkv::store {
 namespace {
@@ -308,6 +309,19 @@ std::optional<std::uint64_t> KeyTable::release_segment(std::uint64_t position,
   size_ -= segment.size;
   free_cells(segment);
   return get_segment_end(position, segment.depth);
+}
+
+void KeyTable::relocate_cells(std::uint64_t first_position,
+                              std::optional<std::uint64_t> end_position, Relocator& relocator) {
+  std::optional<std::uint64_t> position = first_position;
+  while (position && (!end_position || *position < *end_position)) {
+    Segment& segment = get_first_alias(*position);
+    if (*position << segment.depth == 0 && segment.cell_count > 0) {
+      segment.cells = relocator.relocate(segment.cells);
+      update_aliases(segment);
+    }
+    position = get_segment_end(*position, segment.depth);
+  }
 }
 
 }  // namespace keelkv::store

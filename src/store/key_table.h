@@ -105,6 +105,10 @@ class KeyTable {
   // caller must erase or replace each, because the segment forgets their deadlines.
   SweepResult sweep(std::uint64_t position, UnixMilliseconds now_ms, std::vector<Entry*>& entries);
 
+  // Relocates the cells of the segments that begin in the range of one scan().
+  void relocate_cells(std::uint64_t first_position, std::optional<std::uint64_t> end_position,
+                      Relocator& relocator);
+
   // Frees the cells of the segment at `position` and appends its entries. Afterwards the table
   // supports only further calls of this method and destruction.
   std::optional<std::uint64_t> release_segment(std::uint64_t position,

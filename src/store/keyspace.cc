@@ -26,6 +26,14 @@ bool has_field_deadlines(const Entry* entry) {
          entry->get_value()->has_field_deadlines();
 }
 
+bool is_token_table(std::size_t table) { return table - kFirstTokenTable < kSlotCount; }
+
+std::size_t count_token_units(const Entry* entry) {
+  if (entry == nullptr) return 0;
+  const std::size_t value_bytes = entry->is_inline() ? 0 : entry->get_value()->get_memory_bytes();
+  return (get_size_class(entry->get_size_bytes()) + value_bytes) / Table::kTokenUnitBytes;
+}
+
 int count_deadline(const Entry* entry) { return entry != nullptr && entry->has_deadline() ? 1 : 0; }
 
 }  // namespace
@@ -77,6 +85,10 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   if (has_field_deadlines(new_entry)) count_field_deadlines(location.table, 1);
   if (has_field_deadlines(old_entry)) count_field_deadlines(location.table, -1);
   ++version_;
+  if (is_token_table(location.table)) [[unlikely]] {
+    add_token_totals(table, -1);
+    table.token_unit_count += count_token_units(new_entry) - count_token_units(old_entry);
+  }
 
   memory_bytes_ -= table.keys.get_memory_bytes();
   if (new_entry == nullptr) {
@@ -96,6 +108,15 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
     }
   }
   memory_bytes_ += table.keys.get_memory_bytes();
+  if (is_token_table(location.table)) [[unlikely]] {
+    add_token_totals(table, 1);
+  }
+}
+
+void Keyspace::update_entry_address(TableId table, std::uint64_t hash, const Entry* old_entry,
+                                    Entry* new_entry) {
+  get_table(table).keys.replace(hash, old_entry, new_entry, get_earliest_deadline(*new_entry));
+  ++version_;
 }
 
 void Keyspace::set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline) {
@@ -141,10 +162,17 @@ void Keyspace::add_counts(const Table& table, std::int64_t sign) {
   counts_.field_deadline_count += sign * table.field_deadline_count;
 }
 
+void Keyspace::add_token_totals(const Table& table, std::int64_t sign) {
+  token_totals_.count += sign * table.keys.get_size();
+  token_totals_.memory_bytes +=
+      sign * (table.keys.get_memory_bytes() + table.token_unit_count * Table::kTokenUnitBytes);
+}
+
 void Keyspace::add_totals(TableId id, const Table& table, std::int64_t sign) {
   digest_ += sign * table.digest;
   memory_bytes_ += sign * table.keys.get_memory_bytes();
   if (is_served(id)) add_counts(table, sign);
+  if (is_token_table(id)) add_token_totals(table, sign);
   set_nonempty(id, sign > 0 && table.keys.get_size() > 0);
   ++version_;
 }

@@ -17,7 +17,13 @@ struct alignas(64) Table {
   std::uint64_t digest = 0;
   // The keys that have a deadline, and the hashes that have a field with one.
   std::uint32_t deadline_count = 0;
-  std::uint32_t field_deadline_count = 0;
+  union {
+    std::uint32_t field_deadline_count = 0;
+    // A table of tokens has no hashes. This is the memory of its tokens, in kTokenUnitBytes.
+    std::uint32_t token_unit_count;
+  };
+
+  static constexpr std::size_t kTokenUnitBytes = 16;
 };
 
 using DetachedTables = std::vector<std::pair<TableId, Table>>;
@@ -29,6 +35,11 @@ class Keyspace {
     std::uint64_t key_count = 0;
     std::uint64_t deadline_count = 0;
     std::uint64_t field_deadline_count = 0;
+  };
+
+  struct TokenTotals {
+    std::uint64_t count = 0;
+    std::uint64_t memory_bytes = 0;  // This includes their cells.
   };
 
   struct ExpiredEntry {
@@ -64,6 +75,14 @@ class Keyspace {
   // To be called when a hash gets its first field deadline (1) or loses its last (-1).
   void count_field_deadlines(TableId id, int difference);
 
+  // Call this after an entry has moved. It does not read `old_entry`.
+  void update_entry_address(TableId table, std::uint64_t hash, const Entry* old_entry,
+                            Entry* new_entry);
+  void relocate_cells(TableId table, std::uint64_t first_position,
+                      std::optional<std::uint64_t> end_position, Relocator& relocator) {
+    get_table(table).keys.relocate_cells(first_position, end_position, relocator);
+  }
+
   void reserve(TableId table, std::size_t key_count);
   DetachedTables detach(TableId first, TableId last);
   // Precondition: the corresponding tables are empty.
@@ -86,6 +105,7 @@ class Keyspace {
   std::uint64_t get_digest() const { return digest_; }
   // Counts the clients' keys in the served slots.
   KeyCounts get_counts() const { return counts_; }
+  TokenTotals get_token_totals() const { return token_totals_; }
   // Without entries and values.
   std::size_t get_memory_bytes() const { return memory_bytes_; }
 
@@ -100,6 +120,7 @@ class Keyspace {
   void add_digest(Table& table, std::uint64_t difference);
   void add_counts(const Table& table, std::int64_t sign);
   void add_totals(TableId id, const Table& table, std::int64_t sign);
+  void add_token_totals(const Table& table, std::int64_t sign);
   void lower_earliest_deadline(UnixMilliseconds deadline);
 
   std::uint64_t version_ = 0;
@@ -112,6 +133,7 @@ class Keyspace {
   UnixMilliseconds earliest_deadline_ = kNeverMs;
   UnixMilliseconds earliest_deadline_of_cycle_ = kNeverMs;
   UnixMilliseconds latest_deadline_ = 0;
+  TokenTotals token_totals_;
   std::size_t sweep_table_ = 0;
   std::uint64_t sweep_position_ = 0;
 

@@ -161,6 +161,7 @@ class Transaction {
   void copy_key(const Key& source, Key& destination);
   // Memory is freed in the background.
   void delete_all_keys();
+  void delete_all_tokens();
   // Deletes the keys and the tokens of `slots`.
   void delete_slots(SlotRange slots);
 

@@ -223,6 +223,12 @@ void Transaction::delete_all_keys() {
   }
 }
 
+void Transaction::delete_all_tokens() {
+  for (const SlotRange& range : make_slot_ranges(state_.keyspace.get_served_slots())) {
+    clear_tables(kFirstTokenTable + range.first, kFirstTokenTable + range.last);
+  }
+}
+
 void Transaction::delete_slots(SlotRange slots) {
   KEELKV_CHECK(slots.last < kSlotCount, "last slot is {}", slots.last);
   clear_tables(slots.first, slots.last);

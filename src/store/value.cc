@@ -9,6 +9,7 @@
 #include "store/digest.h"
 #include "store/key_table.h"
 #include "store/types/memory.h"
+#include "store/types/relocator.h"
 
 namespace keelkv::store {
 namespace {
@@ -127,6 +128,25 @@ bool Value::release_memory(std::size_t& budget) {
   return std::visit(Overloaded{[](BufferPointer&) { return true; },
                                [&](auto& container) { return container.release_memory(budget); }},
                     container_);
+}
+
+bool Value::relocate_contents(RelocationCursor& cursor, Relocator& relocator) {
+  const auto relocate_buffer = [&](BufferPointer& buffer) {
+    // Another thread may be reading a shared buffer.
+    if (buffer->use_count() > 1) return true;
+    buffer.reset(relocator.relocate(buffer.detach()), /*add_ref=*/false);
+    relocator.rebuild_object(buffer->data(), buffer->size(), [&] {
+      Bytes bytes;
+      bytes.reserve(buffer->capacity());
+      bytes.assign(buffer->begin(), buffer->end());
+      buffer->swap(bytes);
+    });
+    return true;
+  };
+  const auto relocate_container = [&](auto& container) {
+    return container.relocate(cursor, relocator);
+  };
+  return std::visit(Overloaded{relocate_buffer, relocate_container}, container_);
 }
 
 Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inverse) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/vector.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
@@ -131,11 +132,14 @@ class Value : public DataAllocated {
 
   // See types/README.md.
   bool release_memory(std::size_t& budget);
+  bool relocate_contents(RelocationCursor& cursor, Relocator& relocator);
 
  private:
+  // With another allocator than its default one, std::vector would copy byte by byte.
+  using Bytes = boost::container::vector<char, DataAllocator<char>>;
   // Values share a string's buffer until one of them writes to it.
-  struct Buffer : std::vector<char>, boost::intrusive_ref_counter<Buffer> {
-    using std::vector<char>::vector;
+  struct Buffer : Bytes, boost::intrusive_ref_counter<Buffer>, DataAllocated {
+    using Bytes::vector;
   };
   using BufferPointer = boost::intrusive_ptr<Buffer>;
 

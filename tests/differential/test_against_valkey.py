@@ -22,6 +22,7 @@ UNTESTED_COMMANDS = {
     "swapdb",
     # Valkey does not have them.
     "dumpscan",
+    "flushtokens",
     "idempotent",
 }
 

@@ -6,6 +6,7 @@
 #include "base/injection.h"
 #include "shard/shard.h"
 #include "simulation/forked_operation.h"
+#include "store/defragmenter.h"
 #include "store/snapshot/snapshot_writer.h"
 
 namespace keelkv::simulation {
@@ -189,6 +190,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   void tick() {
     shard_.tick();
+    if (!shard_.is_offloaded()) defragmenter_.run_step(shard_.get_database());
     if (shard_.get_divergence_monitor().get_rebuild_count() > 0) {
       application_.report(node_, "a copy's state differs from the primary's");
     }
@@ -305,6 +307,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
   Cluster& cluster_;
   Scheduler& scheduler_;
   SimulatedDataNode& node_;
+  store::Defragmenter defragmenter_{store::Relocator::Policy::kEverything};
   bool is_background_work_scheduled_ = false;
   shard::Shard shard_;
   std::optional<store::SnapshotWriter> snapshot_;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "commands/command_context.h"
+#include "store/defragmenter.h"
 #include "store/snapshot/snapshot_writer.h"
 
 namespace keelkv::commands {
@@ -75,6 +76,7 @@ CheckedExecutor::Outcome CheckedExecutor::execute(Environment& environment, Argu
 void CheckedExecutor::verify_effects(const std::string& effects, std::uint64_t previous_digest,
                                      Arguments arguments) {
   const std::uint64_t digest = primary_.get_digest();
+  store::Defragmenter(store::Relocator::Policy::kEverything).run_step(primary_);
   primary_.roll_back_to(lsn_++);
   check_agreement(primary_.get_digest() == previous_digest, "the undone state", arguments);
   for (store::Database* database : {&primary_, &replica_}) {

@@ -3,8 +3,7 @@
 
 #include <sys/resource.h>
 
-#include <fstream>
-
+#include "io/process_memory.h"
 #include "server/commands/session_commands.h"
 
 namespace keelkv::server {
@@ -92,7 +91,11 @@ void add_memory_fields(ClientPort& port, InfoText& info) {
   const ShardCopy::DataStatistics statistics = get_data_statistics(port);
   info.add_field("used_memory", statistics.memory_bytes);
   info.add_field("used_memory_human", format_size(statistics.memory_bytes));
-  info.add_field("used_memory_rss", read_resident_bytes());
+  info.add_field("used_memory_rss", io::read_resident_bytes());
+  info.add_field("allocator_frag_bytes", port.get_node().fragmented_bytes.load());
+  info.add_field("active_defrag_running", port.get_node().defragmenting_worker_count > 0 ? 1 : 0);
+  info.add_field("idempotency_tokens", statistics.database.token_count);
+  info.add_field("used_memory_idempotency_tokens", statistics.database.token_bytes);
   info.add_field("used_memory_lua", port.get_script_statistics().heap_bytes);
   info.add_field("number_of_cached_scripts", port.get_script_statistics().script_count);
   info.add_field("maxmemory", port.get_settings().max_memory_bytes);
@@ -289,13 +292,6 @@ std::vector<const control::Endpoint*> list_replicas(const ClientPort& port) {
     }
   }
   return replicas;
-}
-
-std::size_t read_resident_bytes() {
-  std::size_t virtual_page_count = 0;
-  std::size_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
 std::span<const CommandSpec> get_info_commands() { return kCommands; }

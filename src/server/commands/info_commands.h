@@ -17,6 +17,5 @@ bool is_shown_as_replica(const ClientPort& port);
 std::vector<const control::Endpoint*> list_replicas(const ClientPort& port);
 
 // Returns the resident set size of this process, or 0 if it is unknown.
-std::size_t read_resident_bytes();
 
 }  // namespace keelkv::server

@@ -7,6 +7,7 @@
 
 #include "commands/command_error.h"
 #include "commands/log_space.h"
+#include "server/executor/access_policy.h"
 
 namespace keelkv::server {
 namespace {
@@ -28,7 +29,7 @@ struct RequestRun {
       reply.write_raw(*first_reply);
       return;
     }
-    if (environment.is_memory_limit_reached()) throw_error("{}", kOutOfMemoryError);
+    if (is_refused_for_memory(request.spec->flags)) throw_error("{}", kOutOfMemoryError);
     if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level())) {
       throw_error("{}", commands::kLogSpaceError);
     }
@@ -75,11 +76,9 @@ struct RequestRun {
       reply.write_null_array();
       return false;
     }
-    const auto can_grow_data = [](const QueuedCommand& command) {
-      return command.spec->has_flag(commands::kDenyOom);
-    };
-    if (environment.is_memory_limit_reached() &&
-        (request.token != nullptr || std::ranges::any_of(request.block, can_grow_data))) {
+    std::uint32_t flags = 0;
+    for (const QueuedCommand& command : request.block) flags |= command.spec->flags;
+    if (is_refused_for_memory(flags)) {
       throw_error("{}", describe_discarded_block(kOutOfMemoryError));
     }
     const auto is_refused = [level =
@@ -90,6 +89,13 @@ struct RequestRun {
       throw_error("{}", describe_discarded_block(commands::kLogSpaceError));
     }
     return true;
+  }
+
+  // A deletion may store its token at the memory limit, but a read would add its whole reply.
+  bool is_refused_for_memory(std::uint32_t flags) const {
+    const bool is_growing = (flags & commands::kDenyOom) != 0 ||
+                            (request.token != nullptr && (flags & kWriteFlags) == 0);
+    return is_growing && environment.is_memory_limit_reached();
   }
 
   void run_block_commands() const {

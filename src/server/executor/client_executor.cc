@@ -570,8 +570,7 @@ void ClientExecutor::log_command(std::string_view name) {
 }
 
 bool ClientExecutor::is_memory_limit_reached() const {
-  return std::cmp_greater_equal(port_.get_context().data_bytes.load(std::memory_order_relaxed),
-                                port_.get_settings().max_memory_bytes);
+  return port_.get_available_memory_bytes() == 0;
 }
 
 SpaceLevel ClientExecutor::get_log_space_level() const {

@@ -30,9 +30,8 @@ constexpr std::size_t kWorkPerInterruptionCheck = 4096;
 std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
   std::set<store::KeyName> shared;
   std::set<store::KeyName> locked;
-  const auto add_key = [&](store::TableId first_table, std::string_view name, bool may_write) {
-    const auto table = static_cast<store::TableId>(first_table + get_key_slot(name));
-    const store::KeyName& key = *shared.insert({table, std::string(name)}).first;
+  const auto add_key = [&](std::string_view name, bool may_write) {
+    const store::KeyName& key = *shared.insert({get_key_slot(name), std::string(name)}).first;
     if (may_write) locked.insert(key);
   };
   std::size_t argument_count = 0;
@@ -41,7 +40,7 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
     argument_count += arguments.size();
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(spec, arguments)) {
       if (shared.size() == kMaxKeyCount || arguments[index].size() > kMaxKeyBytes) return false;
-      add_key(0, arguments[index], commands::may_write_key(spec, position++));
+      add_key(arguments[index], commands::may_write_key(spec, position++));
     }
     return true;
   };
@@ -56,7 +55,12 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
       (argument_count >= kMinBatchArgumentCount && argument_count <= kMaxBatchArgumentCount)) {
     return std::nullopt;
   }
-  if (request.token != nullptr) add_key(store::kFirstTokenTable, request.token->name, true);
+  if (request.token != nullptr) {
+    const store::KeyName token_key = make_token_key(request.token->name);
+    shared.insert(token_key);
+    shared.insert({token_key.table, std::string(request.token->name)});
+    locked.insert(token_key);
+  }
   return shard::ForkKeys{{shared.begin(), shared.end()}, {locked.begin(), locked.end()}};
 }
 
@@ -84,8 +88,8 @@ void ForkedClientRequest::execute(store::Transaction& transaction) {
     return;
   }
   if (request.token == nullptr || has_replayed_token_) return;
-  const std::string_view value =
-      transaction.open_token(*shard_request_.slot, request.token->name).get_string();
+  const std::string name = make_token_key(request.token->name).name;
+  const std::string_view value = transaction.open_token(*shard_request_.slot, name).get_string();
   if (value.size() <= kMaxRenewedTokenBytes) token_value_ = value;
 }
 
@@ -114,15 +118,17 @@ void ForkedClientRequest::publish_keyspace_event(commands::EventClass /*event_cl
   events_.push_back({std::string(event), std::string(key)});
 }
 
+// The resident memory now includes the result, so it counts as of the start.
 std::size_t ForkedClientRequest::get_available_bytes() const {
-  return port_.get_available_memory_bytes();
+  return std::min(initial_available_bytes_, port_.get_available_data_bytes());
 }
 
 // A resend waits for the whole execution, so the token's lifetime starts again at its end.
 void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
   if (token_value_.empty()) return;
   const TokenRequest& token = *request_.get().token;
-  store::Key key = transaction.open_token(*shard_request_.slot, token.name);
+  const std::string name = make_token_key(token.name).name;
+  store::Key key = transaction.open_token(*shard_request_.slot, name);
   transaction.set_string(
       key, token_value_,
       std::max(key.get_deadline(), transaction.get_now_ms() + 1000 * token.lifetime_seconds));

@@ -1,6 +1,11 @@
 #include "server/executor/idempotency_token.h"
 
+#include <openssl/evp.h>
+
+#include <array>
+
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/injection.h"
 #include "commands/argument_parsing.h"
@@ -13,7 +18,9 @@ namespace {
 
 constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
 constexpr std::size_t kMaxTokenBytes = 1024;
-constexpr char kTokenFormatVersion = 1;
+constexpr char kUnhashedTokenFormatVersion = 1;
+constexpr char kTokenFormatVersion = 2;
+constexpr std::size_t kTokenHashBytes = 16;
 
 }  // namespace
 
@@ -39,9 +46,20 @@ std::uint64_t extend_fingerprint(std::uint64_t fingerprint, const CommandSpec& s
   return fingerprint;
 }
 
+// The hash is cryptographic, so that no user can construct a collision with another's token.
+store::KeyName make_token_key(std::string_view token) {
+  // Fetching the algorithm for each call would take longer than the hash.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> hash;
+  KEELKV_CHECK(EVP_Digest(token.data(), token.size(), hash.data(), nullptr, algorithm, nullptr) ==
+               1);
+  return {static_cast<store::TableId>(store::kFirstTokenTable + get_key_slot(token)),
+          std::string(hash.begin(), hash.begin() + kTokenHashBytes)};
+}
+
 IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const TokenRequest& request,
                                    std::uint64_t fingerprint, resp::Protocol protocol)
-    : transaction_(transaction), request_(request) {
+    : transaction_(transaction), request_(request), key_(make_token_key(request.name)) {
   ByteWriter writer(header_);
   writer.write_byte(kTokenFormatVersion);
   writer.write_byte(std::to_underlying(protocol));
@@ -49,9 +67,14 @@ IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const TokenR
 }
 
 std::optional<std::string_view> IdempotencyToken::find_reply() const {
-  const store::Key key = open_key();
-  if (!key.exists()) return std::nullopt;
-  if (!key.get_string().starts_with(header_)) {
+  store::Key key = open_key(key_.name);
+  if (!key.exists()) {
+    key = open_key(request_.name);
+    if (!key.exists() || !key.get_string().starts_with(kUnhashedTokenFormatVersion)) {
+      return std::nullopt;
+    }
+  }
+  if (!key.get_string().substr(1).starts_with(std::string_view(header_).substr(1))) {
     throw_error("ERR token was already used with a different request or RESP version");
   }
   reach_injection_point("server_token_replayed");
@@ -60,14 +83,14 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
 
 void IdempotencyToken::store_reply(std::string_view reply) const {
   if (reach_injection_point("bug_forget_token")) return;
-  store::Key key = open_key();
+  store::Key key = open_key(key_.name);
   const std::int64_t lifetime_ms = 1000 * request_.lifetime_seconds;
   transaction_.set_string(key, std::string(header_).append(reply),
                           transaction_.get_lifetime_start(lifetime_ms) + lifetime_ms);
 }
 
-store::Key IdempotencyToken::open_key() const {
-  return transaction_.open_token(get_key_slot(request_.name), request_.name);
+store::Key IdempotencyToken::open_key(std::string_view name) const {
+  return transaction_.open_token(key_.table - store::kFirstTokenTable, name);
 }
 
 }  // namespace keelkv::server

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "commands/command_spec.h"
+#include "store/key_name.h"
 #include "store/transaction.h"
 
 namespace keelkv::server {
@@ -25,6 +26,9 @@ TokenRequest parse_token_request(commands::Arguments arguments);
 std::uint64_t extend_fingerprint(std::uint64_t fingerprint, const commands::CommandSpec& spec,
                                  commands::Arguments arguments);
 
+// Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
+store::KeyName make_token_key(std::string_view token);
+
 // A token within one transaction. Its value is a version byte, the RESP version, the fingerprint of
 // the request, and the reply.
 class IdempotencyToken {
@@ -37,10 +41,11 @@ class IdempotencyToken {
   void store_reply(std::string_view reply) const;
 
  private:
-  store::Key open_key() const;
+  store::Key open_key(std::string_view name) const;
 
   store::Transaction& transaction_;
   const TokenRequest& request_;
+  const store::KeyName key_;
   std::string header_;
 };
 

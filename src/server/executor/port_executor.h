@@ -53,7 +53,13 @@ class PortExecutor : private store::KeyObserver {
   const UserTable& get_users() const { return context_.users.get_users(); }
   const RuntimeSettings& get_settings() const { return context_.settings; }
 
+  // See control::compute_memory_headroom().
+  void set_memory_headroom(std::uint64_t bytes) { memory_headroom_bytes_ = bytes; }
   std::size_t get_available_memory_bytes() const {
+    return std::min<std::size_t>(get_available_data_bytes(), memory_headroom_bytes_);
+  }
+  // Considers only the counted size of this node's data, which is exact and current.
+  std::size_t get_available_data_bytes() const {
     const std::size_t max_bytes = get_settings().max_memory_bytes;
     return max_bytes -
            std::min<std::size_t>(context_.data_bytes.load(std::memory_order_relaxed), max_bytes);
@@ -156,6 +162,7 @@ class PortExecutor : private store::KeyObserver {
   bool is_offloaded() const { return find_shard() != nullptr && find_shard()->is_offloaded(); }
 
   const ExecutorContext context_;
+  std::uint64_t memory_headroom_bytes_ = UINT64_MAX;
   Router router_;
   ClientPause pause_;
   SubscriptionRegistry subscriptions_;

@@ -150,9 +150,9 @@ constexpr std::array kCommands{
     make_session_row<execute_discard>("discard", 1, kControl | kFast | kNotQueued, kCategory),
     make_row("watch", -2, kControl | kFast | kNoMulti, kAllKeys, execute_watch, "key [key ...]"),
     make_session_row<execute_unwatch>("unwatch", 1, kControl | kFast, kCategory),
-    make_session_row<execute_idempotent>("idempotent", -2,
-                                         kWrite | kDenyOom | kNoScript | kHasToken, kCategory,
-                                         "token [EX seconds] [command [arg ...]]", kOneKey),
+    make_session_row<execute_idempotent>("idempotent", -2, kWrite | kNoScript | kHasToken,
+                                         kCategory, "token [EX seconds] [command [arg ...]]",
+                                         kOneKey),
 };
 
 }  // namespace

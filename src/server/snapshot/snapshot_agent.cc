@@ -25,6 +25,14 @@ constexpr std::size_t kMaxLoadCount = 4;
 constexpr Duration kTakeoverDelay = 60s;
 constexpr std::uint64_t kTakeoverBytesPerSecond = 10 * kMiB;
 
+// Each thread takes about 4 MiB for its buffers and its arena, which must remain a small part of
+// the node's memory even during kMaxLoadCount loads.
+std::size_t compute_load_thread_count(std::uint64_t max_memory_bytes) {
+  constexpr std::uint64_t kNodeBytesPerThread = 256 * kMiB;
+  return std::clamp<std::size_t>(max_memory_bytes / kNodeBytesPerThread, 1,
+                                 std::max(std::thread::hardware_concurrency() / 2, 2U));
+}
+
 }  // namespace
 
 double compute_snapshot_urgency(const config::SnapshotSettings& settings,
@@ -165,10 +173,13 @@ void SnapshotAgent::load_snapshot(Lsn min_lsn) {
 void SnapshotAgent::continue_load() {
   load_timer_.start_after(kLoadPollInterval);
   if (loader_ == nullptr) {
+    // The node may not have the memory for both a replaced database and its replacement.
+    if (context_.disposals.is_in_use()) return;
     if (auto permit = context_.loads.try_acquire(kMaxLoadCount)) {
       load_start_time_ = MonotonicClock::now();
       loader_ =
-          std::make_unique<SnapshotLoader>(make_transfer_options(std::move(permit)), load_min_lsn_);
+          std::make_unique<SnapshotLoader>(make_transfer_options(std::move(permit)), load_min_lsn_,
+                                           compute_load_thread_count(context_.max_memory_bytes));
     }
     return;
   }

@@ -18,8 +18,10 @@ struct SnapshotContext {
 
   config::SnapshotSettings settings;
   io::PeerContext peer_context;
+  std::uint64_t max_memory_bytes = UINT64_MAX;
   TransferLimiter uploads;
   TransferLimiter loads;
+  TransferLimiter disposals;  // This counts the databases that are being freed.
 };
 
 // Returns how close a log is to needing a snapshot. At 1 it needs one.

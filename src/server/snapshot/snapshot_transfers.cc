@@ -24,12 +24,12 @@ void start_background_thread(const char* name, Body body) {
 }
 
 Result<LoadedSnapshot> download_and_load(const TransferOptions& options, Lsn min_lsn,
+                                         std::size_t thread_count,
                                          std::atomic<std::uint32_t>& percent,
                                          const std::stop_token& stop_token) {
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           log::SnapshotDownload::open(options.peer_context, options.members,
                                                       options.shard_id, min_lsn));
-  const std::size_t thread_count = std::max(std::thread::hardware_concurrency() / 2, 2U);
   KEELKV_ASSIGN_OR_RETURN(auto database,
                           shard::load_database(*download, thread_count, percent, stop_token));
   return LoadedSnapshot{std::move(database), download->get_index().description};
@@ -144,13 +144,14 @@ struct SnapshotLoader::SharedState {
   std::atomic<bool> is_finished = false;
 };
 
-SnapshotLoader::SnapshotLoader(TransferOptions options, Lsn min_lsn)
+SnapshotLoader::SnapshotLoader(TransferOptions options, Lsn min_lsn, std::size_t thread_count)
     : state_(std::make_shared<SharedState>()) {
-  start_background_thread("snapshot-load", [state = state_, options = std::move(options), min_lsn] {
-    state->result =
-        download_and_load(options, min_lsn, state->percent, state->stop_source.get_token());
-    state->is_finished = true;
-  });
+  start_background_thread(
+      "snapshot-load", [state = state_, options = std::move(options), min_lsn, thread_count] {
+        state->result = download_and_load(options, min_lsn, thread_count, state->percent,
+                                          state->stop_source.get_token());
+        state->is_finished = true;
+      });
 }
 
 SnapshotLoader::~SnapshotLoader() { state_->stop_source.request_stop(); }

@@ -69,7 +69,7 @@ struct LoadedSnapshot {
 // Downloads and loads the newest snapshot at or above `min_lsn`.
 class SnapshotLoader {
  public:
-  SnapshotLoader(TransferOptions options, Lsn min_lsn);
+  SnapshotLoader(TransferOptions options, Lsn min_lsn, std::size_t thread_count);
   SnapshotLoader(const SnapshotLoader&) = delete;
   SnapshotLoader& operator=(const SnapshotLoader&) = delete;
   ~SnapshotLoader();

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "store/types/memory.h"
+#include "store/types/packed_array.h"
 
 namespace keelkv::store {
 
@@ -29,5 +30,24 @@ struct ExternalString {
   char* bytes;
   std::size_t size;
 };
+
+// Relocates `records`, and the ExternalString at the end of each record whose tag has a bit of
+// `external_mask`. Returns false if it has to continue at `record_index`, which is otherwise reset.
+inline bool relocate_records(PackedArray& records, std::uint16_t external_mask,
+                             std::size_t& record_index, Relocator& relocator) {
+  if (record_index == 0) records.relocate(relocator);
+  while (record_index < records.size()) {
+    const std::size_t index = record_index++;
+    if ((records.get_tag(index) & external_mask) == 0) continue;
+    const std::size_t size = records.get_record(index).size();
+    char* const stored = records.resize_record(index, size) + size - sizeof(ExternalString);
+    auto string = load_unaligned<ExternalString>(stored);
+    string.bytes = relocator.relocate(string.bytes);
+    store_unaligned(stored, string);
+    if (!relocator.has_budget()) return false;
+  }
+  record_index = 0;
+  return true;
+}
 
 }  // namespace keelkv::store

@@ -240,6 +240,10 @@ Hash Hash::clone() const {
   return copy;
 }
 
+bool Hash::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  return storage_.relocate(cursor, relocator);
+}
+
 bool Hash::release_memory(std::size_t& budget) {
   if (is_packed() && empty()) return true;
   if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))

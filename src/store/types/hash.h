@@ -82,6 +82,7 @@ class Hash {
   void prefetch() const { storage_.prefetch(5 * kCacheLineBytes); }
   Hash clone() const;
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   friend class LayeredHash;

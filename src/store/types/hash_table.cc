@@ -12,6 +12,9 @@ namespace {
 // The average size of one element of the deadline B-tree, whose nodes are partly full.
 constexpr std::size_t kBytesPerDeadline = 24;
 constexpr std::size_t kMinIndexedDeadlineCount = 1024;
+// The nodes of a B-tree move only when it is copied, which has to fit in one step.
+constexpr std::size_t kMaxRelocatedDeadlineCount = 2048;
+constexpr std::size_t kIndexUpdateCost = 16;  // In the units of a Relocator.
 
 }  // namespace
 
@@ -73,17 +76,25 @@ auto Hash::Table::create_entry(const HashField& field) -> Entry* {
   const std::size_t bytes = Entry::get_allocation_bytes(field);
   auto* entry = new (allocate_bytes(bytes)) Entry(field);
   entry_bytes_ += bytes;
-  if (field.deadline_ms != 0) deadlines_.insert({field.deadline_ms, entry});
-  if (expiry_index_) expiry_index_->add_entry(entry, field.deadline_ms);
+  add_to_indexes(entry, field.deadline_ms);
   return entry;
 }
 
 void Hash::Table::destroy_entry(Entry* entry) {
   const HashField field = entry->get_field();
-  if (field.deadline_ms != 0) deadlines_.erase({field.deadline_ms, entry});
-  if (expiry_index_) expiry_index_->remove_entry(entry, field.deadline_ms);
+  remove_from_indexes(entry, field.deadline_ms);
   entry_bytes_ -= Entry::get_allocation_bytes(field);
   free_bytes(entry);
+}
+
+void Hash::Table::add_to_indexes(const Entry* entry, std::int64_t deadline_ms) {
+  if (deadline_ms != 0) deadlines_.insert({deadline_ms, entry});
+  if (expiry_index_) expiry_index_->add_entry(entry, deadline_ms);
+}
+
+void Hash::Table::remove_from_indexes(const Entry* entry, std::int64_t deadline_ms) {
+  if (deadline_ms != 0) deadlines_.erase({deadline_ms, entry});
+  if (expiry_index_) expiry_index_->remove_entry(entry, deadline_ms);
 }
 
 // Takes one step, after a change.
@@ -181,6 +192,24 @@ bool Hash::Table::release_memory(std::size_t& budget) {
   deadlines_.erase(deadlines_.begin(), std::next(deadlines_.begin(), deadline_count));
   budget -= deadline_count;
   return entries_.release_entries(budget, [this](Entry* entry) { destroy_entry(entry); });
+}
+
+bool Hash::Table::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  if (cursor.hash == 0 && !deadlines_.empty() && deadlines_.size() <= kMaxRelocatedDeadlineCount) {
+    relocator.rebuild_object(&*deadlines_.begin(), deadlines_.size() * kBytesPerDeadline, [&] {
+      Deadlines(deadlines_).swap(deadlines_);
+      relocator.add_cost(deadlines_.size() / 8);
+    });
+  }
+  return entries_.relocate(cursor, relocator, [&](Entry* entry) {
+    if (!relocator.should_move(entry)) return entry;
+    const std::int64_t deadline_ms = entry->get_field().deadline_ms;
+    if (deadline_ms != 0 || expiry_index_) relocator.add_cost(kIndexUpdateCost);
+    remove_from_indexes(entry, deadline_ms);
+    entry = relocator.move_allocation(entry);
+    add_to_indexes(entry, deadline_ms);
+    return entry;
+  });
 }
 
 }  // namespace keelkv::store

@@ -14,10 +14,10 @@
 
 namespace keelkv::store {
 
-class Hash::Table {
+class Hash::Table : public DataAllocated {
  public:
   Table() = default;
-  Table(const Table&) = delete;
+  Table(Table&&) = default;
   Table& operator=(const Table&) = delete;
   ~Table();
 
@@ -40,6 +40,7 @@ class Hash::Table {
   HashField select_field(std::uint64_t random) const;
   void reserve(std::size_t field_count) { entries_.reserve(field_count); }
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   class Entry;
@@ -53,12 +54,16 @@ class Hash::Table {
     std::strong_ordering operator<=>(const HashField& field) const;
   };
 
+  using Deadlines = absl::btree_set<Deadline, std::less<>, DataAllocator<Deadline>>;
+
   Entry* create_entry(const HashField& field);
   void destroy_entry(Entry* entry);
+  void add_to_indexes(const Entry* entry, std::int64_t deadline_ms);
+  void remove_from_indexes(const Entry* entry, std::int64_t deadline_ms);
   void build_expiry_index();
 
   IncrementalTable<Entry> entries_;
-  absl::btree_set<Deadline, std::less<>> deadlines_;
+  Deadlines deadlines_;
   // This is null until many fields have a deadline.
   std::unique_ptr<FieldExpiryIndex<Entry>> expiry_index_;
   std::size_t entry_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "store/types/key_hash.h"
+#include "store/types/relocator.h"
 #include "store/types/slot_table.h"
 
 namespace keelkv::store {
@@ -98,6 +99,22 @@ class IncrementalTable {
   // Returns an entry selected by `random`, approximately uniformly. Precondition: !empty().
   Entry* select_entry(std::uint64_t random) const {
     return to_entry(slots_.select_payload(random));
+  }
+
+  // Works like a container's relocate(). `relocate_entry` returns the new address of an entry.
+  template <std::invocable<Entry*> Function>
+  bool relocate(RelocationCursor& cursor, Relocator& relocator, Function&& relocate_entry) {
+    constexpr std::size_t kBatchSize = 8;
+    do {
+      slots_.relocate_segment(cursor.hash, relocator);
+      const Slots::Run run = slots_.get_run(cursor.hash, kBatchSize);
+      for (Slots::Slot* slot = run.begin; slot < run.end; ++slot) {
+        if (*slot != Slots::kEmptySlot)
+          Position(slot).replace_entry(relocate_entry(to_entry(*slot)));
+      }
+      cursor.hash = run.next_cursor;
+    } while (cursor.hash != 0 && relocator.has_budget());
+    return cursor.hash == 0;
   }
 
   // Removes about `budget` entries, in steps of up to 1,024, passes them to `destroy` and subtracts

@@ -11,7 +11,25 @@ std::size_t get_heap_bytes(const std::string& text) {
   return text.size() > std::string().capacity() ? get_size_class(text.size() + 1) : 0;
 }
 
+// Keeps the capacity, which the directory has counted.
+template <typename Vector>
+void relocate_vector(Vector& vector, Relocator& relocator) {
+  relocator.rebuild_object(vector.data(), std::span(vector).size_bytes(), [&] {
+    Vector moved;
+    moved.reserve(vector.capacity());
+    std::ranges::move(vector, std::back_inserter(moved));
+    vector.swap(moved);
+  });
+}
+
 }  // namespace
+
+LeafDirectory::LeafDirectory(LeafDirectory&& other) noexcept
+    : root_(std::exchange(other.root_, nullptr)),
+      height_(other.height_),
+      pages_(std::move(other.pages_)),
+      first_free_leaf_(other.first_free_leaf_),
+      memory_bytes_(other.memory_bytes_) {}
 
 LeafDirectory::LeafDirectory() {
   root_ = create_node(true);
@@ -121,7 +139,7 @@ LeafId LeafDirectory::allocate_leaf() {
     return id;
   }
   if (pages_.empty() || pages_.back().size() == kLeavesPerPage) pages_.emplace_back();
-  std::vector<Leaf>& page = pages_.back();
+  Page& page = pages_.back();
   memory_bytes_ -= page.capacity() * sizeof(Leaf);
   page.emplace_back();
   memory_bytes_ += page.capacity() * sizeof(Leaf);
@@ -150,8 +168,12 @@ void LeafDirectory::put_branch(Node& node, std::size_t index, Branch branch) {
   node.sizes[index] = branch.size;
   node.separator_scores[index] = branch.separator_score;
   node.separator_members[index] = std::move(branch.separator_member);
-  Link& link = node.has_leaf_children ? get_leaf(branch.child).link : to_node(branch.child)->link;
-  link = Link(&node, index);
+  get_child_link(node, index) = Link(&node, index);
+}
+
+LeafDirectory::Link& LeafDirectory::get_child_link(const Node& node, std::size_t index) {
+  const Child child = node.children[index];
+  return node.has_leaf_children ? get_leaf(child).link : to_node(child)->link;
 }
 
 // Moves the children from `kept_count` on to a new next sibling of `node`, and returns it.
@@ -289,6 +311,42 @@ bool LeafDirectory::release_node(absl::FunctionRef<void(PackedArray&)> release_r
   }
   destroy_node(node);
   return false;
+}
+
+// Returns the new address of `node`.
+LeafDirectory::Node* LeafDirectory::move_node(Node* node) {
+  Node* const moved_node = new Node(std::move(*node));
+  delete node;
+  if (Node* const parent = moved_node->link.get_parent()) {
+    parent->children[moved_node->link.get_index()] = reinterpret_cast<Child>(moved_node);
+  } else {
+    root_ = moved_node;
+  }
+  for (std::size_t index = 0; index < moved_node->child_count; ++index) {
+    get_child_link(*moved_node, index) = Link(moved_node, index);
+  }
+  return moved_node;
+}
+
+// Proceeds by identifier, which unlike a rank does not shift when other leaves change.
+bool LeafDirectory::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  const std::size_t end_id = (pages_.size() - 1) * kLeavesPerPage + pages_.back().size();
+  for (std::size_t& id = cursor.array_index; id < end_id;) {
+    if (!relocate_records(get_records(id), leaf::kExternalFlag, cursor.record_index, relocator))
+      break;
+    if (id == 0) relocate_vector(pages_, relocator);
+    if (id % kLeavesPerPage == 0) relocate_vector(pages_[id / kLeavesPerPage], relocator);
+    // A node is relocated with its first leaf. The link of an unused identifier names no node.
+    Link link = get_records(id).empty() ? Link() : get_leaf(id).link;
+    while (link.get_parent() != nullptr && link.get_index() == 0) {
+      Node* node = link.get_parent();
+      relocator.rebuild_object(node, sizeof(Node), [&] { node = move_node(node); });
+      link = node->link;
+    }
+    ++id;
+    if (!relocator.has_budget()) break;
+  }
+  return cursor.array_index >= end_id;
 }
 
 }  // namespace keelkv::store

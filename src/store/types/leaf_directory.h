@@ -26,7 +26,8 @@ class LeafDirectory {
   struct Node;
 
   LeafDirectory();
-  LeafDirectory(const LeafDirectory&) = delete;
+  // Leaves `other` in the state after the last release_node().
+  LeafDirectory(LeafDirectory&& other) noexcept;
   LeafDirectory& operator=(const LeafDirectory&) = delete;
   ~LeafDirectory();
 
@@ -66,6 +67,9 @@ class LeafDirectory {
     prefetch_bytes(get_leaf(id).link.get_parent(), offsetof(Node, children));
   }
 
+  // Works like a container's relocate(), and includes the leaves' records and external members.
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
+
   // Frees one node without child nodes, after passing its leaves' records to `release_records`.
   // Returns whether nothing is left. Afterwards only this function may be called.
   bool release_node(absl::FunctionRef<void(PackedArray&)> release_records);
@@ -91,6 +95,8 @@ class LeafDirectory {
     PackedArray records;
     Link link;
   };
+
+  using Page = std::vector<Leaf, DataAllocator<Leaf>>;
 
   // A LeafId or a Node pointer.
   using Child = std::uintptr_t;
@@ -126,6 +132,8 @@ class LeafDirectory {
   LeafId allocate_leaf();
   Node* create_node(bool has_leaf_children);
   void destroy_node(Node* node);
+  Link& get_child_link(const Node& node, std::size_t index);
+  Node* move_node(Node* node);
 
   Branch take_branch(Node& node, std::size_t index);
   void put_branch(Node& node, std::size_t index, Branch branch);
@@ -137,7 +145,7 @@ class LeafDirectory {
   Node* root_ = nullptr;
   std::size_t height_ = 1;  // In nodes.
   // Pages, so that growth never copies more than one of them.
-  std::vector<std::vector<Leaf>> pages_;
+  std::vector<Page, DataAllocator<Page>> pages_;
   // Unused identifiers form a list: each one's link holds the next, in the position of the parent.
   std::optional<LeafId> first_free_leaf_;
   std::size_t memory_bytes_ = 0;

@@ -54,13 +54,13 @@ bool visit_chunk_backward(const PackedArray& elements, std::size_t end_index, Li
 
 // Each chunk knows the position of its first element, so an index is found by binary search.
 // Positions have an arbitrary origin, so a change in the first or last chunk updates no other.
-class List::Chunks {
+class List::Chunks : public DataAllocated {
  public:
   explicit Chunks(PackedArray elements)
       : size_(elements.size()), memory_bytes_(elements.get_memory_bytes()) {
     chunks_.push_back({std::move(elements), 0});
   }
-  Chunks(const Chunks&) = delete;
+  Chunks(Chunks&&) = default;
   Chunks& operator=(const Chunks&) = delete;
   ~Chunks() {
     std::size_t budget = SIZE_MAX;
@@ -132,7 +132,25 @@ class List::Chunks {
     return chunks_.empty();
   }
 
+  bool relocate(RelocationCursor& cursor, Relocator& relocator) {
+    if (cursor.array_index == 0 && chunks_.size() <= kMaxRelocatedChunkCount) {
+      relocator.rebuild_object(&chunks_.front(), chunks_.size() * sizeof(Chunk), [this] {
+        ChunkDeque(std::move_iterator(chunks_.begin()), std::move_iterator(chunks_.end()))
+            .swap(chunks_);
+      });
+    }
+    while (cursor.array_index < chunks_.size() &&
+           relocate_records(chunks_[cursor.array_index].elements, kExternalTag, cursor.record_index,
+                            relocator)) {
+      ++cursor.array_index;
+      if (!relocator.has_budget()) break;
+    }
+    return cursor.array_index >= chunks_.size();
+  }
+
  private:
+  // The nodes of a deque move only when it is rebuilt, which has to fit in one step.
+  static constexpr std::size_t kMaxRelocatedChunkCount = 4096;
   // This object, and the first node and map of std::deque.
   static constexpr std::size_t kFixedBytes = 704;
 
@@ -140,6 +158,8 @@ class List::Chunks {
     PackedArray elements;
     std::int64_t stored_position;  // See get_position().
   };
+
+  using ChunkDeque = std::deque<Chunk, DataAllocator<Chunk>>;
 
   struct Location {
     std::size_t chunk;
@@ -247,7 +267,7 @@ class List::Chunks {
     return external_count;
   }
 
-  std::deque<Chunk> chunks_;
+  ChunkDeque chunks_;
   std::size_t size_;
   std::size_t memory_bytes_;
   std::size_t first_shifted_chunk_ = 0;
@@ -336,6 +356,10 @@ List List::clone() const {
     });
   }
   return copy;
+}
+
+bool List::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  return storage_.relocate(cursor, relocator);
 }
 
 bool List::release_memory(std::size_t& budget) {

@@ -41,6 +41,7 @@ class List {
 
   List clone() const;
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   friend class Sharing<List>;

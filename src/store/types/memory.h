@@ -10,6 +10,9 @@
 
 namespace keelkv::store {
 
+class Relocator;
+struct RelocationCursor;
+
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 // Returns the number of bytes that jemalloc reserves for a request of `size` bytes.

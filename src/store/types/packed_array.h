@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "store/types/memory.h"
+#include "store/types/relocator.h"
 
 namespace keelkv::store {
 
@@ -74,6 +75,8 @@ class PackedArray {
 
   // Copies the bytes of the records, but nothing that they point to.
   PackedArray clone() const;
+
+  void relocate(Relocator& relocator) { header_ = relocator.relocate(header_); }
 
   // Reads no memory, so `size` may exceed the allocation.
   void prefetch(std::size_t size) const { prefetch_bytes(header_, size); }

@@ -64,6 +64,16 @@ class PackedOrLarge {
     std::construct_at(&packed_);
   }
 
+  // Implements the container's relocate(). Other threads may be reading a layered container's base.
+  bool relocate(RelocationCursor& cursor, Relocator& relocator) {
+    if (is_packed()) packed_.relocate(relocator);
+    if (!is_large()) return true;
+    relocator.rebuild_object(&get_large(), sizeof(Large), [this] {
+      set_large(std::make_unique<Large>(std::move(get_large())));
+    });
+    return get_large().relocate(cursor, relocator);
+  }
+
   // Starts loading the first `size` bytes of either form.
   void prefetch(std::size_t size) const { packed_.prefetch(size); }
 

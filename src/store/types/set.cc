@@ -39,10 +39,10 @@ struct MemberEntry {
 
 }  // namespace
 
-class Set::Table {
+class Set::Table : public DataAllocated {
  public:
   Table() = default;
-  Table(const Table&) = delete;
+  Table(Table&&) = default;
   Table& operator=(const Table&) = delete;
   ~Table() {
     std::size_t budget = SIZE_MAX;
@@ -79,6 +79,11 @@ class Set::Table {
 
   bool release_memory(std::size_t& budget) {
     return entries_.release_entries(budget, [this](MemberEntry* entry) { destroy_entry(entry); });
+  }
+
+  bool relocate(RelocationCursor& cursor, Relocator& relocator) {
+    return entries_.relocate(cursor, relocator,
+                             [&](MemberEntry* entry) { return relocator.relocate(entry); });
   }
 
  private:
@@ -185,6 +190,10 @@ Set Set::clone() const {
     for_each([&](std::string_view member) { copy.insert(member); });
   }
   return copy;
+}
+
+bool Set::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  return storage_.relocate(cursor, relocator);
 }
 
 bool Set::release_memory(std::size_t& budget) {

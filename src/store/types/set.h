@@ -43,6 +43,7 @@ class Set {
   void prefetch() const { storage_.prefetch(2 * kCacheLineBytes); }
   Set clone() const;
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   friend class Sharing<Set>;

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "store/types/memory.h"
+#include "store/types/relocator.h"
 
 namespace keelkv::store {
 namespace {
@@ -308,6 +309,17 @@ void SlotTable<kTagBits>::release_last_segment() {
   size_ -= segment.entry_count;
   released_index_count_ += get_span(segment.depth);
   if (size_ == 0) clear();
+}
+
+template <int kTagBits>
+std::uint64_t SlotTable<kTagBits>::relocate_segment(std::uint64_t cursor, Relocator& relocator) {
+  if (cursor == 0 && depth_ > 0) directory_ = relocator.relocate(directory_);
+  Segment* const segment = directory_ + get_first_index(cursor);
+  if (cursor << segment->depth == 0 && segment->slot_count > 0) {
+    segment->slots = relocator.relocate(segment->slots);
+    std::fill_n(segment + 1, get_span(segment->depth) - 1, *segment);
+  }
+  return (cursor | (kEmptySlot >> segment->depth)) + 1;
 }
 
 template class SlotTable<16>;

@@ -73,8 +73,8 @@ class SlotTable {
 
   // Consecutive slots of one segment, some of them empty, that cover a range of hashes.
   struct Run {
-    const Slot* begin;
-    const Slot* end;
+    Slot* begin;
+    Slot* end;
     std::uint64_t next_cursor;  // The first hash after the range, or 0 at the end of the table.
     // Slots before this one share the cursor's tag, but may have a hash below the cursor.
     const Slot* first_certain;
@@ -88,6 +88,10 @@ class SlotTable {
   };
   // Returns the run that starts at hash `cursor` and has about `max_entry_count` entries at most.
   Run get_run(std::uint64_t cursor, std::size_t max_entry_count) const;
+
+  // Relocates the segment that begins at hash `cursor`, if one does, and at 0 also the directory.
+  // Returns the first hash of the next segment, or 0 after the last.
+  std::uint64_t relocate_segment(std::uint64_t cursor, Relocator& relocator);
 
   // Returns a payload selected by `random`, approximately uniformly. Precondition: size() > 0.
   std::uint64_t select_payload(std::uint64_t random) const;

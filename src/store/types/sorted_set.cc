@@ -231,6 +231,10 @@ SortedSet SortedSet::clone() const {
   return copy;
 }
 
+bool SortedSet::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  return storage_.relocate(cursor, relocator);
+}
+
 bool SortedSet::release_memory(std::size_t& budget) {
   if (is_packed() && empty()) return true;
   if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))

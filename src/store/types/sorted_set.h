@@ -84,6 +84,7 @@ class SortedSet {
 
   void prefetch() const { storage_.prefetch(4 * kCacheLineBytes); }
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   friend class MemberPrefetcher;

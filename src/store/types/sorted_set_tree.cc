@@ -394,4 +394,13 @@ bool SortedSetTree::release_memory(std::size_t& budget) {
   return false;
 }
 
+bool SortedSetTree::relocate(RelocationCursor& cursor, Relocator& relocator) {
+  while (!cursor.has_passed_hash_table) {
+    cursor.hash = index_.relocate_segment(cursor.hash, relocator);
+    cursor.has_passed_hash_table = cursor.hash == 0;
+    if (!relocator.has_budget()) return false;
+  }
+  return leaves_.relocate(cursor, relocator);
+}
+
 }  // namespace keelkv::store

@@ -14,10 +14,10 @@ namespace keelkv::store {
 
 // Members are stored once, inside the leaves. The member index maps 32 bits of a member's hash to
 // its leaf, so a rank is found from the leaf upward, with no comparison of keys.
-class SortedSetTree {
+class SortedSetTree : public DataAllocated {
  public:
   SortedSetTree() = default;
-  SortedSetTree(const SortedSetTree&) = delete;
+  SortedSetTree(SortedSetTree&&) = default;
   SortedSetTree& operator=(const SortedSetTree&) = delete;
   ~SortedSetTree();
 
@@ -41,6 +41,7 @@ class SortedSetTree {
   void reserve(std::size_t member_count) { index_.reserve(member_count); }
   void insert_missing(std::span<const ScoredMember> entries);
   bool release_memory(std::size_t& budget);
+  bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
   // The levels of a lookup by member. Each reads what the previous one has prefetched.
   void prefetch_slot(std::uint64_t hash) const { index_.prefetch(hash); }

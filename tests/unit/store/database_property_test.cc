@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "store/database_state.h"
+#include "store/defragmenter.h"
 #include "unit/store/database_model.h"
 
 namespace keelkv::store {
@@ -94,7 +95,9 @@ class HistoryTest : public testing::TestWithParam<int> {
 
   void check_statistics() {
     DatabaseStatistics expected;
+    std::size_t token_count = 0;
     for (const auto& [name, value] : get_model_at(get_last_lsn())) {
+      if (name.starts_with("token")) ++token_count;
       if (!name.starts_with('{')) continue;
       ++expected.key_count;
       expected.key_with_deadline_count += value.deadline != kNoDeadline ? 1 : 0;
@@ -105,6 +108,7 @@ class HistoryTest : public testing::TestWithParam<int> {
           std::ranges::any_of(value.fields, has_deadline) ? 1 : 0;
     }
     const DatabaseStatistics actual = primary_.get_statistics();
+    ASSERT_EQ(primary_.get_state().keyspace.get_token_totals().count, token_count);
     ASSERT_EQ(actual.key_count, expected.key_count);
     ASSERT_EQ(actual.key_with_deadline_count, expected.key_with_deadline_count);
     ASSERT_EQ(actual.key_with_field_deadline_count, expected.key_with_field_deadline_count);
@@ -199,6 +203,13 @@ class HistoryTest : public testing::TestWithParam<int> {
     ASSERT_TRUE(actual == expected) << name;
   }
 
+  void defragment() {
+    const std::size_t memory_bytes = primary_.get_memory_bytes();
+    primary_defragmenter_.run_step(primary_);
+    replica_defragmenter_.run_step(replica_);
+    ASSERT_EQ(primary_.get_memory_bytes(), memory_bytes);
+  }
+
   static WorkloadOptions get_options() {
     if (GetParam() % 2 == 0) return {};
     return {.key_count = 6, .member_count = 150, .bulk_size = 200, .replacement_percent = 3};
@@ -207,6 +218,8 @@ class HistoryTest : public testing::TestWithParam<int> {
   RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), get_options()};
   Database primary_;
   Database replica_;
+  Defragmenter primary_defragmenter_{Relocator::Policy::kEverything, /*step_budget=*/50};
+  Defragmenter replica_defragmenter_{Relocator::Policy::kEverything, /*step_budget=*/50};
   Model committed_model_;
   std::deque<PendingRecord> pending_;
   Lsn commit_lsn_ = 0;
@@ -231,7 +244,9 @@ TEST_P(HistoryTest, PrimaryReplicaUndoAndReadsAgreeWithModel) {
       read_view();
     }
     check_statistics();
+    defragment();
   }
+  EXPECT_GT(primary_defragmenter_.take_moved_bytes(), 0);
 }
 
 TEST_P(HistoryTest, DeletingEverythingReturnsAllCountedMemory) {
@@ -250,6 +265,7 @@ TEST_P(HistoryTest, DeletingEverythingReturnsAllCountedMemory) {
   while (primary_.has_background_work()) primary_.run_background_step();
 
   EXPECT_EQ(state.allocator.get_memory_bytes(), 0);
+  EXPECT_EQ(state.keyspace.get_token_totals().memory_bytes, 0);
   EXPECT_EQ(primary_.get_digest(), 0);
   EXPECT_EQ(primary_.get_statistics().key_count, 0);
   EXPECT_EQ(primary_.get_statistics().key_with_deadline_count, 0);

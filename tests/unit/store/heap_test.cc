@@ -1,9 +1,12 @@
 #include "store/heap.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdio>
+#include <fstream>
 #include <set>
 #include <span>
 #include <thread>
@@ -37,6 +40,38 @@ TEST(HugePagePool, SuppliesPagesBeyondOneMappingWithoutAThread) {
   EXPECT_FALSE(pages.contains(nullptr));
 }
 
+// Returns whether the mapping that contains `address` has the flag of MADV_NOHUGEPAGE.
+bool are_huge_pages_refused(const char* address) {
+  std::ifstream mappings("/proc/self/smaps");
+  bool is_inside = false;
+  for (std::string line; std::getline(mappings, line);) {
+    if (void *first = nullptr, *end = nullptr;
+        std::sscanf(line.c_str(), "%p-%p", &first, &end) == 2) {
+      is_inside = first <= address && address < end;
+    }
+    if (is_inside && line.starts_with("VmFlags:")) return line.contains(" nh");
+  }
+  return false;
+}
+
+TEST(HugePagePool, RefusesHugePagesWhileTheyWouldRefillHoles) {
+  constexpr std::size_t kHoleBytes = HugePagePool::kPageBytes / 2;
+  HugePagePool pool;
+  std::vector<char*> pages(16);
+  for (char*& page : pages) {
+    page = pool.take_page();
+    std::fill_n(page, HugePagePool::kPageBytes, 1);
+  }
+  pool.update_advice();
+  EXPECT_FALSE(are_huge_pages_refused(pages[0]));
+  for (char* page : pages) madvise(page, kHoleBytes, MADV_DONTNEED);
+  pool.update_advice();
+  EXPECT_TRUE(are_huge_pages_refused(pages[0]));
+  for (char* page : pages) std::fill_n(page, kHoleBytes, 1);
+  pool.update_advice();
+  EXPECT_FALSE(are_huge_pages_refused(pages[0]));
+}
+
 TEST(Heap, DataOutlivesTheThreadThatAllocatedIt) {
   std::vector<std::span<char>> allocations;
   std::jthread([&] {
@@ -44,7 +79,7 @@ TEST(Heap, DataOutlivesTheThreadThatAllocatedIt) {
       std::ranges::fill(allocations.emplace_back(allocate_bytes(size), size), 'x');
     }
   }).join();
-  release_excess_pages();
+  release_free_pages();
   for (const std::span<char> bytes : allocations) {
     EXPECT_EQ(std::ranges::count(bytes, 'x'), bytes.size());
     bytes.size() % 2 == 0 ? free_bytes(bytes.data()) : free_bytes(bytes.data(), bytes.size());

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "store/defragmenter.h"
 #include "store/snapshot/slot_exporter.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
@@ -50,6 +51,7 @@ class ConcurrentWritesTest : public testing::TestWithParam<int> {
       workload_.write(transaction, model_);
       std::ignore = transaction.finish();
       if (lsn_ % 16 == 0) source_.mark_committed(lsn_);
+      if (lsn_ % 3 == 0) defragmenter_.run_step(source_);
     }
   }
 
@@ -63,6 +65,7 @@ class ConcurrentWritesTest : public testing::TestWithParam<int> {
 
   RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), get_options()};
   Database source_;
+  Defragmenter defragmenter_{Relocator::Policy::kEverything};
   Model model_;
   std::int64_t lsn_ = 0;
 };

@@ -1,4 +1,5 @@
-// Takes a container through every stage of its layered form while a test changes it.
+// Takes a container through every stage of its layered form, and keeps relocating it, while a test
+// changes it.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -24,6 +25,8 @@ class SharingSchedule {
       : container_(container), interval_(interval), read_contents_(std::move(read_contents)) {}
 
   void advance() {
+    Relocator relocator(Relocator::Policy::kEverything, /*budget=*/1);
+    if (++step_count_ % 4 == 0 && container_.relocate(cursor_, relocator)) cursor_ = {};
     if (interval_ == 0) return;
     if (Sharing<Container>::find_layers(container_) != nullptr) {
       EXPECT_EQ(Sharing<Container>::merge_changes(container_, generator_() % 4), !view_);
@@ -43,6 +46,8 @@ class SharingSchedule {
   Container& container_;
   const std::size_t interval_;
   const Reader read_contents_;
+  std::size_t step_count_ = 0;
+  RelocationCursor cursor_;
   std::optional<Container> view_;
   std::vector<std::string> frozen_contents_;
   std::mt19937_64 generator_{interval_};

@@ -1,0 +1,46 @@
+#include "server/memory/defragmentation_job.h"
+
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr Duration kOffloadPollInterval = 10ms;
+
+}  // namespace
+
+DefragmentationJob::DefragmentationJob(Worker& worker)
+    : worker_(worker),
+      job_(worker.get_loop().get_background_scheduler(), [this] { run_step(); }),
+      retry_timer_(worker.get_loop(), [this] { schedule_step(); }) {}
+
+void DefragmentationJob::start_pass() {
+  store::flush_thread_cache();
+  port_index_ = 0;
+  schedule_step();
+}
+
+void DefragmentationJob::run_step() {
+  NodeContext& node = worker_.get_node();
+  const auto port = worker_.get_ports().lower_bound(port_index_);
+  if (port == worker_.get_ports().end()) {
+    node.defragmented_bytes += defragmenter_.take_moved_bytes();
+    --node.defragmenting_worker_count;
+    return;
+  }
+  shard::Shard* const shard = port->second->find_shard();
+  if (shard != nullptr && shard->is_offloaded()) {
+    return retry_timer_.start_after(kOffloadPollInterval);
+  }
+  const bool is_finished = shard == nullptr || !defragmenter_.run_step(shard->get_database());
+  port_index_ = port->first + (is_finished ? 1 : 0);
+  schedule_step();
+}
+
+// Near the limit, writes depend on this work.
+void DefragmentationJob::schedule_step() {
+  job_.schedule(worker_.get_node().is_near_memory_limit ? io::BackgroundGroup::kMaintenance
+                                                        : io::BackgroundGroup::kScan);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,53 @@
+#include "server/memory/heap_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/types.h"
+
+namespace keelkv::server {
+namespace {
+
+// The waste is tolerated up to `min_bytes` or `ratio` of the allocated memory, whichever is more.
+struct Tolerance {
+  std::size_t min_bytes = 0;
+  double ratio = 0;
+
+  bool is_exceeded(std::size_t wasted_bytes, const store::HeapUsage& usage) const {
+    return wasted_bytes > std::max<double>(min_bytes, ratio * usage.allocated_bytes);
+  }
+};
+
+constexpr Tolerance kFreePageTolerance{8 * kMiB, 0.02};
+constexpr Tolerance kFragmentationTolerance{16 * kMiB, 0.05};
+constexpr Tolerance kToleranceNearLimit{kMiB, 0.005};
+
+constexpr Duration kMinBackoff = 250ms;
+constexpr Duration kMaxBackoff = 16s;
+
+}  // namespace
+
+bool HeapPolicy::should_release_pages(const store::HeapUsage& usage, bool is_near_limit) {
+  return (is_near_limit ? kToleranceNearLimit : kFreePageTolerance)
+      .is_exceeded(usage.free_page_bytes, usage);
+}
+
+bool HeapPolicy::should_defragment(const store::HeapUsage& usage, bool is_near_limit,
+                                   MonotonicTime now) {
+  // A pass gains little if the allocations cannot move yet, or if the slabs are being filled.
+  if (const auto previous_bytes = std::exchange(fragmented_bytes_before_pass_, std::nullopt)) {
+    const bool was_effective = usage.fragmented_bytes < *previous_bytes / 4 * 3;
+    backoff_ =
+        was_effective ? Duration::zero() : std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+    next_pass_time_ = now + backoff_;
+    residual_bytes_ = usage.fragmented_bytes;
+  }
+  // During the backoff, only new fragmentation counts.
+  residual_bytes_ = now < next_pass_time_ ? std::min(residual_bytes_, usage.fragmented_bytes) : 0;
+  const Tolerance& tolerance = is_near_limit ? kToleranceNearLimit : kFragmentationTolerance;
+  if (!tolerance.is_exceeded(usage.fragmented_bytes - residual_bytes_, usage)) return false;
+  fragmented_bytes_before_pass_ = usage.fragmented_bytes;
+  return true;
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,73 @@
+#include "server/memory/memory_monitor.h"
+
+#include "io/process_memory.h"
+#include "server/worker.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr double kNearLimitRatio = 0.95;
+// A change of memory is reported once it is this part of the limit.
+constexpr double kReportedChangeRatio = 0.01;
+// Memory is sampled again before growth at this rate could reach the limit.
+constexpr std::uint64_t kMaxGrowthBytesPerMillisecond = 4 * kMiB;
+constexpr Duration kMinSampleInterval = 2ms;
+constexpr Duration kMaxSampleInterval = 250ms;
+constexpr Duration kMinReclaimInterval = 50ms;
+constexpr Duration kMaxReclaimInterval = 1s;
+constexpr Duration kAdviceInterval = 1s;
+
+}  // namespace
+
+MemoryMonitor::MemoryMonitor(io::EventLoop& loop, NodeContext& node)
+    : node_(node), timer_(loop, [this] { sample_memory(); }) {
+  sample_memory();
+}
+
+void MemoryMonitor::sample_memory() {
+  const std::uint64_t limit_bytes = node_.self.max_memory_bytes;
+  // Most of a sanitizer build's resident memory is the sanitizer's. The data can be the larger
+  // figure, because it counts a shared value for each of its keys.
+  const std::uint64_t used_bytes = std::max<std::uint64_t>(
+      KEELKV_USE_JEMALLOC ? io::read_resident_bytes() : 0, node_.data_bytes);
+  const std::uint64_t change_bytes =
+      std::max(used_bytes, reported_bytes_) - std::min(used_bytes, reported_bytes_);
+  if ((used_bytes >= limit_bytes) != (reported_bytes_ >= limit_bytes) ||
+      change_bytes >= kReportedChangeRatio * limit_bytes) {
+    reported_bytes_ = used_bytes;
+    node_.control_plane->report_resident_memory(used_bytes);
+  }
+  node_.is_near_memory_limit = used_bytes >= kNearLimitRatio * limit_bytes;
+
+  const Duration time_to_limit =
+      1ms * ((limit_bytes - std::min(used_bytes, limit_bytes)) / kMaxGrowthBytesPerMillisecond);
+  timer_.start_after(std::clamp(time_to_limit, kMinSampleInterval, kMaxSampleInterval));
+  const MonotonicTime now = MonotonicClock::now();
+  if (now - last_reclaim_time_ >=
+          std::clamp(time_to_limit, kMinReclaimInterval, kMaxReclaimInterval) &&
+      !is_reclaiming_.exchange(true)) {
+    last_reclaim_time_ = now;
+    reclaim_pool_.submit([this] { reclaim_memory(); });
+  }
+}
+
+void MemoryMonitor::reclaim_memory() {
+  const bool is_defragmenting = node_.defragmenting_worker_count > 0;
+  const store::HeapUsage usage = store::measure_heap();
+  const MonotonicTime now = MonotonicClock::now();
+  node_.fragmented_bytes = usage.fragmented_bytes;
+  if (!is_defragmenting && policy_.should_defragment(usage, node_.is_near_memory_limit, now)) {
+    node_.defragmenting_worker_count = node_.workers.size();
+    run_on_workers(node_, &Worker::start_defragmentation);
+  }
+  if (HeapPolicy::should_release_pages(usage, node_.is_near_memory_limit)) {
+    store::release_free_pages();
+  }
+  if (now >= next_advice_time_) {
+    next_advice_time_ = now + kAdviceInterval;
+    store::update_huge_page_advice();
+  }
+  is_reclaiming_ = false;
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+
+#include "io/event_loop.h"
+#include "io/thread_pool.h"
+#include "server/memory/heap_policy.h"
+#include "server/node_context.h"
+
+namespace keelkv::server {
+
+// Reports the node's resident memory to the control plane, which enforces the limit. Starts
+// defragmentation and returns free pages. It does both more often as the limit comes closer.
+class MemoryMonitor {
+ public:
+  MemoryMonitor(io::EventLoop& loop, NodeContext& node);
+
+ private:
+  void sample_memory();
+  void reclaim_memory();
+
+  NodeContext& node_;
+  io::Timer timer_;
+  std::uint64_t reported_bytes_ = 0;
+  MonotonicTime last_reclaim_time_ = MonotonicClock::now();
+  std::atomic<bool> is_reclaiming_ = false;
+
+  // These belong to the thread of `reclaim_pool_`.
+  HeapPolicy policy_;
+  MonotonicTime next_advice_time_;
+  io::ThreadPool reclaim_pool_{"reclaim", 1};
+};
+
+}  // namespace keelkv::server
