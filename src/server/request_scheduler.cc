@@ -161,11 +161,13 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
     request.argument_count = arguments.size();
     request.byte_count = result.byte_count;
     if (spec == nullptr || spec->handler == nullptr) continue;
+    store::prefetch_line(&session.get_port().get_statistics().commands[spec->index]);
     request.shard = shard;
     if (spec->keys.first == 1) request.location = store::locate_key(arguments[1]);
   }
   if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
   turn.end_request_index = requests_.size();
+  session.get_output().get_gate().prefetch_buffers(requests_.size() - turn.first_request_index);
   turns_.push_back(turn);
 }
 

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/injection.h"
+#include "store/types/memory.h"
 
 namespace keelkv::shard {
 namespace {
@@ -20,6 +21,20 @@ constexpr std::size_t kMaxRetainedMarks = 512;
 bool ReplyGate::holds_uncommitted_reply() const {
   return get_held_reply_count() > 0 &&
          !tracker_->is_committed({max_dependency_lsn_, marks_.back().dependency.term_id});
+}
+
+void ReplyGate::prefetch_buffers(std::size_t command_count) const {
+  constexpr std::size_t kMaxCommandCount = 8;
+  constexpr std::size_t kTypicalReplyBytes = 192;
+  command_count = std::min(command_count, kMaxCommandCount);
+  if (get_held_reply_count() > 0) {
+    store::prefetch_line(&marks_[first_mark_index_].dependency);
+    store::prefetch_line(&marks_.back().dependency);
+  }
+  store::prefetch_bytes(marks_.data() + marks_.size(), command_count * sizeof(Mark));
+  store::prefetch_bytes(
+      buffer_.data() + buffer_.size(),
+      std::min(command_count * kTypicalReplyBytes, buffer_.capacity() - buffer_.size()));
 }
 
 // A read that is queued behind a write is confirmed while that write commits.

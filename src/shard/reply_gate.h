@@ -46,6 +46,10 @@ class ReplyGate {
   // sent before they execute. An owner that calls this once must call it for every arrival.
   void record_arrival(ReadRound round) { arrival_round_ = round; }
 
+  // Starts loading the memory that the next commands and release_replies() will use. With many
+  // connections, it has left the cache since this one's last turn.
+  void prefetch_buffers(std::size_t command_count) const;
+
   // Moves the replies that may leave to `output`. Call it after each batch of commands, which reads
   // the clock once, and after each wakeup.
   void release_replies(std::string& output);

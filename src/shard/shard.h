@@ -144,13 +144,20 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // writes as one record. Precondition: admit() has just returned kExecute.
   template <typename Command>
   Dependency execute(ReplyGate& gate, const Request& request, Command&& command) {
+    Dependency dependency;
+    execute(gate, request, command, dependency);
+    return dependency;
+  }
+  // Sets the fields of a default `dependency`. Copying a result would wait for those stores, and so
+  // for the earlier ones into the reply buffer, which miss the cache.
+  template <typename Command>
+  void execute(ReplyGate& gate, const Request& request, Command&& command, Dependency& dependency) {
     const std::size_t reply_begin = gate.get_buffer().size();
     store::TransactionMode mode = select_mode(gate, request);
-    Dependency dependency;
     while (true) {
       store::Transaction& transaction = begin_command(gate, request, mode);
       command(transaction);
-      if (finish_command(gate, request, reply_begin, transaction, dependency)) return dependency;
+      if (finish_command(gate, request, reply_begin, transaction, dependency)) return;
       mode = store::TransactionMode::kLatest;
     }
   }

@@ -312,8 +312,9 @@ void ClientExecutor::execute_atomically(const shard::Request& shard_request,
       discard_muted_reply(reply_begin);
     }
   };
-  if (finish_transaction(get_shard().execute(output_.get_gate(), shard_request, run_request)) &&
-      is_too_slow) [[unlikely]] {
+  shard::Dependency dependency;
+  get_shard().execute(output_.get_gate(), shard_request, run_request, dependency);
+  if (finish_transaction(dependency) && is_too_slow) [[unlikely]] {
     offload_request(shard_request, request);
   }
 }
