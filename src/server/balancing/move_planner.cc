@@ -1,8 +1,8 @@
 #include "server/balancing/move_planner.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
-#include <vector>
 
 namespace keelkv::server {
 namespace {
@@ -38,13 +38,19 @@ std::optional<PlannedMove> find_best_move(std::span<const PortLoad> ports,
 
 }  // namespace
 
-std::optional<PlannedMove> MovePlanner::plan_move(std::span<const PortLoad> ports) {
+std::optional<PlannedMove> MovePlanner::plan_move(std::vector<PortLoad> ports) {
+  ++period_index_;
+  for (PortLoad& port : ports) {
+    port.is_movable &= period_index_ >= next_period_by_port_[port.port_index];
+  }
   const std::optional<PlannedMove> move = find_best_move(ports, worker_count_);
   if (!move || std::exchange(busiest_index_, move->source_index) != move->source_index) {
     unbalanced_period_count_ = 0;
   }
   if (move && unbalanced_period_count_ < kMinUnbalancedPeriodCount) ++unbalanced_period_count_;
-  return unbalanced_period_count_ == kMinUnbalancedPeriodCount ? move : std::nullopt;
+  if (!move || unbalanced_period_count_ < kMinUnbalancedPeriodCount) return std::nullopt;
+  next_period_by_port_[move->port_index] = period_index_ + kMinPeriodsBetweenMoves;
+  return move;
 }
 
 }  // namespace keelkv::server

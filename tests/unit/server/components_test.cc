@@ -78,6 +78,15 @@ TEST(MovePlannerTest, LeavesQuietOrUnimprovableOrImmovablePorts) {
   EXPECT_EQ(apply_planned_moves(immovable_ports, 2), 0);
 }
 
+TEST(MovePlannerTest, DoesNotRepeatFailedMoveSoon) {
+  MovePlanner planner(2);
+  int move_count = 0;
+  for (int period = 0; period < MovePlanner::kMinPeriodsBetweenMoves; ++period) {
+    move_count += int{planner.plan_move({{0, 0, 0.5, false}, {1, 0, 0.5}}).has_value()};
+  }
+  EXPECT_EQ(move_count, 1);
+}
+
 TEST(MovePlannerTest, IgnoresLoadThatAlternatesBetweenWorkers) {
   MovePlanner planner(2);
   for (std::size_t period = 0; period < 20; ++period) {
