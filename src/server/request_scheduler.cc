@@ -35,6 +35,15 @@ commands::Arguments get_script_keys(const commands::CommandSpec& spec,
                            std::min({key_count, kMaxKeyCount, arguments.size() - kFirstKeyIndex}));
 }
 
+// With a thousand connections, a session has left the cache since its last turn. Its successor is
+// therefore loaded while it runs.
+Session& take_first_session(auto& sessions) {
+  Session& session = sessions.front();
+  sessions.pop_front();
+  if (!sessions.empty()) store::prefetch_bytes(&sessions.front(), sizeof(Session));
+  return session;
+}
+
 }  // namespace
 
 RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
@@ -72,8 +81,7 @@ Duration RequestScheduler::compute_overloaded_duration() const {
 
 void RequestScheduler::run_wakeups() {
   while (!woken_sessions_.empty()) {
-    Session& session = woken_sessions_.front();
-    woken_sessions_.pop_front();
+    Session& session = take_first_session(woken_sessions_);
     session.handle_wakeup();
   }
 }
@@ -138,8 +146,7 @@ void RequestScheduler::postpone_turns(std::span<const Turn> turns, ReadyList& se
 }
 
 void RequestScheduler::parse_next_turn(ReadyList& sessions) {
-  Session& session = sessions.front();
-  sessions.pop_front();
+  Session& session = take_first_session(sessions);
   Turn turn{.session = &session, .first_request_index = requests_.size()};
   RequestBuffer& input = session.get_input();
   input.prefetch();
