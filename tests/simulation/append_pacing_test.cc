@@ -1,23 +1,20 @@
 // Batching must save messages without delaying a commit or a read beyond its stated bounds.
-#include "log/client/send_pacer.h"
 #include "log/protocol/sync_scheduler.h"
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {
 namespace {
 
-constexpr std::size_t kManyClients = 1000;
 constexpr Duration kSyncDuration = 100us;
 // One round trip with its jitter, a sync that waits for the previous one, and the iterations.
 constexpr double kUnbatchedWriteMs = 2.45;
-constexpr double kUnbatchedReadMs = 0.3;
-constexpr double kPeriodMs = 0.3;
+// Two round trips inside the site, because one confirmation request is in flight at a time.
+constexpr double kMaxReadMs = 0.55;
 
 class AppendPacing : public LogScenario {
  protected:
-  void start_load(Duration mean_write_interval, std::size_t client_count = 0) {
+  void start_load(Duration mean_write_interval) {
     start({}, {.mean_write_interval = mean_write_interval});
-    get_data_node(kSiteA).get_log_client().set_active_client_count(client_count);
     for (const auto& node : cluster_->get_log_nodes()) {
       node->min_sync_duration = node->max_sync_duration = kSyncDuration;
     }
@@ -38,9 +35,6 @@ class AppendPacing : public LogScenario {
   std::uint64_t count_appends(std::size_t site) {
     return get_counters(site).appended_entry_count - initial_counters_[site].appended_entry_count;
   }
-  std::uint64_t count_confirmations() {
-    return get_counters(kSiteA).confirmation_count - initial_counters_[kSiteA].confirmation_count;
-  }
   double get_longest_write_ms() { return to_milliseconds(get_history().longest_write_latency); }
   double get_longest_read_ms() { return to_milliseconds(get_history().longest_read_latency); }
 
@@ -55,6 +49,7 @@ TEST_F(AppendPacing, OnlyTheNearerRemoteMemberGetsEachEntryAtOnce) {
     start_measurement();
     run_for(500ms);
     EXPECT_LT(get_longest_write_ms(), kUnbatchedWriteMs);
+    EXPECT_LT(get_longest_read_ms(), kMaxReadMs);
     EXPECT_LT(count_appends(kSiteA), count_appends(near_site) / 5);
     EXPECT_LT(count_appends(far_site), count_appends(near_site) / 5);
   }
@@ -65,16 +60,6 @@ TEST_F(AppendPacing, NextSiteIsPreferredAtEqualDistances) {
   run_for(300ms);
   EXPECT_LT(count_appends(kSiteC), count_appends(kSiteB) / 5);
   EXPECT_TRUE(scope_.get_counts().contains("log_sync_deferred"));
-}
-
-TEST_F(AppendPacing, ManyClientsShareOneAppendAndConfirmationPerPeriod) {
-  start_load(50us, kManyClients);
-  run_for(1000 * log::SendPacer::kMaxPeriod);
-  // The workload's rare large records seal their entries themselves.
-  EXPECT_LT(count_appends(kSiteB) + count_appends(kSiteC), 1400);
-  EXPECT_LT(count_confirmations(), 1010);
-  EXPECT_LT(get_longest_write_ms(), kUnbatchedWriteMs + kPeriodMs);
-  EXPECT_LT(get_longest_read_ms(), kUnbatchedReadMs + kPeriodMs);
 }
 
 TEST_F(AppendPacing, StalledMemberDelaysWritesByLessThanOneRoundTrip) {
@@ -91,7 +76,7 @@ TEST_F(AppendPacing, StalledMemberDelaysWritesByLessThanOneRoundTrip) {
 }
 
 TEST_F(AppendPacing, NoMemberFallsBehindTheCommitPosition) {
-  start_load(100us, kManyClients);
+  start_load(100us);
   for (int sample_index = 0; sample_index < 500; ++sample_index) {
     const Lsn commit_lsn = get_session(kSiteA).get_commit_lsn();
     run_for(500us);
@@ -117,22 +102,6 @@ TEST(SyncScheduler, DeferredMutationsWaitForTheirDeadlineOrAnotherMutation) {
   scheduler.defer_mutations(6, 7, now + 9ms);
   EXPECT_TRUE(scheduler.update_due_sequence(7, 5, now + 3ms));
   EXPECT_EQ(scheduler.get_deadline(), MonotonicTime::max());
-}
-
-TEST(SendPacer, DelaysNeitherLoneMessagesNorFewClients) {
-  log::SendPacer pacer({});
-  MonotonicTime now(1s);
-  pacer.set_active_client_count(kManyClients);
-  for (int index = 0; index < 100; ++index) {
-    now += log::SendPacer::kMaxPeriod + 7us;
-    ASSERT_EQ(pacer.reserve_append_time(now), now);
-    ASSERT_GT(pacer.reserve_append_time(now + 1ns), now + 1ns);
-  }
-  pacer.set_active_client_count(50);
-  for (int index = 0; index < 100; ++index) {
-    now += 1us;
-    ASSERT_EQ(pacer.reserve_append_time(now), now);
-  }
 }
 
 }  // namespace

@@ -49,8 +49,6 @@ void SimulatedDataNode::start(Application& application) {
   scheduler_.trace("{} starts", get_name());
   process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_, min_lease_duration);
   process_->client->set_log_nodes(log_nodes);
-  // Every second node paces its messages.
-  process_->client->set_active_client_count(index_ % 2 * 1000);
   process_->application = application.start_node(*this);
 }
 

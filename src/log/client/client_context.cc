@@ -57,11 +57,19 @@ void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
   if (channel != confirmation_channels_.end()) channel->second = {};
 }
 
+MonotonicTime ClientContext::reserve_append_time(MonotonicTime now) {
+  const MonotonicTime next_append_time = last_append_time_ + options_.min_append_interval;
+  if (now > last_append_time_ && now < next_append_time) return next_append_time;
+  last_append_time_ = now;
+  return now;
+}
+
 MonotonicTime ClientContext::release_deferred_appends(MonotonicTime now,
                                                       std::vector<ShardId>& shard_ids) {
   // Appends that are nearly due join a pass that sends anyway. They then need no timer, and share a
   // packet with the confirmation request.
-  const MonotonicTime due_time = pacer_.get_last_pass_time() == now ? now + kMaxEarlyRelease : now;
+  const bool is_sending = last_append_time_ == now || last_confirmation_time_ == now;
+  const MonotonicTime due_time = is_sending ? now + kMaxEarlyRelease : now;
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [id, connection] : connections_) {
     connection.append_channel.release_deferred_shards(now, due_time, shard_ids);
@@ -80,12 +88,8 @@ void ClientContext::request_clock_sample(ConnectionId connection) {
   has_unsent_claims_ = true;
 }
 
-MonotonicTime ClientContext::poll_lease_requests(MonotonicTime now) {
-  if (!has_unsent_claims_) return MonotonicTime::max();
-  if (const MonotonicTime pass_time = pacer_.reserve_send_time(now); pass_time > now) {
-    return pass_time;
-  }
-  has_unsent_claims_ = false;
+void ClientContext::send_lease_claims() {
+  if (!std::exchange(has_unsent_claims_, false)) return;
   const MonotonicTime send_time = environment_.get_time();
   const ReadRound round = close_read_round();
   for (auto& [id, connection] : connections_) {
@@ -93,7 +97,6 @@ MonotonicTime ClientContext::poll_lease_requests(MonotonicTime now) {
     if (connection.unsent_claims.empty()) continue;
     send(id, 0, LeaseRequest{send_time, std::exchange(connection.unsent_claims, {}), round});
   }
-  return MonotonicTime::max();
 }
 
 ConfirmationChannel& ClientContext::get_confirmation_channel(ConnectionId connection) {
@@ -115,15 +118,11 @@ MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [connection, channel] : confirmation_channels_) {
     if (!channel.has_unsent_request() || !is_connected(connection)) continue;
-    MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
-    if (now >= send_time) {
-      const MonotonicTime pass_time = pacer_.reserve_send_time(now);
-      // A channel that has missed this period's pass does not wait for the next one.
-      if (channel.get_last_send_time() >= pacer_.get_last_pass_time()) send_time = pass_time;
-    }
+    const MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
     // A request costs no system call if it shares a write with an append.
     if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
       send_confirmation_request(connection, channel);
+      last_confirmation_time_ = now;
     } else {
       deadline = std::min(deadline, send_time);
     }

@@ -9,7 +9,6 @@
 #include "log/client/append_channel.h"
 #include "log/client/confirmation_channel.h"
 #include "log/client/log_client.h"
-#include "log/client/send_pacer.h"
 #include "log/protocol/messages.h"
 
 namespace keelkv::log {
@@ -40,7 +39,9 @@ class ClientContext {
   bool is_connected(ConnectionId connection) const;
   void set_connected(ConnectionId connection, bool is_connected);
 
-  SendPacer& get_pacer() { return pacer_; }
+  // Returns `now` if min_append_interval lets the caller seal an entry in the pass that began at
+  // `now`, and otherwise the time when it will.
+  MonotonicTime reserve_append_time(MonotonicTime now);
 
   // The result is valid for as long as the connection is acquired.
   AppendChannel& get_append_channel(ConnectionId connection) {
@@ -54,8 +55,7 @@ class ClientContext {
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   // Adds one request without claims for all sessions. Its result has the node's wall clock.
   void request_clock_sample(ConnectionId connection);
-  // Sends both kinds of request if the pacer permits it. Otherwise returns when it will.
-  MonotonicTime poll_lease_requests(MonotonicTime now);
+  void send_lease_claims();
 
   // Returns the round of a read that has arrived by now.
   ReadRound get_read_round() const { return read_round_; }
@@ -93,7 +93,8 @@ class ClientContext {
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;
-  SendPacer pacer_{options_.min_append_interval};
+  MonotonicTime last_append_time_;
+  MonotonicTime last_confirmation_time_;
   std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;
   ReadRound read_round_ = 1;
   bool has_unsent_claims_ = false;
@@ -126,6 +127,11 @@ class ConnectionHandle {
 // or link delays an operation and does not prevent it.
 inline Duration extend_timeout(Duration timeout, int timeout_count) {
   return timeout * (1 << std::min(timeout_count, 5));
+}
+
+// Rounds up to a multiple of `period`, so that the timers of all sessions expire together.
+inline MonotonicTime get_next_tick(MonotonicTime now, Duration period) {
+  return MonotonicTime((now.time_since_epoch() / period + 1) * period);
 }
 
 }  // namespace keelkv::log

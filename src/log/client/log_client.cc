@@ -32,10 +32,6 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   ReadRound get_read_round() const override { return context_.get_read_round(); }
   bool send_confirmation_requests() override { return context_.send_confirmation_requests(); }
 
-  void set_active_client_count(std::size_t client_count) override {
-    context_.get_pacer().set_active_client_count(client_count);
-  }
-
   void set_log_nodes(const std::vector<NodeAddress>& nodes) override {
     context_.set_log_nodes(nodes);
   }
@@ -92,9 +88,9 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     MonotonicTime send_deadline;
     do {
       poll_scheduled_sessions(now);
-      send_deadline =
-          std::min({context_.poll_lease_requests(now), context_.poll_confirmation_requests(now),
-                    schedule_deferred_appends(now)});
+      context_.send_lease_claims();
+      send_deadline = context_.poll_confirmation_requests(now);
+      send_deadline = std::min(send_deadline, schedule_deferred_appends(now));
     } while (!scheduled_shards_.empty());
     is_polling_ = false;
     return std::min({next_deadline_, task_deadline, send_deadline});

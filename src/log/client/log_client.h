@@ -25,9 +25,9 @@ struct LogClientOptions {
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
-  // The client sends appends at most this often, even where its own pacing would not wait. That
-  // saves CPU time on a worker with few, busy clients. Off because it adds up to as much latency;
-  // turn it on where CPU time matters more. See journal/append-pacing.md.
+  // The client sends appends at most this often, for all its sessions at once. At the peak, 300 us
+  // saves about 5% of the log nodes' CPU time. Off because it adds up to as much latency; turn it
+  // on where CPU time matters more. See journal/append-pacing.md.
   Duration min_append_interval{};
   // The same for the member in the own site. Off because the client already batches those appends
   // for half of the round trip between sites, up to 2 ms; set it only for more distant sites.
@@ -64,10 +64,6 @@ class LogClient : public Endpoint {
   // Sends the confirmation requests that would otherwise wait for poll(), so that their round trip
   // overlaps with a long batch of commands. Returns whether it sent any.
   virtual bool send_confirmation_requests() = 0;
-
-  // Reports how many clients have recently had a request served. The more there are, the more of
-  // their appends and confirmations share a packet.
-  virtual void set_active_client_count(std::size_t client_count) = 0;
 
   // Names every log node of the cluster. An election that depends on a damaged member asks them
   // whether the log has moved.

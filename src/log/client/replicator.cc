@@ -139,7 +139,7 @@ MonotonicTime Replicator::poll(MonotonicTime now) {
   if (commit_.lsn == buffer_.get_sealed_end().lsn) progress_time_ = now;
   MonotonicTime deadline = MonotonicTime::max();
   if (buffer_.get_open_entry_bytes() > 0) {
-    const MonotonicTime append_time = context_.get_pacer().reserve_append_time(now);
+    const MonotonicTime append_time = context_.reserve_append_time(now);
     if (append_time > now) {
       deadline = append_time;
     } else {

@@ -172,7 +172,6 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   }
   ReadRound get_read_round() const override { return session->get_read_round(); }
   bool send_confirmation_requests() override { return false; }
-  void set_active_client_count(std::size_t /*client_count*/) override {}
   void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
