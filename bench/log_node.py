@@ -112,6 +112,10 @@ def measure_refill(nodes: LogNodes, shard_arguments: list[str]) -> dict[str, obj
             entry_count = nodes.read_metrics("a")["appended_entries_total"]
             while nodes.read_metrics("a")["appended_entries_total"] < entry_count + 300:
                 time.sleep(0.1)
+            peer_metrics = [nodes.read_metrics(site) for site in "ab"]
+            while any(peer["trim_lsn"] < peer["snapshot_lsn"] for peer in peer_metrics):
+                time.sleep(0.1)
+                peer_metrics = [nodes.read_metrics(site) for site in "ab"]
             nodes.kill_node("c")
             shutil.rmtree(nodes.directories["c"])
             os.sync()

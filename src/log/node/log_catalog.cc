@@ -116,6 +116,10 @@ Result<std::vector<LogExtent>> LogCatalog::list_durable_extents() {
   return extents;
 }
 
+bool LogCatalog::is_space_low() {
+  return run_on_loop([this] { return storage_.get_statistics().is_space_low(); });
+}
+
 std::vector<LogOverview> LogCatalog::list_logs() {
   return run_on_loop([this] {
     std::vector<LogOverview> logs;

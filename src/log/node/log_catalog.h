@@ -42,6 +42,7 @@ class LogCatalog {
 
   // Everything that the result describes is durable.
   Result<std::vector<LogExtent>> list_durable_extents();
+  bool is_space_low();
   std::vector<LogOverview> list_logs();
   Result<LogOverview> get_overview(ShardId shard);
   Result<LogDescription> describe_log(ShardId shard);

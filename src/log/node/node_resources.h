@@ -65,6 +65,7 @@ struct NodeResources {
   std::unique_ptr<FileSystem> snapshot_files;
   std::unique_ptr<FileSystem> rebuild_files;
   ConcurrentMultiset<ShardId> receiving_shards;  // Those of the existing SnapshotReceivers.
+  ConcurrentMultiset<std::pair<ShardId, MonotonicTime>> receiver_start_times;
   BackgroundCounters counters;
   std::atomic<bool> is_under_load = false;  // Appends arrive often enough to notice other I/O.
 };

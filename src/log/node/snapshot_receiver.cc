@@ -14,15 +14,28 @@ SnapshotReceiver::SnapshotReceiver(NodeResources& resources, ShardId shard, Snap
                                                       : *resources.snapshot_files),
       file_id_(generate_random_integer() | 1) {
   resources_.receiving_shards.insert(shard_);
+  resources_.receiver_start_times.insert({shard_, start_time_});
 }
 
 SnapshotReceiver::~SnapshotReceiver() {
   if (!is_adopted_) resources_.catalog.discard_file(get_snapshot_file_name(shard_, file_id_));
   resources_.receiving_shards.erase_one(shard_);
+  resources_.receiver_start_times.erase_one({shard_, start_time_});
+}
+
+bool SnapshotReceiver::has_newer_receiver() const {
+  return std::ranges::any_of(resources_.receiver_start_times.copy_values(), [this](auto other) {
+    return other.first == shard_ && other.second > start_time_;
+  });
 }
 
 Status SnapshotReceiver::add_section(std::uint64_t tag, std::uint64_t checksum,
                                      std::string_view bytes) {
+  // The newer one continues, because the older one may belong to a peer that has vanished.
+  if (has_newer_receiver() && resources_.catalog.is_space_low()) {
+    return make_error(ErrorCode::kNoSpace, "the disk has no room for two new snapshots of shard {}",
+                      shard_);
+  }
   KEELKV_RETURN_IF_ERROR(create_writer());
   KEELKV_RETURN_IF_ERROR(writer_->add_section(tag, checksum, bytes));
   resources_.counters.snapshot_written_bytes += bytes.size();

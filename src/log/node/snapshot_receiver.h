@@ -28,6 +28,7 @@ class SnapshotReceiver {
   Status store(const SnapshotDescription& description);
 
  private:
+  bool has_newer_receiver() const;
   Status create_writer();
   Status verify_file(const SnapshotDescriptor& descriptor);
 
@@ -37,6 +38,7 @@ class SnapshotReceiver {
   FileSystem& file_system_;
   const std::uint64_t file_id_;
   std::optional<SnapshotFileWriter> writer_;
+  const MonotonicTime start_time_ = MonotonicClock::now();
   bool is_adopted_ = false;
 };
 

@@ -9,6 +9,9 @@
 namespace keelkv::log {
 namespace {
 
+// For a smaller snapshot, a second source is not worth the risk of waiting for an unreachable one.
+constexpr std::uint64_t kMinStripedBytes = 256 * kMiB;
+
 class MemberDownload final : public SnapshotDownload {
  public:
   // `client` has opened `index` on members[member_index].
@@ -24,6 +27,15 @@ class MemberDownload final : public SnapshotDownload {
   }
 
   const SnapshotIndex& get_index() const override { return index_; }
+
+  // Spreads later connections over the first two members, if the second has the same snapshot.
+  void try_add_second_source() {
+    std::uint64_t size_bytes = 0;
+    for (const SnapshotSection& section : index_.sections) size_bytes += section.size_bytes;
+    if (members_.size() < 2 || size_bytes < kMinStripedBytes) return;
+    is_striped_ =
+        BulkClient(context_, members_[1]).call(OpenSnapshot{shard_, index_checksum_}).has_value();
+  }
 
   Result<std::string> read_section(std::size_t section_index) override {
     Connection connection = take_connection();
@@ -64,7 +76,10 @@ class MemberDownload final : public SnapshotDownload {
 
   Connection take_connection() {
     const std::lock_guard lock(mutex_);
-    if (idle_connections_.empty()) return {.member_index = preferred_member_index_};
+    if (idle_connections_.empty()) {
+      const bool should_alternate = is_striped_ && !has_batch_failed_;
+      return {.member_index = should_alternate ? ++connection_count_ % 2 : preferred_member_index_};
+    }
     Connection connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
     return connection;
@@ -98,7 +113,9 @@ class MemberDownload final : public SnapshotDownload {
   const std::uint64_t index_checksum_;
 
   std::atomic<bool> has_batch_failed_ = false;
+  bool is_striped_ = false;
   std::mutex mutex_;
+  std::size_t connection_count_ = 0;
   std::size_t preferred_member_index_;
   std::vector<Connection> idle_connections_;
 };
@@ -141,8 +158,11 @@ Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open_from(
     const io::PeerContext& context, std::vector<io::PeerAddress> members, ShardId shard) {
   auto client = std::make_unique<BulkClient>(context, members.front());
   KEELKV_ASSIGN_OR_RETURN(SnapshotIndex index, client->call(OpenSnapshot{shard}));
-  return std::make_unique<MemberDownload>(context, std::move(members), shard, std::move(index),
-                                          /*member_index=*/0, std::move(client));
+  auto download =
+      std::make_unique<MemberDownload>(context, std::move(members), shard, std::move(index),
+                                       /*member_index=*/0, std::move(client));
+  download->try_add_second_source();
+  return download;
 }
 
 }  // namespace keelkv::log

@@ -58,6 +58,7 @@ struct OpenOptions {
 struct DiskSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t free_bytes = 0;
+  std::uint64_t directory_bytes = 0;  // The size of all its files, or 0 if that is unknown.
 };
 
 // Thread-safe.

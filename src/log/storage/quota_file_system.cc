@@ -46,7 +46,8 @@ class Quota {
   DiskSpace limit_space(const DiskSpace& space) {
     const std::lock_guard lock(mutex_);
     const std::uint64_t free_bytes = max_bytes_ - std::min(max_bytes_, used_bytes_);
-    return {std::min(space.total_bytes, max_bytes_), std::min(space.free_bytes, free_bytes)};
+    return {std::min(space.total_bytes, max_bytes_), std::min(space.free_bytes, free_bytes),
+            used_bytes_};
   }
 
  private:

@@ -134,6 +134,17 @@ std::uint64_t StorageState::get_cached_bytes() const {
   return total;
 }
 
+std::uint64_t StorageState::count_referenced_bytes() const {
+  std::uint64_t total = 0;
+  for (const LogContents* log : list_all_logs()) {
+    total += log->get_size_bytes();
+    if (const SnapshotHandle& snapshot = log->get_snapshot()) {
+      total += snapshot->section_bytes + snapshot->index_bytes;
+    }
+  }
+  return total;
+}
+
 std::uint64_t StorageState::estimate_snapshot_headroom(std::uint64_t disk_bytes) const {
   // A snapshot grows by at most the log's size, and a long log mostly overwrites itself.
   const std::uint64_t max_growth_bytes = disk_bytes / 10;

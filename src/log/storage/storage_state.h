@@ -49,6 +49,8 @@ class StorageState {
   void complete_segment_writes(const std::vector<SegmentWrite>& writes);
 
   std::uint64_t get_cached_bytes() const;
+  // Returns the size of the segments and snapshots that the logs refer to.
+  std::uint64_t count_referenced_bytes() const;
 
   // Returns the free space that the next snapshot of any log is expected to need.
   std::uint64_t estimate_snapshot_headroom(std::uint64_t disk_bytes) const;

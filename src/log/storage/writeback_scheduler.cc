@@ -128,11 +128,18 @@ SpaceLevel WritebackScheduler::compute_space_level(const WritebackOutcome& outco
   if (!outcome.is_written || (!outcome.has_reserve && space_.free_bytes < reserve_bytes / 4)) {
     return SpaceLevel::kExhausted;
   }
-  if (!outcome.has_reserve || space_.free_bytes <= headroom_bytes_) return SpaceLevel::kCritical;
+  // A snapshot in progress, and then the files that it makes obsolete, are what the headroom is
+  // for.
+  const std::uint64_t permanent_bytes =
+      journal_layout_.size_bytes + reserve_bytes + state_.count_referenced_bytes();
+  const std::uint64_t temporary_bytes =
+      space_.directory_bytes - std::min(space_.directory_bytes, permanent_bytes);
+  const std::uint64_t needed_bytes = headroom_bytes_ - std::min(headroom_bytes_, temporary_bytes);
+  if (!outcome.has_reserve || space_.free_bytes <= needed_bytes) return SpaceLevel::kCritical;
   // The margin takes the writes that the primaries have executed before they learn of kLow.
-  const std::uint64_t margin_bytes = std::min(reserve_bytes, space_.total_bytes / 64);
-  return space_.free_bytes <= headroom_bytes_ + margin_bytes ? SpaceLevel::kLow
-                                                             : SpaceLevel::kAvailable;
+  const std::uint64_t margin_bytes = std::min(reserve_bytes, space_.total_bytes / 32);
+  return space_.free_bytes <= needed_bytes + margin_bytes ? SpaceLevel::kLow
+                                                          : SpaceLevel::kAvailable;
 }
 
 void WritebackScheduler::update_space(const WritebackOutcome& outcome) {

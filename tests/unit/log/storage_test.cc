@@ -457,6 +457,27 @@ TEST(LargeEntryBugTest, PowerLossRevealsEachMissingSync) {
   EXPECT_GT(count_lost_large_entries("bug_skip_large_entry_directory_sync"), 0);
 }
 
+TEST(SpaceLevelTest, SnapshotInProgressDoesNotMakeTheDiskFull) {
+  StorageFixture node;
+  const auto disk = apply_quota(node.disk, kMiB).value();
+  node.storage = DiskStorage::open(*disk, node.executor, *node.proof, node.options).value();
+  node.append_entries(kShard, 1, 1);
+  const std::string section(400 * kKiB, 'x');
+  const auto write_snapshot = [&](std::uint64_t file_id) {
+    SnapshotFileWriter writer = SnapshotFileWriter::create(*disk, kShard, file_id).value();
+    EXPECT_TRUE(writer.add_section(/*tag=*/0, compute_checksum(section), section));
+    return writer.finish({.lsn = 1, .epoch = 1}).value();
+  };
+  ASSERT_TRUE(node.storage->find_log(kShard)->store_snapshot(write_snapshot(1)));
+  write_snapshot(2);
+  node.tick();
+  EXPECT_EQ(node.storage->get_space_level(), SpaceLevel::kAvailable);
+  node.append_entries(kShard, 1, 80);
+  node.tick();
+  EXPECT_EQ(node.storage->get_space_level(), SpaceLevel::kLow);
+  node.kill_process();
+}
+
 TEST(WritebackTest, MergedWritesOfALargeBacklogKeepEveryEntry) {
   StorageFixture node;
   node.options.segment_bytes = 3 * kMiB;
