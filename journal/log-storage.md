@@ -47,6 +47,81 @@ At the peak, the event loop spends 2.7 us per entry (about 255,000 entries/s), a
 mostly sockets and wake-ups. The storage's own share was about 14%, most of it first touches of the
 tail cache.
 
+## Submitting journal writes from the loop
+
+The thread costs a wake-up before each write and one after it, and 0.5 of the three nodes' 3.8 cores at the
+peak. Commit 695bc56 has every variant below. The figures are from `bench/variants.py`, the peak with 300,000
+players, three alternating runs of 4 s on an idle 32-vCPU guest. The host withheld 3.3 cores in the first
+run of the first row, and at most 0.6 otherwise. Cores are sums over the three log nodes.
+
+| Variant | Syncs/s per node | Write p50 (ms) | Write p99 (ms) | Cores | Kernel workers' cores |
+|---|---|---|---|---|---|
+| Thread, `pwrite` and `fdatasync` | 650-2,200 | 6.29, 3.47, 3.28 | 15.7, **6.6, 5.4** | 3.4-3.8 | 0.14-0.20 |
+| Linux AIO | 1,550-1,960 | 3.93, 3.41, 3.44 | 8.9, 9.2, 10.0 | 3.2 | 0.27-0.31 |
+| AIO, but the thread for the first write of each clock tick | 1,630-2,350 | 3.93, 3.44, 3.24 | 9.2, 8.8, 8.7 | 3.3 | 0.26-0.27 |
+| io_uring | 1,420-2,140 | 4.00, 3.90, 3.41 | 10.0, 10.4, 8.8 | 3.2-3.4 | 0.29-0.31 |
+| AIO, two in flight | 3,090-4,780 | 3.70, 3.21, 3.15 | 11.8, 8.5, 7.1 | 3.3 | 0.34-0.36 |
+| AIO, at least 500 us apart | 1,140-1,230 | 3.96, 3.64, 3.51 | 8.3, 8.3, 7.8 | 3.2-3.3 | 0.21-0.23 |
+
+**I expected AIO to win. It saves 0.4 cores, gains nothing at the median, and adds 3 ms at p99.** This disk has a
+write cache and no FUA, so a kernel worker has to issue the flush: the thread is still there, only in the kernel.
+That worker is bound to the core of the disk's interrupt, which here is one of the load generator's. The generator's
+lag about doubled, so part of the loss is probably the instrument's. A second comparison was meant to
+separate that, but the host withheld 5 to 11 cores throughout, and it decides nothing.
+
+**The thread stays the default,** now with one `pwritev2(RWF_DSYNC)` instead of two calls. That is one device request
+on a disk with FUA; its gain here was not measured. `log.async_journal_writes` selects the third row, and falls back to
+the thread where the kernel refuses AIO. Two writes in flight gain 0.2-0.3 ms at the median with AIO; with the thread they
+were not measured again on a quiet host, so the default stays one. Larger groups save no CPU, and were removed.
+
+What the kernel's source says:
+
+- **A completion is durable.** ext4 and XFS both write directly through `fs/iomap/direct-io.c`. For a DSYNC write,
+  `iomap_dio_complete` calls `generic_write_sync` before the completion is delivered, unless every request was a
+  pure overwrite with FUA or went to a disk without a volatile cache. On loop devices with ext4 and XFS, 65 such writes,
+  four at a time, caused 51 to 60 cache flushes, through the thread and through AIO; concurrent flushes are merged.
+- **`RWF_NOWAIT` does not keep ext4 from blocking.** `ext4_dio_write_checks` calls `file_modified`, which ignores the flag and
+  can wait for the file system's journal. That happens only when the coarse clock has advanced, which is why those writes
+  go to the thread. A tick between the check and the call, or a frozen file system, can still block the loop. Only the thread
+  never does, which is a second reason for the default.
+
+io_uring was no faster than AIO, Docker refuses it, and it was removed.
+
+## Large entries are written once
+
+An entry of 256 KB went through the journal, where every other log's sync waited for it, and then to its segment.
+
+| Option | Why not |
+|---|---|
+| A file per large entry, adopted like a copied segment | 400 files and directory syncs a second |
+| Journal the reference at once, and write the entry beside it | Recovery could not tell an unfinished entry from a lost one |
+| A synced sequence per log | Promises, the restart proof and revert detection all rely on one sequence |
+| **Sync the entry in its segment, and defer that log's journal records until then** | Chosen. The large entry itself waits for two syncs. |
+
+The journal thus still holds a prefix, and a reference that cannot be read is always damage. Two rules keep the rest simple. Any other
+mutation of the log first copies the deferred entries into the journal, so a promise never overtakes them. A checkpoint waits until
+no such write runs, and large entries take the old path meanwhile.
+
+With 100 MB/s of 256 KB values beside 300,000 operations/s (`large` in `bench/variants.py`), the shared disk wrote **377-391 MB/s instead
+of 639-681**. The small writes' p99 was 16, 20 and 22 ms instead of 15, 285 and 487, but that was on the host that withheld 5 to 9 cores.
+The latency limit is therefore unconfirmed. Entries of 64 KiB stay in the journal, because batches of small records reach that size too.
+
+Random faults did not expose an acknowledgement that ignores the deferral within minutes, since two members must lose power within one
+sync. It has a directed scenario.
+
+## The page cache, and the scrubber
+
+Segments are now written directly from the tail cache, whose chunks are padded to blocks. Mixing that with buffered writes
+to one file would have been fragile, and the page cache held a second copy that nothing read. At the peak, the three writeback
+threads took 0.15-0.20 cores instead of 0.21-0.25 (0.35 and 0.71 in two early runs), on different hosts. A direct write is synchronous, so
+above a backlog of 16 MiB, chunks are merged and eight files are written at a time.
+
+The scrubber read 32 MiB/s for a tenth of the time, which is long enough to reach p99. In the runs above, it took 0.13 cores and 100 MB/s.
+Under load it now reads evenly, at the same mean rate: 0.02 cores and 10 MB/s. That moves the work and saves none.
+
+In a profile of the loop at 200,000 records/s, no function of the storage had more than 4%, and that one was cache misses in the
+tail cache. The rest is per message, so the storage's copies and checksums were left alone, and the node keeps one loop.
+
 ## Segment writes showed in the commit latency
 
 The first version wrote segments every 4 MiB and started their writeback without waiting. I took
@@ -124,3 +199,23 @@ Two deadlocks appeared only with whole clusters, in `test_disks_fill_and_a_snaps
 
 The storage tests had missed both, because they supply the snapshot themselves. The cluster test in turn
 would have passed if no disk had filled; it now requires refused writes while `cluster status` reports full disks.
+
+## A disk that is full of live data
+
+That test overwrote one key, so a snapshot always freed the disk. With live data, the members refused every append, deletions
+included. The primary had already executed those writes, so they ended as `UNCERTAIN`, and it stepped down every 5 s. The controller
+took no snapshot either, because a deletion logs almost nothing.
+
+A definite error has to come before execution, so **the primary decides and the members follow.** Members report a space level. The
+primary admits commands by the second-best level and announces it in its `Lead`, and a member up to that level then takes everything, including
+the writes that were in flight. A member that is fuller than the others still protects its headroom. The alternative, a fixed
+allowance for deletions on each log node, ends in the same deadlock when a million keys have to go. There are three levels because
+session refreshes cannot grow the data and would still use up the headroom, and because deletions could use up the reserve that a flush needs.
+
+The new test found three more faults, in my first version:
+
+- A snapshot in progress counted against the headroom that exists for it, so writes were refused during each snapshot.
+- An upload and a copy from a peer ran at once, and each made the other fail. On a low disk the older one now yields.
+- The digest record after a snapshot kept a whole segment, which the headroom then counted as growth.
+
+One case remains: if deletions outrun the snapshots until the reserve is gone too, only a flush or more space recovers.

@@ -116,7 +116,7 @@ groups:
         expr: keelkv_log_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses appends for lack of space."
+          summary: "{{ $labels.instance }} takes no more data for lack of space."
       - alert: KeelKVLogFilesDamaged
         expr: keelkv_log_damaged_files > 0 or increase(keelkv_log_repaired_segments_total[1h]) > 0
         for: 5m

@@ -47,8 +47,12 @@ std::vector<ShardId> list_outdated_snapshots(const PlanningInput& input, const N
     for (const LocatedCopy& copy : input.view.list_copies(id)) {
       if (copy.status->is_taking_snapshot && !copy.status->is_stalled) return {};
     }
-    if (newest->status->last_change_lsn > newest->status->snapshot_lsn ||
-        is_worth_trimming(*newest->status)) {
+    const CopyStatus& status = *newest->status;
+    // One record after a snapshot, such as its digest, keeps a whole segment on the disk.
+    const bool can_free_log = status.commit_lsn > status.snapshot_lsn &&
+                              status.trim_lsn >= status.snapshot_lsn &&
+                              status.log_bytes >= kMinLogBytes;
+    if (status.last_change_lsn > status.snapshot_lsn || can_free_log) {
       changed_copies.push_back(newest->status);
     }
   }

@@ -30,6 +30,7 @@ namespace {
 constexpr std::size_t kMaxQueuedStatusBytes = kMiB;
 constexpr std::size_t kSnapshotRequestBytes = 128 * kKiB;
 constexpr std::size_t kRebuildRequestBytes = kMiB;
+constexpr std::size_t kMaxWritebackThreadCount = 8;
 constexpr double kLoadBytesPerSecond = 2 * kMiB;
 constexpr Duration kShutdownTimeout = 5s;
 
@@ -138,6 +139,7 @@ class LogNode final : private Endpoint {
             .journal_bytes = round_up_to_block(configuration_.log.journal_bytes),
             .tail_cache_bytes = configuration_.log.tail_cache_bytes,
             .max_concurrent_syncs = configuration_.log.max_concurrent_syncs,
+            .max_writeback_thread_count = kMaxWritebackThreadCount,
             .delete_file = [this](std::string name) { deleter_->delete_file(std::move(name)); },
             .handle_sync =
                 [this] {

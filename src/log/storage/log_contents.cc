@@ -19,18 +19,32 @@ bool LogContents::contains(Position position) const {
          get_epoch_at(position.lsn) == position.epoch;
 }
 
+std::uint64_t LogContents::estimate_bytes_after_snapshot() const {
+  const Lsn snapshot_lsn = snapshot_ ? snapshot_->position.lsn : 0;
+  std::uint64_t byte_count = size_bytes_;
+  for (const SegmentDescriptor& segment : manifest_.segments) {
+    if (segment.first_lsn > snapshot_lsn) break;
+    byte_count -= segment.last_lsn <= snapshot_lsn ? segment.size_bytes
+                                                   : find_cursor(segment, snapshot_lsn + 1).offset;
+  }
+  return byte_count;
+}
+
+SegmentCursor LogContents::find_cursor(const SegmentDescriptor& segment, Lsn lsn) const {
+  if (const auto found = cursors_.find(segment.file_id); found != cursors_.end()) {
+    const auto next = std::ranges::upper_bound(found->second, lsn, {}, &SegmentCursor::lsn);
+    if (next != found->second.begin()) return next[-1];
+  }
+  return {segment.first_lsn, 0};
+}
+
 SegmentLocation LogContents::locate_entry(Lsn lsn) const {
   const SegmentDescriptor& segment =
       *std::ranges::lower_bound(manifest_.segments, lsn, {}, &SegmentDescriptor::last_lsn);
   const Lsn first_cached_lsn = tail_.find_first_lsn_after(lsn).value_or(manifest_.end.lsn + 1);
-  SegmentLocation location{.file_id = segment.file_id,
-                           .cursor = {segment.first_lsn, 0},
-                           .last_lsn = std::min(segment.last_lsn, first_cached_lsn - 1)};
-  if (const auto found = cursors_.find(segment.file_id); found != cursors_.end()) {
-    const auto next = std::ranges::upper_bound(found->second, lsn, {}, &SegmentCursor::lsn);
-    if (next != found->second.begin()) location.cursor = next[-1];
-  }
-  return location;
+  return {.file_id = segment.file_id,
+          .cursor = find_cursor(segment, lsn),
+          .last_lsn = std::min(segment.last_lsn, first_cached_lsn - 1)};
 }
 
 void LogContents::add_cursor(std::uint64_t file_id, SegmentCursor cursor) {

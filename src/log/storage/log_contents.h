@@ -50,6 +50,8 @@ class LogContents {
   const LogManifest& get_manifest() const { return manifest_; }
   const SnapshotHandle& get_snapshot() const { return snapshot_; }
   std::uint64_t get_size_bytes() const { return size_bytes_; }
+  // Estimates the part of get_size_bytes() that the snapshot does not cover.
+  std::uint64_t estimate_bytes_after_snapshot() const;
   TailCache& get_tail() { return tail_; }
   const TailCache& get_tail() const { return tail_; }
 
@@ -83,6 +85,8 @@ class LogContents {
   bool replace_segment(std::uint64_t file_id, const SegmentDescriptor& replacement);
 
  private:
+  // Returns the last known cursor of `segment` at or before `lsn`.
+  SegmentCursor find_cursor(const SegmentDescriptor& segment, Lsn lsn) const;
   void retire_segment(const SegmentDescriptor& segment);
   void remove_segments_through(Lsn lsn);
 

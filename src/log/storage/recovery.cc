@@ -182,7 +182,8 @@ class Recovery {
                                           .logs = state.begin_checkpoint(),
                                           .quarantined_logs = state.copy_quarantined_manifests()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
-                                                       options_.journal_bytes);
+                                                       options_.journal_bytes,
+                                                       options_.max_writeback_thread_count);
     KEELKV_RETURN_IF_ERROR(result_.journal_file->extend(options_.journal_bytes));
     KEELKV_ASSIGN_OR_RETURN(result_.first_checkpoint, result_.worker->run_job(job));
     if (!result_.first_checkpoint.is_written) {

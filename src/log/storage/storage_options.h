@@ -24,6 +24,8 @@ struct StorageOptions {
   // An entry of this size or more bypasses the journal. See LargeEntryWriter.
   std::size_t large_entry_bytes = 128 * kKiB;
   std::size_t max_concurrent_syncs = 1;
+  // Writeback uses this many threads for a large backlog. More than one need a real file system.
+  std::size_t max_writeback_thread_count = 1;
 
   // Deletes a file that is no longer needed, now or later; the next start deletes it otherwise. The
   // default blocks, which suits only a simulated disk.

@@ -151,7 +151,8 @@ std::uint64_t StorageState::estimate_snapshot_headroom(std::uint64_t disk_bytes)
   std::uint64_t headroom = 0;
   for (const auto& [shard, log] : logs_) {
     const std::uint64_t old_bytes = log->get_snapshot() ? log->get_snapshot()->section_bytes : 0;
-    headroom = std::max(headroom, old_bytes + std::min(log->get_size_bytes(), max_growth_bytes));
+    headroom = std::max(
+        headroom, old_bytes + std::min(log->estimate_bytes_after_snapshot(), max_growth_bytes));
   }
   return headroom;
 }

@@ -1,6 +1,7 @@
 #include "log/storage/writeback_worker.h"
 
 #include "base/injection.h"
+#include "base/parallel.h"
 
 namespace keelkv::log {
 namespace {
@@ -8,7 +9,8 @@ namespace {
 constexpr const char* kReserveName = "reserve";
 
 // Up to this backlog, one chunk at a time is in the disk's queue, and a journal write waits for no
-// more than that. Above it, adjacent chunks are merged for throughput. See journal/log-storage.md.
+// more than that. Above it, adjacent chunks are merged and files are written in parallel. See
+// journal/log-storage.md.
 constexpr std::uint64_t kMaxPacedBacklogBytes = 16 * kMiB;
 constexpr std::uint64_t kMaxMergedBytes = 2 * kMiB;
 
@@ -30,6 +32,22 @@ std::size_t count_mergeable_writes(std::span<const SegmentWrite> writes) {
     ++count;
   }
   return count;
+}
+
+Status write_chunks(File& file, std::span<const SegmentWrite> writes, bool should_merge) {
+  AlignedBuffer buffer;
+  while (!writes.empty()) {
+    const std::size_t write_count = should_merge ? count_mergeable_writes(writes) : 1;
+    std::string_view bytes = writes.front().bytes;
+    if (write_count > 1) {
+      buffer.resize(0);
+      for (const SegmentWrite& write : writes.first(write_count)) buffer.append(write.bytes);
+      bytes = buffer.get_view();
+    }
+    KEELKV_RETURN_IF_ERROR(file.write(writes.front().file_offset, bytes));
+    writes = writes.subspan(write_count);
+  }
+  return {};
 }
 
 }  // namespace
@@ -58,40 +76,47 @@ Result<WritebackOutcome> WritebackWorker::run_job(const WritebackJob& job) {
 }
 
 Status WritebackWorker::write_job(const WritebackJob& job) {
-  KEELKV_RETURN_IF_ERROR(write_segments(job.writes));
-  return job.manifest ? write_checkpoint(*job.manifest) : Status();
+  std::uint64_t backlog_bytes = 0;
+  for (const SegmentWrite& write : job.writes) backlog_bytes += write.bytes.size();
+  const bool is_behind = backlog_bytes > kMaxPacedBacklogBytes;
+  KEELKV_RETURN_IF_ERROR(write_segments(job.writes, is_behind));
+  return job.manifest ? write_checkpoint(*job.manifest, is_behind) : Status();
 }
 
-Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes) {
-  std::uint64_t remaining_bytes = 0;
-  for (const SegmentWrite& write : writes) remaining_bytes += write.bytes.size();
-  for (std::span remaining(writes); !remaining.empty();) {
-    const SegmentWrite& first = remaining.front();
-    auto file = unsynced_files_.find(first.file_name);
-    if (file == unsynced_files_.end()) {
-      KEELKV_ASSIGN_OR_RETURN(
-          auto opened, file_system_.open_file(first.file_name, {.create = true, .direct = true}));
-      file = unsynced_files_.emplace(first.file_name, std::move(opened)).first;
-    }
-    const std::size_t write_count =
-        remaining_bytes > kMaxPacedBacklogBytes ? count_mergeable_writes(remaining) : 1;
-    std::string_view bytes = first.bytes;
-    if (write_count > 1) {
-      merge_buffer_.resize(0);
-      for (const SegmentWrite& write : remaining.first(write_count)) {
-        merge_buffer_.append(write.bytes);
-      }
-      bytes = merge_buffer_.get_view();
-    }
-    KEELKV_RETURN_IF_ERROR(file->second->write(first.file_offset, bytes));
-    remaining_bytes -= bytes.size();
-    remaining = remaining.subspan(write_count);
-  }
+Status WritebackWorker::run_calls(std::size_t count, bool is_behind,
+                                  const std::function<Status(std::size_t)>& call) const {
+  if (is_behind && max_thread_count_ > 1) return run_in_parallel(count, max_thread_count_, call);
+  for (std::size_t index = 0; index < count; ++index) KEELKV_RETURN_IF_ERROR(call(index));
   return {};
 }
 
-Status WritebackWorker::write_checkpoint(const Manifest& manifest) {
-  for (const auto& [name, file] : unsynced_files_) KEELKV_RETURN_IF_ERROR(make_fatal(file->sync()));
+Status WritebackWorker::write_segments(const std::vector<SegmentWrite>& writes, bool is_behind) {
+  std::vector<std::pair<File*, std::span<const SegmentWrite>>> groups;
+  for (auto first = writes.begin(); first != writes.end();) {
+    const std::string& name = first->file_name;
+    auto file = unsynced_files_.find(name);
+    if (file == unsynced_files_.end()) {
+      KEELKV_ASSIGN_OR_RETURN(auto opened,
+                              file_system_.open_file(name, {.create = true, .direct = true}));
+      file = unsynced_files_.emplace(name, std::move(opened)).first;
+    }
+    const auto end = std::find_if(first, writes.end(), [&name](const SegmentWrite& write) {
+      return write.file_name != name;
+    });
+    groups.emplace_back(file->second.get(), std::span(std::exchange(first, end), end));
+  }
+  return run_calls(groups.size(), is_behind, [&](std::size_t index) {
+    return write_chunks(*groups[index].first, groups[index].second, is_behind);
+  });
+}
+
+Status WritebackWorker::write_checkpoint(const Manifest& manifest, bool is_behind) {
+  std::vector<File*> files;
+  files.reserve(unsynced_files_.size());
+  for (const auto& [name, file] : unsynced_files_) files.push_back(file.get());
+  KEELKV_RETURN_IF_ERROR(run_calls(files.size(), is_behind, [&files](std::size_t index) {
+    return make_fatal(files[index]->sync());
+  }));
   unsynced_files_.clear();
   KEELKV_RETURN_IF_ERROR(make_fatal(file_system_.sync_directory()));
   reach_injection_point("checkpoint_segments_synced");

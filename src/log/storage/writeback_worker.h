@@ -39,25 +39,28 @@ struct WritebackOutcome {
 class WritebackWorker {
  public:
   WritebackWorker(FileSystem& file_system, ManifestFiles manifest_files,
-                  std::uint64_t reserve_bytes)
+                  std::uint64_t reserve_bytes, std::size_t max_thread_count)
       : file_system_(file_system),
         manifest_files_(std::move(manifest_files)),
-        reserve_bytes_(reserve_bytes) {}
+        reserve_bytes_(reserve_bytes),
+        max_thread_count_(max_thread_count) {}
 
   // Any error is fatal.
   Result<WritebackOutcome> run_job(const WritebackJob& job);
 
  private:
   Status write_job(const WritebackJob& job);
-  Status write_segments(const std::vector<SegmentWrite>& writes);
-  Status write_checkpoint(const Manifest& manifest);
+  Status write_segments(const std::vector<SegmentWrite>& writes, bool is_behind);
+  Status write_checkpoint(const Manifest& manifest, bool is_behind);
+  Status run_calls(std::size_t count, bool is_behind,
+                   const std::function<Status(std::size_t)>& call) const;
   Status create_reserve(std::uint64_t headroom_bytes);
 
   FileSystem& file_system_;
   ManifestFiles manifest_files_;
   std::uint64_t reserve_bytes_;
+  std::size_t max_thread_count_;
   bool has_reserve_ = false;
-  AlignedBuffer merge_buffer_;
   // These stay open until they are synced, because Linux may forget the error of a closed file.
   std::map<std::string, std::unique_ptr<File>> unsynced_files_;
 };

@@ -472,7 +472,7 @@ TEST(SpaceLevelTest, SnapshotInProgressDoesNotMakeTheDiskFull) {
   write_snapshot(2);
   node.tick();
   EXPECT_EQ(node.storage->get_space_level(), SpaceLevel::kAvailable);
-  node.append_entries(kShard, 1, 80);
+  node.append_entries(kShard, 1, 60);
   node.tick();
   EXPECT_EQ(node.storage->get_space_level(), SpaceLevel::kLow);
   node.kill_process();
