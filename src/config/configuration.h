@@ -95,12 +95,12 @@ struct ServerSettings {
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
   bool move_copies = true;         // A busy worker moves shard copies to a less busy one.
-  // Polling for 3 ms saves about 0.1 ms per write and 0.07 ms per read on a lightly loaded node. It
-  // is off because it then takes a whole core per worker, and gains nothing at high load. Turn it
-  // on for dedicated cores and few requests (journal/event-loop.md).
+  // Polling for 3 ms saves about 0.1 ms per request on a lightly loaded node, and 500 us saves
+  // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,
+  // and was slower on a contended host. Turn it on for dedicated cores (journal/input-batching.md).
   Duration busy_poll_duration{};
   // A worker with frequent requests from many clients reads them in batches, at this interval.
-  Duration batch_interval = 400us;
+  Duration batch_interval = 200us;
 };
 
 // [snapshots]
