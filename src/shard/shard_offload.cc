@@ -63,6 +63,8 @@ void Shard::resume_after_offload() {
   update_role();
   tracker_->wake_state_waiters();
   if (offload->has_deferred_tick) tick();
+  // The next slow request may start before the host finds time for this step.
+  run_background_step();
   host_.schedule_background_work();
 }
 

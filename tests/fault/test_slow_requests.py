@@ -1,6 +1,8 @@
 """A slow request delays only its own shard, and never causes a failover."""
 
 import select
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -152,3 +154,30 @@ def test_node_stops_while_a_replica_runs_a_script(cluster):
         wait_for_offloaded_requests(observer)
         cluster.terminate_node(cluster.get_shard()["replicas"][0]["node"])
     assert "check failed" not in cluster.read_process_logs()
+
+
+def test_snapshot_and_resharding_finish_beside_constant_slow_scripts(cluster):
+    keys = [f"key{index}" for index in range(4)]
+    is_finished = threading.Event()
+
+    def run_scripts(key):
+        count = 0
+        with cluster.create_client() as client:
+            while not is_finished.is_set():
+                count += 2
+                assert client.execute("EVAL", SPINNING_SCRIPT, 1, key, 0.005, key=key) == count
+        return count
+
+    cluster.wait_until_healthy()
+    with ThreadPoolExecutor(len(keys)) as pool:
+        counts = pool.map(run_scripts, keys)
+        try:
+            cluster.run_cluster("snapshot")
+            cluster.run_cluster("reshard", "--shards", "2")
+        finally:
+            is_finished.set()
+        expected = [str(count) for count in counts]
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    with cluster.create_client() as client:
+        assert [client.execute("GET", key) for key in keys] == expected
