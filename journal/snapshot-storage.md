@@ -119,6 +119,10 @@ about fills a 10 Gbit/s link. **It still misses 70% of the idle machine's disk,*
 reaches 29 to 52%. The times include finding the leader, 0.1 to 0.3 s. The source's one bulk thread was half
 busy at 750 MiB/s, copying and sending, so it cannot exceed about 1.5 GB/s. More bulk threads are the next step.
 
+Three later runs with 950 to 1,230 MiB of entries in four logs reached 943, 811 and 917 MiB/s, or 43 to 51% of the disk, on a host that
+withheld many cores. Since then, a snapshot of 256 MiB or more is read from both peers, which uses two bulk threads. Its gain has not
+been measured on an idle machine. Segment copies still read from one peer.
+
 The simulator copies segments too, through the same functions: 140 adoptions in 2,000 seeds.
 
 ## Convergence instead of a protocol

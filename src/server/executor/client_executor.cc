@@ -575,11 +575,12 @@ bool ClientExecutor::is_memory_limit_reached() const {
 }
 
 SpaceLevel ClientExecutor::get_log_space_level() const {
-  // After each trim, this much log is allowed for writes such as EXPIRE, which free space later.
-  constexpr std::uint64_t kCriticalLogAllowanceBytes = 4 * kMiB;
-  const log::SessionStatus& status = get_shard().get_log_session().get_status();
-  const bool has_allowance =
-      status.space_level == SpaceLevel::kCritical && status.log_bytes < kCriticalLogAllowanceBytes;
+  // After each snapshot, this many records are allowed for writes such as EXPIRE.
+  constexpr std::uint64_t kAllowedRecordCount = 50'000;
+  const log::LogSession& session = get_shard().get_log_session();
+  const log::SessionStatus& status = session.get_status();
+  const bool has_allowance = status.space_level == SpaceLevel::kCritical &&
+                             session.get_last_lsn() < status.snapshot.lsn + kAllowedRecordCount;
   return has_allowance ? SpaceLevel::kLow : status.space_level;
 }
 
