@@ -35,3 +35,12 @@ So about 4 ms of the old p99 belonged to the instruments, nearly all of it to th
 replies no longer wake anything. It did not: the workers spend whatever they save on smaller batches.
 
 The polling relay first raised the floor's p99 from 2.7 to 3.1 ms, which would have loosened the latency limit. The probe's threads were being woken on the relay's cores, so the probe now runs on the generator's.
+
+## The other threads
+
+A reservation kept only other pinned threads away. A snapshot's compressor, which a worker wakes, could still run on that worker's core. `ThreadConfiner` probes the
+reservations every 200 ms, and restricts the process's unpinned threads, new ones included, to the remaining cores. If they then wait for more than half a core in all, they get every core
+for 2 s, so that a rebuild is not slowed. It was measured only with other changes ([stage-timings.md](stage-timings.md)).
+
+I also tried a longer scheduler slice for background threads, so that a woken thread would preempt them sooner. Beside a spinning thread of nice value 10, a sleeper was
+already only 80 µs late at the median, and the slice changed nothing. It was never part of the product.

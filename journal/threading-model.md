@@ -58,3 +58,8 @@ hot one.
 - A test that moves a socket at random, with pauses, found a fault in the stream layer on its first
   run: with io_uring, a receive in flight at a pause could deliver bytes and the end of input, and
   the handler saw the end first. Epoll never showed it, because it reads nothing while paused.
+
+## Comparing busy workers
+
+Utilization stopped being a usable signal: background work fills idle time, and a loop with spare time spends it on smaller batches. Lending now ignores background work, and
+compares two busy workers by the time that each needs to serve all its ready sockets once.
