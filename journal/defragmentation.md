@@ -40,6 +40,9 @@ One pass after deleting 90% of 48 MiB of keys, which leaves 5 MiB. One run on a 
 | Lists of 200 elements | 39,047 | 205 | 155 | 42 |
 | Lists of two long elements | 37,669 | 151 | 272 | 27 |
 
+The eight rounds on a real cluster (`test_memory.py -m soak`, one run) now leave 337 MiB of data in 389, 398 and
+412 MiB on the three nodes. No node exceeded 764 MiB on the way.
+
 ## Details that matter
 
 - **An allocation stays in its arena.** A slab empties only near the end of a pass, because keys are visited in
@@ -81,9 +84,21 @@ each write of the command tests, and in the simulator.
 An unreachable node does not count, or a dead machine could stop writes for good. `CONFIG SET maxmemory`
 still limits the counted data, so that it takes effect with its reply, as clients of Redis expect.
 
+Peak resident MiB of the fullest node under a limit of 192 MiB, one run each:
+
+| Test | Before | After |
+|---|---|---|
+| Writes to the shards that have a replica on one node | 272 | 193 |
+| Filling one shard, then restarting a replica | 220, before any requested snapshot | 235 at first, then 192 |
+
+I first blamed a rebuild's overshoot on the old database being freed beside the new one, and made loads wait for that.
+The test restarts the process, so it has no old database, and it still overshot. The cause was 16 loader threads with
+about 3 MiB each. A load now has at most one thread per 256 MiB of `max_memory`.
+
 ## Tokens
 
-A token stored its whole name, typically a hash tag and a UUID. It now stores 16 bytes of SHA-256. XXH3 would be
+A token stored its whole name, typically a hash tag and a UUID. It now stores 16 bytes of SHA-256, which takes a
+53-byte token with an integer reply from 110 counted bytes to under 70. XXH3 would be
 faster, but a user could construct a collision with another user's token and suppress that write. A lookup also
 tries the unhashed name, for tokens of earlier releases.
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/injection.h"
+#include "store/defragmenter.h"
 #include "store/types/sorted_set.h"
 #include "unit/store/database_model.h"
 
@@ -42,6 +43,7 @@ class ForkTest : public testing::TestWithParam<int> {
       ASSERT_TRUE(replica_.apply_record(transaction.finish().effects));
       primary_.mark_committed(lsn_);
       if (workload_.draw(4) == 0) primary_.run_background_step();
+      defragmenter_.run_step(primary_);
     }
   }
 
@@ -51,6 +53,7 @@ class ForkTest : public testing::TestWithParam<int> {
   Model model_;
   Database primary_;
   Database replica_;
+  Defragmenter defragmenter_{Relocator::Policy::kEverything};
   Lsn lsn_ = 0;
 };
 
