@@ -24,6 +24,10 @@ if(support_sources)
   add_library(keelkv_test_support STATIC ${support_sources})
   target_include_directories(keelkv_test_support PRIVATE tests)
   target_link_libraries(keelkv_test_support PRIVATE keelkv_dependencies)
+  if(KEELKV_SANITIZERS)
+    # The sanitizers' metadata refers to the server's types even in a test that does not use them.
+    target_link_libraries(keelkv_test_support PRIVATE keelkv_server)
+  endif()
   link_libraries(keelkv_test_support)
 endif()
 
