@@ -7,6 +7,7 @@ import time
 import tomllib
 from bisect import bisect
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from comparison.servers import GENERATOR_CORES, TOOL_DIRECTORY, Server, make_taskset_prefix
@@ -16,8 +17,15 @@ from harness.processes import read_cpu_seconds
 SAMPLE_INTERVAL_S = 0.1
 
 
+_last_cpu_seconds: dict[int, float] = {}
+
+
 def sum_cpu_seconds(pids: list[int]) -> float:
-    return sum(map(read_cpu_seconds, pids))
+    """A process that has exited counts with its last reading."""
+    for pid in pids:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            _last_cpu_seconds[pid] = read_cpu_seconds(pid)
+    return sum(_last_cpu_seconds[pid] for pid in pids)
 
 
 class CpuSampler:

@@ -20,6 +20,7 @@ struct LocalArguments {
   std::vector<std::string> targets;
   std::string site;
   std::string other_site;
+  unsigned delay_ms = 0;
   IsolationDirection direction = IsolationDirection::kBoth;
 };
 
@@ -188,8 +189,16 @@ class LocalCommandBuilder {
     isolate.add_option("--direction", arguments_->direction, "both, inbound or outbound [both]")
         ->transform(CLI::CheckedTransformer(directions, CLI::ignore_case).description(""))
         ->type_name("TEXT");
+    const auto delay_nodes = [arguments = arguments_](const LocalCluster& cluster,
+                                                      const LocalCluster::Nodes& nodes) {
+      return cluster.delay_nodes(nodes, std::chrono::milliseconds(arguments->delay_ms));
+    };
+    add_node_operation("delay", "Slow down the traffic of nodes with the other sites", delay_nodes)
+        .add_option("--delay-ms", arguments_->delay_ms, "Added to each direction")
+        ->check(CLI::Range(0, 10'000))
+        ->required();
     add_operation(
-        "heal", "End all isolation",
+        "heal", "End all isolation and added delays",
         [](const LocalCluster& cluster, const LocalArguments&) { return cluster.heal_network(); });
   }
 

@@ -204,6 +204,17 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
   return {};
 }
 
+template <Handler handler>
+Status run_with_current_view(ControlNode& node, const AdminCall& call) {
+  if (node.get_view().has_current_details) return handler(node, call);
+  node.refresh_view([&node, call] {
+    if (const Status status = handler(node, call); !status) {
+      call.reply(std::unexpected(status.error()));
+    }
+  });
+  return {};
+}
+
 constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|status", report_status},
     {"keelkv|init", initialize_cluster},
@@ -211,10 +222,10 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|rebalance", rebalance},
     {"keelkv|add-node", add_node},
     {"keelkv|remove-node", remove_node},
-    {"keelkv|failover-shard", fail_over_shard},
-    {"keelkv|failover-node", fail_over_node},
-    {"keelkv|snapshot", take_snapshot},
-    {"keelkv|force-recover", force_recover},
+    {"keelkv|failover-shard", run_with_current_view<fail_over_shard>},
+    {"keelkv|failover-node", run_with_current_view<fail_over_node>},
+    {"keelkv|snapshot", run_with_current_view<take_snapshot>},
+    {"keelkv|force-recover", run_with_current_view<force_recover>},
 };
 
 }  // namespace

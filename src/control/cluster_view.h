@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "control/copy_status.h"
 #include "io/tls.h"
+#include "log/client/path_monitor.h"
 
 namespace keelkv::control {
 
@@ -33,6 +34,10 @@ struct NodeView {
   std::map<ShardId, CopyStatus> copies;     // Includes the system shard. Kept while unreachable.
   bool is_disk_full = false;                // Log nodes only.
 
+  // Data nodes only.
+  std::vector<log::PathDelay> path_delays;
+  std::set<ShardId> slow_copies;  // The SlowCopyMonitor derives these from all nodes' delays.
+
   // Log nodes only, from the MemberLagMonitor.
   bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.
   std::set<ShardId> lagging_logs;  // Its members that stay behind.
@@ -56,12 +61,18 @@ struct LocatedCopy {
 
 struct ClusterView {
   std::map<std::string, NodeView, std::less<>> nodes;
+  // If this is false, only reachability and what routing depends on are current; see
+  // StatusExchange.
+  bool has_current_details = true;
 
   // Returns an unreachable node if `name` is unknown.
   const NodeView& get_node(std::string_view name) const;
 
   // The node is reachable and not shutting down.
   bool is_available(std::string_view node) const;
+  bool is_copy_slow(std::string_view node, ShardId shard_id) const {
+    return get_node(node).slow_copies.contains(shard_id);
+  }
 
   // These see only the copies on reachable nodes.
   const CopyStatus* find_copy(std::string_view node, ShardId shard_id) const;

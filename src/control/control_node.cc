@@ -12,7 +12,6 @@ namespace {
 
 using config::NodeRole;
 
-constexpr Duration kTickInterval = 250ms;
 // When many shards fail over at once, the Topology is rebuilt this often and not once for each.
 constexpr Duration kMinUpdateInterval = 3ms;
 constexpr std::uint64_t kMaxSystemLogBytes = 4 * kMiB;
@@ -55,6 +54,17 @@ log::SessionOptions make_session_options(const config::Configuration& configurat
     rank += std::ranges::any_of(nodes, is_later_site) ? 1 : 2;
   }
   return {.shard_id = kSystemShardId, .seeds = list_log_nodes(nodes), .election_rank = rank};
+}
+
+// A node times the members of the logs that it is meant to lead, also after it has handed them
+// over. If there are none, those of its first copy show how fast it would be.
+std::vector<log::NodeAddress> list_probed_nodes(const std::vector<CopyAssignment>& copies) {
+  std::set<log::NodeAddress> nodes;
+  for (const CopyAssignment& copy : copies) {
+    if (copy.preference_rank == 0) nodes.insert(copy.log_seeds.begin(), copy.log_seeds.end());
+  }
+  if (nodes.empty() && !copies.empty()) return copies.front().log_seeds;
+  return {nodes.begin(), nodes.end()};
 }
 
 // Handles the operations that need only a log session.
@@ -116,17 +126,18 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
       configuration_(std::move(configuration)),
       self_(make_node_record(node)),
       host_(host),
+      lease_table_(lease_table),
       local_status_(view_.nodes[node.name]),
       update_timer_(loop, [this] { run_update(); }),
       tick_timer_(loop, [this] { run_tick(); }),
       poll_timer_(loop, [this] { poll_system_shard(); }),
       poll_hook_(loop, [this] { poll_system_shard(); }),
       waiter_([this] { request_poll(); }),
-      service_(local_status_,
+      service_(exchange_,
                {.handle_request = std::bind_front(&SystemShard::handle_request, &system_shard_),
                 .handle_command = std::bind_front(&ControlNode::execute_command, this),
                 .handle_broadcast = std::bind_front(&DataNodeHost::deliver_broadcast, &host)}),
-      peers_(loop, context, view_, [this] { schedule_update(); }),
+      peers_(loop, context, view_, exchange_),
       log_client_(loop, context, make_client_options(configuration_.log, node), lease_table),
       snapshots_(loop, context),
       system_shard_(
@@ -140,7 +151,7 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
   self.version = KEELKV_VERSION;
   self.capacity_bytes = config::resolve_max_memory_bytes(node);
   log_client_.get_client().set_log_nodes(list_known_log_nodes(get_map(), configuration_));
-  tick_timer_.start_periodic(kTickInterval);
+  tick_timer_.start_periodic(StatusExchange::kTickInterval);
   request_poll();
   schedule_update();
 }
@@ -180,7 +191,8 @@ void ControlNode::begin_shutdown() {
 
 void ControlNode::send_command(CopyCommand command) {
   if (command.node == self_.name) return execute_command(std::move(command));
-  peers_.send_command(std::move(command));
+  const std::string node = command.node;
+  peers_.send_message(node, std::move(command));
 }
 
 void ControlNode::send_to_shard(ShardId shard_id, std::string message) {
@@ -271,7 +283,7 @@ void ControlNode::run_update() {
 
   publish_topology();
   publish_memory_headroom();
-  service_.publish_status();
+  exchange_.publish_status();
   system_shard_.schedule_planning();
 }
 
@@ -280,11 +292,17 @@ void ControlNode::run_tick() {
   report_system_log();
   local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());
+  local_status_.set_path_delays(lease_table_.list_path_delays());
+  exchange_.run_tick();
+  if (!view_.has_current_details) return;
   lag_monitor_.update_view(view_, MonotonicClock::now());
-  if (++tick_count_ % peers_.get_interval_factor() == 0) service_.publish_status();
+  if (slow_copy_monitor_.update_view(get_map(), view_, MonotonicClock::now())) {
+    system_shard_.schedule_planning();
+  }
 }
 
 void ControlNode::handle_system_log_change() {
+  exchange_.set_controller(system_log_.get_session().is_leader());
   report_system_log();
   if (has_unpublished_map()) schedule_update();
 }
@@ -304,6 +322,8 @@ void ControlNode::publish_topology() {
   if (topology == *topology_) return;
   log_client_.get_client().set_log_nodes(topology.log_nodes);
   local_status_.set_assignments(topology.local_copies);
+  exchange_.set_topology(topology);
+  lease_table_.set_probed_nodes(list_probed_nodes(topology.local_copies));
   topology_ = std::make_shared<Topology>(std::move(topology));
   host_.apply_topology(topology_);
 }

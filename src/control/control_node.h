@@ -8,12 +8,13 @@
 #include "control/control_service.h"
 #include "control/member_lag_monitor.h"
 #include "control/peer_connections.h"
+#include "control/slow_copy_monitor.h"
 #include "control/system_shard.h"
 #include "log/client/network_log_client.h"
 
 namespace keelkv::control {
 
-class ControlNode final : private SystemShardHost {
+class ControlNode final : private SystemShardHost, private StatusTransport {
  public:
   using StatusCallback = ControlPlane::StatusCallback;
 
@@ -65,6 +66,17 @@ class ControlNode final : private SystemShardHost {
   void publish_map(std::function<void()> callback) override;
   void publish_confirmation(MonotonicTime time) override;
 
+  void set_link_monitored(const std::string& node, bool is_monitored) override {
+    peers_.set_link_monitored(node, is_monitored);
+  }
+  void send_to_data_node(const std::string& node, const ClientMessage& message) override {
+    peers_.send_message(node, message);
+  }
+  void poll_log_node(const std::string& node) override { peers_.poll_log_node(node); }
+  void send_status(const std::set<std::string>& subscribers, NodeStatus status) override {
+    service_.send_status(subscribers, std::move(status));
+  }
+
   void poll_system_shard();
   bool has_unpublished_map() const;
   void schedule_update();
@@ -79,8 +91,11 @@ class ControlNode final : private SystemShardHost {
   const config::Configuration configuration_;
   const NodeRecord self_;
   DataNodeHost& host_;
+  log::LeaseTable& lease_table_;
   ClusterView view_;
   LocalStatus local_status_;
+  StatusExchange exchange_{self_, {*this, view_, local_status_}, [this] { schedule_update(); }};
+  SlowCopyMonitor slow_copy_monitor_;
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
   MemoryHeadroom memory_headroom_;
@@ -88,7 +103,6 @@ class ControlNode final : private SystemShardHost {
   Lsn published_lsn_ = 0;
   bool was_loaded_when_published_ = false;
   MonotonicTime confirmed_time_ = MonotonicTime::min();
-  std::uint64_t tick_count_ = 0;
   MonotonicTime last_update_time_;
   io::Timer update_timer_;
   io::Timer tick_timer_;

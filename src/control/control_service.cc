@@ -21,14 +21,14 @@ Status ControlService::listen(io::EventLoop& loop, const io::PeerContext& contex
   return {};
 }
 
-void ControlService::publish_status() {
-  std::optional<NodeStatus> changes = status_.take_changes();
-  if (!changes) return;
+void ControlService::send_status(const std::set<std::string>& subscribers, NodeStatus status) {
   std::erase_if(peers_, [](const auto& entry) {
     return entry.second.channel->get_queued_bytes() > kMaxQueuedStatusBytes;
   });
-  const std::string frame = encode(ServerMessage(std::move(*changes)));
-  for (const auto& [id, peer] : peers_) peer.channel->send_frame(frame);
+  const std::string frame = encode(ServerMessage(std::move(status)));
+  for (const auto& [id, peer] : peers_) {
+    if (subscribers.contains(peer.node)) peer.channel->send_frame(frame);
+  }
 }
 
 void ControlService::accept_channel(const std::string& node,
@@ -38,9 +38,15 @@ void ControlService::accept_channel(const std::string& node,
   const ChannelId id = next_channel_id_++;
   channel->set_callbacks(
       {.handle_frame = [this, id](std::string_view frame) { handle_frame(id, frame); },
-       .handle_close = [this, id](const Error&) { peers_.erase(id); }});
-  channel->send_message(ServerMessage(status_.make_complete_status()));
+       .handle_close = [this, id](const Error&) { close_channel(id); }});
   peers_[id] = {node, std::move(channel)};
+  // The same may be true of this node's own link.
+  exchange_.request_status(node);
+}
+
+void ControlService::close_channel(ChannelId id) {
+  exchange_.remove_subscriber(peers_.at(id).node);
+  peers_.erase(id);
 }
 
 void ControlService::handle_frame(ChannelId id, std::string_view frame) {
@@ -48,25 +54,33 @@ void ControlService::handle_frame(ChannelId id, std::string_view frame) {
   if (!message) {
     log_warning("closing the control channel from node {:?}: {}", peers_.at(id).node,
                 message.error().message);
-    peers_.erase(id);
-    return;
+    return close_channel(id);
   }
   const auto handle_request = [this, id](Request& request) {
-    callbacks_.handle_request(std::move(request.body), [this, id, request_id = request.id](
-                                                           const Result<RequestResult>& result) {
-      send_reply(id, request_id, result);
-    });
+    const bool includes_status = std::holds_alternative<PublishMap>(request.body);
+    callbacks_.handle_request(
+        std::move(request.body),
+        [this, id, includes_status, request_id = request.id](const Result<RequestResult>& result) {
+          send_reply(id, request_id, includes_status, result);
+        });
   };
   std::visit(
       Overloaded{handle_request,
+                 [this, id](StatusSubscription& subscription) {
+                   exchange_.add_subscriber(std::string(peers_.at(id).node), subscription.level);
+                 },
+                 [this](FailureReport& report) {
+                   exchange_.handle_failure_report(report, MonotonicClock::now());
+                 },
                  [this](CopyCommand& command) { callbacks_.handle_command(std::move(command)); },
                  [this](Broadcast& sent) { callbacks_.handle_broadcast(std::move(sent.payload)); }},
       *message);
 }
 
-void ControlService::send_reply(ChannelId id, std::uint64_t request_id,
+void ControlService::send_reply(ChannelId id, std::uint64_t request_id, bool includes_status,
                                 const Result<RequestResult>& result) {
-  publish_status();
+  exchange_.publish_status();
+  if (includes_status && peers_.contains(id)) exchange_.send_complete_status(peers_.at(id).node);
   const auto peer = peers_.find(id);
   if (peer == peers_.end()) return;
   Reply reply{.request_id = request_id, .result = result.value_or(RequestResult())};

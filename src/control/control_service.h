@@ -1,12 +1,12 @@
-// The accepting side of the channels between data nodes. It streams this node's status to every
-// connected peer, and receives their requests.
+// The accepting side of the channels between data nodes. It receives the peers' requests and
+// subscriptions, and carries this node's status to them.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 
-#include "control/local_status.h"
+#include "control/status_exchange.h"
 #include "io/peer_listener.h"
 
 namespace keelkv::control {
@@ -19,13 +19,12 @@ class ControlService {
     std::function<void(std::string)> handle_broadcast;
   };
 
-  ControlService(LocalStatus& status, Callbacks callbacks)
-      : status_(status), callbacks_(std::move(callbacks)) {}
+  ControlService(StatusExchange& exchange, Callbacks callbacks)
+      : exchange_(exchange), callbacks_(std::move(callbacks)) {}
 
   Status listen(io::EventLoop& loop, const io::PeerContext& context, const io::Endpoint& endpoint);
 
-  // Sends the changes of the local status to every peer.
-  void publish_status();
+  void send_status(const std::set<std::string>& subscribers, NodeStatus status);
 
  private:
   using ChannelId = std::uint64_t;
@@ -36,10 +35,12 @@ class ControlService {
   };
 
   void accept_channel(const std::string& node, std::unique_ptr<io::PeerChannel> channel);
+  void close_channel(ChannelId id);
   void handle_frame(ChannelId id, std::string_view frame);
-  void send_reply(ChannelId id, std::uint64_t request_id, const Result<RequestResult>& result);
+  void send_reply(ChannelId id, std::uint64_t request_id, bool includes_status,
+                  const Result<RequestResult>& result);
 
-  LocalStatus& status_;
+  StatusExchange& exchange_;
   const Callbacks callbacks_;
   std::map<ChannelId, Peer> peers_;
   ChannelId next_channel_id_ = 0;

@@ -83,7 +83,7 @@ MonotonicTime Controller::poll(MonotonicTime now) {
 }
 
 void Controller::run_step(MonotonicTime now) {
-  if (!dependencies_.system_log.can_propose()) return;
+  if (!dependencies_.system_log.can_propose() || !dependencies_.view.has_current_details) return;
   if (!requests_.empty()) return propose_next_request();
   const ClusterMap& map = dependencies_.system_log.get_map();
   if (!map.is_initialized()) return;
@@ -209,8 +209,11 @@ void Controller::send_commands(const PlanningInput& input) {
         continue;
       }
       ++handover_count;
-      log_info("controller: handing shard {} over from {} to {}", command.shard_id, command.node,
-               handover->successor_node);
+      log_info("controller: handing shard {} over from {} to {}{}", command.shard_id, command.node,
+               handover->successor_node,
+               dependencies_.view.is_copy_slow(command.node, command.shard_id)
+                   ? ", which reaches the log nodes several times faster"
+                   : "");
     }
     dependencies_.host.send_command(command);
   }

@@ -41,7 +41,7 @@ bool LocalStatus::update_copy(CopyStatus copy, MonotonicTime now) {
   const auto stored = node_.copies.find(copy.shard_id);
   if (stored != node_.copies.end() && stored->second == copy) return false;
   changed_shards_.insert(copy.shard_id);
-  return store_copy(node_, std::move(copy));
+  return record_urgency(store_copy(node_, std::move(copy)));
 }
 
 void LocalStatus::set_assignments(const std::vector<CopyAssignment>& assignments) {
@@ -51,6 +51,7 @@ void LocalStatus::set_assignments(const std::vector<CopyAssignment>& assignments
     if (assigned_shards.contains(id)) continue;
     node_.copies.erase(id);
     histories_.erase(id);
+    has_urgent_change_ = true;
     changed_shards_.insert(id);
   }
   assigned_shards_ = std::move(assigned_shards);
@@ -67,7 +68,7 @@ void LocalStatus::mark_stalled_copies(MonotonicTime now) {
 
 void LocalStatus::mark_shutting_down() {
   node_.is_shutting_down = true;
-  has_node_changed_ = true;
+  has_node_changed_ = has_urgent_change_ = true;
 }
 
 void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
@@ -76,7 +77,17 @@ void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
 
 bool LocalStatus::set_resident_bytes(std::uint64_t resident_bytes) {
   has_node_changed_ = true;
-  return store_resident_bytes(node_, resident_bytes);
+  return record_urgency(store_resident_bytes(node_, resident_bytes));
+}
+
+void LocalStatus::set_path_delays(std::vector<log::PathDelay> delays) {
+  has_node_changed_ |= node_.path_delays != delays;
+  node_.path_delays = std::move(delays);
+}
+
+bool LocalStatus::record_urgency(bool is_urgent) {
+  has_urgent_change_ |= is_urgent;
+  return is_urgent;
 }
 
 NodeStatus LocalStatus::make_complete_status() const {
@@ -86,6 +97,7 @@ NodeStatus LocalStatus::make_complete_status() const {
 }
 
 std::optional<NodeStatus> LocalStatus::take_changes() {
+  has_urgent_change_ = false;
   if (!std::exchange(has_node_changed_, false) && changed_shards_.empty()) return std::nullopt;
   NodeStatus status = make_empty_status();
   for (const ShardId id : std::exchange(changed_shards_, {})) {
@@ -103,7 +115,8 @@ NodeStatus LocalStatus::make_empty_status() const {
           .memory_capacity_bytes = node_.capacity_bytes,
           .resident_bytes = node_.resident_bytes,
           .is_shutting_down = node_.is_shutting_down,
-          .certificate_expiry_time = node_.certificate_expiry_time};
+          .certificate_expiry_time = node_.certificate_expiry_time,
+          .path_delays = node_.path_delays};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -113,6 +126,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   is_urgent |= store_resident_bytes(node, status.resident_bytes);
   node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
+  node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;
   return is_urgent;

@@ -24,12 +24,15 @@ class LocalStatus {
   void mark_stalled_copies(MonotonicTime now);
   void mark_shutting_down();
   void set_certificate_expiry_time(UnixMilliseconds time);
+  void set_path_delays(std::vector<log::PathDelay> delays);
   // Returns whether the node has reached or left its limit, which the others need to know at once.
   bool set_resident_bytes(std::uint64_t resident_bytes);
 
   NodeStatus make_complete_status() const;
   // Returns what has changed since the previous call, if anything.
   std::optional<NodeStatus> take_changes();
+  // Returns whether every data node needs the next result of take_changes().
+  bool has_urgent_change() const { return has_urgent_change_; }
 
  private:
   struct ReportHistory {
@@ -40,12 +43,15 @@ class LocalStatus {
   };
 
   NodeStatus make_empty_status() const;
+  // Returns `is_urgent`.
+  bool record_urgency(bool is_urgent);
 
   NodeView& node_;
   std::set<ShardId> assigned_shards_ = {kSystemShardId};
   std::map<ShardId, ReportHistory> histories_;
   std::set<ShardId> changed_shards_;
   bool has_node_changed_ = false;
+  bool has_urgent_change_ = false;
 };
 
 // Applies `status` to `node`. Returns whether routing or planning should see it at once.

@@ -4,12 +4,14 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "control/cluster_map.h"
 #include "control/copy_status.h"
+#include "log/client/path_monitor.h"
 
 namespace keelkv::control {
 
@@ -136,9 +138,25 @@ struct Broadcast {
   std::string payload;
 };
 
-using ClientMessage = std::variant<Request, CopyCommand, Broadcast>;
+// Each level includes the previous ones.
+enum class StatusLevel : std::uint8_t { kUrgentChanges, kMemoryChanges, kAllChanges };
 
-// From the accepting side. The first NodeStatus lists every copy, and later ones the changes.
+// Answered with a complete NodeStatus, which the changes of `level` follow.
+struct StatusSubscription {
+  static constexpr std::string_view kSchema = "keelkv.schema.StatusSubscription";
+  StatusLevel level = StatusLevel::kUrgentChanges;
+};
+
+// The observer of the receiver's site has lost its links to `nodes`.
+struct FailureReport {
+  static constexpr std::string_view kSchema = "keelkv.schema.FailureReport";
+  std::set<std::string> nodes;
+};
+
+using ClientMessage =
+    std::variant<Request, CopyCommand, Broadcast, StatusSubscription, FailureReport>;
+
+// From the accepting side. A complete NodeStatus lists every copy, and the others the changes.
 struct NodeStatus {
   static constexpr std::string_view kSchema = "keelkv.schema.NodeStatus";
   std::string version;
@@ -148,6 +166,10 @@ struct NodeStatus {
   std::vector<CopyStatus> changed_copies;
   std::vector<ShardId> removed_copies;
   UnixMilliseconds certificate_expiry_time = 0;  // See io::get_earliest_expiry_time().
+  std::vector<log::PathDelay> path_delays;
+  bool is_complete = false;
+  // A complete status has the sender's NodeView::lagging_logs of each log node.
+  std::map<std::string, std::set<ShardId>> lagging_logs;
 };
 
 struct Reply {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "control/local_status.h"
 #include "log/node/node_status.h"
 
 namespace keelkv::control {
@@ -11,10 +10,6 @@ namespace {
 
 using config::NodeRole;
 
-// Failover does not depend on this timeout; it only drives routing, repair and status.
-constexpr Duration kPeerTimeout = 1200ms;
-constexpr Duration kLogNodePollInterval = 1s;
-constexpr std::size_t kNodesPerIntervalFactor = 32;
 constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
 
 std::string describe_log_node_problem(const log::LogNodeStatus& status) {
@@ -31,20 +26,10 @@ std::unexpected<Error> make_request_timeout_error() {
 }
 
 PeerConnections::PeerConnections(io::EventLoop& loop, io::PeerContext context, ClusterView& view,
-                                 std::function<void()> handle_view_change)
-    : loop_(loop),
-      context_(std::move(context)),
-      view_(view),
-      handle_view_change_(std::move(handle_view_change)),
-      log_node_timer_(loop, [this] {
-        for (const auto& [name, peer] : peers_) poll_log_node(name);
-        log_node_timer_.start_after(interval_factor_ * kLogNodePollInterval);
-      }) {
-  log_node_timer_.start_after(kLogNodePollInterval);
-}
+                                 StatusExchange& exchange)
+    : loop_(loop), context_(std::move(context)), view_(view), exchange_(exchange) {}
 
 void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
-  interval_factor_ = 1 + static_cast<int>((nodes.size() - 1) / kNodesPerIntervalFactor);
   std::vector<std::string> obsolete_names;
   for (const auto& [name, peer] : peers_) {
     const auto node = std::ranges::find(nodes, name, &NodeRecord::name);
@@ -56,7 +41,7 @@ void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
   for (const std::string& name : obsolete_names) {
     peers_.erase(name);
     handle_close(name);
-    view_.nodes.erase(name);
+    exchange_.remove_peer(name);
   }
   for (const NodeRecord& node : nodes) {
     if (node.name != context_.node && !peers_.contains(node.name)) connect(node);
@@ -76,20 +61,30 @@ void PeerConnections::send_request(const std::string& node, PeerRequest body, Du
   request.callback = std::move(callback);
   request.timeout.emplace(loop_, [this, id] { finish_request(id, make_request_timeout_error()); });
   request.timeout->start_after(timeout);
+  exchange_.set_awaiting_answer(node, true);
   if (asks_log_node) return poll_log_node(node);
   channel->send_message(ClientMessage(Request{id, std::move(body)}));
 }
 
-void PeerConnections::send_command(CopyCommand command) {
-  if (io::PeerChannel* channel = find_channel(command.node, NodeRole::kData)) {
-    channel->send_message(ClientMessage(std::move(command)));
+void PeerConnections::send_message(const std::string& node, const ClientMessage& message) {
+  // A subscription is not repeated on an open link, so it must not be dropped.
+  io::PeerChannel* channel = std::holds_alternative<StatusSubscription>(message)
+                                 ? peers_.at(node).link->get_channel()
+                                 : find_channel(node, NodeRole::kData);
+  if (channel != nullptr) channel->send_message(message);
+}
+
+void PeerConnections::set_link_monitored(const std::string& node, bool is_monitored) {
+  if (io::PeerChannel* channel = peers_.at(node).link->get_channel()) {
+    channel->set_idle_check_enabled(is_monitored);
   }
 }
 
 void PeerConnections::broadcast(std::string payload) {
   const std::string frame = encode(ClientMessage(Broadcast{std::move(payload)}));
   for (const auto& [name, peer] : peers_) {
-    if (io::PeerChannel* channel = find_channel(name, NodeRole::kData)) channel->send_frame(frame);
+    io::PeerChannel* channel = find_channel(name, NodeRole::kData);
+    if (channel != nullptr) channel->send_frame(frame);
   }
 }
 
@@ -102,13 +97,13 @@ void PeerConnections::connect(const NodeRecord& node) {
             is_data_node ? handle_data_node_frame(name, frame) : handle_log_node_frame(name, frame);
           },
       .handle_close = [this, name](const Error&) { handle_close(name); },
-      .handle_open = [this, name] { poll_log_node(name); }};
+      .handle_open = [this, name] { exchange_.handle_link_open(name); }};
   const std::string_view service = is_data_node ? kControlServiceName : log::kLogNodeStatusService;
   peers_[name] = {
       node, std::make_unique<io::PeerLink>(
                 loop_, context_, io::PeerAddress{name, node.site, {node.host, node.peer_port}},
-                std::string(service), std::move(callbacks), interval_factor_ * kPeerTimeout)};
-  view_.nodes[name].change_time = MonotonicClock::now();
+                std::string(service), std::move(callbacks), StatusTransport::kLinkTimeout)};
+  exchange_.add_peer(node, MonotonicClock::now());
 }
 
 io::PeerChannel* PeerConnections::find_channel(const std::string& node, NodeRole role) {
@@ -122,13 +117,12 @@ void PeerConnections::handle_data_node_frame(const std::string& node, std::strin
   Result<ServerMessage> message = decode<ServerMessage>(frame);
   if (!message) return log_warning("control message from {}: {}", node, message.error().message);
   if (const Reply* reply = std::get_if<Reply>(&*message)) {
+    exchange_.set_awaiting_answer(node, false);
     return finish_request(reply->request_id, reply->error ? std::unexpected(*reply->error)
                                                           : Result<RequestResult>(reply->result));
   }
-  NodeView& view = view_.nodes[node];
-  if (!view.is_reachable) view.copies.clear();
-  if (apply_node_status(view, std::get<NodeStatus>(*std::move(message)))) handle_view_change_();
-  set_reachable(node, true);
+  exchange_.handle_data_node_status(node, std::get<NodeStatus>(*std::move(message)),
+                                    MonotonicClock::now());
 }
 
 void PeerConnections::handle_log_node_frame(const std::string& node, std::string_view frame) {
@@ -144,23 +138,16 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.quarantined_log_count = status->quarantined_log_count;
   view.stored_logs = std::move(status->shards);
   view.held_logs = std::move(status->held_shards);
-  set_reachable(node, true);
+  exchange_.handle_complete_status(node, MonotonicClock::now());
   finish_requests_to(node, RequestResult());
 }
 
 void PeerConnections::handle_close(const std::string& node) {
-  set_reachable(node, false);
+  exchange_.handle_link_close(node, MonotonicClock::now());
   finish_requests_to(node, make_error(ErrorCode::kTimeout,
                                       "the connection to {} closed; the request may or may not "
                                       "have been applied",
                                       node));
-}
-
-void PeerConnections::set_reachable(const std::string& node, bool is_reachable) {
-  NodeView& view = view_.nodes[node];
-  if (view.is_reachable == is_reachable) return;
-  view.set_reachable(is_reachable, MonotonicClock::now());
-  handle_view_change_();
 }
 
 void PeerConnections::finish_request(std::uint64_t request_id,

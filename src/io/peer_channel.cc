@@ -20,7 +20,8 @@ bool is_relayed(const PeerContext& context, const PeerAddress& peer) {
 StreamOptions make_stream_options(const PeerContext& context, const PeerAddress& peer) {
   StreamOptions options{.tls = context.tls, .is_urgent = true};
   if (is_relayed(context, peer)) {
-    const std::string request = encode(RelayRequest{context.site, peer.site, peer.endpoint});
+    const std::string request = encode(RelayRequest{context.site, peer.site, peer.endpoint}) +
+                                encode(RelayedNodes{context.node, peer.node});
     ByteWriter writer(options.preamble);
     writer.write_fixed(static_cast<FrameSize>(request.size()));
     writer.write_bytes(request);
@@ -36,15 +37,14 @@ PeerChannel::PeerChannel(EventLoop& loop, const PeerContext& context, const Peer
       stream_(loop, is_relayed(context, peer) ? *context.relay : peer.endpoint, *this,
               make_stream_options(context, peer)),
       idle_timer_(loop, [this] { check_idle_time(); }),
+      idle_timeout_(idle_timeout),
       is_awaiting_hello_reply_(true) {
   send_message(PeerHello{.cluster = context.cluster,
                          .source_node = context.node,
                          .source_site = context.site,
                          .destination_node = peer.node,
                          .service = std::string(service)});
-  if (idle_timeout > Duration::zero()) {
-    idle_timer_.start_periodic(idle_timeout / kTicksPerIdleTimeout);
-  }
+  set_idle_check_enabled(true);
 }
 
 PeerChannel::PeerChannel(EventLoop& loop, const PeerContext& context, FileDescriptor socket,
@@ -66,6 +66,14 @@ void PeerChannel::pause_input() {
 
 void PeerChannel::resume_input() {
   if (std::exchange(is_input_paused_, false)) stream_.resume_input();
+}
+
+void PeerChannel::set_idle_check_enabled(bool is_enabled) {
+  idle_tick_count_ = 0;
+  idle_timer_.cancel();
+  if (is_enabled && idle_timeout_ > Duration::zero()) {
+    idle_timer_.start_periodic(idle_timeout_ / kTicksPerIdleTimeout);
+  }
 }
 
 void PeerChannel::send_frame(std::string_view head, std::string_view body) {

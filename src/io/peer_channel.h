@@ -87,6 +87,8 @@ class PeerChannel final : private StreamHandler {
   void close_after_flush() { stream_.close_after_flush(); }
   void pause_input();
   void resume_input();
+  // A channel whose idle check is disabled sends no pings, and does not notice a silent peer.
+  void set_idle_check_enabled(bool is_enabled);
 
  private:
   friend class PeerListener;
@@ -105,6 +107,7 @@ class PeerChannel final : private StreamHandler {
   std::shared_ptr<bool> is_active_ = std::make_shared<bool>(true);
   Stream stream_;
   Timer idle_timer_;
+  Duration idle_timeout_{};
   std::size_t max_frame_bytes_ = kMaxHandshakeBytes;
   std::uint64_t sent_bytes_at_last_tick_ = 0;
   int idle_tick_count_ = 0;

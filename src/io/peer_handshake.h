@@ -28,6 +28,12 @@ struct RelayRequest {
   Endpoint destination;
 };
 
+// May follow a RelayRequest in its frame, so that the delays of single nodes apply.
+struct RelayedNodes {
+  std::string source_node;
+  std::string destination_node;
+};
+
 // The layouts of PeerHello and PeerHelloReply never change.
 struct PeerHello {
   std::uint32_t magic = kPeerMagic;

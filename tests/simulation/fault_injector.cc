@@ -22,18 +22,18 @@ FaultInjector::FaultInjector(Cluster& cluster)
       disk_images_(cluster.get_log_nodes().size()) {
   using Self = FaultInjector;
   const double probability = scheduler_.draw_chance(0.5) ? 0.25 : 0.7;
-  for (const Fault fault : {&Self::kill_log_node,     &Self::kill_data_node,
-                            &Self::reboot_log_node,   &Self::reboot_everything,
-                            &Self::tear_disk_write,   &Self::pause_log_node,
-                            &Self::pause_data_node,   &Self::stall_worker,
-                            &Self::stall_disk,        &Self::fill_disk,
-                            &Self::isolate_site,      &Self::isolate_data_node,
-                            &Self::cut_one_path,      &Self::interrupt_adoption,
-                            &Self::reset_connection,  &Self::inject_message_faults,
-                            &Self::shift_wall_clock,  &Self::lose_disk,
-                            &Self::move_member,       &Self::discard_former_member,
-                            &Self::hand_over,         &Self::alternate_dark_sites,
-                            &Self::inject_lease_fault}) {
+  for (const Fault fault : {&Self::kill_log_node,      &Self::kill_data_node,
+                            &Self::reboot_log_node,    &Self::reboot_everything,
+                            &Self::tear_disk_write,    &Self::pause_log_node,
+                            &Self::pause_data_node,    &Self::stall_worker,
+                            &Self::stall_disk,         &Self::fill_disk,
+                            &Self::isolate_site,       &Self::isolate_data_node,
+                            &Self::cut_one_path,       &Self::interrupt_adoption,
+                            &Self::reset_connection,   &Self::inject_message_faults,
+                            &Self::shift_wall_clock,   &Self::lose_disk,
+                            &Self::move_member,        &Self::discard_former_member,
+                            &Self::hand_over,          &Self::alternate_dark_sites,
+                            &Self::inject_lease_fault, &Self::impair_node}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
   faults_.push_back(&Self::copy_disk);
@@ -353,6 +353,16 @@ void FaultInjector::reset_connection() {
   scheduler_.trace("fault: a connection is reset");
   scheduler_.draw_chance(0.5) ? draw_log_node().reset_random_connection()
                               : draw_data_node().reset_random_connection();
+}
+
+void FaultInjector::impair_node() {
+  const std::string name = draw_node_name();
+  const Network::NodeImpairment impairment{scheduler_.draw_log_uniform_duration(1ms, 60ms),
+                                           scheduler_.draw_chance(0.5) ? 0.05 : 0};
+  scheduler_.trace("fault: {} has {:.1f} ms of delay and loses {} of its packets", name,
+                   to_milliseconds(impairment.delay), impairment.packet_loss_probability);
+  cluster_.get_network().node_impairments[name] = impairment;
+  schedule_repair([this, name] { cluster_.get_network().node_impairments.erase(name); });
 }
 
 void FaultInjector::inject_message_faults() {

@@ -61,6 +61,7 @@ class FaultInjector {
   void discard_adopted_entries(SimulatedLogNode& source_member, SimulatedLogNode& promiser);
   void reset_connection();
   void inject_message_faults();
+  void impair_node();
   void shift_wall_clock();
   void inject_lease_fault();
   void copy_disk();

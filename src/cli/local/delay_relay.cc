@@ -34,16 +34,16 @@ class DelayRelay::Forwarder {
   void add_connection(io::FileDescriptor socket) {
     loop_.post([this, socket = std::move(socket)]() mutable {
       const auto position = connections_.emplace(connections_.end());
-      position->emplace(loop_, std::move(socket), timing_, blocked_routes_,
+      position->emplace(loop_, std::move(socket), timing_, faults_,
                         [this, position] { connections_.erase(position); });
     });
   }
 
-  // Blocks until the thread has applied `routes`.
-  void set_blocked_routes(const BlockedRoutes& routes) {
-    std::packaged_task<void()> task([this, &routes] {
-      blocked_routes_ = routes;
-      for (auto& connection : connections_) connection->update_blocking();
+  // Blocks until the thread has applied `faults`.
+  void set_faults(const RelayFaults& faults) {
+    std::packaged_task<void()> task([this, &faults] {
+      faults_ = faults;
+      for (auto& connection : connections_) connection->apply_faults();
     });
     const std::future<void> completion = task.get_future();
     loop_.post(std::move(task));
@@ -53,7 +53,7 @@ class DelayRelay::Forwarder {
  private:
   const RelayTiming timing_;
   io::EventLoop loop_{{.should_pin_thread = true, .pinned_poll_duration = kPinnedPollDuration}};
-  BlockedRoutes blocked_routes_;
+  RelayFaults faults_;
   std::list<std::optional<RelayConnection>> connections_;
   std::jthread thread_;
 };
@@ -102,9 +102,10 @@ void DelayRelay::accept_control_channel(std::unique_ptr<io::PeerChannel> channel
 }
 
 void DelayRelay::execute_command(const RelayCommand& command) {
-  if (command.should_unblock_all) blocked_routes_.clear();
-  blocked_routes_.insert(command.routes_to_block.begin(), command.routes_to_block.end());
-  for (const auto& forwarder : forwarders_) forwarder->set_blocked_routes(blocked_routes_);
+  if (command.should_unblock_all) faults_ = {};
+  for (const auto& [node, delay] : command.node_delays) faults_.node_delays[node] = delay;
+  faults_.blocked_routes.insert(command.routes_to_block.begin(), command.routes_to_block.end());
+  for (const auto& forwarder : forwarders_) forwarder->set_faults(faults_);
 }
 
 Status send_relay_command(const io::Endpoint& control_endpoint, const RelayCommand& command) {

@@ -18,8 +18,9 @@ struct RelayOptions {
 };
 
 struct RelayCommand {
-  bool should_unblock_all = false;
+  bool should_unblock_all = false;  // This also removes the delays of nodes.
   BlockedRoutes routes_to_block;
+  NodeDelays node_delays;
 };
 
 class DelayRelay {
@@ -41,7 +42,7 @@ class DelayRelay {
 
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   std::size_t connection_count_ = 0;
-  BlockedRoutes blocked_routes_;
+  RelayFaults faults_;
   std::unique_ptr<io::Listener> listener_;
   std::unique_ptr<io::PeerListener> control_listener_;
   std::list<std::unique_ptr<io::PeerChannel>> control_channels_;

@@ -189,6 +189,15 @@ Status LocalCluster::isolate_site(const std::string& site, const std::string& ot
   return send_relay_command(get_relay_endpoint(kRelayControlPortOffset), command);
 }
 
+Status LocalCluster::delay_nodes(const Nodes& nodes, Duration delay) const {
+  if (!get_process(kRelayName).find_pid()) {
+    return make_error(ErrorCode::kUnavailable, "the cluster is not running");
+  }
+  RelayCommand command;
+  for (const NodeConfiguration& node : nodes) command.node_delays[node.name] = delay;
+  return send_relay_command(get_relay_endpoint(kRelayControlPortOffset), command);
+}
+
 Status LocalCluster::heal_network() const {
   if (!get_process(kRelayName).find_pid()) return {};
   return send_relay_command(get_relay_endpoint(kRelayControlPortOffset),

@@ -37,6 +37,8 @@ class LocalCluster {
   // Withholds the traffic between `site` and `other_site`, or all other sites if that is empty.
   Status isolate_site(const std::string& site, const std::string& other_site,
                       IsolationDirection direction) const;
+  // Adds `delay` to each direction of the traffic between `nodes` and the other sites.
+  Status delay_nodes(const Nodes& nodes, Duration delay) const;
   Status heal_network() const;
 
   // Combines the processes with the newest view that any data node has of each shard. Takes less

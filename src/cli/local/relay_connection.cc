@@ -40,20 +40,23 @@ Duration get_message_age(msghdr& message) {
 }  // namespace
 
 RelayConnection::RelayConnection(io::EventLoop& loop, io::FileDescriptor socket,
-                                 const RelayTiming& timing, const BlockedRoutes& blocked_routes,
+                                 const RelayTiming& timing, const RelayFaults& faults,
                                  std::function<void()> handle_finish)
     : loop_(loop),
       timing_(timing),
-      blocked_routes_(blocked_routes),
+      faults_(faults),
       handle_finish_(std::move(handle_finish)),
       timer_(loop, [this] { advance(); }),
       spin_hook_(loop, [this] { advance(); }) {
   watch_socket(sides_[0], std::move(socket));
 }
 
-void RelayConnection::update_blocking() {
+void RelayConnection::apply_faults() {
+  delay_ = timing_.delay;
   for (Side& side : sides_) {
-    side.is_blocked = blocked_routes_.contains({side.site, get_other_side(side).site});
+    side.is_blocked = faults_.blocked_routes.contains({side.site, get_other_side(side).site});
+    const auto node_delay = faults_.node_delays.find(side.node);
+    if (node_delay != faults_.node_delays.end()) delay_ += node_delay->second;
   }
   timer_.start_after({});
 }
@@ -93,7 +96,7 @@ void RelayConnection::receive_bytes(Side& side) {
   const MonotonicTime now = MonotonicClock::now();
   const bool is_busy = now - std::exchange(side.last_receive_time, now) < kBusyInterval;
   side.buffer.append(bytes.data(), byte_count);
-  side.chunks.push_back({now - age + timing_.delay, static_cast<std::size_t>(byte_count), is_busy});
+  side.chunks.push_back({now - age + delay_, static_cast<std::size_t>(byte_count), is_busy});
 }
 
 void RelayConnection::end_side(Side& side) {
@@ -106,28 +109,34 @@ void RelayConnection::end_side(Side& side) {
     side.chunks.clear();
     side.forwarded_bytes = side.due_bytes = 0;
   }
-  side.chunks.push_back({MonotonicClock::now() + timing_.delay});
+  side.chunks.push_back({MonotonicClock::now() + delay_});
 }
 
 void RelayConnection::read_request() {
   Side& source = sides_[0];
   ByteReader reader(source.buffer);
   const auto size = reader.read_fixed<io::FrameSize>();
-  const Result<io::RelayRequest> request = decode<io::RelayRequest>(reader.read_bytes(size));
+  ByteReader frame(reader.read_bytes(size));
   if (reader.has_failed() && size <= io::kMaxHandshakeBytes) return;
-  if (!request || !io::is_loopback_host(request->destination.host)) {
+  io::RelayRequest request;
+  io::RelayedNodes nodes;
+  decode_value(frame, request);
+  if (!frame.is_at_end()) decode_value(frame, nodes);
+  if (frame.has_failed() || !io::is_loopback_host(request.destination.host)) {
     log_warning("closing a connection that does not name a loopback destination");
     return end_side(source);
   }
-  const Result<io::SocketAddress> address = io::resolve_endpoint(request->destination);
+  const Result<io::SocketAddress> address = io::resolve_endpoint(request.destination);
   if (!address) return end_side(source);
 
   destination_ = *address;
-  source.site = request->source_site;
-  sides_[1].site = request->destination_site;
+  source.site = request.source_site;
+  source.node = nodes.source_node;
+  sides_[1].site = request.destination_site;
+  sides_[1].node = nodes.destination_node;
   source.buffer.erase(0, sizeof(size) + size);
   source.chunks = {{source.chunks.back().deadline, source.buffer.size()}};
-  update_blocking();
+  apply_faults();
 }
 
 void RelayConnection::connect_to_destination() {

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,6 +19,14 @@ namespace keelkv::cli {
 // Pairs of (source site, destination site) whose traffic the relay withholds.
 using BlockedRoutes = std::set<std::pair<std::string, std::string>>;
 
+// Maps the name of a node to the time that is added to the delay of its traffic, in each direction.
+using NodeDelays = std::map<std::string, Duration>;
+
+struct RelayFaults {
+  BlockedRoutes blocked_routes;
+  NodeDelays node_delays;
+};
+
 struct RelayTiming {
   Duration delay{};
   // A busy connection polls for this last part of the delay, which hides the timer's wake-up time.
@@ -28,12 +37,12 @@ struct RelayTiming {
 // stream in both directions, each `delay` after the sender wrote it.
 class RelayConnection {
  public:
-  // `blocked_routes` must outlive the connection. `handle_finish` destroys the connection.
+  // `faults` must outlive the connection. `handle_finish` destroys the connection.
   RelayConnection(io::EventLoop& loop, io::FileDescriptor socket, const RelayTiming& timing,
-                  const BlockedRoutes& blocked_routes, std::function<void()> handle_finish);
+                  const RelayFaults& faults, std::function<void()> handle_finish);
 
-  // Call after `blocked_routes` has changed.
-  void update_blocking();
+  // Call after `faults` has changed.
+  void apply_faults();
 
  private:
   struct Chunk {
@@ -45,6 +54,7 @@ class RelayConnection {
   // One peer's socket, and the bytes received from it that are not forwarded yet.
   struct Side {
     std::string site;
+    std::string node;
     io::FileDescriptor socket;
     std::optional<io::Watcher> watcher;
     std::string buffer;
@@ -72,7 +82,8 @@ class RelayConnection {
 
   io::EventLoop& loop_;
   const RelayTiming timing_;
-  const BlockedRoutes& blocked_routes_;
+  const RelayFaults& faults_;
+  Duration delay_ = timing_.delay;
   std::function<void()> handle_finish_;
   std::optional<io::SocketAddress> destination_;
   std::array<Side, 2> sides_;  // The connecting side, then the destination.

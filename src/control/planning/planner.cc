@@ -16,6 +16,7 @@ bool should_return_to_preferred_node(const ShardRecord& shard, const CopyStatus&
   const bool is_stable =
       !node.has_failed || input.now - node.change_time >= input.settings.spread_primaries_after;
   return input.settings.spread_primaries && is_stable &&
+         !input.view.is_copy_slow(shard.preferred_node, shard.id) &&
          input.view.can_take_over(shard.preferred_node, primary);
 }
 
@@ -44,6 +45,27 @@ std::optional<CopyCommand> plan_handover(const ShardRecord& shard, const Plannin
   return CopyCommand{primary->node, shard.id, HandOver{primary->status->epoch, successor->node}};
 }
 
+// Spreads the shards of slow primaries over the other nodes.
+void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
+                                 std::vector<CopyCommand>& commands) {
+  std::map<std::string, std::size_t> primary_counts;
+  for (const auto& [name, node] : view.nodes) {
+    primary_counts[name] = std::ranges::count_if(
+        node.copies, [](const auto& entry) { return entry.second.role == CopyRole::kPrimary; });
+  }
+  for (const auto& [name, node] : view.nodes) {
+    for (const ShardId id : node.slow_copies) {
+      const std::optional<LocatedCopy> primary = view.find_primary(id);
+      if (!primary || primary->node != name || !map.shards.contains(id)) continue;
+      const CopyRecord* successor =
+          choose_successor(map.shards.at(id), *primary->status, view, primary_counts);
+      if (successor == nullptr || view.is_copy_slow(successor->node, id)) continue;
+      ++primary_counts[successor->node];
+      commands.push_back({name, id, HandOver{primary->status->epoch, successor->node}});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInput& input) {
@@ -61,6 +83,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
       commands.push_back({primary->node, shard_id, std::move(operation)});
     }
   };
+  plan_slow_primary_handovers(map, input.view, commands);
   for (const auto& [id, shard] : map.shards) {
     if (shard.state != ShardState::kActive) continue;
     if (auto handover = plan_handover(shard, input)) commands.push_back(std::move(*handover));
@@ -90,8 +113,8 @@ const CopyRecord* choose_successor(const ShardRecord& shard, const CopyStatus& p
                                    const std::map<std::string, std::size_t>& primary_counts) {
   const auto get_cost = [&](const CopyRecord& copy) {
     const auto count = primary_counts.find(copy.node);
-    return std::pair(copy.node != shard.preferred_node,
-                     count == primary_counts.end() ? 0 : count->second);
+    return std::tuple(view.is_copy_slow(copy.node, shard.id), copy.node != shard.preferred_node,
+                      count == primary_counts.end() ? 0 : count->second);
   };
   const CopyRecord* successor = nullptr;
   for (const CopyRecord& copy : shard.copies) {

@@ -1,0 +1,58 @@
+# Gray failures: leaving a machine that is slow
+
+## Problem
+
+A lease only asks whether the primary is alive. On separate machines, a primary with 40 ms of delay, 5%
+packet loss or a starved CPU stayed primary, and write p99 was 92, 58 and 25 ms instead of 12. No test
+could have shown it: the simulator's faults were total (a cut, a pause), and the relay delayed all nodes alike.
+
+## What to measure
+
+The question is whether a replica *would be* faster. Only the last option was built.
+
+| Signal | Objection |
+|---|---|
+| The primary's commit latency against a limit, or against its own past | Overload looks the same, and the load follows the primary. A hot shard would circle through its copies when it can least afford it. |
+| Against other primaries | The same, and a replica's node may have no primary to compare with |
+| Each copy's worker times its log members | A saturated worker reads the answer late, and its probes queue behind its own appends. Its idle replicas always look faster. |
+| The lease thread times the log nodes | Chosen. It has its own connections and serves no client, and its renewals are already 50 probes a second. |
+
+A node probes the members of the logs for which it is the preferred node, also after it has handed them
+over. Otherwise a slow confirmer would vanish from the measurement with the handover, and look recovered.
+
+A thread that is throttled rarely has a request in flight at that moment, so its round trips look normal.
+A sample is therefore the longer of the round trip and the lateness of the timer.
+
+## The rule
+
+Loss does not move a median, so each path keeps the slowest answer of each of five windows of 400 ms. The
+second lowest is its *sustained* delay, and the second highest its *peak*. A copy's delay is that of its second
+fastest member, or of its confirmer if that is slower.
+
+| Rule | Why |
+|---|---|
+| A copy is slow if its sustained delay is three times another copy's peak, and 15 ms above it | Comparing one's good windows with the other's bad ones ignores noise that both have, so overload of all nodes moves nothing |
+| It stays slow until it has been below half of that for 10 s | Hysteresis |
+| Each relapse within 10 minutes doubles that time, up to 320 s | A fault of 4 s in every 19 s causes three handovers in six cycles, and not twelve |
+| Replicas are judged too | A slow one is no successor, and the controller hands nothing back to it |
+| A log node that does not answer at all is not slow | Restarting log nodes must not move primaries |
+
+Detection takes 1.2 to 2 s, and the status and the controller's tick up to 0.5 s more. All observers
+([status-exchange.md](status-exchange.md)) run the monitor, so a new controller usually has the history.
+
+## Results
+
+In the simulator (`gray_failure_test.cc`), each of 40 ms of delay, 5% loss, a node that runs half of the time
+and such a confirmer moves the primary within 3 s. It stays away for the 30 s of the fault, and returns 10 to
+13 s after it. `test_gray_failures.py` does the same to real processes, except for the loss.
+
+The first runs of that simulation showed two handovers too many. The test's controller had repeated a
+command without its epoch, which is the field that makes a real primary ignore it.
+
+## What is not detected
+
+- Loss was only modelled, as a delay of 20 ms until the next renewal reveals the gap.
+- A fault between the clients and the primary alone, since only paths to log nodes are timed.
+- Other processes that compete for the workers' cores, as long as the kernel still wakes the mostly idle
+  lease thread on time. CPU quotas and a hypervisor's steal do stop that thread.
+- A slow disk moves no primary. The quorum hides one, and [lagging-members.md](lagging-members.md) moves its member.

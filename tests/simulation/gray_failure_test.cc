@@ -1,0 +1,175 @@
+// Machines that are slow and have not failed. The lease threads measure the simulated network, and
+// the production monitor and planner act on their measurements.
+#include <gmock/gmock.h>
+
+#include "control/planning/planner.h"
+#include "control/slow_copy_monitor.h"
+#include "control/status_exchange.h"
+#include "simulation/cluster_maps.h"
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+using control::SlowCopyMonitor;
+
+class GrayFailure : public LogScenario {
+ protected:
+  void SetUp() override {
+    start({.min_lease_duration = config::LogSettings().min_lease_duration},
+          {.mean_write_interval = 20ms});
+    for (const auto& node : cluster_->get_data_nodes()) {
+      node->get_lease_table().set_probed_nodes(node->log_nodes);
+    }
+    run_controller();
+    run_for(3s);
+  }
+
+  void TearDown() override {
+    heal_nodes();
+    LogScenario::TearDown();
+  }
+
+  void impair_node(const std::string& name, Network::NodeImpairment impairment) {
+    cluster_->get_network().node_impairments[name] = impairment;
+  }
+
+  // Throttles `node` as a CPU quota of half a core does.
+  template <typename Node>
+  void starve_node(Node& node) {
+    node.pause_for(50ms);
+    cluster_->get_scheduler().schedule(100ms, [this, &node, heal_count = heal_count_] {
+      if (heal_count == heal_count_) starve_node(node);
+    });
+  }
+
+  void heal_nodes() {
+    cluster_->get_network().node_impairments.clear();
+    ++heal_count_;
+  }
+
+  void expect_handover_until_healed() {
+    run_for(3s);
+    EXPECT_THAT(get_leader_name(), testing::AnyOf("data-b1", "data-c1"));
+    run_for(3 * SlowCopyMonitor::kMinRecoveryDuration);
+    heal_nodes();
+    run_for(SlowCopyMonitor::kMinRecoveryDuration);
+    EXPECT_EQ(handover_epochs_.size(), 1);
+    run_for(3s);
+    EXPECT_EQ(get_leader_name(), "data-a1");
+    EXPECT_EQ(handover_epochs_.size(), 2);
+  }
+
+  void expect_no_handover() {
+    run_for(20s);
+    heal_nodes();
+    run_for(5s);
+    EXPECT_EQ(handover_epochs_.size(), 0);
+    EXPECT_EQ(get_leader_name(), "data-a1");
+  }
+
+  std::set<Epoch> handover_epochs_;
+
+ private:
+  // Plans with the status of the previous tick, which is the most that a real status is delayed.
+  void run_controller() {
+    const MonotonicTime now(cluster_->get_scheduler().get_time());
+    monitor_.update_view(map_, view_, now);
+    for (const auto& command : control::plan_copy_commands(map_, {view_, settings_, now})) {
+      SimulatedDataNode& leader = *cluster_->find_leader(kShardId);
+      const auto& handover = std::get<control::HandOver>(command.operation);
+      if (handover.epoch != get_session(leader.get_index()).get_epoch()) continue;
+      handover_epochs_.insert(handover.epoch);
+      leader.get_worker().run([&leader, handover] {
+        leader.get_application().get_session(kShardId).release_leadership(handover.successor_node);
+      });
+    }
+    for (const auto& node : cluster_->get_data_nodes()) {
+      const log::LogSession& session = get_session(node->get_index());
+      control::NodeView& view = view_.nodes[node->get_name()];
+      view.is_reachable = true;
+      view.path_delays = node->get_lease_table().list_path_delays();
+      view.copies[kShardId] = {
+          .role = session.is_leader() ? control::CopyRole::kPrimary : control::CopyRole::kReplica,
+          .epoch = session.get_epoch(),
+          .log_members = session.get_status().members};
+    }
+    cluster_->get_scheduler().schedule(control::StatusExchange::kTickInterval,
+                                       [this] { run_controller(); });
+  }
+
+  const control::ClusterMap map_ = make_cluster_map(1, 1);
+  const config::ControllerSettings settings_;
+  control::ClusterView view_;
+  SlowCopyMonitor monitor_;
+  int heal_count_ = 0;
+};
+
+TEST_F(GrayFailure, PrimaryWithDelayHandsOver) {
+  impair_node("data-a1", {.delay = 40ms});
+  expect_handover_until_healed();
+}
+
+TEST_F(GrayFailure, PrimaryWithPacketLossHandsOver) {
+  impair_node("data-a1", {.packet_loss_probability = 0.05});
+  expect_handover_until_healed();
+}
+
+TEST_F(GrayFailure, PrimaryWithStarvedCpuHandsOver) {
+  starve_node(get_data_node(kSiteA));
+  expect_handover_until_healed();
+}
+
+TEST_F(GrayFailure, PrimaryWithSlowConfirmerHandsOver) {
+  starve_node(get_log_node(kSiteA));
+  expect_handover_until_healed();
+}
+
+TEST_F(GrayFailure, SlowReplicaIsNoSuccessor) {
+  impair_node("data-a1", {.delay = 20ms});
+  impair_node("data-b1", {.delay = 20ms});
+  run_for(3s);
+  EXPECT_EQ(get_leader_name(), "data-c1");
+}
+
+TEST_F(GrayFailure, SlowNodesInOtherSiteMoveNothing) {
+  impair_node("data-b1", {.delay = 40ms});
+  impair_node("log-b1", {.delay = 40ms});
+  expect_no_handover();
+}
+
+TEST_F(GrayFailure, OverloadOfAllNodesMovesNothing) {
+  for (const auto& node : cluster_->get_data_nodes()) starve_node(*node);
+  expect_no_handover();
+}
+
+// The load would follow the primary to its successor.
+TEST_F(GrayFailure, SaturatedWorkerMovesNothing) {
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    get_data_node(kSiteA).stall_worker_for(99ms);
+    run_for(100ms);
+  }
+  expect_no_handover();
+}
+
+TEST_F(GrayFailure, BriefDelayAndStoppedConfirmerMoveNothing) {
+  impair_node("data-a1", {.delay = 40ms});
+  run_for(700ms);
+  heal_nodes();
+  run_for(3s);
+  get_log_node(kSiteA).pause_for(5s);
+  expect_no_handover();
+}
+
+TEST_F(GrayFailure, RelapsesLengthenRecovery) {
+  for (int cycle = 0; cycle < 6; ++cycle) {
+    impair_node("data-a1", {.delay = 40ms});
+    run_for(4s);
+    heal_nodes();
+    run_for(15s);
+  }
+  EXPECT_EQ(handover_epochs_.size(), 3);
+}
+
+}  // namespace
+}  // namespace keelkv::simulation
