@@ -1,4 +1,4 @@
-"""Expands the syntax lines of docs/commands.md, which the command table generates, into requests."""
+"""Expands the syntax lines of the command table into requests."""
 
 import re
 from collections.abc import Callable, Iterator
@@ -9,7 +9,7 @@ ValueSource = Callable[[str], list[str]]
 
 
 def expand_syntax(syntax: str, get_values: ValueSource, max_choice_count: int) -> list[Words]:
-    """Returns the requests that differ from the shortest one in at most `max_choice_count` choices."""
+    """Returns the requests with at most `max_choice_count` options and non-default values."""
     tokens = re.findall(r"[][()|]|[^][()|\s]+", syntax.replace("...", ""))
     variants = _expand_alternatives(iter(tokens), get_values, max_choice_count)
     return [words for _, words in variants]
