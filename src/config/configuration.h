@@ -71,6 +71,7 @@ struct LogSettings {
   Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.
   Duration min_local_append_interval{};  // The same, to the log node in its own site.
+  bool hedge_appends = true;             // Equally distant sites both get each entry at once.
   Duration feed_interval = 2ms;          // A log node sends commits to replicas at most this often.
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;

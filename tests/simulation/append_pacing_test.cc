@@ -1,4 +1,5 @@
 // Batching must save messages without delaying a commit or a read beyond its stated bounds.
+#include "log/client/append_channel.h"
 #include "log/protocol/sync_scheduler.h"
 #include "simulation/log_scenario.h"
 
@@ -13,8 +14,9 @@ constexpr double kMaxReadMs = 0.55;
 
 class AppendPacing : public LogScenario {
  protected:
-  void start_load(Duration mean_write_interval) {
-    start({}, {.mean_write_interval = mean_write_interval});
+  void start_load(Duration mean_write_interval, bool should_hedge = true) {
+    start({.client = {.should_hedge_appends = should_hedge}},
+          {.mean_write_interval = mean_write_interval});
     for (const auto& node : cluster_->get_log_nodes()) {
       node->min_sync_duration = node->max_sync_duration = kSyncDuration;
     }
@@ -55,15 +57,22 @@ TEST_F(AppendPacing, OnlyTheNearerRemoteMemberGetsEachEntryAtOnce) {
   }
 }
 
-TEST_F(AppendPacing, NextSiteIsPreferredAtEqualDistances) {
+TEST_F(AppendPacing, EquallyDistantMembersBothGetEachEntryAtOnce) {
   start_load(100us);
+  run_for(300ms);
+  EXPECT_NEAR(count_appends(kSiteC), count_appends(kSiteB), 10);
+  EXPECT_LT(count_appends(kSiteA), count_appends(kSiteB) / 5);
+}
+
+TEST_F(AppendPacing, NextSiteIsPreferredWithoutHedging) {
+  start_load(100us, /*should_hedge=*/false);
   run_for(300ms);
   EXPECT_LT(count_appends(kSiteC), count_appends(kSiteB) / 5);
   EXPECT_TRUE(scope_.get_counts().contains("log_sync_deferred"));
 }
 
 TEST_F(AppendPacing, StalledMemberDelaysWritesByLessThanOneRoundTrip) {
-  start_load(100us);
+  start_load(100us, /*should_hedge=*/false);
   for (const std::size_t site : {kSiteA, kSiteB, kSiteC}) {
     start_measurement();
     get_log_node(site).stall_disk_for(50ms);
@@ -76,13 +85,21 @@ TEST_F(AppendPacing, StalledMemberDelaysWritesByLessThanOneRoundTrip) {
 }
 
 TEST_F(AppendPacing, NoMemberFallsBehindTheCommitPosition) {
-  start_load(100us);
+  start_load(100us, /*should_hedge=*/false);
   for (int sample_index = 0; sample_index < 500; ++sample_index) {
     const Lsn commit_lsn = get_session(kSiteA).get_commit_lsn();
     run_for(500us);
     for (const std::size_t site : {kSiteA, kSiteB, kSiteC}) {
       ASSERT_GE(get_log_node(site).find_log(kShardId)->get_end().lsn, commit_lsn) << site;
     }
+  }
+}
+
+TEST(AppendChannel, LoneAppendIsSentAndSyncedAtOnce) {
+  log::AppendChannel channel;
+  for (MonotonicTime now(1s); now < MonotonicTime(1100ms); now += 2ms) {
+    ASSERT_TRUE(channel.reserve_send(kShardId, 1ms, now));
+    ASSERT_FALSE(channel.can_defer_sync(now));
   }
 }
 

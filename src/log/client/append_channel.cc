@@ -18,8 +18,8 @@ constexpr Duration kTimedBatchInterval = 10ms;
 
 }  // namespace
 
-std::array<Duration, kMemberCount> compute_append_intervals(const MemberLatencies& latencies,
-                                                            std::size_t preferred_index) {
+std::array<Duration, kMemberCount> compute_append_intervals(
+    const MemberLatencies& latencies, std::optional<std::size_t> preferred_index) {
   static_assert(kMemberCount == 3 && kQuorumSize == 2);
   std::array<std::size_t, kMemberCount> indexes{0, 1, 2};
   std::ranges::sort(indexes, {}, [&latencies](std::size_t index) {
@@ -34,7 +34,10 @@ std::array<Duration, kMemberCount> compute_append_intervals(const MemberLatencie
   }
   // Half of the fastest member's lead remains for the variation of its latency.
   intervals[fastest] = std::min((*latencies[second] - *latencies[fastest]) / 2, kMaxAppendInterval);
-  if (latencies[slowest]) intervals[slowest] = std::min(*latencies[second] / 2, kMaxAppendInterval);
+  // A member that is at most a quarter slower often answers first.
+  if (latencies[slowest] && (preferred_index || *latencies[slowest] > *latencies[second] * 5 / 4)) {
+    intervals[slowest] = std::min(*latencies[second] / 2, kMaxAppendInterval);
+  }
   std::ranges::replace_if(
       intervals, [](Duration interval) { return interval < kMinAppendInterval; }, Duration::zero());
   return intervals;

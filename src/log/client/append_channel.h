@@ -18,9 +18,9 @@ namespace keelkv::log {
 using MemberLatencies = std::array<std::optional<Duration>, kMemberCount>;
 
 // Returns by member index the minimum time between appends that delays no commit. If the two slower
-// members are about equally fast, the one at `preferred_index` counts as the faster.
-std::array<Duration, kMemberCount> compute_append_intervals(const MemberLatencies& latencies,
-                                                            std::size_t preferred_index);
+// members are about equally fast, neither is batched, unless `preferred_index` is set.
+std::array<Duration, kMemberCount> compute_append_intervals(
+    const MemberLatencies& latencies, std::optional<std::size_t> preferred_index);
 
 // The appends on one connection, which all sessions of a LogClient share. A pass is one call of
 // LogClient::poll(), and is identified by its `now`.

@@ -48,7 +48,9 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   seal_entry();
   epoch_ = epoch;
   membership_ = membership;
-  preferred_index_ = find_next_site_index(membership, context_.get_options().site);
+  if (!context_.get_options().should_hedge_appends) {
+    preferred_index_ = find_next_site_index(membership, context_.get_options().site);
+  }
   exclusion_ = exclusion;
   epoch_record_lsn_ = append({});
   history_.append_epoch({epoch, epoch_record_lsn_});

@@ -138,8 +138,8 @@ class Replicator {
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Membership membership_;
-  // Each site prefers the next one, so that a log node syncs at once for only one other site.
-  std::size_t preferred_index_ = 0;
+  // Without hedging, each site prefers the next, so a log node syncs at once for only one site.
+  std::optional<std::size_t> preferred_index_;
   std::optional<Exclusion> exclusion_;
   EpochHistory history_;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;

@@ -36,8 +36,8 @@ TEST(Entry, DetectsEveryTruncationAndBitFlip) {
 }
 
 TEST(Message, RejectsUnknownTypeAndTruncation) {
-  EXPECT_TRUE(decode_message(std::string_view("\1\0\2\2\5\4", 6)));
-  EXPECT_FALSE(decode_message(std::string_view("\1\0\2\2\5", 5)));
+  EXPECT_TRUE(decode_message(std::string_view("\1\0\2\2\5\4\0", 7)));
+  EXPECT_FALSE(decode_message(std::string_view("\1\0\2\2\5\4", 6)));
   EXPECT_FALSE(decode_message("\1\x7F"));
 }
 
