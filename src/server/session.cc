@@ -42,6 +42,7 @@ Session::Resumer Session::suspend() {
 }
 
 void Session::leave_worker() {
+  has_waiting_requests_ |= ready_hook.is_linked();
   ready_hook.unlink();
   wakeup_hook.unlink();
   trace.reset();

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, wait_until
+from harness import KEELKV_INSTRUMENTED, Connection, wait_until
 from harness.info import read_info
 from history.recorder import summarize_history
 from history.rollover import RolloverLoad
@@ -86,6 +86,20 @@ def test_connection_keeps_its_state(start_cluster, io_backend):
         observer.execute("ACL", "DELUSER", "player")
         with pytest.raises(ConnectionError):
             queuing.execute("GET", "counter")
+
+
+def test_request_that_waits_for_its_turn_is_answered_after_move(start_cluster):
+    shard_count = 3
+    cluster = start_cluster(shard_count=shard_count, **RANDOM_MOVES)
+    addresses = [f"127.0.0.1:{cluster.base_port + index}" for index in range(shard_count)]
+    with ExitStack() as cleanup:
+        connections = [cleanup.enter_context(Connection(address)) for address in 50 * addresses]
+        while count_moves(cluster, "copy") < 60:
+            for connection in connections:
+                connection.send_command("EVAL_RO", "for index = 1, 20000 do end return 1", 0)
+            for connection in connections:
+                reply = connection.read_reply()
+                assert reply == 1 or reply.code == "CLUSTERDOWN"
 
 
 def has_rebuilt_copy(cluster):
