@@ -27,6 +27,14 @@ OutputFile::~OutputFile() {
   if (file_.is_valid()) unlink(temporary_path_.c_str());
 }
 
+Status OutputFile::append(std::string_view bytes) {
+  const auto offset = static_cast<off_t>(size_bytes_);
+  KEELKV_RETURN_IF_ERROR(write_at(size_bytes_, bytes));
+  // publish() reports any error of the write-back.
+  sync_file_range(file_.get(), offset, static_cast<off_t>(bytes.size()), SYNC_FILE_RANGE_WRITE);
+  return {};
+}
+
 Status OutputFile::write_at(std::uint64_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t written_bytes =

@@ -19,7 +19,8 @@ class OutputFile {
 
   const std::filesystem::path& get_temporary_path() const { return temporary_path_; }
 
-  Status append(std::string_view bytes) { return write_at(size_bytes_, bytes); }
+  // Also starts writing `bytes` to the disk, because one large flush would delay other processes.
+  Status append(std::string_view bytes);
   Status write_at(std::uint64_t offset, std::string_view bytes);
   Status publish();
 

@@ -32,6 +32,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create(const std::filesystem::pa
 
 Status FileWriter::flush_buffer() {
   KEELKV_RETURN_IF_ERROR(file_.append(buffer_));
+  flushed_crc_ = compute_crc64(buffer_, flushed_crc_);
   buffer_.clear();
   return {};
 }
@@ -88,9 +89,12 @@ Status FileWriter::finish() {
   encoder.write_opcode(Opcode::kEnd);
   KEELKV_RETURN_IF_ERROR(flush_buffer());
   // The version is known only now, and the checksum covers it.
-  KEELKV_RETURN_IF_ERROR(file_.write_at(0, make_header(version_)));
-  KEELKV_ASSIGN_OR_RETURN(const MappedFile written, MappedFile::open(file_.get_temporary_path()));
-  encoder.write_fixed(compute_crc64(written.get_contents()));
+  if (version_ != kCommonVersion) {
+    KEELKV_RETURN_IF_ERROR(file_.write_at(0, make_header(version_)));
+    KEELKV_ASSIGN_OR_RETURN(const MappedFile written, MappedFile::open(file_.get_temporary_path()));
+    flushed_crc_ = compute_crc64(written.get_contents());
+  }
+  encoder.write_fixed(flushed_crc_);
   KEELKV_RETURN_IF_ERROR(flush_buffer());
   return file_.publish();
 }

@@ -40,6 +40,7 @@ class FileWriter {
   io::OutputFile file_;
   Dialect dialect_;
   std::string buffer_;
+  std::uint64_t flushed_crc_ = 0;
   int version_ = kCommonVersion;
 };
 

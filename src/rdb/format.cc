@@ -24,8 +24,7 @@ constexpr auto kCrcTables = [] {
 
 }  // namespace
 
-std::uint64_t compute_crc64(std::string_view bytes) {
-  std::uint64_t crc = 0;
+std::uint64_t compute_crc64(std::string_view bytes, std::uint64_t crc) {
   for (; bytes.size() >= 8; bytes.remove_prefix(8)) {
     const std::uint64_t word = crc ^ load_unaligned<std::uint64_t>(bytes.data());
     crc = 0;

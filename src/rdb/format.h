@@ -77,8 +77,8 @@ enum class Opcode : std::uint8_t {
   kEnd = 255,
 };
 
-// CRC-64/Jones.
-std::uint64_t compute_crc64(std::string_view bytes);
+// Returns the CRC-64/Jones of `bytes`, which follow bytes with the checksum `crc`.
+std::uint64_t compute_crc64(std::string_view bytes, std::uint64_t crc = 0);
 
 // The decoders and encoders throw this. The functions that other modules call return it as an
 // Error.
