@@ -26,12 +26,20 @@ at most 0.1 cores of steal. The floor's p99 was 2.52 to 2.69 ms.
 | 250 µs | 3.87, 3.54, 3.64 | 1.00, 0.81, 0.89 | 42,000 | 5.1 + 2.4 | 22,400 |
 | 400 µs | 3.83, 3.77, 3.87 | 1.06, 1.03, 1.10 | 32,000 | 4.7 + 2.2 | 24,300 |
 
-400 µs breaks the latency limit, and 250 µs misses it by 0.02 and 0.05 ms in its better runs. **The default is therefore 200 µs.**
+400 µs breaks the latency limit, and 250 µs misses it by 0.02 and 0.05 ms in its better runs. **The default is therefore 200 µs**, which is interpolated and was not itself measured.
 
 I had estimated 4.7 cores in all, with 6 µs per send. The send phase took 2.6 cores at 400 µs, or about 13 µs per send, since on loopback it includes the client's
 receive path. Receiving, executing and sending then cost 23 µs per request, and 38,000 operations/s per core allow 26 µs for everything, replicas and log nodes included.
 
 The first version had 43,000 iterations/s and 5.1 data cores at 400 µs. After an early poll, the previous timer still expired and ended the next delay.
+
+## Costs elsewhere
+
+These checks ran on a machine with a load average of 40 to 70, so their latencies and rates decide nothing.
+
+- Three idle data nodes with four workers each ran 1,061 times a second, on 0.07 cores and 22 MB each. Commit 9d4fcc2 had 946, 0.05 and 17 MB. The difference includes all changes since then.
+- One connection is not batched: its requests waited 44 µs in the socket, and 44 to 56 µs with batching turned off.
+- TLS, bursts every 5 ms, io_uring and a cluster on two cores ran without errors. With TLS and with bursts, the data nodes took as many cores as without batching.
 
 ## Polling instead of sleeping
 

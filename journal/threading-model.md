@@ -62,4 +62,5 @@ hot one.
 ## Comparing busy workers
 
 Utilization stopped being a usable signal: background work fills idle time, and a loop with spare time spends it on smaller batches. Lending now ignores background work, and
-compares two busy workers by the time that each needs to serve all its ready sockets once.
+compares two busy workers by the time that each needs to serve all its ready sockets once. A hot shard was not measured on an idle machine with this rule. On a
+busy one, two workers served 60,000 and 90,000 game operations/s, against 76,000 and 77,000 at commit 9d4fcc2.
