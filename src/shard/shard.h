@@ -380,6 +380,8 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   GroupReplayer group_replayer_{make_task_runner(TaskLength::kShort)};
   Lsn group_abort_lsn_ = 0;  // This is 0 unless this primary is aborting a predecessor's group.
   MonotonicTime snapshot_reservation_end_ = MonotonicTime::min();
+  MonotonicTime lock_waiter_turn_end_ = MonotonicTime::min();
+  bool has_lock_waiter_ = false;
   bool is_feed_held_ = false;
 
   Role role_ = Role::kLoading;

@@ -6,6 +6,7 @@ namespace keelkv::shard {
 namespace {
 
 constexpr Duration kSnapshotReservationDuration = 100ms;
+constexpr Duration kLockWaiterTurnDuration = 1ms;
 
 }  // namespace
 
@@ -50,6 +51,7 @@ void Shard::hold_forked_reply(ReplyGate& gate, const Request& request, std::size
 // A lock lasts as long as its write, so the wait times out only while no primary can end that.
 Admission Shard::wait_for_lock(ReplyGate& gate) {
   reach_injection_point("shard_lock_awaited");
+  has_lock_waiter_ = true;
   gate.time_wait_.record_completed_attempt();
   if (primary_node_.empty()) return wait_for_admission(gate, unavailable_since_);
   tracker_->wait_for_state_change(gate.admission_waiter_);
@@ -88,8 +90,12 @@ bool Shard::run_fork_step() {
     database_->resume_merging();
     group_replayer_.continue_assembly();
   }
+  if (lock_waiter_turn_end_ != MonotonicTime::min() &&
+      host_.read_monotonic_clock() >= lock_waiter_turn_end_) {
+    lock_waiter_turn_end_ = MonotonicTime::min();
+  }
   if (is_feed_held_) update_feed_hold();
-  if (!forks_.is_active()) return false;
+  if (!forks_.is_active()) return lock_waiter_turn_end_ != MonotonicTime::min();
   refresh_time();
   if (forks_.run_step(now_)) tracker_->wake_state_waiters();
   return forks_.has_work();
@@ -97,17 +103,23 @@ bool Shard::run_fork_step() {
 
 Status Shard::apply_group_record(std::string_view record) {
   KEELKV_RETURN_IF_ERROR(group_replayer_.apply_record(*database_, record));
-  if (!group_replayer_.has_open_group()) tracker_->wake_state_waiters();
+  if (group_replayer_.has_open_group()) return {};
+  if (std::exchange(has_lock_waiter_, false)) {
+    lock_waiter_turn_end_ = host_.read_monotonic_clock() + kLockWaiterTurnDuration;
+    host_.schedule_background_work();
+  }
+  tracker_->wake_state_waiters();
   return {};
 }
 
 // A replica takes no entry while its assembly is behind, or between two groups until a waiting
-// snapshot has started.
+// snapshot has started and the readers of the unlocked keys have had their turn.
 void Shard::update_feed_hold() {
-  const bool must_hold = group_replayer_.has_open_group()
-                             ? group_replayer_.is_behind()
-                             : snapshot_reservation_end_ != MonotonicTime::min() &&
-                                   host_.read_monotonic_clock() < snapshot_reservation_end_;
+  const bool delays_next_group = lock_waiter_turn_end_ != MonotonicTime::min() ||
+                                 (snapshot_reservation_end_ != MonotonicTime::min() &&
+                                  host_.read_monotonic_clock() < snapshot_reservation_end_);
+  const bool must_hold =
+      group_replayer_.has_open_group() ? group_replayer_.is_behind() : delays_next_group;
   const bool was_held = std::exchange(is_feed_held_, must_hold);
   if (must_hold) {
     session_->pause_feed();

@@ -177,3 +177,21 @@ def test_only_observers_of_the_destination_wait_and_a_successor_aborts_the_write
     assert observers[-1].read_reply() == "old"
     with cluster.create_client() as client:
         assert client.execute("GET", NEXT) == "old"
+
+
+def test_consecutive_writes_do_not_starve_a_reader_on_a_lagging_replica(cluster):
+    write_count, member = 30, format_member(1)
+    replica_node = cluster.get_shard()["replicas"][0]["node"]
+    with cluster.connect_to_primary() as admin, cluster.connect_to_replica() as replica:
+        fill_sorted_set(admin, BOARD, 4 * MEMBER_COUNT)
+        admin.execute("ZADD", NEXT, 0, member)
+        cluster.wait_until_replicated()
+        cluster.pause_nodes(replica_node)
+        for weight in range(1, write_count + 1):
+            admin.execute("ZUNIONSTORE", NEXT, 1, BOARD, "WEIGHTS", weight)
+        cluster.resume_nodes(replica_node)
+
+        scores = [int(replica.execute("ZSCORE", NEXT, member))]
+        while scores[-1] < write_count:
+            scores.append(int(replica.execute("ZSCORE", NEXT, member)))
+    assert len(set(scores)) > write_count // 3
