@@ -102,3 +102,49 @@ Log bytes per write over 100,000 writes, entry headers included, against the sam
 | The game's writes | 127 | 171 |
 
 Commands would also need rewriting for expiry and randomness, so effects stay.
+
+## The game's mix on 64 shards
+
+The peak on 6 cores leaves 3.3 µs per operation. A profile of saturated workers on the idle machine, without snapshots:
+
+| Part | Share |
+|---|---|
+| Kernel, nearly all of it sockets | 39% |
+| Store, with replay; prefetching | 16%; 9% |
+| Executor and scheduler; gate and shard | 6%; 3% |
+| Copying and comparing bytes; RESP | 5%; 4% |
+| Log client, Lua, handlers, hashing | 2.5-2.7% each |
+| Clocks, with the shard's time | 1.7% |
+
+I expected a batch of reads and writes to be answered in several packets. On a busy shared machine the sockets sent 0.6 data
+packets per packet received: a batch usually queues behind an earlier write, and leaves with it. 28% of their packets were bare
+TCP acknowledgements. Neither scripts nor `MULTI` are worth a change.
+
+What could be cut were cache misses. A batch has about seven keys per shard and a replica's entry one or two, too few to
+overlap their misses, and a connection's memory is cold at each turn. Gains of a few percent vanish between runs, so a
+temporary build chose a variant at random every 50 ms. These are the median ns of those windows, for parsing and
+executing a command and for applying a record. Each row includes those above it.
+
+| Prefetched | Peak: command, two runs | Peak: record | One shard, 1,000 unpipelined connections: command |
+|---|---|---|---|
+| The keys of one shard or entry | 1,403; 1,411 | 1,319; 1,356 | 1,259 |
+| Across shards, and across a feed's entries | 1,364; 1,367 | 1,214; 1,215 | 1,244 |
+| The rest of each string, and scripts' keys | 1,352; 1,350 | 1,173; 1,211 | 1,214 |
+| The gate's buffers and the command's counters | 1,341; 1,323 | 1,175; 1,200 | 1,163 |
+| The next session | 1,342; 1,321 | 1,178; 1,162 | 1,079 |
+
+That is 5% of execution and 12% of replay, or about **0.2 cores at the peak**. Execution and replay still take 3.1 cores, so six
+workers stay near saturation; I had hoped for more. Passing a command's dependency by reference removed a stall that had 0.8%
+of the samples, and was not measured by itself.
+
+Against Valkey, in three alternating runs, in thousands per second:
+
+| | KeelKV | Valkey | Ratio | Target |
+|---|---|---|---|---|
+| The game on one shard, unpipelined, four workers or I/O threads | 240-283 | 188-240 | 1.2-1.3 | 1.4 |
+| `SET` (`bench/stock_benchmark.py 5000000`) | 867-1,050 | 623-665 | 1.4-1.6 | 2 |
+| `GET` | 1,995-2,217 | 867-997 | 2.0-2.6 | 2.5 |
+| `ZADD`, up to 1.3 million members | 597-664 | 230-260 | 2.3-2.8 | 3, at 5 million |
+| `ZREVRANK`, of which three quarters find no member | 1,660 | 524-586 | 2.8-3.2 | 5, at 5 million |
+
+All are missed, except `GET` in one run. `valkey-benchmark` ends a run on a 250 ms tick, which can lower KeelKV's rates by 10 to 15%.
