@@ -48,7 +48,7 @@ Parsing a `SET` takes 25 to 39 ns and the command lookup 8 to 14 ns, so neither 
 **A wrong first measurement.** With one connection and batches of 256, every write seemed to take twice
 Valkey's CPU (`SET` 2.77 µs against 1.25). That was the fixed cost of each commit, wake-ups and sends to
 three log nodes, divided by too few commands. With 32 connections the same build gave 1.33 against 1.43.
-docs/command-speed.md has the full table. Reads are typically 1.3 to 5 times cheaper than Valkey's, and small
+journal/command-speed.md has the full table. Reads are typically 1.3 to 5 times cheaper than Valkey's, and small
 writes, replication included, are about equal.
 
 What is slower, and what was tried:

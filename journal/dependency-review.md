@@ -11,11 +11,11 @@ proof. It found no fault of those kinds in a default deployment, and fixed three
 | Code | Compared with | Result |
 |---|---|---|
 | Journal, manifest, write-back, snapshot files, recovery; the backup's directory store | fsync(2), sync_file_range(2), open(2) | Direct writes are followed by `fdatasync`. New files get a directory sync before a manifest names them, and so does the backup's rename. An error of `sync_file_range` is fatal. Open point 1. |
-| Restart proof | The container instructions in `docs/operations.md` | Fault 2 |
+| Restart proof | The container instructions in `docs/operators/operations.md` | Fault 2 |
 | Lease table, lease keeper, leadership, the acceptor's grants and release | The intended lease rules; `CLOCK_BOOTTIME` from memory | The holder counts 90% of the grantor's duration from the send time. A member that does not vote grants nothing binding. A release is final. |
 | io_uring and epoll backends, sockets | The errors in io_uring_enter(2); the rest from memory | Open point 2 |
 | TLS | SSL_get_error(3); tests against OpenSSL 3.0 | Faults 1 and 3 |
-| Log, bulk, control, metrics and relay listeners; the permission check in command dispatch | `docs/security.md` | All three peer ports use one context with mutual TLS, and no service sees a frame before the handshake. Open point 3. |
+| Log, bulk, control, metrics and relay listeners; the permission check in command dispatch | `docs/operators/security.md` | All three peer ports use one context with mutual TLS, and no service sees a frame before the handshake. Open point 3. |
 | Lua sandbox, its standard libraries, `struct`, the `cjson` guards | Lua 5.1.5 from memory | No path to bytecode, files or the original globals was found. |
 | S3 signing and listing | Signature Version 4 from memory | The canonical request is right for the requests that are sent. Open point 4. |
 

@@ -2,7 +2,7 @@
 
 **Problem.** The fault tests had passed tens of millions of operations. That says little about a promise
 that no checker looks at. This check was made from the brief, the README and docs/ alone, without reading
-the implementation. docs/guarantees.md has the resulting map and the totals.
+the implementation. docs/developers/guarantees.md has the resulting map and the totals.
 
 ## Promises that nothing checked
 
@@ -11,7 +11,7 @@ the implementation. docs/guarantees.md has the resulting map and the totals.
 | A key expires at its deadline | Expiry could happen at any time after the write was sent, or never | It may not precede the send time plus the TTL, and no primary may show the value after the reply time plus the TTL |
 | A replica connection never sees older state than it has seen | Each key was checked alone, and every read of a pair read both keys. The reader never wrote. | Reads of either key of a pair alone; the reader also writes |
 | Replicas apply the whole log | A replica that stays stale for good is a valid stale replica | At the end every replica must return the primary's value of every key |
-| Clients never get `ASK` or `TRYAGAIN` | The recorder took every Redis refusal for valid | Only the errors in docs/clients.md are |
+| Clients never get `ASK` or `TRYAGAIN` | The recorder took every Redis refusal for valid | Only the errors in docs/developers/clients.md are |
 | Tokens cover transactions and scripts | Under faults, a token wrapped only `INCR` | It also wraps `MULTI` and `EVAL` |
 | Replicas run read-only scripts | No history had one | `EVAL_RO` |
 | Messages arrive in order, at most once, and never for a lost write | Tested only without failovers | `tests/fault/test_pubsub.py` |
@@ -37,7 +37,7 @@ snapshot, and a test that then waits for health; the random tests do so only aft
 Fixed in e21b4b8. That seed has passed in three runs since, but it depends on timing, and there is no
 deterministic regression test.
 
-**docs/clients.md promised a wait before every `CLUSTERDOWN`.** In the recorded histories most came at
+**docs/developers/clients.md promised a wait before every `CLUSTERDOWN`.** In the recorded histories most came at
 once: only the first commands of an outage wait. That behavior is the useful one, so the page was corrected.
 
 Runs outside the suite found nothing further: a rolling upgrade from 0.1.0, one node at a time in two orders,
@@ -47,7 +47,7 @@ with committed-version reads off.
 **Four soak tests failed on separate machines, and the cause was the machines' setup.** Two showed requests
 coming back as their own replies, and two a port in use. Those machines take ephemeral ports from 16384 on, which
 includes the tests' ports. A client that keeps connecting to a stopped node there eventually connects to itself,
-and holds the port. The tests ran there with ports below that range afterwards, and docs/configuration.md now
+and holds the port. The tests ran there with ports below that range afterwards, and docs/operators/configuration.md now
 states the rule.
 
 ## Review of test edits

@@ -43,7 +43,7 @@ gone. If a `COPY` keeps the base for good, another thread clones it first.
 | Order the write at its end, after catching up with changes to the sources | Not built. Each command needs an incremental form, and a busy source may never be caught up with. |
 | Order the write at its start, and lock its destination until it commits | Chosen (a7c045e). Nobody can see the destination in between, so nobody can tell that it was late. |
 
-[The format](../docs/formats/records.md) and [who waits](../docs/large-values.md) are in the manual. The reasons for
+[The format](../docs/contributors/formats/records.md) and [who waits](../docs/developers/large-values.md) are in the manual. The reasons for
 the less obvious rules:
 
 - Replicas lock the destination too. Otherwise a replica shows a write that followed the begin record together with

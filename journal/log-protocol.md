@@ -1,6 +1,6 @@
 # The log protocol
 
-[docs/log-protocol.md](../docs/log-protocol.md) describes the result. Except where figures are given,
+[docs/contributors/log-protocol.md](../docs/contributors/log-protocol.md) describes the result. Except where figures are given,
 the options here were compared on paper.
 
 ## How a lagging member catches up

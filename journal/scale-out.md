@@ -1,6 +1,6 @@
 # Scale-out, and the first runs on separate machines
 
-The current figures are in docs/separate-machines.md. This is how they came about.
+The current figures are in journal/separate-machines.md. This is how they came about.
 
 ## What limits scaling from 3 to 24 data machines
 
@@ -98,6 +98,6 @@ in its second half than in its first; thirty minutes cannot tell a slow leak fro
 ## Faults on real machines
 
 Three runs, none with a violation or a lost write: 10 scripted faults at commit 5324fba, 38 random
-ones with resharding at 4376328, and the one in docs/separate-machines.md. The first reported a write gap
+ones with resharding at 4376328, and the one in journal/separate-machines.md. The first reported a write gap
 of 68 s that the progress lines contradicted. The generator had measured gaps per thread, for a shard that
 the thread rarely wrote to.

@@ -9,7 +9,7 @@ import pytest
 from harness import SITES, Connection, ReplyError, wait_until
 from harness.resp import is_listening
 
-# The bound that docs/security.md states.
+# The bound that docs/operators/security.md states.
 USER_LEASE_S = 10
 ROUND_COUNT = 30
 ALL_PERMISSIONS = ("allkeys", "allchannels", "+@all")

@@ -126,7 +126,7 @@ OTHER_SECTIONS = {"Transactions", "Pub/Sub", "Connections", "Server and cluster"
 
 
 def read_syntax_lines():
-    text = (REPOSITORY_ROOT / "docs/commands.md").read_text().replace("\\|", "|")
+    text = (REPOSITORY_ROOT / "docs/developers/commands.md").read_text().replace("\\|", "|")
     sections = {
         section.partition("\n")[0]: re.findall(r"^\| `(.*?)` \|", section, re.MULTILINE)
         for section in text.split("\n## ")[1:]

@@ -1,6 +1,6 @@
 # Results on separate machines
 
-[performance.md](performance.md) has the results on one machine, and [sizing.md](sizing.md) what
+[performance.md](../docs/performance.md) has the results on one machine, and [sizing.md](../docs/operators/sizing.md) what
 follows from both.
 
 The machines here are virtual, with 4 GiB for each vCPU, and share their hosts: processor speed
@@ -73,7 +73,7 @@ closed loop. Figures are thousands of operations a second.
 
 The cluster scales, and a client that talks to every machine does not on this network. With reads
 only, which involve no log node, such clients reach 35% of linear. Eight separate three-machine
-clusters, run at the same time, reach 92%. [journal/scale-out.md](../journal/scale-out.md) has the
+clusters, run at the same time, reach 92%. [journal/scale-out.md](scale-out.md) has the
 experiments.
 
 ## Thirty minutes at 500 GB of log an hour

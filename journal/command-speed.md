@@ -17,7 +17,7 @@ Each figure is the median of three alternating rounds of 0.2 s at commit `55b253
 32-vCPU AMD EPYC guest that was heavily loaded by other work. Between runs, most ratios moved by up to
 40%, and those of megabyte values by several times, so only differences well above that are meaningful.
 
-| Slower than Valkey | Why ([journal](../journal/command-handlers.md)) |
+| Slower than Valkey | Why ([journal](command-handlers.md)) |
 |---|---|
 | Writes of large values: `BITOP`, `PFMERGE`, `SUNIONSTORE` | The whole result is logged and sent to three log nodes. |
 | Very cheap writes: `INCR`, `MSET`, `SETRANGE`, `SETBIT`, `COPY` of a small key, adding and removing one member of a huge key | The effect, undo record, digest and replication cost more than the command itself. |
