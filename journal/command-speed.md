@@ -4,6 +4,8 @@
 PYTHONPATH=tests:bench python3 bench/command_families.py [FAMILY...]
 ```
 
+This run predates [forks](large-commands.md), which take the commands on huge keys off the worker and make `COPY` constant-time.
+
 The table gives the primary's CPU time for one command, in microseconds, beside Valkey 9.1's. KeelKV
 runs with three sites, so its writes include building the log record and sending it to three log nodes;
 Valkey runs with durability off. The CPU of replicas and log nodes and the commit wait are not included.

@@ -41,4 +41,4 @@ Most mismatches were of this kind, and several appeared only once in hundreds of
 Almost no failure of the first run was in a data command. They were `INFO` fields, `CONFIG` parameters and
 administrative commands that tests use on the side, and one failure inside `MULTI` or `CLIENT PAUSE` made the
 following tests fail or hang. Accepting the event class `n` without sending its events made a test wait forever,
-so the event was implemented. docs/developers/compatibility.md lists what still fails.
+so the event was implemented. [valkey-test-suite.md](valkey-test-suite.md) lists what still fails.

@@ -111,3 +111,33 @@ none held a freeze. A test now does, through an injection point.
 
 The rolling upgrade test then failed once with the same error, from a replica that still ran 0.1.0. It now
 discards exactly that reply from a node that is not upgraded yet, and checks everything else as before.
+
+## Measurements after the pacing
+
+The cluster and the load generator share one EPYC guest, with 1 ms between sites and four workers per
+data node. Latency is open-loop, over all requests of the run. No request failed.
+`PYTHONPATH=tests python3 bench/scaling.py EXPERIMENT` runs these:
+
+| Experiment | Load |
+|---|---|
+| `reshard-leaderboard` | Moves one sorted set of 10 million members (374 MB) under 20,000 requests/s |
+| `reshard-game` | 4 to 8 to 4 shards with 0.94 GB, under 100,000 game requests/s |
+
+On an otherwise idle machine of 32 vCPUs, at commit 9d32deb:
+
+| Experiment | Runs | Duration | Longest freeze | Write p99 | Slowest request | Generator's longest lag |
+|---|---|---|---|---|---|---|
+| Leaderboard | 1 | 22 s | 18 ms | 10 ms | 25 ms | 5 ms |
+| Game | 3 | 26-35 s each way | 28, 38 and 39 ms | 14, 19 and 21 ms | 45, 66 and 61 ms | 14, 30 and 15 ms |
+
+No slot was frozen for as long as the goal of 50 ms. The game's slowest request exceeded that in two runs
+of three; it includes the wait for the worker, the redirection and the generator's own lag.
+
+`bench/scaling.py shards` runs 512 shards in three copies on the idle machine (45e3bb1, 3 runs):
+
+| | |
+|---|---|
+| From an empty directory until every shard has two replicas | 0.6-0.8 s |
+| Idle CPU, in percent of one core | data node 6.1-8.1, log node 2.0-2.4, relay 4.0-4.3 |
+| Sockets without clients | 28 per log node; 539 per data node, of which 512 are client listeners |
+| Longest write outage of any shard when a site goes silent at 100,000 writes/s | 333-347 ms |

@@ -90,3 +90,23 @@ Options for libraries:
 
 The record keeps its objects alive, or a new string could take the address of a collected one and compare as equal. A
 coroutine cannot be compared, so a library that holds one is reloaded after each call, and so is one whose call fails.
+
+## Advisories
+
+KeelKV links Debian's Lua 5.1.5, lua-cjson and lua-bitop, which lack the patches of Redis and Valkey.
+`tests/unit/commands/scripting_test.cc` tests the guards.
+
+| Advisory | Fault | Why it does not apply |
+|---|---|---|
+| CVE-2015-4335 | Crafted bytecode | No loader accepts bytecode. |
+| CVE-2015-8080, CVE-2018-11218, CVE-2018-11219, CVE-2020-14147 | Overflows in `struct` and `cmsgpack` | Both are KeelKV's own, with checked sizes. |
+| CVE-2021-32626 | Lua stack overflow in reply conversion | Each level reserves its stack slots. |
+| CVE-2021-32672, CVE-2026-125943 | The Lua debugger | There is none. |
+| CVE-2022-0543 | Debian's `package` library was reachable | It is never opened, and globals are an allow list. |
+| CVE-2022-24735, CVE-2022-24736, CVE-2025-46818 | Changing shared globals, environments or metatables | They are read-only, and `getfenv` and `setfenv` do not exist. |
+| CVE-2022-24834 | Integer overflow in `cjson` and `cmsgpack` buffers | Sizes are bounded before encoding. |
+| CVE-2024-31449 | `bit.tohex` with the smallest integer | The digit count is clamped. |
+| CVE-2024-46981 | Finalizers during interpreter shutdown | Without `newproxy`, a script cannot define one. |
+| CVE-2025-46817 | Integer overflow in `unpack` | The range is checked first. |
+| CVE-2025-46819 | Overflow in the lexer's long strings | It needs far more than 16 MiB of source. |
+| CVE-2025-49844 | Garbage collection frees the chunk name during parsing | The name is anchored, and no script code runs inside the parser. |

@@ -1,7 +1,7 @@
 # Results on separate machines
 
-[performance.md](../docs/performance.md) has the results on one machine, and [sizing.md](../docs/operators/sizing.md) what
-follows from both.
+These runs predate confirmed reads, adaptive leases and the present status exchange.
+[performance.md](../docs/performance.md) has the current figures, and [sizing.md](../docs/operators/sizing.md) extrapolates from these.
 
 The machines here are virtual, with 4 GiB for each vCPU, and share their hosts: processor speed
 differs by up to a factor of two between them. Their network is a user-space tunnel with a round trip

@@ -1,0 +1,30 @@
+"""Compares the manual with the source code."""
+
+import re
+
+from harness.paths import REPOSITORY_ROOT
+
+METRIC_NAME = r"(?:keelkv|process)_\w+"
+INFO_FIELDS = {"keelkv_version", "process_id"}
+
+
+def read_file(path):
+    return (REPOSITORY_ROOT / path).read_text()
+
+
+def test_monitoring_page_lists_exactly_the_exported_metrics():
+    source = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("src/**/*.cc"))
+    exported = set(re.findall(f'"({METRIC_NAME})"', source)) - INFO_FIELDS
+    first_cells = re.findall(r"(?m)^\|([^|]*)", read_file("docs/operators/monitoring.md"))
+    documented = set(re.findall(f"`({METRIC_NAME})", "".join(first_cells)))
+    assert "keelkv_commit_seconds" in exported
+    assert documented == exported
+
+
+def test_configuration_page_lists_exactly_the_parsed_settings():
+    parser = read_file("src/config/configuration_parser.cc")
+    parsed = set(re.findall(r'reader\.read_(?!table)\w+\(\s*"(\w+)"', parser))
+    first_cells = re.findall(r"(?m)^\|([^|]*)", read_file("docs/operators/configuration.md"))
+    documented = set(re.findall(r"`(\w+)`", "".join(first_cells)))
+    assert "read_mode" in parsed
+    assert documented == parsed
