@@ -7,7 +7,7 @@ between the reading of requests and their execution. Snapshots about doubled wri
 
 ## Options
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Replicas on workers of their own | Not built. After a site's loss, all promoted copies would share those workers until they had been moved. |
 | Scanning a frozen view on another thread | Not built. Values can be frozen, but the key tables cannot, and the measurement below leaves it 0.2 ms to gain. |

@@ -9,7 +9,7 @@ Backups reported health and could not be restored. Each case was reproduced on a
 | Two `--once` runs with a trim between them | The first run's time was refused | The catalog had one "complete until" per shard, and the second run overwrote it |
 | One entry an hour ahead | 200 of 301 keys, exit code 0 | The replay stopped at the first late timestamp |
 | The backup's own clock is 1,000 hours ahead | A time in the future was reported | That clock stamped the catalog and drove retention |
-| The restore's clock is an hour ahead | A 30-minute session was skipped | The importer judged deadlines by it |
+| The restore's clock is an hour ahead | A 30-minute session was skipped | The importer compared deadlines with it |
 | The directory is moved away, or an object is deleted | Healthy metrics | Nothing was ever read back |
 | A second backup | A gap in the first | A log node kept one trim hold |
 | A shard is removed | The last interval was refused, inside the reported range | Its log was deleted at once |

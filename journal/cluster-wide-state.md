@@ -38,7 +38,7 @@ one, and could not order a request against the revocation of its sender.
 
 ## How a node knows that its users are current
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Ask the controller | Not built. Clients reconnect and send `AUTH` exactly when a site fails, and would wait for the controller's election. |
 | Leases only; a change waits until every lease holder has applied it or its lease has ended | Not built. `AUTH` would trust one clock, and every change would take a whole lease after a node fails. |
@@ -90,7 +90,7 @@ turn a stalled control thread into an outage; 10 s is ten missed rounds.
 
 `cluster status` and `force-recover` must work when nothing can be confirmed.
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Always `password_file` | Rejected. It is the password that was replaced, perhaps because it leaked, and a forced recovery discards writes. |
 | A new secret in the configuration | Rejected. Existing clusters would find out during an outage that they have none. |

@@ -104,7 +104,7 @@ What stays slower, and why:
 - **`BITOP`** of 1.6 MB (0.02 to 0.04), **`PFMERGE`** and **`SUNIONSTORE`** log their whole result. Logging the operation
   instead would need new opcodes, which a replica of the previous version refuses during a rolling upgrade.
 - **`GET` of 1.6 MB** still copies the value once. A reply that refers to the stored value would have to pin it through the
-  reply gate, TLS and a lent socket, for values six times the size of the game's largest.
+  reply gate, TLS and an offloaded socket, for values six times the size of the game's largest.
 - **`XADD`** (0.70 to 0.74; 0.87 to 1.06 in another run), **Lua loops** (0.71 to 1.29) and **errors** are unchanged, for
   the reasons above.
 - `GEOPOS` (0.96), `PFCOUNT` of two keys (0.97) and `LPUSH` with `RPOP` (0.99) are level within the noise.

@@ -8,7 +8,7 @@ writes or failover. A second consensus implementation was ruled out from the sta
 
 ## Where the map lives
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Keys in an ordinary shard, as first designed | Not built. The controller would parse keys back into structs, see uncommitted values and their undo, and need a worker's scheduling. |
 | A bare log session whose records are typed map changes | Chosen. It reuses elections, member moves, forced recovery and snapshot storage. Changes apply only after their commit, one proposal at a time, so there is no undo. That limits it to one change per commit, a few hundred a second, and administration needs far fewer. |

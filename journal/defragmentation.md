@@ -14,7 +14,7 @@ replicas of several nodes' primaries, and reach twice its limit.
 
 Only the chosen design was built. The others were rejected from their costs or from jemalloc's source.
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Rebuild a copy from a snapshot, with a handover | Needs no pointer updates. It costs a replica and gigabytes of transfer each time, and cannot finish in a minute for a large shard. |
 | Clone each key, as `COPY` does | Generic, but a large container stalls the worker or doubles in size, and dense slabs are copied too. |
@@ -74,7 +74,7 @@ each write of the command tests, and in the simulator.
 
 ## The limit on every node
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | A full replica stops applying | It would never reach the deletions that free it. |
 | A fixed share of the limit for each shard | Refuses a large shard while its node has memory. |

@@ -33,8 +33,8 @@ fastest member, or of its confirmer if that is slower.
 |---|---|
 | A copy is slow if its sustained delay is three times another copy's peak, and 15 ms above it | Comparing one's good windows with the other's bad ones ignores noise that both have, so overload of all nodes moves nothing |
 | It stays slow until it has been below half of that for 10 s | Hysteresis |
-| Each relapse within 10 minutes doubles that time, up to 320 s | A fault of 4 s in every 19 s causes three handovers in six cycles, and not twelve |
-| Replicas are judged too | A slow one is no successor, and the controller hands nothing back to it |
+| Each recurrence within 10 minutes doubles that time, up to 320 s | A fault of 4 s in every 19 s causes three handovers in six cycles, and not twelve |
+| Replicas are evaluated too | A slow one is no successor, and the controller hands nothing back to it |
 | A log node that does not answer at all is not slow | Restarting log nodes must not move primaries |
 
 Detection takes 1.2 to 2 s, and the status and the controller's tick up to 0.5 s more. All observers

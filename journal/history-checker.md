@@ -33,8 +33,8 @@ operations against Valkey took 0.43 s):
 | Check | Histories | Result |
 |---|---|---|
 | Fixed examples, one per broken promise | 13 wrong, 6 right | All as expected (`test_linearizability.py`) |
-| Search over every order, with no pruning | 3,000 random, 9 operations each | Same verdict on all (`test_linearizability.py`) |
-| Porcupine (commit 97cd067), generated histories | 20,000 of 10-60 operations: 13,453 right, 6,547 wrong | Same verdict on all |
+| Search over every order, with no pruning | 3,000 random, 9 operations each | Same result on all (`test_linearizability.py`) |
+| Porcupine (commit 97cd067), generated histories | 20,000 of 10-60 operations: 13,453 right, 6,547 wrong | Same result on all |
 
 Porcupine ran outside the repository with an independently written model. Those histories had no
 replica reads and no connection order, because we believed that it cannot express them.

@@ -8,7 +8,7 @@ again together with its write.
 
 ## Options
 
-| Syntax | Verdict |
+| Syntax | Outcome |
 |---|---|
 | A command that sets a token for the connection's next request | Rejected. Clients resend only the failed command, on a new connection, and multiplexing clients interleave other requests. |
 | A RESP3 attribute, or an option on each command | Rejected. Stock clients cannot send the first, and the second changes the grammar of about a hundred commands. |

@@ -1,7 +1,7 @@
 # Checking the promises independently
 
 **Problem.** The fault tests had passed tens of millions of operations. That says little about a promise
-that no checker looks at. This check was made from the brief, the README and docs/ alone, without reading
+that no checker looks at. This check was made by a model, from the requirements, the README and docs/ alone, without reading
 the implementation. docs/developers/guarantees.md has the resulting map and the totals.
 
 ## Promises that nothing checked
@@ -52,9 +52,9 @@ states the rule.
 
 ## Review of test edits
 
-A fault test that fails is not to be loosened, so someone who did not write an edit checks it.
+A fault test that fails is not to be loosened, so a model that did not write an edit checks it.
 
-| Edit | Check | Verdict |
+| Edit | Check | Outcome |
 |---|---|---|
 | 35a38d4 adds the fault `interrupt_adoption`, because `ShardBugs` no longer found one deliberate bug | The bug list, the limit of 1,000 seeds and the oracle are unchanged, and no fault was removed. `ShardBugs` accepts any violation, so a fault that broke the cluster by itself would satisfy it. But the exposing seeds (0 to 6) pass without a bug, and each report is the expected kind: a stale read, a lost write or a diverged copy. | As strict. It also adds a fault to the tests that must pass. |
 | 7980bed changes `LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove` from "the log is absent" to "its size is 0" | That follows the tombstone design. The precondition and the voters are checked more exactly, and the epoch is new. But an empty log that still voted in the old membership would also have size 0, and that was the very bug. | Stricter in three ways, weaker in one. The test now also checks that the tombstone names the new member and does not vote. |
@@ -62,9 +62,9 @@ A fault test that fails is not to be loosened, so someone who did not write an e
 | e849b4b asserts in `test_disks_fill_and_a_snapshot_frees_them` that two disks were full twice | The workload and the other assertions are unchanged | Stricter: before, it passed if no disk ever filled |
 | 9f3a58e makes the simulated disk tear whole blocks | Every earlier outcome is still possible, and the bytes around a write can now be damaged too | Stricter |
 | f411834 uses 512-byte segments only in random runs, after e849b4b had given them to scenario tests too and two of those failed | The scenarios' limits and seeds are unchanged, and they run with the segment size that they had in 0.1.0. Random runs keep the small segments. | As strict as in 0.1.0 |
-| `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | As strict, by a second reader: a build with a bug still passes only if its history has a violation |
+| `test_checker_catches_deliberate_bug` now checks the history also after a timeout, in builds with a bug | With `bug_commit_on_one_site`, two diverged logs were once joined into one that no copy could apply, so no primary was elected and the test failed before its assertion. The run without a bug still fails on any timeout. | As strict, by a second model: a build with a bug still passes only if its history has a violation |
 | 51d8569 drops 0.1.0's `EVAL_RO` error from the history of the upgrade test | It removes only replica reads with that text, only of a site whose old data node has just stopped, and only when the earlier executable is another one. The same reply from an upgraded node still fails. | As strict for the new code |
-| `test_pubsub.py` follows `MOVED` while it waits for the successor's first commit | `make verify` failed once in the build with `bug_commit_on_one_site`: a copy diverged, the controller replaced the successor, and the test had assumed that it stays. A correct build may replace it too. The assertions and the workload are unchanged. | As strict for its promises. The reviewer noted that a real divergence no longer failed it by accident, and that timeouts now nest; both have assertions now. |
+| `test_pubsub.py` follows `MOVED` while it waits for the successor's first commit | `make verify` failed once in the build with `bug_commit_on_one_site`: a copy diverged, the controller replaced the successor, and the test had assumed that it stays. A correct build may replace it too. The assertions and the workload are unchanged. | As strict for its promises. The check noted that a real divergence no longer failed it by accident, and that timeouts now nest; both have assertions now. |
 
 ## Rare branches of the simulator
 
@@ -73,7 +73,7 @@ At 3b90244, from seed 100,000 on, with no failure. Seeds from 0 on had passed at
 
 | Branch | The log, 100,000 seeds | With shards, 100,000 | Forced recovery, 20,000 |
 |---|---|---|---|
-| A raise finds a later leader | 59 | 54 | 13 |
+| A reconfiguration finds a later leader | 59 | 54 | 13 |
 | A candidate is refused for its membership | 122 | 84 | 37 |
 | A stream leaves the leader's buffer | 407 | 110 | 102 |
 | The reserve file is released | 1,507 | 959 | 353 |

@@ -43,7 +43,7 @@ These checks ran on a machine with a load average of 40 to 70, so their latencie
 
 ## Polling instead of sleeping
 
-At the peak, in the same session:
+At the peak, in the same series of runs:
 
 | | Write p99 (ms) | Data cores | Steal |
 |---|---|---|---|

@@ -22,7 +22,7 @@ that is right under both readings.
 
 Only the last option was built. The others failed on paper.
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | The target's flush also deletes what it imports | Loses the source's keys if only the target was meant. |
 | The target's flush restarts the move | The next attempt can finish before the client reaches the source. |
@@ -63,7 +63,7 @@ once on every old connection would make redis-py refresh, and would give errors 
 
 The target used to add what it lacked, once per move. That kept old versions and brought deleted libraries back.
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Store code in the cluster map | Changes the meaning of per-shard commands, and cannot be atomic with `MULTI`. |
 | Three-way merge against the last copy | Wrong when the target goes from version 1 to 2 and back while the source is at 2. |

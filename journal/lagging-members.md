@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the first peak run on 96 machines, two shards were out for 22 s and 100 s when a site went dark
+In the first peak run on 96 machines, two shards were out for 22 s and 100 s when a site became unreachable
 ([scale-out.md](scale-out.md)). Their member in a surviving site was on a starved machine. It voted,
 was millions of records behind, and no commit was possible until it had caught up. Afterwards the lag
 was reported, but nothing acted on it.
@@ -12,7 +12,7 @@ On one machine all members are equally fast, so no test had seen it. The injecti
 
 ## Options
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Throttle the primary to bound the lag | Not built. Every write would run at the speed of the slowest disk, and a member that has gone silent would stall writes until it is recognized as such. |
 | Let the member skip ahead, and fill the gap later | Not built. The gap holds only records that both other members have, so it looks safe, and it would help a site with a single log node. But storage, elections and the model all assume a log without gaps, and a machine that is too slow stays too slow for the commits that now need it. |
@@ -64,9 +64,9 @@ election, and nothing evens that out until the site returns.
 
 A handover on SIGTERM took 46, 53 and 37 ms at the peak, against a limit of 50. The nodes' logs showed
 23 ms between the release and the next primary, where 8 were expected. A stopping node names no
-successor, so the copies stood in rank order, 15 ms apart, and rank 0 was the primary that had just left.
+successor, so the copies campaigned in rank order, 15 ms apart, and rank 0 was the primary that had just left.
 Every failover paid the same 15 ms. Ranks now leave the current primary out.
 
 With that (45e3bb1, which has other changes too) it takes 21, 27 and 27 ms, alternating with the runs
 above on an idle machine. Naming a successor was the other option. It was not built, because a named
-successor that cannot stand delays the others by 150 ms, and a failover would gain nothing.
+successor that cannot campaign delays the others by 150 ms, and a failover would gain nothing.

@@ -5,7 +5,7 @@ the options here were compared on paper.
 
 ## How a lagging member catches up
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | The leader reads from one member and forwards to the other | Rejected: a refill of many gigabytes would pass through a primary's worker |
 | Members exchange any part of their logs, with epoch histories to find the divergence | Rejected: a second way to truncate, with its own fencing |
@@ -22,7 +22,7 @@ machines, two shards whose member was far behind on an overloaded machine, with 
 were unavailable for 22 s and 100 s after another site froze. A peer now answers with a stream of up to
 8 MiB. That run has not been repeated; `LogScenario.CatchUpReadsManyChunksPerRoundTrip` covers the change.
 
-## How a replica learns of a vacancy
+## How a replica learns that there is no leader
 
 The starting design had a candidate first ask the members for their epochs and leases. Here every copy
 watches all three members, which push their status when a lease expires or is released. The asking
@@ -45,14 +45,14 @@ ran, or while reading a simulator trace:
 1. **Checking the candidate's proposed members against the acceptor's.** A candidate that reinstalls all
    three members with a high epoch passes that check for ever, and can collect its promises across two
    successive disk losses. `Prepare` now also carries the membership that the candidate *knew*.
-2. **Letting an epoch raise keep any lease claim of the same proposer.** If another leader came in
-   between, the raise's promise would renew the lease of the old epoch. An acceptor now grants only for
+2. **Letting a reconfiguration keep any lease claim of the same proposer.** If another leader came in
+   between, the reconfiguration's promise would renew the lease of the old epoch. An acceptor now grants only for
    epochs since it last promised to anyone else.
 3. **Ordering members by generation alone.** A node that was moved away keeps a stale log that looks
    intact. A stale candidate could reinstall it with a higher generation, after which it would count as
    undamaged in an election by all three. A move now outranks any generation.
 
-The starting design kept a leader's memory across a raise only if every promiser's previous epoch was its
+The starting design kept a leader's memory across a reconfiguration only if every promiser's previous epoch was its
 own. That would demote a healthy primary whenever a stray candidate had obtained one promise. The rule
 here is that no promiser has a *record* of a later epoch, which is enough: a leader without a committed
 epoch record has served nothing.
@@ -68,14 +68,14 @@ log, and otherwise needs two equal rounds of answers.
 The last known way to lose data was found by reasoning. Member `b1` is down while the log moves to `b2`,
 and then `c1` moves to `c2`. Later `c1` is wiped, and with it its tombstone; `a1` is rolled back and
 rebooted; `b1` returns. The three look like the first membership with one damaged member, and elect.
-Only one *current* member has lost data, so the brief covers this case. The simulator reproduced it at
+Only one *current* member has lost data, so the promises cover this case. The simulator reproduced it at
 the first attempt (`FormerMembersElectNobodyWhileCurrentOnesAreUnreachable`: "lsn 5967 of epoch 2 differs
 from the committed one of epoch 1"). Random seeds had missed it because every former member returns, and
 gets its tombstone, within seconds. The Spin model has no moves.
 
 No rule among those three can help: they are in exactly the state of a log that never moved.
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Document it as an assumption | What 0.1.0 did. Wiping a retired node is routine, so it is a poor one. |
 | Never count a damaged member | A power loss everywhere plus one dead disk would need `force-recover`, in every cluster |
@@ -102,10 +102,10 @@ Each time the controller handed the shard back to the same node within 0.1 to 0.
 ways to miss it, both reproduced in scenario tests:
 
 - A learner's acknowledgements counted as progress, and so did a member's that was behind the learner.
-- During a raise, new records stay in the open entry, and only sealed entries counted as waiting. Raises
+- During a reconfiguration, new records stay in the open entry, and only sealed entries counted as waiting. Reconfigurations
   that timed out followed each other without a gap.
 
 ## What remains
 
 A member move uses up the shard's redundancy for a few milliseconds, between the promises and the new
-member's sync. If a second site goes dark exactly then, the shard waits for it to return. Nothing is lost.
+member's sync. If a second site becomes unreachable exactly then, the shard waits for it to return. Nothing is lost.

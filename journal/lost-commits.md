@@ -30,7 +30,7 @@ fewer than two sites accepted it. It now finishes on one, without trimming, so t
 
 ## Finding a conflict
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Compare positions as appends and catch-up reads arrive | Four code paths, and blind once the other members have trimmed, which takes minutes |
 | Record in the membership what an election adopted without a member | Wrong after a second election without it |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With site A dark, a reboot of the log node B stopped every shard until A returned, even with an intact
+With site A unreachable, a reboot of the log node B stopped every shard until A returned, even with an intact
 disk, while `/ready` said 200. The same happened if B rebooted far behind and a site failed during its
 catch-up. B cannot prove that its disk is current, and C cannot know what A and B committed without it.
 
@@ -19,9 +19,9 @@ Either B acknowledged it, and the first rule covers all earlier records, or both
 The rule was dropped. A damaged member still waits for the whole log, only so that an empty disk is not
 reported as repaired.
 
-## Excluding the dark member
+## Excluding the unreachable member
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Write a marker at a clean shutdown | Rejected: an old copy of the disk has one too, and a power loss has none |
 | Keep B's restart proof on other machines | Rejected: every acknowledgement would have to reach them, and an empty disk is not helped |
@@ -44,7 +44,7 @@ therefore sends the excluded member no entries at all.
 | Case | Counterexample |
 |---|---|
 | B reboots before the exclusion has committed: 20 ms and two round trips after a crash, and a second more after a site goes silent | A and B may have committed a record that C lacks, and B may have lost it |
-| B's tie-breaker restarts too, or shares B's machine | While C was cut off, A returned, and the tie-breaker won with A and B and committed. Then A went dark and B was rolled back. C, B and the new process see exactly what they would see if nothing had happened. |
+| B's tie-breaker restarts too, or shares B's machine | While C was cut off, A returned, and the tie-breaker won with A and B and committed. Then A became unreachable and B was rolled back. C, B and the new process see exactly what they would see if nothing had happened. |
 | B and C reboot together | Either may have been rolled back to an exclusion that has ended. Asking both tie-breakers might decide it, and was not modelled. |
 | C fails, A returns, and the data node of B's tie-breaker is down | The tie-breaker may be running with C, and about to win with a new incarnation of B. **This case recovered before.** It lasts until that data node or C starts. |
 
@@ -57,7 +57,7 @@ violation with a restarting tie-breaker (11.9 M states), with either member fail
 exhausted 9 GB at 34 M states, without a violation up to there. Each of nine mutations is found.
 
 The general simulator passed 3,000 seeds at once, which said little: they elected through a sole source 41
-times. `DarkSiteFaults` keeps one site dark throughout, and its 2,400 seeds did so 4,644 times and bypassed an
+times. `DarkSiteFaults` keeps one site unreachable throughout, and its 2,400 seeds did so 4,644 times and bypassed an
 exclusion 3,390 times, with no violation. It runs with the [evidence of later commits](lost-commits.md)
 switched off, because that defense hides mistakes in the quorum rules: with it, the general faults needed
 1,488 seeds to expose a member that votes right after a reboot, and without it these faults need 2.

@@ -27,7 +27,7 @@ The protocol sketch was not model-checked, and its part on members that come bac
 
 ## A wrong guess
 
-To cut symmetric states, proposers were first made to stand in the order of their epochs. All checks
+To cut symmetric states, proposers were first made to campaign in the order of their epochs. All checks
 passed, but the deliberate bug "count a superseded incarnation" passed too. Its counterexample needs
 the *higher* epoch to be promised before the disk is lost and the *lower* one to run the recovery
 afterwards, which the ordering had excluded. The ordering saved only 2% of the states and is gone.
@@ -41,7 +41,7 @@ clocks, and also covers a leader that raises its own epoch, repeated faults and 
 two agreed: no violation in the protocol, and one for each deliberate bug. Two models would both need
 maintenance, so only the wider second one stays, as `spec/log_protocol.pml`.
 
-| Epochs | Reboots | Lost or rolled-back disks, one at a time | Leases and raises | States |
+| Epochs | Reboots | Lost or rolled-back disks, one at a time | Leases and reconfigurations | States |
 |---|---|---|---|---|
 | 2 | 1 | 1 | yes | 8.1 M |
 | 2 | 3 | 2 | no | 12.8 M |

@@ -3,14 +3,14 @@
 ## Problem
 
 A copy got its worker from its expected role, and kept it. One shard can take ten times the mean load, and a failover
-turns replicas into primaries wherever they are. Lending sockets ([threading-model.md](threading-model.md)) starts only at
+turns replicas into primaries wherever they are. Offloading sockets ([threading-model.md](threading-model.md)) starts only at
 90% utilization, adds two hops, and moves no execution.
 
 ## Options
 
 Only the last was built.
 
-| Design | Verdict |
+| Design | Outcome |
 |---|---|
 | Start a second copy on the other worker, and hand over | Needs the shard's memory twice, and a rebuild. |
 | Move the copy, and leave its connections | Every request then crosses threads twice, for as long as its connection lives. |
@@ -29,7 +29,7 @@ delivers its own messages before it forwards them, so they could miss one. Its n
 
 ## Policy
 
-Utilization cannot rank workers, because lending equalizes it and a worker spends spare time on smaller batches. A port's load
+Utilization cannot rank workers, because offloading equalizes it and a worker spends spare time on smaller batches. A port's load
 is its measured execution time, plus 8 µs per turn for its socket and 1 µs per replayed record. After three seconds in which a
 worker has at least 0.4 cores of load and the least busy one a quarter less, one port moves per second, and each at most every 30 s.
 
@@ -37,7 +37,7 @@ worker has at least 0.4 cores of load and the least busy one a quarter less, one
 
 `bench/variants.py off:skewed,workers=3,server.move_copies=false on:skewed,workers=3` on an otherwise idle 32-vCPU EPYC guest:
 1 million operations/s on 64 shards, and 160,000 more on one. These are the latencies of the even load in ms, in three
-alternating runs of 3 s after 8 s of warm-up. Sockets may be lent in both.
+alternating runs of 3 s after 8 s of warm-up. Sockets may be offloaded in both.
 
 | | Write p50 | Write p99 | Clean read p99 | Data cores | Steal | Errors |
 |---|---|---|---|---|---|---|

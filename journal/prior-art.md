@@ -11,7 +11,7 @@ preceded the design. They were not read again at the source for this entry, and 
 
 ## Who orders the records
 
-| Design | Used by | One-way messages until the primary knows of a commit | Verdict |
+| Design | Used by | One-way messages until the primary knows of a commit | Outcome |
 |---|---|---|---|
 | The log has its own leader, and the primary is its client | Raft-based logs such as Redpanda | 4, or 2 while both leaders share a site | Rejected: two elections per failover, and a second hop whenever the leaders are apart |
 | Raft among the data nodes | RedisRaft, Valkey's durability proposal | 2 | Rejected: every data node needs a disk, and memory and log capacity scale together |

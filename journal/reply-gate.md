@@ -9,7 +9,7 @@ clients resend a command after a closed connection, and most resend after MOVED 
 
 ## Where the dependency comes from
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | A table from key to its last uncommitted LSN, consulted with the keys that the command table declares (MemoryDB's tracker, as published) | Rejected on paper. Scripts, SCAN, SORT BY and lazy expiry read keys that no table row declares, and each is a separate chance to leak. |
 | Every reply waits for the whole backlog | Rejected on paper: at 4,700 writes/s a shard's backlog is never empty, so every read would cost a commit. |
@@ -24,7 +24,7 @@ execution and that reading only makes the check stricter.
 
 A write needs no lease at all. Its record can commit only if a member accepted it before promising a
 later epoch, which proves that the command ran before any successor served. A write that changed
-nothing has no record, so it is judged as a read.
+nothing has no record, so it is treated as a read.
 
 ## After demotion
 

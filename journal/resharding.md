@@ -12,13 +12,13 @@ returns to its clients. So do the target's replicas, on workers that run other s
 
 ## Options
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | A configured rate in bytes per second | Not built. The right rate depends on the machine and the data type, and bursts remain. |
 | A small window | Chosen. Work queued ahead of a client is bounded by construction, and a busy target slows the source by itself. |
 
 `bench/scaling.py reshard-game` on a dedicated 32-vCPU EPYC guest, three runs each. The two rows come
-from different sessions and commits, not from alternating runs, and the first had four generator
+from different times and commits, not from alternating runs, and the first had four generator
 threads instead of two.
 
 | | Grow | Shrink | Write p99 | Slowest request |

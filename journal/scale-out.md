@@ -14,7 +14,7 @@ second per data machine:
 That is half of linear. `top` showed no KeelKV thread above a third of a core, and the tunnel's one
 thread at 90%. The guesses, in order:
 
-| Guess | Experiment | Result at 24 machines | Verdict |
+| Guess | Experiment | Result at 24 machines | Outcome |
 |---|---|---|---|
 | More log nodes mean smaller batches, and so more packets | Pace appends at 1 ms | 25 | Wrong: no gain |
 | It is the log at all | Reads only, so that no node talks to another | 24, against 69 at 3 machines | Wrong: the drop is as large without the log |
@@ -32,7 +32,7 @@ could help with unequal machines, and is not built.
 ## The full peak
 
 A machine carries about 50,000 unpipelined requests a second here, and a shard needs 28,000. So every
-primary needs a machine to itself, even with a site dark: 192 machines.
+primary needs a machine to itself, even with a site unreachable: 192 machines.
 
 With 192 data nodes, 192 log nodes and no client, the round trip to the one machine that we probed
 rose from 7 ms to 22 ms, and it lost 54% of its CPU time to its host. Every data node exchanged status
@@ -64,7 +64,7 @@ write, and left out the slowest.
 | Failed requests | 1.9% | 0.28% |
 | Longest write gap of any shard | 100 s | 0.83 s |
 | Machines with two primaries after the failover | 10 | 2 |
-| Write p99 with three sites, and with one dark | 33, 41 ms | 23, 33 ms |
+| Write p99 with three sites, and with one unreachable | 33, 41 ms | 23, 33 ms |
 | Players that the load touched | 122 million | 218 million |
 | Until no problem was reported | 170 s, the last 60 without load | 151 s, all under load |
 

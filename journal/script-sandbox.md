@@ -8,7 +8,7 @@ other shards, so it must always end, and a stopped script must leave no trace.
 
 ## Options
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | Debian's Lua built as C | Its `longjmp` would skip C++ destructors. |
 | LuaJIT | Not built. Compiled traces do not call the instruction hook, so the compiler would have to be off. |
@@ -81,7 +81,7 @@ The collector's settings and the metatables were already protected. Of the 25 ca
 
 Options for libraries:
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | One interpreter for each user | It still shares state between calls, and a request that is executed twice would see its own first attempt. |
 | Run the top-level code before each call | Every call would pay for the whole library. Not built. |

@@ -65,7 +65,7 @@ the site, and a second execution, to most writes of the game workload. But a min
 elapsed-time clock. If a sample raises that difference, the primary logs later deadlines for them. Those set up to 100 ms *before* the suspension
 cannot be told apart, and are lengthened by it, which is the safe direction.
 
-A request is judged as of its first covered attempt. With each retry's own time, `KEYS` on a shard in
+A request is evaluated as of its first covered attempt. With each retry's own time, `KEYS` on a shard in
 which keys expire every millisecond would never find every deadline decided.
 
 That change made a test hang: a replica whose elapsed-time clock stands still waited for remote samples, and

@@ -9,7 +9,7 @@ switched to a table with an allocation per field.
 
 ## Options
 
-| Option | Verdict |
+| Option | Outcome |
 |---|---|
 | A shared schema per *set* of names | Not built. Inventories are arbitrary subsets of an item catalog, so few would share one. |
 | A reference-counted dictionary per database | Not built. Every insertion and removal would write a counter, and snapshots are loaded on other threads than the worker that then owns the hashes. |

@@ -69,7 +69,7 @@ The first seed that exposed each deliberate bug, when this was first measured:
 | Acknowledging before the sync | 160 |
 | Letting a rebooted member vote | 201 |
 
-Judged only by clients' replies, serving before the epoch record commits was at first found by luck.
+Checked only against clients' replies, serving before the epoch record commits was at first found by luck.
 After unrelated changes, none of 1,000 seeds exposed it: the adopted entries have to be on one member only,
 be read, and then be lost in a second failover. A compound fault, `interrupt_adoption`, now lines those steps
 up. In five disjoint seed ranges the bug then showed within the first 17 seeds.
@@ -87,5 +87,5 @@ That rule rests on the model and on `AcceptorTest.RefusesProposerThatMissesNewer
 | The log alone, with the injector changed to move members far more often (28,513 moves) | 12,000 | 0 |
 
 The 100,000 seeds won 717,478 elections, raised an epoch 116,877 times, moved 15,892 members, recovered
-483,313, truncated 42,974 logs and reset 123,774 to a snapshot. The rarest branches were a raise that found a
+483,313, truncated 42,974 logs and reset 123,774 to a snapshot. The rarest branches were a reconfiguration that found a
 later leader (54), a candidate refused for its membership (122) and a stream that left the buffer (419).

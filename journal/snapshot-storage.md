@@ -129,7 +129,7 @@ The simulator copies segments too, through the same functions: 140 adoptions in 
 
 The uploader stores the snapshot in two sites and then asks for the trim. Nothing resumes an
 interrupted upload. Instead each member asks the others for their snapshots once a second, copies a
-newer one, and trims when another site has its own. The same loop covers a crashed uploader, a dark
+newer one, and trims when another site has its own. The same loop covers a crashed uploader, a unreachable
 site and a damaged file. It accepts only a snapshot whose position is in its own log, because a member
 that missed a forced recovery can hold a "newer" snapshot of a discarded history.
 

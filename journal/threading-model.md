@@ -9,14 +9,14 @@ therefore stops near 90,000 requests/s, while one shard can take 5 to 10 times t
 
 ## Options
 
-| | Design | Verdict |
+| | Design | Outcome |
 |---|---|---|
 | 1 | Run to completion: the owner does all I/O | The fastest path for a request, and the default. Caps a hot shard. |
 | 2 | Dedicated I/O threads in front of every worker | Not built. Every request pays two thread hops, also in the usual case of evenly loaded workers. A wake-up from sleep costs about 70 µs here (event-loop.md). |
 | 3 | Choose the I/O worker when a connection is accepted | Not built. Connections are pooled and live for days, and nobody knows then which shard will be hot. |
-| 4 | Option 1, and a saturated worker lends live sockets to less busy workers | Chosen |
+| 4 | Option 1, and a saturated worker offloads live sockets to less busy workers | Chosen |
 
-In option 4 the session stays with the shard. The borrower only forwards bytes, in one batch per
+In option 4 the session stays with the shard. The I/O worker only forwards bytes, in one batch per
 loop iteration, and parses nothing: parsing is about 50 ns of the 10 µs.
 
 The first sketch mirrored the whole stream interface across threads: pause, resume, drain
@@ -50,17 +50,17 @@ hot one.
 
 ## What went wrong
 
-- With io_uring nothing was ever lent (85,000-89,000 requests/s on 0.99 cores). The ring copies
+- With io_uring nothing was ever offloaded (85,000-89,000 requests/s on 0.99 cores). The ring copies
   received bytes inside the call that waits, so the loop counted a saturated worker as partly idle.
   The loop now polls first after a long iteration, and io_uring spreads too (event-loop.md).
-- The first design let the borrower return a socket by itself, at end of input or for a slow
-  reader. Output that was still in its mailbox would have been lost. It now only asks for a recall.
+- The first design let the I/O worker return a socket by itself, at end of input or for a slow
+  reader. Output that was still in its mailbox would have been lost. It now only asks the shard's worker to reclaim it.
 - A test that moves a socket at random, with pauses, found a fault in the stream layer on its first
   run: with io_uring, a receive in flight at a pause could deliver bytes and the end of input, and
   the handler saw the end first. Epoll never showed it, because it reads nothing while paused.
 
 ## Comparing busy workers
 
-Utilization stopped being a usable signal: background work fills idle time, and a loop with spare time spends it on smaller batches. Lending now ignores background work, and
+Utilization stopped being a usable signal: background work fills idle time, and a loop with spare time spends it on smaller batches. Offloading now ignores background work, and
 compares two busy workers by the time that each needs to serve all its ready sockets once. A hot shard was not measured on an idle machine with this rule. On a
 busy one, two workers served 60,000 and 90,000 game operations/s, against 76,000 and 77,000 at commit 9d4fcc2.
