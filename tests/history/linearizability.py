@@ -168,7 +168,7 @@ class RegisterSearch:
             if next_state != state and not has_pending_observer:
                 yield self._linearize_readers(next_done, next_state), next_state
 
-    def _describe_node(self, done: int, state: State, verdict: str) -> Violation:
+    def _describe_node(self, done: int, state: State, reason: str) -> Violation:
         """Lists the operations around the end of the longest valid prefix."""
         indexes = [
             *list(iterate_bits(done & self._mutations))[-2:],
@@ -178,7 +178,7 @@ class RegisterSearch:
         reported = list(dict.fromkeys(indexes))[:MAX_REPORTED_OPERATIONS]
         return Violation(
             self._operations[0].key,
-            f"{verdict}; the longest valid prefix ends in state {state}",
+            f"{reason}; the longest valid prefix ends in state {state}",
             [self._operations[index] for index in reported],
         )
 
