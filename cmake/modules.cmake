@@ -1,5 +1,6 @@
 # One static library per directory of src/. A module depends only on those before it in this list.
-set(keelkv_modules base io resp config log store rdb commands shard control server backup bench cli)
+set(keelkv_modules base io resp client config log store rdb commands shard control server transfer
+                   migration backup bench cli)
 
 set(lower_library keelkv_dependencies)
 foreach(module IN LISTS keelkv_modules)

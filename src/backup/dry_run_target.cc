@@ -48,21 +48,22 @@ class DryRunEnvironment final : public commands::Environment {
   std::optional<commands::ScriptEngine> script_engine_;
 };
 
-class DryRunTarget final : public rdb::ImportTarget {
+class DryRunTarget final : public transfer::ImportTarget {
  public:
   explicit DryRunTarget(std::function<void(store::Transaction&)> inspect_batch)
       : inspect_batch_(std::move(inspect_batch)) {}
 
   Status refresh_topology() override { return {}; }
 
-  std::vector<Result<resp::Reply>> execute_once(std::span<const rdb::Request> requests) override {
+  std::vector<Result<resp::Reply>> execute_once(
+      std::span<const client::Request> requests) override {
     std::vector<Result<resp::Reply>> replies;
-    for (const rdb::Request& request : requests) replies.push_back(run_command(request.command));
+    for (const client::Request& request : requests) replies.push_back(run_command(request.command));
     return replies;
   }
 
-  Status execute_idempotent(std::vector<rdb::Request> requests) override {
-    for (const rdb::Request& request : requests)
+  Status execute_idempotent(std::vector<client::Request> requests) override {
+    for (const client::Request& request : requests)
       KEELKV_RETURN_IF_ERROR(run_command(request.command));
     run_transaction([this](store::Transaction& transaction) {
       if (inspect_batch_) inspect_batch_(transaction);
@@ -71,7 +72,7 @@ class DryRunTarget final : public rdb::ImportTarget {
     return {};
   }
 
-  Result<std::vector<resp::Reply>> execute_on_all_shards(const rdb::Command& command) override {
+  Result<std::vector<resp::Reply>> execute_on_all_shards(const client::Command& command) override {
     KEELKV_ASSIGN_OR_RETURN(const resp::Reply reply, run_command(command));
     return std::vector{reply};
   }
@@ -91,7 +92,7 @@ class DryRunTarget final : public rdb::ImportTarget {
     return fits;
   }
 
-  Result<resp::Reply> run_command(const rdb::Command& command) {
+  Result<resp::Reply> run_command(const client::Command& command) {
     const auto refuse = [&](std::string_view cause) {
       return make_error(ErrorCode::kInvalidArgument, "{} {:?} would fail: {}", command[0],
                         command.size() > 1 ? command[1].substr(0, 200) : "", cause);
@@ -122,7 +123,7 @@ class DryRunTarget final : public rdb::ImportTarget {
 
 }  // namespace
 
-std::unique_ptr<rdb::ImportTarget> make_dry_run_target(
+std::unique_ptr<transfer::ImportTarget> make_dry_run_target(
     std::function<void(store::Transaction&)> inspect_batch) {
   return std::make_unique<DryRunTarget>(std::move(inspect_batch));
 }

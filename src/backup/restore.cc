@@ -10,7 +10,7 @@
 #include "base/logging.h"
 #include "base/parallel.h"
 #include "commands/scripting/stored_code.h"
-#include "rdb/cluster_importer.h"
+#include "transfer/cluster_importer.h"
 
 namespace keelkv::backup {
 namespace {
@@ -68,7 +68,7 @@ class Restore {
   Result<RestoreSummary> run() {
     KEELKV_RETURN_IF_ERROR(plan_shards());
     KEELKV_RETURN_IF_ERROR(
-        rdb::ClusterImporter(options_.open_target()).connect(options_.allows_existing_keys));
+        transfer::ClusterImporter(options_.open_target()).connect(options_.allows_existing_keys));
     KEELKV_RETURN_IF_ERROR(
         run_in_parallel(plans_.size(), options_.concurrent_shard_count,
                         [this](std::size_t index) { return restore_served_slots(plans_[index]); }));
@@ -196,8 +196,8 @@ class Restore {
     return importer->finish();
   }
 
-  Result<std::unique_ptr<rdb::ClusterImporter>> connect_importer() const {
-    auto importer = std::make_unique<rdb::ClusterImporter>(options_.open_target());
+  Result<std::unique_ptr<transfer::ClusterImporter>> connect_importer() const {
+    auto importer = std::make_unique<transfer::ClusterImporter>(options_.open_target());
     KEELKV_RETURN_IF_ERROR(importer->connect(/*allows_existing_keys=*/true));
     return importer;
   }

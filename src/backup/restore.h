@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "backup/archive.h"
-#include "rdb/import_target.h"
+#include "transfer/import_target.h"
 
 namespace keelkv::backup {
 
@@ -11,7 +11,7 @@ struct RestoreOptions {
   // Restores the entries that their primaries sealed before this time. Default: the latest.
   std::optional<UnixMilliseconds> time;
   // Returns a new connection to the target. It is called from several threads.
-  std::function<std::unique_ptr<rdb::ImportTarget>()> open_target;
+  std::function<std::unique_ptr<transfer::ImportTarget>()> open_target;
   bool allows_existing_keys = false;
   std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
 };

@@ -131,11 +131,11 @@ Status run_restore(const RestoreArguments& arguments) {
   if (arguments.only_checks) {
     options.open_target = [] { return backup::make_dry_run_target(); };
   } else {
-    KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions cluster, arguments.connection.load());
+    KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions cluster, arguments.connection.load());
     if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
-    options.open_target = [cluster] { return rdb::make_cluster_target(cluster); };
+    options.open_target = [cluster] { return transfer::make_cluster_target(cluster); };
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RestoreSummary summary,

@@ -27,7 +27,7 @@ constexpr Duration kWatchInterval = 1s;
 constexpr double kMaxTimeoutSeconds = 1e7;
 
 Status run_operation(const ClusterArguments& arguments, Operation operation) {
-  KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions options, arguments.connection.load());
+  KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
   std::optional<Duration> timeout;
   if (arguments.timeout_seconds) {
     timeout =

@@ -1,19 +1,25 @@
 #include "cli/connection_options.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "config/configuration.h"
 
 namespace keelkv::cli {
 
-CLI::App& CredentialOptions::add_to(CLI::App& command) {
-  CLI::App& group = *command.add_option_group("Credentials");
-  group.add_option("--user", user_, "ACL user")->capture_default_str();
-  group.add_option("--password-file", password_file_, "File that holds the password")
-      ->envname("KEELKV_PASSWORD_FILE");
+CLI::App& CredentialOptions::add_to(CLI::App& command, bool is_for_source) {
+  CLI::App& group = *command.add_option_group(is_for_source ? "Source credentials" : "Credentials");
+  const auto add_prefix = [&](const char* names) {
+    return absl::StrReplaceAll(names, {{"--", is_for_source ? "--source-" : "--"}});
+  };
+  group.add_option(add_prefix("--user"), user_, "ACL user")->capture_default_str();
+  group.add_option(add_prefix("--password-file"), password_file_, "File that holds the password")
+      ->envname(is_for_source ? "KEELKV_SOURCE_PASSWORD_FILE" : "KEELKV_PASSWORD_FILE");
   group.add_flag_callback(
-      "--tls", [this] { uses_tls_ = true; }, "Connect with TLS; the next options imply it");
+      add_prefix("--tls"), [this] { uses_tls_ = true; },
+      "Connect with TLS; the next options imply it");
   // An empty value, as from an unset shell variable, selects TLS too.
   const auto add_tls_file = [&](const char* names, std::string& path, const char* description) {
-    return group.add_option(names, path, description)->each([this](const std::string&) {
+    return group.add_option(add_prefix(names), path, description)->each([this](const std::string&) {
       uses_tls_ = true;
     });
   };
@@ -45,8 +51,17 @@ CLI::Option* ConnectionOptions::add_to(CLI::App& command) {
       ->allow_extra_args(false);
 }
 
-Result<rdb::ClusterOptions> ConnectionOptions::load() const {
-  rdb::ClusterOptions options;
+CLI::Option* ConnectionOptions::add_as_source_to(CLI::App& command) {
+  credentials_.add_to(command, /*is_for_source=*/true);
+  return command
+      .add_option("--source", addresses_,
+                  "HOST:PORT of a Redis or Valkey server; separate several with commas")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+Result<client::ClusterOptions> ConnectionOptions::load() const {
+  client::ClusterOptions options;
   for (const std::string& address : addresses_) {
     KEELKV_ASSIGN_OR_RETURN(options.seed_endpoints.emplace_back(), io::parse_endpoint(address));
   }

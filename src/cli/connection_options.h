@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "base/result.h"
+#include "client/cluster_client.h"
 #include "io/credentials.h"
-#include "rdb/cluster_client.h"
 
 namespace keelkv::cli {
 
 class CredentialOptions {
  public:
   // Adds the options in a group, which it returns. This object must stay at its address.
-  CLI::App& add_to(CLI::App& command);
+  // With `is_for_source`, their names begin with --source-.
+  CLI::App& add_to(CLI::App& command, bool is_for_source = false);
 
   // Reads the files that the options name. Any TLS option selects TLS.
   Result<io::Credentials> load() const;
@@ -31,9 +32,11 @@ class ConnectionOptions {
   // Adds --address, which it returns, and the options for credentials and TLS. This object must
   // stay at its address.
   CLI::Option* add_to(CLI::App& command);
+  // Adds the same options for the source of a migration, and returns --source.
+  CLI::Option* add_as_source_to(CLI::App& command);
 
   // Parses the addresses and reads the files that the options name.
-  Result<rdb::ClusterOptions> load() const;
+  Result<client::ClusterOptions> load() const;
 
  private:
   std::vector<std::string> addresses_;

@@ -1,15 +1,17 @@
 // `keelkv import` and `keelkv export`.
 #include <fmt/format.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 
-#include "cli/connection_options.h"
+#include "cli/migration_options.h"
 #include "cli/subcommands.h"
-#include "rdb/cluster_exporter.h"
-#include "rdb/cluster_importer.h"
-#include "rdb/file_reader.h"
+#include "migration/live_import.h"
 #include "rdb/mapped_file.h"
+#include "transfer/cluster_exporter.h"
+#include "transfer/cluster_importer.h"
+#include "transfer/parallel_reader.h"
 
 namespace keelkv::cli {
 namespace {
@@ -29,79 +31,90 @@ class ProgressPrinter {
 };
 
 struct ImportArguments {
-  ConnectionOptions connection;
+  MigrationOptions migration;
   std::vector<std::string> paths;
-  std::optional<std::uint64_t> database;
+  std::string spool_directory = "/var/tmp";
   bool may_replace = false;
   bool only_checks = false;
+  bool follows_source = false;
 };
 
-// Passes the selected database to an importer, or only counts it if there is none.
-class ImportVisitor final : public rdb::FileVisitor {
- public:
-  ImportVisitor(const ImportArguments& arguments, rdb::ClusterImporter* importer)
-      : arguments_(arguments), importer_(importer) {}
+// Reads one file after the other, so that the last file with a key determines its value.
+Status read_files(const ImportArguments& arguments, const transfer::ParallelReadOptions& options) {
+  for (const std::string& path : arguments.paths) {
+    KEELKV_ASSIGN_OR_RETURN(const rdb::MappedFile file, rdb::MappedFile::open(path));
+    if (const Status status = transfer::read_in_parallel(file.get_contents(), options); !status) {
+      return make_error(status.error().code, "{}: {}", path, status.error().message);
+    }
+  }
+  return {};
+}
 
-  std::uint64_t get_key_count() const { return key_count_; }
-  std::uint64_t get_library_count() const { return library_count_; }
-
-  Status visit_files() {
-    for (const std::string& path : arguments_.paths) {
-      KEELKV_ASSIGN_OR_RETURN(const rdb::MappedFile file, rdb::MappedFile::open(path));
-      if (const Status status = rdb::read_file(file.get_contents(), *this); !status) {
-        return make_error(status.error().code, "{}: {}", path, status.error().message);
-      }
+Status check_files(const ImportArguments& arguments) {
+  ProgressPrinter progress;
+  std::uint64_t key_count = 0;
+  std::uint64_t library_count = 0;
+  transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) -> Status {
+    for (rdb::EncodedKey& key : keys) {
+      KEELKV_RETURN_IF_ERROR(key.decode_value());
+      key.value.reset();
     }
     return {};
-  }
-
- private:
-  Status visit_key(const rdb::FileKey& key) override {
-    if (!arguments_.database && key.database != 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "it has keys in database {}, but a cluster has only one; choose the "
-                        "database to import with --database",
-                        key.database);
-    }
-    if (key.database != arguments_.database.value_or(0)) return {};
-    progress_.report_count(++key_count_);
-    if (importer_ == nullptr) return {};
-    return importer_->add_key(key.name, rdb::make_view(key.value), key.deadline);
-  }
-
-  Status visit_function_library(std::string_view source) override {
-    ++library_count_;
-    return importer_ != nullptr ? importer_->add_function_library(source) : Status();
-  }
-
-  const ImportArguments& arguments_;
-  rdb::ClusterImporter* importer_;
-  ProgressPrinter progress_;
-  std::uint64_t key_count_ = 0;
-  std::uint64_t library_count_ = 0;
-};
+  };
+  options.process_library = [&](std::string_view) {
+    ++library_count;
+    return Status();
+  };
+  options.report_batch = [&](std::size_t count) { progress.report_count(key_count += count); };
+  KEELKV_RETURN_IF_ERROR(read_files(arguments, options));
+  fmt::print("Checked {} keys and {} function libraries.\n", key_count, library_count);
+  return {};
+}
 
 // Decodes all files before it writes anything, so that a damaged one changes nothing.
-Status run_import(const ImportArguments& arguments) {
-  KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions options, arguments.connection.load());
-  rdb::ClusterImporter importer(options);
-  if (!arguments.only_checks) {
-    if (options.seed_endpoints.empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
-    }
-    KEELKV_RETURN_IF_ERROR(importer.connect(arguments.may_replace));
+Status import_files(const ImportArguments& arguments) {
+  KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions cluster, arguments.migration.target.load());
+  if (cluster.seed_endpoints.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
   }
-  ImportVisitor checker(arguments, nullptr);
-  KEELKV_RETURN_IF_ERROR(checker.visit_files());
-  fmt::print("Checked {} keys and {} function libraries.\n", checker.get_key_count(),
-             checker.get_library_count());
-  if (arguments.only_checks) return {};
+  transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  std::deque<transfer::ClusterImporter> importers;
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    KEELKV_RETURN_IF_ERROR(
+        importers.emplace_back(cluster).connect(arguments.may_replace || index > 0));
+  }
+  KEELKV_RETURN_IF_ERROR(check_files(arguments));
 
-  KEELKV_RETURN_IF_ERROR(ImportVisitor(arguments, &importer).visit_files());
-  KEELKV_RETURN_IF_ERROR(importer.finish());
-  fmt::print("Imported {} keys; skipped {} that had expired.\n", importer.get_key_count(),
-             importer.get_expired_key_count());
+  ProgressPrinter progress;
+  std::uint64_t key_count = 0;
+  options.process_keys = [&](std::size_t thread_index, std::span<rdb::EncodedKey> keys) -> Status {
+    for (rdb::EncodedKey& key : keys) KEELKV_RETURN_IF_ERROR(importers[thread_index].add_key(key));
+    return importers[thread_index].finish();
+  };
+  options.process_library = [&](std::string_view source) {
+    return importers.front().add_function_library(source);
+  };
+  options.report_batch = [&](std::size_t count) { progress.report_count(key_count += count); };
+  KEELKV_RETURN_IF_ERROR(read_files(arguments, options));
+  std::uint64_t expired_count = 0;
+  for (const auto& importer : importers) expired_count += importer.get_expired_key_count();
+  fmt::print("Imported {} keys; skipped {} that had expired.\n", key_count - expired_count,
+             expired_count);
   return {};
+}
+
+Status run_import(const ImportArguments& arguments) {
+  if (arguments.follows_source) {
+    KEELKV_ASSIGN_OR_RETURN(migration::Options options, arguments.migration.load());
+    options.spool_directory = arguments.spool_directory;
+    return migration::run_live_import(options);
+  }
+  if (arguments.paths.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "either files or --source with --follow is required");
+  }
+  return arguments.only_checks ? check_files(arguments) : import_files(arguments);
 }
 
 struct ExportArguments {
@@ -111,12 +124,12 @@ struct ExportArguments {
 };
 
 Status run_export(const ExportArguments& arguments) {
-  KEELKV_ASSIGN_OR_RETURN(const rdb::ClusterOptions options, arguments.connection.load());
+  KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
   const auto dialect = arguments.format == "redis" ? rdb::Dialect::kRedis : rdb::Dialect::kValkey;
   KEELKV_ASSIGN_OR_RETURN(const auto writer, rdb::FileWriter::create(arguments.path, dialect));
   ProgressPrinter progress;
   KEELKV_ASSIGN_OR_RETURN(const std::uint64_t key_count,
-                          rdb::export_cluster(options, *writer, [&](std::uint64_t count) {
+                          transfer::export_cluster(options, *writer, [&](std::uint64_t count) {
                             progress.report_count(count);
                           }));
   KEELKV_RETURN_IF_ERROR(writer->finish());
@@ -127,16 +140,30 @@ Status run_export(const ExportArguments& arguments) {
 }  // namespace
 
 void add_import_command(CLI::App& application) {
-  CLI::App& command =
-      *application.add_subcommand("import", "Load RDB files of Redis or Valkey into a cluster");
+  CLI::App& command = *application.add_subcommand(
+      "import", "Load RDB files, or a running Redis or Valkey, into a cluster");
   const auto arguments = std::make_shared<ImportArguments>();
-  arguments->connection.add_to(command);
+  CLI::Option* address = arguments->migration.target.add_to(command);
+  CLI::Option* source = arguments->migration.add_source_to(command);
+  CLI::Option* follow =
+      command
+          .add_flag("--follow", arguments->follows_source,
+                    "Copy --source, and apply its writes until `keelkv migration cutover`")
+          ->needs(address, source);
+  source->needs(follow);
+  command
+      .add_option("--spool-directory", arguments->spool_directory,
+                  "Holds the source's snapshots and the writes that are not applied yet")
+      ->capture_default_str()
+      ->check(CLI::ExistingDirectory)
+      ->needs(follow);
   command.add_option("files", arguments->paths, "RDB files, such as one per source shard")
-      ->required();
-  command.add_option("--database", arguments->database, "Import only the keys of this database");
-  command.add_flag("--replace", arguments->may_replace,
-                   "Accept a cluster that has keys, and overwrite those with the same names");
-  command.add_flag("--check", arguments->only_checks, "Only verify the files");
+      ->excludes(follow);
+  command
+      .add_flag("--replace", arguments->may_replace,
+                "Accept a cluster that has keys, and overwrite those with the same names")
+      ->excludes(follow);
+  command.add_flag("--check", arguments->only_checks, "Only verify the files")->excludes(follow);
   set_action(command, [arguments] { return run_import(*arguments); });
 }
 

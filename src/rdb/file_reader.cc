@@ -26,9 +26,10 @@ int parse_header(std::string_view contents) {
   return version;
 }
 
+template <typename Visitor>
 class FileReader {
  public:
-  FileReader(std::string_view contents, FileVisitor& visitor, std::size_t max_decoded_bytes)
+  FileReader(std::string_view contents, Visitor& visitor, std::size_t max_decoded_bytes)
       : contents_(contents), decoder_(contents, max_decoded_bytes), visitor_(visitor) {}
 
   Status read_all() try {
@@ -98,17 +99,35 @@ class FileReader {
         read_value(decoder_, Type::kModule, version_);  // Throws, naming the module type.
         break;
       default:
-        return read_key(Type{code});
+        return read_key(Type{code}, visitor_);
     }
     return {};
   }
 
-  Status read_key(Type type) {
+  Status read_key(Type type, FileVisitor& visitor) {
     key_name_ = decoder_.read_string();
     Value value = read_value(decoder_, type, version_, hash_templates_);
     const FileKey key{database_, *std::exchange(key_name_, {}), std::move(value),
                       std::exchange(deadline_, {})};
-    return is_empty_collection(key.value) ? Status() : visitor_.visit_key(key);
+    return is_empty_collection(key.value) ? Status() : visitor.visit_key(key);
+  }
+
+  Status read_key(Type type, EncodedFileVisitor& visitor) {
+    key_name_ = decoder_.read_string();
+    EncodedKey key{.database = database_,
+                   .deadline = std::exchange(deadline_, {}),
+                   .type = type,
+                   .version = version_,
+                   .file_offset = get_offset()};
+    const std::optional<std::uint64_t> expanded_bytes = skip_value(decoder_, type);
+    if (!expanded_bytes) {
+      key.value = std::make_unique<Value>(read_value(decoder_, type, version_, hash_templates_));
+    }
+    key.bytes = contents_.substr(key.file_offset, get_offset() - key.file_offset);
+    key.expanded_bytes = expanded_bytes.value_or(key.bytes.size());
+    key.name = *std::exchange(key_name_, {});
+    if (key.value != nullptr && is_empty_collection(*key.value)) return {};
+    return visitor.visit_key(std::move(key));
   }
 
   void verify_end() {
@@ -127,7 +146,7 @@ class FileReader {
 
   std::string_view contents_;
   Decoder decoder_;
-  FileVisitor& visitor_;
+  Visitor& visitor_;
   int version_ = 0;
   std::uint64_t database_ = 0;
   HashTemplates hash_templates_;
@@ -140,6 +159,10 @@ class FileReader {
 
 Status read_file(std::string_view contents, FileVisitor& visitor, std::size_t max_decoded_bytes) {
   return FileReader(contents, visitor, max_decoded_bytes).read_all();
+}
+
+Status split_file(std::string_view contents, EncodedFileVisitor& visitor) {
+  return FileReader(contents, visitor, SIZE_MAX).read_all();
 }
 
 }  // namespace keelkv::rdb

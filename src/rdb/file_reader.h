@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "rdb/encoded_key.h"
 #include "rdb/value.h"
 
 namespace keelkv::rdb {
@@ -32,5 +33,16 @@ class FileVisitor {
 // checksum comes last, so `visitor` may see data of a damaged file before the error.
 Status read_file(std::string_view contents, FileVisitor& visitor,
                  std::size_t max_decoded_bytes = SIZE_MAX);
+
+class EncodedFileVisitor {
+ public:
+  virtual ~EncodedFileVisitor() = default;
+
+  virtual Status visit_key(EncodedKey key) = 0;
+  virtual Status visit_function_library(std::string_view source) = 0;
+};
+
+// Like read_file(), but leaves the decoding and validation of most values to `visitor`.
+Status split_file(std::string_view contents, EncodedFileVisitor& visitor);
 
 }  // namespace keelkv::rdb

@@ -11,15 +11,18 @@ namespace keelkv::rdb {
 Result<MappedFile> MappedFile::open(const std::filesystem::path& path) {
   // O_NONBLOCK keeps a named pipe from blocking until it has a writer.
   const io::FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file.is_valid()) return make_system_error(errno, "open " + path.string());
+  return map_descriptor(file.get(), path);
+}
+
+Result<MappedFile> MappedFile::map_descriptor(int descriptor, const std::filesystem::path& path) {
   struct stat status{};
-  if (!file.is_valid() || fstat(file.get(), &status) != 0) {
-    return make_system_error(errno, "open " + path.string());
-  }
+  if (fstat(descriptor, &status) != 0) return make_system_error(errno, "stat " + path.string());
   if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.string());
   }
   if (status.st_size == 0) return MappedFile({});
-  void* const address = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  void* const address = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, descriptor, 0);
   if (address == MAP_FAILED) return make_system_error(errno, "mmap " + path.string());
   madvise(address, status.st_size, MADV_SEQUENTIAL);
   return MappedFile({static_cast<const char*>(address), static_cast<std::size_t>(status.st_size)});

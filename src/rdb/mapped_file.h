@@ -12,6 +12,8 @@ namespace keelkv::rdb {
 class MappedFile {
  public:
   static Result<MappedFile> open(const std::filesystem::path& path);
+  // Maps the present contents of an open file. Errors name `path`.
+  static Result<MappedFile> map_descriptor(int descriptor, const std::filesystem::path& path);
 
   MappedFile(MappedFile&& other) noexcept : contents_(std::exchange(other.contents_, {})) {}
   MappedFile& operator=(MappedFile&&) = delete;

@@ -106,6 +106,16 @@ std::string Decoder::read_string() {
   return std::string(bytes);
 }
 
+std::uint64_t Decoder::skip_string() {
+  const std::uint8_t first = is_at_end() ? 0 : static_cast<std::uint8_t>(remaining_.front());
+  if (first < kFirstIntegerString) return kStringOverheadBytes + read_bytes(read_length()).size();
+  if (first != kCompressedString) return kStringOverheadBytes + read_string().size();
+  remaining_.remove_prefix(1);
+  const std::uint64_t compressed_size = read_length();
+  const std::uint64_t size = read_length();
+  return kStringOverheadBytes + std::min(size, read_bytes(compressed_size).size() * kMaxLzfRatio);
+}
+
 void Encoder::write_length(std::uint64_t length) {
   if (length < k14BitLength) {
     writer_.write_byte(length);

@@ -32,6 +32,8 @@ class Decoder {
   // Reads the number of elements that follow, each of which takes at least one byte.
   std::size_t read_count();
   std::string read_string();
+  // Returns about how many bytes of memory the string would take.
+  std::uint64_t skip_string();
 
   // Compression and shared stream fields let few input bytes expand into many. Decoders report what
   // they are about to allocate, which fails beyond `max_decoded_bytes` in total.

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "rdb/cluster_importer.h"
 #include "store/record_limit.h"
+#include "transfer/cluster_importer.h"
 
 namespace keelkv::backup {
 namespace {
@@ -21,7 +21,7 @@ TEST(DryRunTargetTest, RefusesACommandThatExceedsALogRecord) {
 }
 
 TEST(DryRunTargetTest, RefusesALibraryThatDoesNotLoad) {
-  rdb::ClusterImporter importer(make_dry_run_target());
+  transfer::ClusterImporter importer(make_dry_run_target());
   ASSERT_TRUE(importer.connect(/*allows_existing_keys=*/false));
   const Status status = importer.add_function_library("#!lua name=game\nsyntax error");
   ASSERT_FALSE(status);

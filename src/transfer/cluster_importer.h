@@ -6,16 +6,17 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "rdb/import_target.h"
+#include "rdb/encoded_key.h"
 #include "rdb/value.h"
+#include "transfer/import_target.h"
 
-namespace keelkv::rdb {
+namespace keelkv::transfer {
 
 // Writes keys to a running cluster through its client protocol, and carries on through failovers
 // and slot moves. Each key appears at once and whole, and replaces a key of the same name.
 class ClusterImporter {
  public:
-  explicit ClusterImporter(ClusterOptions options)
+  explicit ClusterImporter(client::ClusterOptions options)
       : target_(make_cluster_target(std::move(options))) {}
   explicit ClusterImporter(std::unique_ptr<ImportTarget> target) : target_(std::move(target)) {}
 
@@ -23,10 +24,14 @@ class ClusterImporter {
   Status connect(bool allows_existing_keys);
 
   // Copies `value`. It is durable only after finish(). Skips a key that expired before connect().
-  Status add_key(std::string_view name, const ValueView& value,
+  Status add_key(std::string_view name, const rdb::ValueView& value,
                  std::optional<UnixMilliseconds> deadline);
   // Precondition: key.exists().
   Status add_key(const store::Key& key);
+  // Decodes `key` only if it is too large for one command.
+  Status add_key(rdb::EncodedKey& key);
+  // Sends the idempotent `request` with the next keys.
+  void add_request(client::Request request) { batch_.push_back(std::move(request)); }
   // These load the code into every shard.
   Status add_function_library(std::string_view source);
   Status add_script(std::string_view source);
@@ -37,17 +42,21 @@ class ClusterImporter {
 
  private:
   void read_target_clock();
-  Status add_large_key(std::string_view name, const ValueView& value,
+  // Returns false if the key has expired.
+  bool count_key(std::optional<UnixMilliseconds> deadline);
+  Status add_payload(std::string_view name, std::string payload,
+                     std::optional<UnixMilliseconds> deadline);
+  Status add_large_key(std::string_view name, const rdb::ValueView& value,
                        std::optional<UnixMilliseconds> deadline);
 
   std::unique_ptr<ImportTarget> target_;
   // Both this machine's clock and the target's have reached this time. It stays 0 if the target
   // refuses TIME; the target then drops the expired keys itself.
   UnixMilliseconds start_time_ = 0;
-  std::vector<Request> batch_;
+  std::vector<client::Request> batch_;
   std::size_t batch_bytes_ = 0;
   std::uint64_t key_count_ = 0;
   std::uint64_t expired_key_count_ = 0;
 };
 
-}  // namespace keelkv::rdb
+}  // namespace keelkv::transfer

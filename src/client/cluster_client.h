@@ -10,21 +10,23 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/slot.h"
+#include "client/connection.h"
 #include "io/credentials.h"
 #include "io/endpoint.h"
 #include "io/event_loop.h"
 #include "resp/reply_parser.h"
 
-namespace keelkv::rdb {
+namespace keelkv::client {
 
 struct ClusterOptions {
   std::vector<io::Endpoint> seed_endpoints;
   io::Credentials credentials;
   // How long an operation may make no progress, as during a failover.
   Duration timeout = 60s;
+  // Treats a primary that is not in cluster mode as the owner of all slots.
+  bool allows_standalone = false;
+  std::uint64_t database = 0;
 };
-
-using Command = std::vector<std::string>;
 
 // A command for the primary of `slot`.
 struct Request {
@@ -32,8 +34,12 @@ struct Request {
   Command command;
 };
 
-// Error replies are returned as errors. ErrorCode::kUnavailable means that the command may or may
-// not have been applied, and that repeating it later may succeed.
+// Returns whether `error` is the reply of a standalone server to a CLUSTER command.
+inline bool is_standalone_error(const Error& error) {
+  return error.message.contains("cluster support disabled");
+}
+
+// Errors have the same meaning as those of a Connection.
 class ClusterClient {
  public:
   explicit ClusterClient(ClusterOptions options);
@@ -48,19 +54,25 @@ class ClusterClient {
   // Sends each request once. The requests for one primary execute in order. Precondition:
   // refresh_topology() has succeeded.
   std::vector<Result<resp::Reply>> execute_once(std::span<const Request> requests);
+  // Like execute_once(), but returns only the first error if there is one.
+  Result<std::vector<resp::Reply>> execute_all(std::span<const Request> requests);
   // Repeats requests through failovers and slot moves, so they may execute twice or out of order.
   Result<std::vector<resp::Reply>> execute_idempotent(std::vector<Request> requests);
+  // Repeats `command` until all primaries have executed it. The replies are in the order of
+  // list_first_slots().
+  Result<std::vector<resp::Reply>> execute_on_all_shards(const Command& command);
+  // Executes one idempotent command, whose first argument is its key.
+  Result<resp::Reply> execute_on_key(Command command);
 
   // Calls `attempt`, after refreshing the topology, until it does not return kUnavailable or
   // ClusterOptions::timeout has passed since its first failure.
   Status retry_while_unavailable(const std::function<Status()>& attempt);
 
  private:
-  class Connection;
-
   Connection& get_connection(const io::Endpoint& endpoint);
   void wait_for_replies(Duration timeout);
   Status fetch_topology(const io::Endpoint& endpoint);
+  Status adopt_standalone_primary(const io::Endpoint& endpoint);
 
   ClusterOptions options_;
   io::EventLoop loop_;
@@ -70,4 +82,4 @@ class ClusterClient {
   std::vector<io::Endpoint> primaries_;
 };
 
-}  // namespace keelkv::rdb
+}  // namespace keelkv::client

@@ -1,15 +1,11 @@
-#include "rdb/cluster_client.h"
+#include "client/cluster_client.h"
 
 #include <algorithm>
-#include <deque>
 #include <numeric>
 #include <set>
 #include <thread>
 
-#include "io/stream.h"
-#include "resp/reply_writer.h"
-
-namespace keelkv::rdb {
+namespace keelkv::client {
 namespace {
 
 constexpr Duration kTopologyTimeout = 2s;
@@ -17,98 +13,20 @@ constexpr Duration kTopologyTimeout = 2s;
 constexpr Duration kReplyTimeout = 15s;
 constexpr Duration kRetryDelay = 100ms;
 
-constexpr std::string_view kTransientCodes[] = {"ASK",        "CLUSTERDOWN", "LOADING",
-                                                "MASTERDOWN", "MOVED",       "NOREPLICAS",
-                                                "READONLY",   "TRYAGAIN",    "UNCERTAIN"};
-
 bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnavailable; }
 
-Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& endpoint) {
-  if (!reply.is_error()) return reply;
-  const std::string_view code = std::string_view(reply.text).substr(0, reply.text.find(' '));
-  const bool is_transient = std::ranges::count(kTransientCodes, code) > 0;
-  return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{}: {}",
-                    io::format_endpoint(endpoint), reply.text);
-}
-
 }  // namespace
-
-class ClusterClient::Connection final : private io::StreamHandler {
- public:
-  Connection(io::EventLoop& loop, const io::Endpoint& endpoint, const ClusterOptions& options)
-      : endpoint_(endpoint), stream_(loop, endpoint, *this, {.tls = options.credentials.tls}) {
-    if (!options.credentials.password.empty()) {
-      send_command({"AUTH", options.credentials.user, options.credentials.password},
-                   authentication_reply_);
-    }
-  }
-
-  bool is_closed() const { return is_closed_; }
-  bool is_idle() const { return destinations_.empty(); }
-  std::uint64_t get_transferred_bytes() const {
-    return stream_.get_total_sent_bytes() + consumed_bytes_ + buffered_bytes_;
-  }
-
-  // `destination` must stay valid until is_idle().
-  void send_command(const Command& command, Result<resp::Reply>& destination) {
-    resp::ReplyWriter(stream_.get_output()).write_bulk_string_array(command);
-    destinations_.push_back(&destination);
-  }
-
-  void fail_requests(const Error& error) {
-    for (Result<resp::Reply>* destination : destinations_) *destination = std::unexpected(error);
-    destinations_.clear();
-    is_closed_ = true;
-  }
-
-  void handle_close(const Error& error) override {
-    fail_requests({ErrorCode::kUnavailable,
-                   fmt::format("{}: {}", io::format_endpoint(endpoint_), error.message)});
-  }
-
- private:
-  std::size_t handle_input(std::string_view input) override {
-    std::size_t offset = 0;
-    while (!is_idle()) {
-      resp::Reply reply;
-      resp::ParseResult parsed = framer_.find_reply_end(input.substr(offset));
-      if (parsed.status == resp::ParseStatus::kIncomplete) break;
-      framer_ = {};
-      parsed = resp::parse_reply(input.substr(offset), reply);
-      if (parsed.status != resp::ParseStatus::kComplete) {
-        fail_requests({ErrorCode::kCorruption,
-                       fmt::format("{} does not speak RESP", io::format_endpoint(endpoint_))});
-        break;
-      }
-      offset += parsed.byte_count;
-      *destinations_.front() = convert_error_reply(std::move(reply), endpoint_);
-      destinations_.pop_front();
-      if (!authentication_reply_) fail_requests(authentication_reply_.error());
-    }
-    consumed_bytes_ += offset;
-    buffered_bytes_ = input.size() - offset;
-    return is_idle() ? input.size() : offset;
-  }
-
-  io::Endpoint endpoint_;
-  io::Stream stream_;
-  resp::ReplyFramer framer_;
-  Result<resp::Reply> authentication_reply_;
-  std::deque<Result<resp::Reply>*> destinations_;
-  std::uint64_t consumed_bytes_ = 0;
-  std::size_t buffered_bytes_ = 0;
-  bool is_closed_ = false;
-};
 
 ClusterClient::ClusterClient(ClusterOptions options)
     : options_(std::move(options)), known_endpoints_(options_.seed_endpoints) {}
 
 ClusterClient::~ClusterClient() = default;
 
-ClusterClient::Connection& ClusterClient::get_connection(const io::Endpoint& endpoint) {
+Connection& ClusterClient::get_connection(const io::Endpoint& endpoint) {
   std::unique_ptr<Connection>& connection = connections_[endpoint];
   if (connection == nullptr || connection->is_closed()) {
-    connection = std::make_unique<Connection>(loop_, endpoint, options_);
+    connection =
+        std::make_unique<Connection>(loop_, endpoint, options_.credentials, options_.database);
   }
   return *connection;
 }
@@ -140,10 +58,28 @@ void ClusterClient::wait_for_replies(Duration timeout) {
   std::erase_if(connections_, [](const auto& pair) { return pair.second->is_closed(); });
 }
 
+Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint) {
+  Result<resp::Reply> role;
+  get_connection(endpoint).send_command({"ROLE"}, role);
+  wait_for_replies(kTopologyTimeout);
+  if (!role) return std::unexpected(role.error());
+  if (role->elements.empty() || role->elements[0].text != "master") {
+    return make_error(ErrorCode::kUnavailable, "{} is not a primary",
+                      io::format_endpoint(endpoint));
+  }
+  primaries_.assign(kSlotCount, endpoint);
+  // The next refresh asks this server first, so that two primaries do not alternate.
+  std::ranges::rotate(known_endpoints_, std::ranges::find(known_endpoints_, endpoint));
+  return {};
+}
+
 Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   Result<resp::Reply> reply;
   get_connection(endpoint).send_command({"CLUSTER", "SLOTS"}, reply);
   wait_for_replies(kTopologyTimeout);
+  if (!reply && options_.allows_standalone && is_standalone_error(reply.error())) {
+    return adopt_standalone_primary(endpoint);
+  }
   if (!reply) return std::unexpected(reply.error());
 
   // Each element is [first slot, last slot, [host, port, ...] of the primary, then of replicas].
@@ -201,6 +137,14 @@ std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Req
   return replies;
 }
 
+Result<std::vector<resp::Reply>> ClusterClient::execute_all(std::span<const Request> requests) {
+  std::vector<resp::Reply> replies;
+  for (Result<resp::Reply>& reply : execute_once(requests)) {
+    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
+  }
+  return replies;
+}
+
 Status ClusterClient::retry_while_unavailable(const std::function<Status()>& attempt) {
   Status status = attempt();
   const MonotonicTime deadline = MonotonicClock::now() + options_.timeout;
@@ -240,4 +184,23 @@ Result<std::vector<resp::Reply>> ClusterClient::execute_idempotent(std::vector<R
   return replies;
 }
 
-}  // namespace keelkv::rdb
+// A command without keys is not redirected, so a changed topology restarts it on all shards.
+Result<std::vector<resp::Reply>> ClusterClient::execute_on_all_shards(const Command& command) {
+  std::vector<resp::Reply> replies;
+  KEELKV_RETURN_IF_ERROR(retry_while_unavailable([&]() -> Status {
+    std::vector<Request> requests;
+    for (const Slot slot : list_first_slots()) requests.push_back({slot, command});
+    KEELKV_ASSIGN_OR_RETURN(replies, execute_all(requests));
+    return {};
+  }));
+  return replies;
+}
+
+Result<resp::Reply> ClusterClient::execute_on_key(Command command) {
+  const Slot slot = get_key_slot(command[1]);
+  KEELKV_ASSIGN_OR_RETURN(std::vector<resp::Reply> replies,
+                          execute_idempotent({{slot, std::move(command)}}));
+  return std::move(replies.front());
+}
+
+}  // namespace keelkv::client

@@ -1,62 +1,23 @@
-#include "rdb/cluster_exporter.h"
+#include "transfer/cluster_exporter.h"
 
 #include <algorithm>
 #include <future>
-#include <map>
 #include <string>
 
 #include "rdb/paged_key_writer.h"
+#include "transfer/cluster_contents.h"
 
-namespace keelkv::rdb {
+namespace keelkv::transfer {
 namespace {
 
 constexpr std::string_view kScanCount = "256";
 // A key that takes more memory is read in pages, so that no limit on replies applies to it.
 constexpr std::int64_t kMaxDumpedBytes = 256 * kKiB;
 
-// Returns the replies, or the first error.
-Result<std::vector<resp::Reply>> execute_all(ClusterClient& client,
-                                             std::span<const Request> requests) {
-  std::vector<resp::Reply> replies;
-  for (Result<resp::Reply>& reply : client.execute_once(requests)) {
-    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
-  }
-  return replies;
-}
-
-// Returns the value of `name` in a reply that alternates names and values.
-std::string_view find_text(const resp::Reply& pairs, std::string_view name) {
-  for (std::size_t index = 0; index + 1 < pairs.elements.size(); index += 2) {
-    if (pairs.elements[index].text == name) return pairs.elements[index + 1].text;
-  }
-  return {};
-}
-
-Status export_libraries(ClusterClient& client, FileWriter& writer) {
-  std::vector<Request> requests;
-  for (const Slot slot : client.list_first_slots()) {
-    requests.push_back({slot, {"FUNCTION", "LIST", "WITHCODE"}});
-  }
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> lists, execute_all(client, requests));
-  std::map<std::string_view, std::string_view> sources;
-  for (const resp::Reply& list : lists) {
-    for (const resp::Reply& library : list.elements) {
-      const std::string_view source = find_text(library, "library_code");
-      const auto [found, is_new] = sources.emplace(find_text(library, "library_name"), source);
-      if (is_new) writer.add_function_library(source);
-      if (found->second != source) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "function library {:?} differs between shards", found->first);
-      }
-    }
-  }
-  return {};
-}
-
 // Returns the number of keys that still existed.
-Result<std::size_t> dump_keys(ClusterClient& client, FileWriter& writer,
+Result<std::size_t> dump_keys(client::ClusterClient& client, rdb::FileWriter& writer,
                               std::span<const resp::Reply> names) {
-  std::vector<Request> requests;
+  std::vector<client::Request> requests;
   for (const resp::Reply& name : names) {
     const Slot slot = get_key_slot(name.text);
     requests.insert(requests.end(), {{slot, {"MULTI"}},
@@ -64,7 +25,7 @@ Result<std::size_t> dump_keys(ClusterClient& client, FileWriter& writer,
                                      {slot, {"PEXPIRETIME", name.text}},
                                      {slot, {"EXEC"}}});
   }
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, execute_all(client, requests));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, client.execute_all(requests));
   std::size_t count = 0;
   for (std::size_t index = 0; index < names.size(); ++index) {
     const std::vector<resp::Reply>& results = replies[4 * index + 3].elements;
@@ -83,12 +44,13 @@ Result<std::size_t> dump_keys(ClusterClient& client, FileWriter& writer,
 }
 
 // Returns whether the key still existed.
-Result<bool> export_large_key(ClusterClient& client, FileWriter& writer, const std::string& name) {
+Result<bool> export_large_key(client::ClusterClient& client, rdb::FileWriter& writer,
+                              const std::string& name) {
   const auto read_page = [&](const std::string& cursor) {
-    const Request request{get_key_slot(name), {"DUMPSCAN", name, cursor}};
+    const client::Request request{get_key_slot(name), {"DUMPSCAN", name, cursor}};
     return std::move(client.execute_once({&request, 1}).front());
   };
-  PagedKeyWriter key_writer(writer, name);
+  rdb::PagedKeyWriter key_writer(writer, name);
   KEELKV_ASSIGN_OR_RETURN(resp::Reply page, read_page("0"));
   if (page.is_null()) return false;
   while (page.elements.size() == 2) {
@@ -108,12 +70,12 @@ Result<bool> export_large_key(ClusterClient& client, FileWriter& writer, const s
 }
 
 // Returns the number of keys that still existed.
-Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
+Result<std::size_t> export_keys(client::ClusterClient& client, rdb::FileWriter& writer,
                                 std::span<const resp::Reply> names) {
-  std::vector<Request> requests;
+  std::vector<client::Request> requests;
   for (const resp::Reply& name : names)
     requests.push_back({get_key_slot(name.text), {"MEMORY", "USAGE", name.text}});
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes, execute_all(client, requests));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes, client.execute_all(requests));
   std::vector<resp::Reply> small_names;
   std::size_t large_count = 0;
   for (std::size_t index = 0; index < names.size(); ++index) {
@@ -131,26 +93,22 @@ Result<std::size_t> export_keys(ClusterClient& client, FileWriter& writer,
 
 }  // namespace
 
-Result<std::uint64_t> export_cluster(const ClusterOptions& options, FileWriter& writer,
+Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, rdb::FileWriter& writer,
                                      const std::function<void(std::uint64_t)>& report_progress) {
-  ClusterClient client(options);
+  client::ClusterClient client(options);
   KEELKV_RETURN_IF_ERROR(client.refresh_topology());
   const std::vector<io::Endpoint> primaries = client.get_primaries();
-  KEELKV_RETURN_IF_ERROR(export_libraries(client, writer));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries, read_libraries(client));
+  for (const std::string& source : libraries) writer.add_function_library(source);
 
   std::uint64_t key_count = 0;
   for (const Slot slot : client.list_first_slots()) {
-    Request scan{slot, {"SCAN", "0", "COUNT", std::string(kScanCount)}};
-    do {
-      KEELKV_ASSIGN_OR_RETURN(const resp::Reply page, client.execute_once({&scan, 1}).front());
-      if (page.elements.size() != 2) {
-        return make_error(ErrorCode::kCorruption, "SCAN returned {}", resp::format_reply(page));
-      }
-      KEELKV_ASSIGN_OR_RETURN(const std::size_t count,
-                              export_keys(client, writer, page.elements[1].elements));
-      report_progress(key_count += count);
-      scan.command[1] = page.elements[0].text;
-    } while (scan.command[1] != "0");
+    KEELKV_RETURN_IF_ERROR(
+        scan_shard(client, slot, [&](std::span<const resp::Reply> names) -> Status {
+          KEELKV_ASSIGN_OR_RETURN(const std::size_t count, export_keys(client, writer, names));
+          report_progress(key_count += count);
+          return {};
+        }));
   }
 
   KEELKV_RETURN_IF_ERROR(client.refresh_topology());
@@ -160,4 +118,4 @@ Result<std::uint64_t> export_cluster(const ClusterOptions& options, FileWriter& 
   return key_count;
 }
 
-}  // namespace keelkv::rdb
+}  // namespace keelkv::transfer

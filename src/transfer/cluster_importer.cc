@@ -1,4 +1,4 @@
-#include "rdb/cluster_importer.h"
+#include "transfer/cluster_importer.h"
 
 #include <absl/strings/numbers.h>
 
@@ -10,19 +10,22 @@
 #include "rdb/dump_payload.h"
 #include "rdb/stream_codec.h"
 #include "resp/numbers.h"
+#include "transfer/cluster_contents.h"
 
-namespace keelkv::rdb {
+namespace keelkv::transfer {
 namespace {
 
 constexpr std::size_t kMaxBatchCommandCount = 8192;
 constexpr std::size_t kMaxBatchBytes = 8 * kMiB;
 // A larger value is sent in pieces, so that no command stalls its worker or exceeds a log record.
 constexpr std::size_t kMaxRestoredMemoryBytes = 1 * kMiB;
+// A smaller value is sent as the file encodes it.
+constexpr std::size_t kMaxUndecodedBytes = 128 * kKiB;
 constexpr std::size_t kMaxRestoredPendingBytes = 16 * kMiB;
 constexpr std::size_t kMaxPieceArgumentCount = 1024;
 constexpr std::size_t kMaxPieceBytes = 1 * kMiB;
 
-std::size_t get_memory_bytes(const ValueView& value) {
+std::size_t get_memory_bytes(const rdb::ValueView& value) {
   return std::visit(
       Overloaded{[](std::string_view string) { return string.size(); },
                  [](const store::StreamReader& stream) { return stream.get_memory_bytes(); },
@@ -31,9 +34,7 @@ std::size_t get_memory_bytes(const ValueView& value) {
 }
 
 std::string make_temporary_name(Slot slot) {
-  std::size_t tag = 0;
-  while (get_key_slot(std::to_string(tag)) != slot) ++tag;
-  return fmt::format("{{{}}}keelkv-import:{}", tag, generate_random_hex(16));
+  return fmt::format("{}keelkv-import:{}", get_hash_tag(slot), generate_random_hex(16));
 }
 
 std::string format_id(store::StreamId id) {
@@ -105,10 +106,10 @@ class PieceWriter {
   void write_value(const store::StreamReader& stream) {
     const bool restores_pending = estimate_pending_bytes(stream) <= kMaxRestoredPendingBytes;
     std::string groups;
-    Encoder encoder(groups);
-    encoder.write_type(Type::kStream3);
-    write_stream_groups_only(encoder, stream, restores_pending);
-    add_command("RESTORE", {"0", seal_payload(std::move(groups), kCommonVersion)});
+    rdb::Encoder encoder(groups);
+    encoder.write_type(rdb::Type::kStream3);
+    rdb::write_stream_groups_only(encoder, stream, restores_pending);
+    add_command("RESTORE", {"0", rdb::seal_payload(std::move(groups), rdb::kCommonVersion)});
     if (restores_pending) {
       add_entries(stream, {});
     } else {
@@ -195,7 +196,7 @@ class PieceWriter {
   ImportTarget& target_;
   Slot slot_;
   std::string key_;
-  std::vector<Request> batch_;
+  std::vector<client::Request> batch_;
   std::size_t batch_bytes_ = 0;
   std::size_t piece_bytes_ = 0;
   Status status_;
@@ -204,7 +205,7 @@ class PieceWriter {
 }  // namespace
 
 void ClusterImporter::read_target_clock() {
-  const Result<resp::Reply> reply = target_->execute_once({{Request{0, {"TIME"}}}}).front();
+  const Result<resp::Reply> reply = target_->execute_once({{client::Request{0, {"TIME"}}}}).front();
   std::int64_t seconds = 0;
   std::int64_t microseconds = 0;
   if (reply && reply->elements.size() == 2 && absl::SimpleAtoi(reply->elements[0].text, &seconds) &&
@@ -227,19 +228,30 @@ Status ClusterImporter::connect(bool allows_existing_keys) {
                     key_count);
 }
 
+bool ClusterImporter::count_key(std::optional<UnixMilliseconds> deadline) {
+  const bool has_expired = deadline && *deadline <= start_time_;
+  ++(has_expired ? expired_key_count_ : key_count_);
+  return !has_expired;
+}
+
+Status ClusterImporter::add_key(rdb::EncodedKey& key) {
+  if (key.value == nullptr && key.expanded_bytes <= kMaxUndecodedBytes) {
+    return count_key(key.deadline) ? add_payload(key.name, key.make_payload(), key.deadline)
+                                   : Status();
+  }
+  KEELKV_RETURN_IF_ERROR(key.decode_value());
+  return add_key(key.name, rdb::make_view(*key.value), key.deadline);
+}
+
 Status ClusterImporter::add_key(const store::Key& key) {
   const bool has_deadline = key.get_deadline() != store::kNoDeadline;
-  return add_key(key.get_name(), make_view(key),
+  return add_key(key.get_name(), rdb::make_view(key),
                  has_deadline ? std::optional(key.get_deadline()) : std::nullopt);
 }
 
-Status ClusterImporter::add_key(std::string_view name, const ValueView& value,
+Status ClusterImporter::add_key(std::string_view name, const rdb::ValueView& value,
                                 std::optional<UnixMilliseconds> deadline) {
-  if (deadline && *deadline <= start_time_) {
-    ++expired_key_count_;
-    return {};
-  }
-  ++key_count_;
+  if (!count_key(deadline)) return {};
   if (get_memory_bytes(value) > kMaxRestoredMemoryBytes) {
     KEELKV_RETURN_IF_ERROR(finish());
     const Status status = add_large_key(name, value, deadline);
@@ -247,10 +259,14 @@ Status ClusterImporter::add_key(std::string_view name, const ValueView& value,
     return make_error(status.error().code, "key {:?}: {}", name.substr(0, 200),
                       status.error().message);
   }
-  std::string payload = dump_value(value);
+  return add_payload(name, rdb::dump_value(value), deadline);
+}
+
+Status ClusterImporter::add_payload(std::string_view name, std::string payload,
+                                    std::optional<UnixMilliseconds> deadline) {
   batch_bytes_ += name.size() + payload.size();
-  Command command{"RESTORE", std::string(name), std::to_string(deadline.value_or(0)),
-                  {},        "REPLACE",         "ABSTTL"};
+  client::Command command{"RESTORE", std::string(name), std::to_string(deadline.value_or(0)),
+                          {},        "REPLACE",         "ABSTTL"};
   command[3] = std::move(payload);
   batch_.push_back({get_key_slot(name), std::move(command)});
   return batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes ? finish()
@@ -258,7 +274,7 @@ Status ClusterImporter::add_key(std::string_view name, const ValueView& value,
 }
 
 // Each attempt uses its own temporary key, so that a late command of an earlier one is harmless.
-Status ClusterImporter::add_large_key(std::string_view name, const ValueView& value,
+Status ClusterImporter::add_large_key(std::string_view name, const rdb::ValueView& value,
                                       std::optional<UnixMilliseconds> deadline) {
   const Slot slot = get_key_slot(name);
   const auto* hash = std::get_if<const store::Hash*>(&value);
@@ -296,4 +312,4 @@ Status ClusterImporter::finish() {
   return {};
 }
 
-}  // namespace keelkv::rdb
+}  // namespace keelkv::transfer

@@ -1,0 +1,72 @@
+// The replica's side of the replication protocol of Redis and Valkey.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/connection.h"
+#include "migration/options.h"
+#include "migration/source.h"
+
+namespace keelkv::migration {
+
+// A thread copies all input to an unnamed spool file and sends acknowledgements, so a slow target
+// neither fills the primary's output buffer nor makes it time out.
+class ReplicationLink {
+ public:
+  // A request on `stop_token` ends every wait with ErrorCode::kCancelled.
+  ReplicationLink(const Options& options, const io::Endpoint& primary, std::stop_token stop_token);
+
+  // Call it first.
+  Result<ReplicationInfo> connect();
+
+  struct StreamStart {
+    std::string replication_id;
+    std::int64_t offset = 0;
+    bool has_snapshot = false;
+  };
+  // Asks for the writes after `offset`, or for a snapshot if `replication_id` is empty. The primary
+  // may answer with a snapshot in either case.
+  Result<StreamStart> start_stream(const std::string& replication_id, std::int64_t offset);
+  // Waits for the whole snapshot, and passes it to `load`.
+  Status receive_snapshot(const std::function<Status(std::string_view)>& load);
+  // Appends the next bytes of the stream to `buffer`. With `should_wait`, there is at least one.
+  Status read_stream(std::string& buffer, bool should_wait);
+
+  void acknowledge_offset(std::int64_t offset) { acknowledged_offset_ = offset; }
+
+ private:
+  void run_receiver(const std::stop_token& stop_token);
+  void append_input(std::string_view input);
+  // Returns the size of the spool file, once it is at least `min_size`.
+  Result<std::uint64_t> wait_for_size(std::uint64_t min_size);
+  Status read_range(std::uint64_t offset, std::size_t size, std::string& buffer) const;
+  Result<std::string> read_line();
+  Result<std::uint64_t> wait_for_delimiter(std::string_view delimiter);
+
+  const Options& options_;
+  const io::Endpoint primary_;
+  const std::stop_token stop_token_;
+  io::FileDescriptor spool_file_;
+  std::uint64_t read_position_ = 0;
+  std::uint64_t freed_bytes_ = 0;
+  // Nothing is acknowledged while this is negative.
+  std::atomic<std::int64_t> acknowledged_offset_ = -1;
+
+  // These belong to `receiver_` once it runs.
+  io::EventLoop loop_;
+  client::Connection connection_;
+  MonotonicTime last_input_time_;
+  Status spool_status_;
+
+  std::mutex mutex_;
+  std::condition_variable_any has_changed_;
+  std::uint64_t spool_size_ = 0;
+  Status receiver_status_;
+
+  std::jthread receiver_;
+};
+
+}  // namespace keelkv::migration

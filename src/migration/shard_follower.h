@@ -1,0 +1,58 @@
+// Keeps the target's copy of one source shard up to date, on a thread of its own.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <stop_token>
+
+#include "migration/options.h"
+#include "migration/progress.h"
+#include "migration/source.h"
+
+namespace keelkv::migration {
+
+class ReplicationLink;
+class SlotWriter;
+
+// These are totals of all followers.
+struct Counters {
+  std::atomic<std::uint64_t> loaded_key_count = 0;
+  std::atomic<std::uint64_t> write_count = 0;
+};
+
+class ShardFollower {
+ public:
+  ShardFollower(const Options& options, SourceShard shard, std::size_t load_thread_count,
+                Counters& counters);
+  // Waits for the thread.
+  ~ShardFollower() { request_stop(); }
+
+  void request_stop() { stop_source_.request_stop(); }
+  const SourceShard& get_shard() const { return shard_; }
+  // Returns nullopt while the follower connects or loads a snapshot.
+  std::optional<std::int64_t> get_applied_offset() const;
+  // Returns the error that has ended the thread, if any. Do not call it again after an error.
+  Status poll_status();
+
+ private:
+  Status run_sessions();
+  // A session lasts for one replication connection. It succeeds if the shard must be reloaded.
+  Status run_session();
+  Status reload_slots(ReplicationLink& link, SlotWriter& writer);
+  Status apply_stream(ReplicationLink& link, SlotWriter& writer, Checkpoint checkpoint);
+  Status check_state();
+  void print_event(std::string_view text) const;
+
+  const Options& options_;
+  const SourceShard shard_;
+  const std::size_t load_thread_count_;
+  const CheckpointKey checkpoint_key_;
+  Counters& counters_;
+  client::ClusterClient target_;
+  std::atomic<std::int64_t> applied_offset_ = -1;
+  int unfinished_snapshot_count_ = 0;
+  std::stop_source stop_source_;
+  std::future<Status> result_;
+};
+
+}  // namespace keelkv::migration

@@ -1,0 +1,39 @@
+// Queries of the Redis or Valkey that is being migrated.
+#pragma once
+
+#include "client/cluster_client.h"
+
+namespace keelkv::migration {
+
+struct SourceShard {
+  io::Endpoint primary;
+  // These are in ascending order.
+  std::vector<Slot> slots;
+
+  bool operator==(const SourceShard&) const = default;
+};
+
+// Returns the shards of the last topology of `source`, ordered by their first slots.
+std::vector<SourceShard> list_shards(const client::ClusterClient& source);
+
+// A replication ID names a history of writes, and an offset counts the bytes of that history.
+struct ReplicationInfo {
+  std::string id;
+  std::int64_t offset = 0;
+  // After a failover, the offsets below `branch_offset` are shared with the history `previous_id`.
+  std::string previous_id;
+  std::int64_t branch_offset = 0;
+};
+
+// Returns the value of a field in the reply of INFO, or an empty string.
+std::string_view find_info_field(std::string_view info, std::string_view name);
+// Fails with ErrorCode::kUnavailable unless `info` is from a primary.
+Result<ReplicationInfo> parse_replication_info(std::string_view info, const io::Endpoint& endpoint);
+// Asks the primary of each shard once.
+Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,
+                                                           std::span<const SourceShard> shards);
+
+// Replaces the function libraries of `target`.
+Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target);
+
+}  // namespace keelkv::migration

@@ -1,0 +1,24 @@
+// Converts the commands of a replication stream into requests for the target.
+#pragma once
+
+#include <optional>
+
+#include "client/cluster_client.h"
+#include "resp/request_parser.h"
+
+namespace keelkv::migration {
+
+struct Translation {
+  // Each request uses one slot, and its deadlines are postponed.
+  std::vector<client::Request> requests;
+  // The command replaces a whole database or slot, as FLUSHALL does.
+  bool needs_reload = false;
+};
+
+// `database` is Options::database, and SELECT updates `selected_database`. An error names the
+// command, its key and the cause. Precondition: `arguments` is not empty.
+Result<Translation> translate_command(resp::Arguments arguments,
+                                      std::optional<std::uint64_t> database,
+                                      std::uint64_t& selected_database);
+
+}  // namespace keelkv::migration

@@ -1,0 +1,171 @@
+#include "migration/verifier.h"
+
+#include <mutex>
+#include <thread>
+
+#include "base/parallel.h"
+#include "migration/deadlines.h"
+#include "migration/progress.h"
+#include "migration/value_digest.h"
+#include "transfer/cluster_contents.h"
+
+namespace keelkv::migration {
+namespace {
+
+constexpr std::size_t kThreadCount = 8;
+constexpr std::size_t kMaxDifferenceCount = 100;
+// A key can change or expire between the two reads, so a difference must persist.
+constexpr int kAttemptCount = 4;
+constexpr Duration kAttemptInterval = 100ms;
+
+// Compares keys through its own connections.
+class KeyComparer {
+ public:
+  explicit KeyComparer(const Options& options) : source_(options.source), target_(options.target) {}
+
+  Status connect() {
+    KEELKV_RETURN_IF_ERROR(source_.refresh_topology());
+    KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
+    KEELKV_ASSIGN_OR_RETURN(const std::string state, read_state(target_));
+    is_migrating_ = !state.empty();
+    return {};
+  }
+
+  client::ClusterClient& get_client(bool is_source) { return is_source ? source_ : target_; }
+
+  Result<bool> has_equal_libraries() {
+    if (is_migrating_) return true;
+    KEELKV_ASSIGN_OR_RETURN(const auto expected, transfer::read_libraries(source_));
+    KEELKV_ASSIGN_OR_RETURN(const auto actual, transfer::read_libraries(target_));
+    return std::ranges::is_permutation(expected, actual);
+  }
+
+  // Returns the differences among the keys that a scan of one side has returned.
+  Result<std::vector<std::string>> compare_page(std::span<const resp::Reply> page, bool is_source) {
+    std::vector<std::string> names;
+    for (const resp::Reply& name : page) {
+      if (is_source || !is_migrating_ || !is_migration_key(name.text)) names.push_back(name.text);
+    }
+    if (!is_source) KEELKV_RETURN_IF_ERROR(remove_source_keys(names));
+    for (int attempt = 1;; ++attempt) {
+      KEELKV_ASSIGN_OR_RETURN(std::vector<std::string> differences, remove_equal_keys(names));
+      if (names.empty() || attempt == kAttemptCount) return differences;
+      std::this_thread::sleep_for(kAttemptInterval);
+    }
+  }
+
+ private:
+  static Result<std::vector<resp::Reply>> execute_for_keys(
+      client::ClusterClient& client, std::initializer_list<const char*> commands,
+      std::span<const std::string> names) {
+    std::vector<client::Request> requests;
+    for (const std::string& name : names) {
+      for (const char* command : commands)
+        requests.push_back({get_key_slot(name), {command, name}});
+    }
+    return client.execute_idempotent(std::move(requests));
+  }
+
+  Status remove_source_keys(std::vector<std::string>& names) {
+    KEELKV_ASSIGN_OR_RETURN(const auto counts, execute_for_keys(source_, {"EXISTS"}, names));
+    std::size_t index = 0;
+    for (std::string& name : std::exchange(names, {})) {
+      if (counts[index++].integer == 0) names.push_back(std::move(name));
+    }
+    return {};
+  }
+
+  // Returns how the remaining keys differ.
+  Result<std::vector<std::string>> remove_equal_keys(std::vector<std::string>& names) {
+    KEELKV_ASSIGN_OR_RETURN(const auto expected,
+                            execute_for_keys(source_, {"DUMP", "PEXPIRETIME"}, names));
+    KEELKV_ASSIGN_OR_RETURN(const auto actual,
+                            execute_for_keys(target_, {"DUMP", "PEXPIRETIME"}, names));
+    std::vector<std::string> differences;
+    std::size_t index = 0;
+    for (std::string& name : std::exchange(names, {})) {
+      const std::string difference = describe_difference(std::span(expected).subspan(index, 2),
+                                                         std::span(actual).subspan(index, 2));
+      index += 2;
+      if (difference.empty()) continue;
+      differences.push_back(fmt::format("Key {:?} {}", name.substr(0, 200), difference));
+      names.push_back(std::move(name));
+    }
+    return differences;
+  }
+
+  // Each argument holds the replies of DUMP and PEXPIRETIME. Returns an empty string for equal
+  // keys.
+  std::string describe_difference(std::span<const resp::Reply> expected,
+                                  std::span<const resp::Reply> actual) const {
+    if (expected[0].is_null()) return actual[0].is_null() ? "" : "exists only on KeelKV";
+    if (actual[0].is_null()) return "is missing on KeelKV";
+    const Result<std::uint64_t> expected_digest = compute_payload_digest(expected[0].text, false);
+    const Result<std::uint64_t> actual_digest =
+        compute_payload_digest(actual[0].text, is_migrating_);
+    if (!expected_digest || !actual_digest) {
+      return "cannot be decoded: " +
+             (expected_digest ? actual_digest : expected_digest).error().message;
+    }
+    if (*expected_digest != *actual_digest) return "has another value on KeelKV";
+    const std::int64_t deadline =
+        is_migrating_ ? restore_deadline(actual[1].integer) : actual[1].integer;
+    if (deadline == expected[1].integer) return "";
+    return fmt::format("has the deadline {} on KeelKV, and {} on the source", deadline,
+                       expected[1].integer);
+  }
+
+  client::ClusterClient source_;
+  client::ClusterClient target_;
+  bool is_migrating_ = false;
+};
+
+}  // namespace
+
+Result<Comparison> compare_sides(const Options& options) {
+  KeyComparer first_comparer(options);
+  KEELKV_RETURN_IF_ERROR(first_comparer.connect());
+  Comparison comparison;
+  KEELKV_ASSIGN_OR_RETURN(const bool has_equal_libraries, first_comparer.has_equal_libraries());
+  if (!has_equal_libraries) comparison.differences.emplace_back("The function libraries differ");
+
+  struct Scan {
+    bool is_source = false;
+    Slot slot = 0;
+  };
+  std::vector<Scan> scans;
+  for (const bool is_source : {true, false}) {
+    for (const Slot slot : first_comparer.get_client(is_source).list_first_slots()) {
+      scans.push_back({is_source, slot});
+    }
+  }
+  std::mutex mutex;
+  const Status status =
+      run_in_parallel(scans.size(), kThreadCount, [&](std::size_t index) -> Status {
+        const Scan scan = scans[index];
+        KeyComparer comparer(options);
+        KEELKV_RETURN_IF_ERROR(comparer.connect());
+        const auto visit_page = [&](std::span<const resp::Reply> page) -> Status {
+          KEELKV_ASSIGN_OR_RETURN(std::vector<std::string> differences,
+                                  comparer.compare_page(page, scan.is_source));
+          const std::lock_guard lock(mutex);
+          if (scan.is_source) comparison.key_count += page.size();
+          std::ranges::move(differences, std::back_inserter(comparison.differences));
+          if (comparison.differences.size() < kMaxDifferenceCount) return {};
+          return make_error(ErrorCode::kCancelled, "there are too many differences");
+        };
+        client::ClusterClient& client = comparer.get_client(scan.is_source);
+        KEELKV_RETURN_IF_ERROR(transfer::scan_shard(client, scan.slot, visit_page));
+        // The scans could have missed keys.
+        KEELKV_RETURN_IF_ERROR(client.refresh_topology());
+        if (client.get_primaries() == first_comparer.get_client(scan.is_source).get_primaries())
+          return {};
+        return make_error(ErrorCode::kUnavailable,
+                          "a primary or a slot moved during the comparison");
+      });
+  if (!status && status.error().code != ErrorCode::kCancelled)
+    return std::unexpected(status.error());
+  return comparison;
+}
+
+}  // namespace keelkv::migration

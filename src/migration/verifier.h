@@ -1,0 +1,17 @@
+#pragma once
+
+#include "migration/options.h"
+
+namespace keelkv::migration {
+
+struct Comparison {
+  std::uint64_t key_count = 0;
+  // Each names a key and how it differs. The comparison ends early once there are many.
+  std::vector<std::string> differences;
+};
+
+// Compares every key of the source and the target, and after the cutover the function libraries. It
+// writes nothing. A key that is written continuously may be reported as different.
+Result<Comparison> compare_sides(const Options& options);
+
+}  // namespace keelkv::migration

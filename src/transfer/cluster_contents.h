@@ -1,0 +1,20 @@
+// Enumerates what a running KeelKV, Redis or Valkey holds.
+#pragma once
+
+#include <functional>
+
+#include "client/cluster_client.h"
+
+namespace keelkv::transfer {
+
+// Returns a prefix, such as "{3560}", that puts a key into `slot`.
+const std::string& get_hash_tag(Slot slot);
+
+// Returns the source of every function library. Fails if shards have different code under one name.
+Result<std::vector<std::string>> read_libraries(client::ClusterClient& client);
+
+// Passes the key names of the primary of `slot` to `visit_names`, one page at a time.
+Status scan_shard(client::ClusterClient& client, Slot slot,
+                  const std::function<Status(std::span<const resp::Reply>)>& visit_names);
+
+}  // namespace keelkv::transfer

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "client/cluster_client.h"
+
+namespace keelkv::transfer {
+
+// Executes a ClusterImporter's commands. ClusterClient documents the methods of the same names.
+class ImportTarget {
+ public:
+  virtual ~ImportTarget() = default;
+
+  virtual Status refresh_topology() = 0;
+  virtual std::vector<Result<resp::Reply>> execute_once(
+      std::span<const client::Request> requests) = 0;
+  virtual Status execute_idempotent(std::vector<client::Request> requests) = 0;
+  virtual Result<std::vector<resp::Reply>> execute_on_all_shards(
+      const client::Command& command) = 0;
+  virtual Status retry_while_unavailable(const std::function<Status()>& attempt) = 0;
+};
+
+std::unique_ptr<ImportTarget> make_cluster_target(client::ClusterOptions options);
+
+}  // namespace keelkv::transfer

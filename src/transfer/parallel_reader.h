@@ -1,0 +1,29 @@
+// Distributes the keys of an RDB file over several threads.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "rdb/encoded_key.h"
+
+namespace keelkv::transfer {
+
+inline constexpr std::size_t kDefaultThreadCount = 8;
+
+struct ParallelReadOptions {
+  // Without a selection, a key outside database 0 is an error.
+  std::optional<std::uint64_t> database;
+  std::size_t thread_count = kDefaultThreadCount;
+  // Calls with the same `thread_index` never overlap.
+  std::function<Status(std::size_t thread_index, std::span<rdb::EncodedKey> keys)> process_keys;
+  // This runs on the calling thread, while no call of process_keys does.
+  std::function<Status(std::string_view source)> process_library;
+  // This runs on the calling thread, before the keys are processed.
+  std::function<void(std::size_t key_count)> report_batch;
+};
+
+// Returns once all calls have ended, with one of their errors or that of the file `contents`.
+Status read_in_parallel(std::string_view contents, const ParallelReadOptions& options);
+
+}  // namespace keelkv::transfer
