@@ -64,3 +64,11 @@ bytes unchanged. The two changes were not measured apart. A file import still de
 
 The load misses its target of 200 MB/s. In a profile of the first row's file import, the tool used about 9 s of CPU, most of it in
 the check, and each of one node's two workers 4 s. The lag stayed below 1 MB.
+
+36 load threads instead of 12 gave 64 and 192 MB/s for the last two rows, at a machine load of 10, and were not kept. About 1.5 s of
+each live load pass before its first write, because a snapshot is received whole before it is loaded. Overlapping the two was not tried.
+
+## Checks
+
+`tests/integration/test_live_migration.py` ran against one build with three rules removed: the markers' filter, the comparison with
+`second_repl_offset`, and the postponement. The test of each rule failed.
