@@ -55,6 +55,8 @@ the less obvious rules:
 - A locked key does not expire, and a token's lifetime starts again at the commit. A command can outlast either.
 - Snapshots start only between groups, and a slot move and a large write in that slot exclude each other. Neither
   format then has to hold half a result. A waiting snapshot or move holds back the next group, so it cannot starve.
+- A replica pauses for 1 ms after a group if a reader is waiting. A lagging replica used to apply a commit and the
+  next begin record together, so the reader starved. A ThreadSanitizer build was slow enough to show that.
 
 The simulator finds `bug_skip_destination_lock`, `bug_fork_write_during_move` and `bug_snapshot_inside_group`, each of
 which removes one of these rules, within 150 seeds.
@@ -73,5 +75,18 @@ The first version worked in stages: collect, sort, build, encode, and then assem
 Streaming did not make `ZRANGESTORE` measurably faster there (2.6 s before, 3.2 s after). Its purpose is that a
 replica applies nothing after the prepare record until its result is complete, so it must not be far behind.
 
-A third of a union's CPU is the kernel clearing new pages. A slot move of 10 million members still takes over 20 s:
+On an idle machine, at 10 million members, a union or a range store takes 1.5 s. The single flush at the end of an
+export raised the game's write p99 to 24 ms, and its slowest write to 76 ms, because the log shares the disk. With
+write-back after each megabyte, these are 3.9 ms and 9.5 ms at 40 million members.
+
+[The figures for 40 million members](../docs/performance.md#large-shards) come from a session in which Valkey ran on
+the same machine at the same time, and the vCPUs waited 117 s in all for the host. Its time ran out during Valkey's
+union, so only the range store has a reference. On the busy machine, at 10 million members, Valkey took 57 s for the
+union, 14 s for the range store, 8.6 s for `COPY` and 7.3 s for `SAVE`.
+
+Building costs 150-230 ns per member, on one thread. Its hottest instruction is the prefetch of the index slot, which
+suggests TLB misses; filling the index in hash order or on a second thread was not tried. A third of a union's CPU
+is the kernel clearing new pages.
+
+A slot move of 10 million members still takes over 20 s:
 each member passes through the target's worker with an undo record, and 256 KiB are in flight at a time.
