@@ -121,7 +121,8 @@ def test_move_inside_large_write_is_detected(start_cluster, request):
     cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment=environment)
     load = RolloverLoad(cluster, "{tag}")
     request.addfinalizer(load.stop)
-    load.start()
+    # The bug can make the copies rebuild so often that a client never progresses.
+    load.start_clients()
     wait_until(lambda: has_rebuilt_copy(cluster), "a copy rebuilds", interval_s=0.2)
 
 

@@ -103,6 +103,10 @@ class RolloverLoad:
         self._errors: list[Exception] = []
 
     def start(self) -> None:
+        self.start_clients()
+        self.wait_for_progress()
+
+    def start_clients(self) -> None:
         source, destination = f"{self._tag}source", f"{self._tag}destination"
         with self._cluster.connect_to_primary() as connection:
             fill_sorted_set(connection, source, MEMBER_COUNT)
