@@ -35,7 +35,7 @@ void limit_version1_times(Catalog& catalog, UnixMilliseconds now) {
   }
 }
 
-// A removed shard's log may end with an entry that never commits, so the wait for it is limited.
+// A removed shard's log may never have two voting members again, so the wait for it is limited.
 bool is_log_needed(const ShardArchive& shard, UnixMilliseconds now) {
   if (shard.spans.empty()) return false;
   return !shard.removal_time || (shard.spans.back().complete_until < *shard.removal_time - 1 &&

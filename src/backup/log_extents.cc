@@ -70,6 +70,17 @@ std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
   return sites.size() >= log::kQuorumSize ? std::optional(bound) : std::nullopt;
 }
 
+void LogExtents::adopt_latest_log() {
+  if (!find_acknowledged_bound()) return;
+  log::LogExtent& latest = std::ranges::max_element(members, {}, [](const MemberExtent& member) {
+                             return log::Position{member.extent.last_epoch, member.extent.last_lsn};
+                           })->extent;
+  latest.commit_lsn = latest.last_lsn;
+  for (MemberExtent& member : members) {
+    member.extent.last_lsn = std::min(member.extent.last_lsn, latest.last_lsn);
+  }
+}
+
 bool LogExtents::is_trimmed(Lsn lsn) const {
   return !members.empty() && std::ranges::all_of(members, [lsn](const MemberExtent& member) {
     return member.extent.trim_lsn >= lsn;

@@ -24,6 +24,10 @@ struct LogExtents {
   // write is in two sites, so one of any two sites has it. Returns nothing without two sites.
   std::optional<Lsn> find_acknowledged_bound() const;
 
+  // Makes the whole log of the member with the highest position readable. That log has every
+  // committed entry, and may end with uncommitted ones. Does nothing without two sites.
+  void adopt_latest_log();
+
   // Returns true if every member has trimmed `lsn`.
   bool is_trimmed(Lsn lsn) const;
 

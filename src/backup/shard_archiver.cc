@@ -1,6 +1,7 @@
 #include "backup/shard_archiver.h"
 
 #include "base/check.h"
+#include "base/injection.h"
 #include "base/logging.h"
 
 namespace keelkv::backup {
@@ -30,7 +31,13 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
 
   const auto log = cluster.logs.find(shard_);
   if (log == cluster.logs.end()) return make_error(ErrorCode::kUnavailable, "no member answers");
-  const LogExtents& extents = log->second;
+  LogExtents extents = log->second;
+  // No leader will report the last commits of a removed shard. It had committed the departure of
+  // its last slots before `removal_time`, so the uncommitted entries after that change no key.
+  if (state.removal_time && *state.removal_time <= cluster.start_time &&
+      !reach_injection_point("bug_wait_for_commits_of_removed_shard")) {
+    extents.adopt_latest_log();
+  }
   const Lsn archived_lsn = state.spans.back().end.lsn;
   if (extents.find_acknowledged_bound().value_or(archived_lsn) < archived_lsn) {
     return make_error(ErrorCode::kCorruption,

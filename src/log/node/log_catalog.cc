@@ -58,7 +58,8 @@ LogExtent LogCatalog::get_extent(ShardId shard) const {
           .is_snapshot_intact = log.has_intact_snapshot(),
           .commit_lsn = log.get_commit_hint(),
           .last_lsn = log.get_end().lsn,
-          .is_voting = service_.is_voting(shard)};
+          .is_voting = service_.is_voting(shard),
+          .last_epoch = log.get_end().epoch};
 }
 
 LogOverview LogCatalog::make_overview(ShardId shard) const {

@@ -87,6 +87,7 @@ struct LogExtent {
   Lsn commit_lsn = 0;
   Lsn last_lsn = 0;
   bool is_voting = false;
+  Epoch last_epoch = 0;
 };
 
 struct ListLogs {

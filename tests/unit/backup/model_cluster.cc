@@ -163,6 +163,7 @@ void ModelCluster::write_key() {
 
 void ModelCluster::replicate_logs() {
   for (auto& [id, log] : logs_) {
+    if (id != kSystemShardId && !shards_.contains(id)) continue;  // A removed shard has no leader.
     for (std::size_t index = 0; index < kNodeCount; ++index) {
       std::optional<log::LogExtent>& member = log.members[index];
       if (member && index != stopped_node_)
@@ -231,7 +232,6 @@ void ModelCluster::remove_shard() {
   const ShardId id = shards_.rbegin()->first;
   transfer_slots(id, shards_.begin()->first, SlotSet(shards_.at(id).ownership.get_served_slots()));
   shards_.erase(id);
-  replicate_logs();
   change_map({control::EraseShard{id}});
 }
 

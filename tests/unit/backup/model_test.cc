@@ -8,6 +8,7 @@
 #include "backup/archiver.h"
 #include "backup/dry_run_target.h"
 #include "backup/restore.h"
+#include "base/injection.h"
 #include "base/logging.h"
 #include "unit/backup/memory_store.h"
 #include "unit/backup/model_cluster.h"
@@ -318,6 +319,17 @@ TEST_F(BackupModelTest, ReportedTimesStayRestorable) {
   EXPECT_GT(gap_count, 0U);
 }
 
+TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
+  LogExtents extents{{{{"0", "a"}, {.commit_lsn = 3, .last_lsn = 9, .last_epoch = 1}}}};
+  extents.adopt_latest_log();
+  EXPECT_EQ(extents.get_commit_lsn(), 3U);
+  extents.members.push_back({{"1", "b"}, {.commit_lsn = 5, .last_lsn = 7, .last_epoch = 2}});
+  extents.adopt_latest_log();
+  EXPECT_EQ(extents.members[0].extent.commit_lsn, 3U);
+  EXPECT_EQ(extents.get_commit_lsn(), 7U);
+  EXPECT_EQ(extents.find_acknowledged_bound(), 7U);
+}
+
 struct DeliberateBug {
   std::string name;
   std::string expected_violation;  // A regular expression.
@@ -347,6 +359,7 @@ INSTANTIATE_TEST_SUITE_P(
                       DeliberateBug{"bug_trust_archiver_clock", "restorable|wrong value"},
                       DeliberateBug{"bug_complete_at_commit_lsn",
                                     "wrong value|restore to .* fails"},
+                      DeliberateBug{"bug_wait_for_commits_of_removed_shard", "has a gap"},
                       DeliberateBug{"bug_share_one_trim_hold", "has a gap"},
                       DeliberateBug{"bug_ignore_unseen_shard", "wrong value|restore to .* fails"},
                       DeliberateBug{"bug_restore_superseded_departure", "wrong value"},
