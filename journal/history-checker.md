@@ -66,3 +66,14 @@ A checker finds only what the clients provoke. Ordinary clients leave a paused p
 timeout, so all their requests to it overlap the successor's writes and any answer is linearizable.
 The recorder therefore has one probe per shard copy that keeps sending without waiting, and it
 records a reply however late it arrives.
+
+## What each check must reject
+
+| Check | Must reject | Test |
+|---|---|---|
+| Linearizability search | A constructed history for each broken promise; it also agrees with an exhaustive search | `tests/history/test_linearizability.py` |
+| The recorder with that search | Builds that commit on one site, skip the lease check, skip the check for uncommitted keys, or skip a record on a replica; a replica that stays stale | `test_partitions.py` |
+| Probes for uncommitted state | Builds that commit on one site or skip the check for uncommitted keys | `test_uncommitted_state.py` |
+| Messages | A build that commits on one site; a duplicate or late message | `test_pubsub.py` |
+| Lifetimes, slow scripts, users and restores under mixed faults | A changed value or deadline; a lost token; a remaining user; a wrong time | `test_mixed_faults.py` |
+| The benchmark's answers and audit | A changed value; keys that were rolled back | `tests/integration/test_bench_checks.py` |
