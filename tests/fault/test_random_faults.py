@@ -165,3 +165,10 @@ def test_random_faults_with_async_journal_writes(start_cluster, start_load):
 def test_many_random_faults(start_cluster, start_load, seed, settings, is_resharding):
     cluster = start_cluster(shard_count=3, settings=settings)
     run_random_faults(cluster, start_load(cluster), seed, 30, is_resharding)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("seed", range(100, 116, 4))
+def test_many_random_faults_with_lease_reads(start_cluster, start_load, seed):
+    cluster = start_cluster(shard_count=3, settings=SETTINGS | {"log.read_mode": "lease"})
+    run_random_faults(cluster, start_load(cluster), seed, 30, False)
