@@ -38,7 +38,7 @@ include(cmake/schemas.cmake)
 include(cmake/modules.cmake)
 
 add_executable(keelkv src/main.cc)
-target_link_libraries(keelkv PRIVATE keelkv_cli)
+target_link_libraries(keelkv PRIVATE keelkv_cli_release)
 install(TARGETS keelkv)
 
 include(cmake/packaging.cmake OPTIONAL)

@@ -2,18 +2,35 @@
 set(keelkv_modules base io resp client config log store rdb commands shard control server transfer
                    migration backup bench cli)
 
-set(lower_library keelkv_dependencies)
+# Each module has two variants: keelkv_MODULE for tests, with the injection points of
+# base/injection.h, and keelkv_MODULE_release without them. They share all other object files.
+set(lower_module "")
 foreach(module IN LISTS keelkv_modules)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${module}/*.cc)
-  if(sources)
-    add_library(keelkv_${module} STATIC ${sources})
-    target_link_libraries(keelkv_${module} PUBLIC ${lower_library})
-  else()
-    add_library(keelkv_${module} INTERFACE)
-    target_link_libraries(keelkv_${module} INTERFACE ${lower_library})
-  endif()
-  set(lower_library keelkv_${module})
-endforeach()
+  file(GLOB_RECURSE shared_sources CONFIGURE_DEPENDS src/${module}/*.cc)
+  set(variant_sources "")
+  foreach(source IN LISTS shared_sources)
+    file(STRINGS ${source} injection_include REGEX "#include \"base/injection.h\"")
+    if(injection_include)
+      list(APPEND variant_sources ${source})
+      list(REMOVE_ITEM shared_sources ${source})
+    endif()
+  endforeach()
+  add_library(${module}_objects OBJECT ${shared_sources})
+  target_link_libraries(${module}_objects PRIVATE keelkv_dependencies)
 
-# No code names the generated classes: they register themselves, so the linker must keep them all.
-target_link_libraries(keelkv_base PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,keelkv_schemas>)
+  foreach(suffix IN ITEMS "" _release)
+    set(library keelkv_${module}${suffix})
+    add_library(${library} STATIC $<TARGET_OBJECTS:${module}_objects> ${variant_sources})
+    target_compile_definitions(${library} PRIVATE KEELKV_HAS_INJECTION=$<STREQUAL:${suffix},>)
+    if(lower_module)
+      target_link_libraries(${library} PUBLIC keelkv_${lower_module}${suffix})
+    else()
+      # No code names the generated classes: they register themselves, so the linker must keep them.
+      target_link_libraries(${library} PUBLIC keelkv_dependencies
+                                       PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,keelkv_schemas>)
+    endif()
+  endforeach()
+  # The linters check each file once.
+  set_target_properties(keelkv_${module}_release PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  set(lower_module ${module})
+endforeach()

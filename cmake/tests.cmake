@@ -3,6 +3,8 @@ find_package(GTest REQUIRED)
 find_package(benchmark REQUIRED)
 find_library(rapidcheck_library rapidcheck REQUIRED)
 include(GoogleTest)
+file(GLOB_RECURSE test_sources tests/*.cc)
+set_source_files_properties(${test_sources} PROPERTIES COMPILE_DEFINITIONS KEELKV_HAS_INJECTION=1)
 
 # Builds every source file under `directory` into GoogleTest executable `name`.
 function(add_test_executable name directory library)

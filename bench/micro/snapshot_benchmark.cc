@@ -68,7 +68,7 @@ class SnapshotRun {
 
   void take_snapshot() {
     state_.counters["memory_MB"] = database_.get_memory_bytes() / 1e6;
-    store::SnapshotWriter writer(database_, {.lane_count = kSnapshotLaneCount});
+    store::SnapshotWriter writer(database_, {.partition_count = kSnapshotPartitionCount});
     Histogram step_durations;
     std::size_t write_count = 0;
     while (!writer.is_complete()) {
@@ -121,7 +121,7 @@ class SnapshotRun {
         to_seconds(measure([&] { compress_section(section.effects, compressed); }));
     state_.counters["effects_MB"] += section.effects.size() / 1e6;
     state_.counters["stored_MB"] += compressed.size() / 1e6;
-    snapshot_.index.sections.push_back({.tag = section.lane, .size_bytes = compressed.size()});
+    snapshot_.index.sections.push_back({.tag = section.partition, .size_bytes = compressed.size()});
     snapshot_.sections.push_back(compressed);
   }
 

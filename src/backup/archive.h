@@ -1,4 +1,5 @@
-// The layout of a backup archive on an object store. See docs/formats/backup-archive.md.
+// The layout of a backup archive on an object store. See
+// docs/contributors/formats/backup-archive.md.
 #pragma once
 
 #include <memory>

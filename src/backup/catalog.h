@@ -1,4 +1,5 @@
-// What an archive contains, and the times that follow from it. See docs/formats/backup-archive.md.
+// What an archive contains, and the times that follow from it. See
+// docs/contributors/formats/backup-archive.md.
 //
 // A restore to time T has every write that was acknowledged before T, and none that was sent at or
 // after T. Times in the catalog come from the median of the log nodes' clocks, unless noted.

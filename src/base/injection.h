@@ -1,5 +1,6 @@
 // Named points at which tests observe a rare branch, crash the process or enable a deliberate bug.
-// The keelkv executable installs no handler, so every point returns false there.
+// The keelkv executable is compiled without them. Only source files may include this header,
+// because cmake/modules.cmake compiles those that do twice.
 #pragma once
 
 #include <string_view>
@@ -12,8 +13,8 @@ using InjectionHandler = bool (*)(std::string_view name);
 inline InjectionHandler injection_handler = nullptr;
 
 // Returns true if the test asks for the behavior that `name` stands for.
-inline bool reach_injection_point(std::string_view name) {
-  if (injection_handler == nullptr) [[likely]] {
+[[gnu::always_inline]] inline bool reach_injection_point(std::string_view name) {
+  if (KEELKV_HAS_INJECTION == 0 || injection_handler == nullptr) [[likely]] {
     return false;
   }
   return injection_handler(name);

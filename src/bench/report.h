@@ -12,7 +12,7 @@ std::string format_progress(PhaseKind kind, Duration elapsed, const Sample& samp
 
 std::string format_text_report(const Options& options, const BenchmarkResult& result);
 
-// docs/benchmark.md describes the fields.
+// docs/operators/benchmark.md describes the fields.
 std::string format_json_report(const Options& options, const BenchmarkResult& result);
 
 }  // namespace keelkv::bench

@@ -1,5 +1,5 @@
 // One row of the command table. Validation, routing, ACL checks, COMMAND replies and
-// docs/commands.md all derive from it.
+// docs/developers/commands.md all derive from it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,4 +1,5 @@
-// Which commands a shard admits while the disks of its log are full. See docs/log-node.md.
+// Which commands a shard admits while the disks of its log are full. See
+// docs/contributors/log-node.md.
 #pragma once
 
 #include <string_view>

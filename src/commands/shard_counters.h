@@ -1,5 +1,5 @@
 // Counters in a shard's metadata keyspace, through which commands without keys and slot moves learn
-// of each other. docs/formats/slot-state.md describes the entries.
+// of each other. docs/contributors/formats/slot-state.md describes the entries.
 #pragma once
 
 #include <cstdint>

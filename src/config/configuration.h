@@ -1,6 +1,6 @@
 // The contents of the TOML configuration file, which all nodes of a cluster share.
-// docs/configuration.md describes each setting. To add one, add a field here and a row to the
-// section's list in configuration_parser.cc.
+// docs/operators/configuration.md describes each setting. To add one, add a field here and a row to
+// the section's list in configuration_parser.cc.
 #pragma once
 
 #include <cstdint>
@@ -94,7 +94,7 @@ struct ServerSettings {
   // Off, a read of a key that is being written waits for that commit, which saves about 20 us of
   // CPU on a sorted set with a thousand writes in flight. See journal/committed-reads.md.
   bool read_committed_version = true;
-  bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
+  bool spread_connections = true;  // A saturated worker offloads sockets to less busy ones.
   bool move_copies = true;         // A busy worker moves shard copies to a less busy one.
   // Polling for 3 ms saves about 0.1 ms per request on a lightly loaded node, and 500 us saves
   // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,

@@ -1,5 +1,5 @@
 // The state of the system shard: nodes, placement, slot owners and users. Each record of the system
-// log is an encoded MapRecord. docs/formats/cluster-map.md describes the format.
+// log is an encoded MapRecord. docs/contributors/formats/cluster-map.md describes the format.
 #pragma once
 
 #include <cstdint>

@@ -6,7 +6,7 @@
 
 namespace keelkv::control {
 
-// Returns the JSON of `keelkv cluster status --json`, which docs/operations.md describes.
+// Returns the JSON of `keelkv cluster status --json`, which docs/operators/operations.md describes.
 std::string make_status_report(const ClusterState& state);
 
 }  // namespace keelkv::control

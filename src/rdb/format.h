@@ -1,4 +1,4 @@
-// Constants of the RDB format of Redis and Valkey. See docs/formats/rdb.md.
+// Constants of the RDB format of Redis and Valkey. See docs/contributors/formats/rdb.md.
 #pragma once
 
 #include <fmt/core.h>

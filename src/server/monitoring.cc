@@ -128,7 +128,7 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
                       to_seconds(worker.get_loop().get_idle_duration()),
                       {{"worker", fmt::to_string(worker.get_index())}});
   metrics.add_gauge("keelkv_worker_lent_connections", "Sockets that other workers serve for it.",
-                    worker.get_exchange().get_lent_count(),
+                    worker.get_exchange().get_offloaded_count(),
                     {{"worker", fmt::to_string(worker.get_index())}});
   for (const auto& [index, port] : worker.get_ports()) {
     if (port->find_copy() != nullptr) add_copy_metrics(*port, metrics);

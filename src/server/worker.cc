@@ -200,16 +200,16 @@ void Worker::balance_connections(MonotonicTime now) {
   load_ = {.utilization = static_cast<float>(busy_seconds / period_seconds),
            .cycle_seconds = static_cast<float>(busy_seconds / cycle_count)};
   const std::size_t active_local_count = exchange_.start_activity_period();
-  if (active_local_count == 0 && exchange_.get_lent_count() == 0) return;
+  if (active_local_count == 0 && exchange_.get_offloaded_count() == 0) return;
   std::vector<LoopLoad> loads;
   loads.reserve(node_.workers.size());
   for (const Worker* worker : node_.workers) loads.push_back(worker->load_);
   const BalancingStep step =
-      plan_balancing_step({index_, loads, active_local_count, exchange_.get_lent_count()});
-  exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
+      plan_balancing_step({index_, loads, active_local_count, exchange_.get_offloaded_count()});
+  exchange_.offload_active_connections(step.offload_to_index, step.offload_count);
   for (std::size_t index = 0; index < loads.size(); ++index) {
-    if (const std::size_t count = step.recall_counts[index]; count > 0) {
-      exchange_.recall_connections(index, count);
+    if (const std::size_t count = step.reclaim_counts[index]; count > 0) {
+      exchange_.reclaim_connections(index, count);
     }
   }
 }

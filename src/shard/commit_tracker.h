@@ -40,7 +40,7 @@ enum class ReplyStatus : std::uint8_t {
 class CommitTracker {
  public:
   // Waits for one condition at a time. wake() is called once per wait, possibly before the
-  // condition holds. The callback rule of docs/architecture.md applies.
+  // condition holds. The callback rule of docs/contributors/architecture.md applies.
   class Waiter : public boost::intrusive::set_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:

@@ -11,7 +11,7 @@ std::string encode_digest_record(std::uint64_t digest) {
   return record;
 }
 
-bool DivergenceMonitor::take_digest_turn(Lsn last_lsn, MonotonicTime now) {
+bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
   if (last_lsn == last_digest_lsn_ || now < next_digest_time_) return false;
   last_digest_lsn_ = last_lsn + 1;
   next_digest_time_ = now + kDigestInterval;

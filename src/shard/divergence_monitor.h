@@ -28,7 +28,7 @@ class DivergenceMonitor {
   static constexpr Duration kDigestInterval = 1s;
 
   // On the primary: returns whether to append a digest record after `last_lsn` now.
-  bool take_digest_turn(Lsn last_lsn, MonotonicTime now);
+  bool try_schedule_digest(Lsn last_lsn, MonotonicTime now);
 
   // On a replica whose state before `record` has `digest`. After an error the copy must be rebuilt.
   Status check_digest(std::string_view record, Epoch epoch, Lsn lsn, std::uint64_t digest);

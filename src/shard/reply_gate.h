@@ -26,7 +26,7 @@ class ReplyGate {
     virtual ~Owner() = default;
 
     // Held replies may have become releasable, or a command that got Admission::kWait may be
-    // admitted. The callback rule of docs/architecture.md applies.
+    // admitted. The callback rule of docs/contributors/architecture.md applies.
     virtual void handle_gate_wakeup() = 0;
 
     // Appends the error that replaces a reply whose command was not and never will be applied:

@@ -31,11 +31,15 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
 Shard::~Shard() {
   tracker_->close();
   move_source_.end_term();
-  interrupt_forks();
-  forks_.run_step(now_);
+  end_forked_requests();
   group_replayer_.discard_group();
   database_->detach_listeners();
   host_.dispose_database(std::move(database_));
+}
+
+void Shard::end_forked_requests() {
+  interrupt_forks();
+  forks_.run_step(now_);
 }
 
 Admission Shard::admit_slow_path(ReplyGate& gate, const Request& request) {
@@ -136,7 +140,7 @@ void Shard::tick() {
     return;
   }
   if (is_accepting_commands_ && !session_->is_backlog_full()) {
-    if (divergence_.take_digest_turn(session_->get_last_lsn(), now_)) {
+    if (divergence_.try_schedule_digest(session_->get_last_lsn(), now_)) {
       session_->append(encode_digest_record(database_->get_digest()));
     }
     schedule_expiry();

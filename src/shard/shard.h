@@ -61,7 +61,8 @@ enum class Admission : std::uint8_t {
   kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
 };
 
-// The callback rule of docs/architecture.md applies: a callback only reads state and queues work.
+// The callback rule of docs/contributors/architecture.md applies: a callback only reads state and
+// queues work.
 class ShardHost {
  public:
   virtual ~ShardHost() = default;
@@ -118,6 +119,9 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // `log_client` and `host` must outlive the shard.
   Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host);
   ~Shard() override;
+
+  // Ends every request that runs on a fork. A port that will not outlive the shard calls this.
+  void end_forked_requests();
 
   // --- Commands ---
 

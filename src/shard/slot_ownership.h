@@ -1,5 +1,6 @@
 // Which slots a shard serves. The state is a metadata entry of the shard's own database, so it is
-// logged, replicated, undone and snapshotted like any key. docs/resharding.md has the protocol.
+// logged, replicated, undone and snapshotted like any key. docs/operators/resharding.md has the
+// protocol.
 #pragma once
 
 #include <optional>

@@ -19,45 +19,47 @@ constexpr int kCompressionLevel = 1;
 // Smaller snapshots get fewer threads.
 constexpr std::uint64_t kMinBytesPerThread = 1 * kMiB;
 
-struct Lane {
+struct Partition {
   std::vector<std::size_t> section_indexes;
   std::uint64_t size_bytes = 0;
 };
 
-// Returns the largest lane first, so that it does not start last.
-std::vector<Lane> group_sections(const log::SnapshotIndex& index) {
-  std::map<std::uint64_t, Lane> lanes_by_tag;
+// Returns the largest partition first, so that it does not start last.
+std::vector<Partition> group_sections(const log::SnapshotIndex& index) {
+  std::map<std::uint64_t, Partition> partitions_by_tag;
   for (std::size_t section_index = 0; section_index < index.sections.size(); ++section_index) {
-    Lane& lane = lanes_by_tag[index.sections[section_index].tag];
-    lane.section_indexes.push_back(section_index);
-    lane.size_bytes += index.sections[section_index].size_bytes;
+    Partition& partition = partitions_by_tag[index.sections[section_index].tag];
+    partition.section_indexes.push_back(section_index);
+    partition.size_bytes += index.sections[section_index].size_bytes;
   }
-  std::vector<Lane> lanes;
-  lanes.reserve(lanes_by_tag.size());
-  for (auto& [tag, lane] : lanes_by_tag) lanes.push_back(std::move(lane));
-  std::ranges::sort(lanes, std::greater(), &Lane::size_bytes);
-  return lanes;
+  std::vector<Partition> partitions;
+  partitions.reserve(partitions_by_tag.size());
+  for (auto& [tag, partition] : partitions_by_tag) partitions.push_back(std::move(partition));
+  std::ranges::sort(partitions, std::greater(), &Partition::size_bytes);
+  return partitions;
 }
 
-// Each thread loads whole lanes into a Database of its own, so they share no data structure.
+// Each thread loads whole partitions into a Database of its own, so they share no data structure.
 class ParallelLoader {
  public:
   ParallelLoader(log::SnapshotDownload& download, std::atomic<std::uint32_t>& percent,
                  std::stop_token stop_token)
       : download_(download),
-        lanes_(group_sections(download.get_index())),
+        partitions_(group_sections(download.get_index())),
         percent_(percent),
         stop_token_(std::move(stop_token)) {
-    for (const Lane& lane : lanes_) total_bytes_ += lane.size_bytes;
+    for (const Partition& partition : partitions_) total_bytes_ += partition.size_bytes;
   }
 
   Status load(store::Database& database, std::size_t thread_count) {
-    thread_count = std::min({thread_count, lanes_.size(), total_bytes_ / kMinBytesPerThread + 1});
+    thread_count =
+        std::min({thread_count, partitions_.size(), total_bytes_ / kMinBytesPerThread + 1});
     std::vector<store::Database> parts(thread_count);
     std::vector<std::future<Status>> results;
     results.reserve(parts.size());
     for (store::Database& part : parts) {
-      results.push_back(std::async(std::launch::async, [this, &part] { return load_lanes(part); }));
+      results.push_back(
+          std::async(std::launch::async, [this, &part] { return load_partitions(part); }));
     }
     for (std::future<Status>& result : results) KEELKV_RETURN_IF_ERROR(result.get());
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
@@ -66,10 +68,11 @@ class ParallelLoader {
   }
 
  private:
-  Status load_lanes(store::Database& database) {
+  Status load_partitions(store::Database& database) {
     std::string effects;
-    for (std::size_t lane_index = 0; (lane_index = next_lane_index_++) < lanes_.size();) {
-      for (const std::size_t section_index : lanes_[lane_index].section_indexes) {
+    for (std::size_t partition_index = 0;
+         (partition_index = next_partition_index_++) < partitions_.size();) {
+      for (const std::size_t section_index : partitions_[partition_index].section_indexes) {
         if (has_failed_ || stop_token_.stop_requested()) return {};
         if (Status status = load_section(section_index, effects, database); !status) {
           has_failed_ = true;
@@ -90,12 +93,12 @@ class ParallelLoader {
   }
 
   log::SnapshotDownload& download_;
-  const std::vector<Lane> lanes_;
+  const std::vector<Partition> partitions_;
   std::atomic<std::uint32_t>& percent_;
   const std::stop_token stop_token_;
   std::uint64_t total_bytes_ = 0;
   std::atomic<std::uint64_t> loaded_bytes_ = 0;
-  std::atomic<std::size_t> next_lane_index_ = 0;
+  std::atomic<std::size_t> next_partition_index_ = 0;
   std::atomic<bool> has_failed_ = false;
 };
 

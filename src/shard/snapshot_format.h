@@ -1,5 +1,5 @@
 // The bytes that a data node stores in a log::SnapshotIndex and its sections, and the parallel
-// loader. docs/formats/snapshot.md specifies them. A section's tag is its lane.
+// loader. docs/contributors/formats/snapshot.md specifies them. A section's tag is its partition.
 #pragma once
 
 #include <atomic>
@@ -15,7 +15,7 @@
 namespace keelkv::shard {
 
 // Bounds the number of threads that can load one snapshot.
-inline constexpr std::size_t kSnapshotLaneCount = 16;
+inline constexpr std::size_t kSnapshotPartitionCount = 16;
 
 std::string encode_snapshot_metadata(std::uint64_t digest);
 Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata);
@@ -24,8 +24,8 @@ Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata);
 void compress_section(std::string_view effects, std::string& output);
 Status decompress_section(std::string_view section, std::string& output);
 
-// Loads the lanes on up to `thread_count` threads and checks the digest. Blocks. `percent` receives
-// the progress.
+// Loads the partitions on up to `thread_count` threads and checks the digest. Blocks. `percent`
+// receives the progress.
 Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
                                                        std::size_t thread_count,
                                                        std::atomic<std::uint32_t>& percent,

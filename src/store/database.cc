@@ -68,7 +68,8 @@ Status Database::absorb(Database& other) {
        ++id) {
     const Table* table = other.state_->keyspace.find_table(id);
     if (table != nullptr && table->keys.get_memory_bytes() > 0) {
-      return make_error(ErrorCode::kCorruption, "table {} is in two lanes of the snapshot", id);
+      return make_error(ErrorCode::kCorruption, "table {} is in two partitions of the snapshot",
+                        id);
     }
   }
   DetachedTables tables = other.state_->detach_tables(0, kTableCount - 1);

@@ -83,10 +83,10 @@ class Database {
   // Faster, because it prefetches the keys.
   Status apply_records(std::span<const std::string_view> records);
 
-  // Applies one section of a SnapshotWriter. The sections of a lane must be loaded in order.
+  // Applies one section of a SnapshotWriter. The sections of a partition must be loaded in order.
   Status load_snapshot_section(std::string_view effects);
-  // Moves all data of `other` here. Fails if a slot has keys in both, which the lanes of a valid
-  // snapshot never have.
+  // Moves all data of `other` here. Fails if a slot has keys in both, which the partitions of a
+  // valid snapshot never have.
   Status absorb(Database& other);
 
   // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed.

@@ -1,5 +1,5 @@
 // The effects that make up log records, snapshot sections and undo records, and their encoding.
-// docs/formats/effects.md specifies the bytes.
+// docs/contributors/formats/effects.md specifies the bytes.
 #pragma once
 
 #include <boost/pfr/core.hpp>

@@ -173,6 +173,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
     node.get_worker().schedule_periodically(shard::Shard::kTickInterval, [this] { tick(); });
   }
 
+  ~Copy() override { shard_.end_forked_requests(); }
+
   shard::Shard& get_shard() { return shard_; }
   bool is_idle() const {
     return std::ranges::all_of(connections_, &Connection::is_idle) &&

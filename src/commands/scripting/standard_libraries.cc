@@ -1,5 +1,5 @@
 // Lua's own libraries, without what leaves the sandbox, and with guards against the known faults of
-// an unpatched Lua 5.1.5. docs/scripting.md lists the advisories.
+// an unpatched Lua 5.1.5. journal/script-sandbox.md lists the advisories.
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>

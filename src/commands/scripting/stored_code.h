@@ -1,5 +1,5 @@
 // Scripts and function libraries in a shard's metadata keyspace, so that they are as durable as its
-// data. docs/formats/scripts.md describes the keys.
+// data. docs/contributors/formats/scripts.md describes the keys.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -3,7 +3,6 @@
 
 #include <vector>
 
-#include "base/injection.h"
 #include "log/client/client_context.h"
 #include "log/client/election.h"
 
@@ -13,7 +12,6 @@ class Candidacy {
  public:
   Candidacy(ClientContext& context, ShardId shard_id, Election election, MonotonicTime now)
       : context_(context), shard_id_(shard_id), election_(std::move(election)), start_time_(now) {
-    reach_injection_point("log_election_started");
     const MessageBody prepare = election_.get_prepare();
     for (const Member& member : election_.get_prepare().proposed_membership) {
       connections_.emplace_back(context, member.node);

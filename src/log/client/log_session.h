@@ -18,7 +18,8 @@
 namespace keelkv::log {
 
 // Called only from the LogClient's handle_message() and poll(), never from a LogSession method.
-// The callback rule of docs/architecture.md applies. Every LogSession method satisfies it.
+// The callback rule of docs/contributors/architecture.md applies. Every LogSession method satisfies
+// it.
 class SessionListener {
  public:
   virtual ~SessionListener() = default;

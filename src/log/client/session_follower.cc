@@ -136,6 +136,7 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
   role_ = Role::kCandidate;
   leaderless_since_ = MonotonicTime::max();
   last_used_epoch_ = election->get_epoch();
+  reach_injection_point("log_election_started");
   candidacy_.emplace(context_, shard_id_, *std::move(election), now);
   candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
   return candidacy_->renew_promise_leases(now);

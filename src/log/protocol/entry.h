@@ -1,5 +1,5 @@
 // An entry is a batch of consecutive records of one epoch: the unit that the log stores, sends and
-// commits. It is never split. docs/formats/log-entry.md describes the encoding.
+// commits. It is never split. docs/contributors/formats/log-entry.md describes the encoding.
 #pragma once
 
 #include <compare>

@@ -1,5 +1,5 @@
 // An epoch can exclude an unreachable member, so that each of the other two holds every committed
-// record. "A site and one more machine" in docs/log-protocol.md has the rules.
+// record. "A site and one more machine" in docs/contributors/log-protocol.md has the rules.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // What the holder of a lease, its grantors and a candidate tell each other about it.
-// docs/log-protocol.md has the rules, and spec/leases.pml checks them.
+// docs/contributors/log-protocol.md has the rules, and spec/leases.pml checks them.
 #pragma once
 
 #include <cstdint>

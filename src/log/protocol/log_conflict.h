@@ -1,5 +1,5 @@
 // Compares a member's log with a leader's. Committed records can conflict only after more than one
-// member has lost data; see "When committed data is lost" in docs/log-protocol.md.
+// member has lost data; see "When committed data is lost" in docs/contributors/log-protocol.md.
 #pragma once
 
 #include <optional>

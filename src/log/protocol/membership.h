@@ -1,4 +1,5 @@
-// Which log nodes store a log. docs/log-protocol.md explains incarnations and generations.
+// Which log nodes store a log. docs/contributors/log-protocol.md explains incarnations and
+// generations.
 #pragma once
 
 #include <array>

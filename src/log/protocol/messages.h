@@ -1,6 +1,6 @@
 // The messages of the log protocol. Those with a kSchema are encoded as messages.proto defines, and
 // the frequent ones compactly, by base/codec.h. Append, FeedData and ReadResult are followed by a
-// payload of encoded entries. docs/log-protocol.md describes the exchanges.
+// payload of encoded entries. docs/contributors/log-protocol.md describes the exchanges.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The manifest describes everything that a log node stores, as of one checkpoint. The journal holds
-// the later changes. See docs/formats/log-node.md.
+// the later changes. See docs/contributors/formats/log-node.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
-// The users of the cluster map. docs/formats/cluster-map.md describes their stored form.
+// The users of the cluster map. docs/contributors/formats/cluster-map.md describes their stored
+// form.
 #pragma once
 
 #include <map>

@@ -83,7 +83,7 @@ void add_client_fields(ClientPort& port, InfoText& info) {
   info.add_field("total_blocking_keys_on_nokey",
                  port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
   info.add_field("total_watched_keys", port.get_watches().count_keys());
-  info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_lent_count());
+  info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_offloaded_count());
   info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
 }
 

@@ -12,8 +12,8 @@ Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileD
 
 Connection::~Connection() {
   if (stream_ || state_ == State::kDetached) return;
-  exchange_->lent_connections_.erase(id_);
-  exchange_->send_event(borrower_index_, {.type = EventType::kDestroy, .connection_id = id_});
+  exchange_->offloaded_connections_.erase(id_);
+  exchange_->send_event(io_worker_index_, {.type = EventType::kDestroy, .connection_id = id_});
 }
 
 void Connection::request_drain_notification() {
@@ -28,7 +28,7 @@ void Connection::close_after_flush() {
 
 bool Connection::detach_socket() {
   needs_detachment_ = true;
-  recall_socket();
+  reclaim_socket();
   if (state_ != State::kLocal) return state_ == State::kDetached;
   state_ = State::kReleasing;
   stream_->release([this](io::ReleasedStream released) {
@@ -49,7 +49,7 @@ void Connection::attach_socket(ConnectionExchange& exchange) {
 
 // While the socket is in transit, adopt_socket() applies the requests later.
 void Connection::apply_requests() {
-  if (state_ == State::kLent) recall_socket();
+  if (state_ == State::kOffloaded) reclaim_socket();
   if (state_ != State::kLocal) return;
   is_input_paused_ ? stream_->pause_input() : stream_->resume_input();
   if (std::exchange(needs_drain_, false)) stream_->request_drain_notification();
@@ -58,41 +58,42 @@ void Connection::apply_requests() {
 
 void Connection::report_activity() {
   activity_period_ = exchange_->get_activity_period();
-  if (state_ != State::kLocal || needs_local_socket() || get_queued_bytes() > kMaxLentOutputBytes) {
+  if (state_ != State::kLocal || needs_local_socket() ||
+      get_queued_bytes() > kMaxOffloadedOutputBytes) {
     return;
   }
-  const std::optional<std::size_t> borrower_index = exchange_->count_active_connection();
-  if (!borrower_index) return;
-  borrower_index_ = *borrower_index;
+  const std::optional<std::size_t> io_worker_index = exchange_->count_active_connection();
+  if (!io_worker_index) return;
+  io_worker_index_ = *io_worker_index;
   state_ = State::kReleasing;
   stream_->release([this](io::ReleasedStream released) {
     stream_.reset();
-    needs_local_socket() ? adopt_socket(std::move(released)) : lend_socket(std::move(released));
+    needs_local_socket() ? adopt_socket(std::move(released)) : offload_socket(std::move(released));
   });
 }
 
-void Connection::lend_socket(io::ReleasedStream released) {
-  state_ = State::kLent;
+void Connection::offload_socket(io::ReleasedStream released) {
+  state_ = State::kOffloaded;
   output_bytes_since_input_ = 0;
-  exchange_->lent_connections_.emplace(id_, this);
-  exchange_->send_event(borrower_index_,
-                        {.type = EventType::kLend,
+  exchange_->offloaded_connections_.emplace(id_, this);
+  exchange_->send_event(io_worker_index_,
+                        {.type = EventType::kOffload,
                          .connection_id = id_,
                          .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
 std::string& Connection::get_remote_output() {
-  return state_ == State::kLent ? exchange_->get_outgoing_bytes(borrower_index_)
-                                : returning_output_;
+  return state_ == State::kOffloaded ? exchange_->get_outgoing_bytes(io_worker_index_)
+                                     : returning_output_;
 }
 
 void Connection::forward_output(std::size_t byte_count) {
   if (byte_count == 0) return;
   exchange_->send_event(
-      borrower_index_,
+      io_worker_index_,
       {.type = EventType::kOutput, .connection_id = id_, .byte_count = byte_count});
   output_bytes_since_input_ += byte_count;
-  if (output_bytes_since_input_ > kMaxLentOutputBytes) recall_socket();
+  if (output_bytes_since_input_ > kMaxOffloadedOutputBytes) reclaim_socket();
 }
 
 void Connection::handle_forwarded_input(std::string_view input) {
@@ -100,14 +101,14 @@ void Connection::handle_forwarded_input(std::string_view input) {
   handler_.handle_input(input);
 }
 
-void Connection::recall_socket() {
-  if (state_ != State::kLent) return;
+void Connection::reclaim_socket() {
+  if (state_ != State::kOffloaded) return;
   state_ = State::kReturning;
-  exchange_->send_event(borrower_index_, {.type = EventType::kRecall, .connection_id = id_});
+  exchange_->send_event(io_worker_index_, {.type = EventType::kReclaim, .connection_id = id_});
 }
 
 void Connection::adopt_socket(io::ReleasedStream released) {
-  exchange_->lent_connections_.erase(id_);
+  exchange_->offloaded_connections_.erase(id_);
   released.unsent_output += std::exchange(returning_output_, {});
   state_ = State::kLocal;
   stream_.emplace(exchange_->loop_, std::move(released), handler_);

@@ -9,13 +9,13 @@
 
 namespace keelkv::server {
 
-// The socket of a session. A busy worker lends it to another, which makes the system calls and
+// The socket of a session. A busy worker offloads it to another, which makes the system calls and
 // forwards the bytes. Only small requests and replies take that path: flow control, closing and
 // large transfers first bring the socket back. The handler notices none of this.
 class Connection {
  public:
-  // A lent socket is brought back after this much output without input.
-  static constexpr std::size_t kMaxLentOutputBytes = 128 * kKiB;
+  // An offloaded socket is brought back after this much output without input.
+  static constexpr std::size_t kMaxOffloadedOutputBytes = 128 * kKiB;
 
   // `id` is unique in the process. `handler` must consume all the input that it is given.
   Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
@@ -32,7 +32,7 @@ class Connection {
     write(output);
     const std::size_t byte_count = output.size() - previous_size;
     total_output_bytes_ += byte_count;
-    if (state_ == State::kLent) {
+    if (state_ == State::kOffloaded) {
       forward_output(byte_count);
     } else if (activity_period_ != exchange_->get_activity_period()) [[unlikely]] {
       report_activity();
@@ -40,7 +40,7 @@ class Connection {
     return byte_count;
   }
 
-  // Excludes the bounded output that the borrowing worker holds.
+  // Excludes the bounded output that the I/O worker holds.
   std::size_t get_queued_bytes() const {
     return stream_ ? stream_->get_queued_bytes() : returning_output_.size();
   }
@@ -65,17 +65,17 @@ class Connection {
  private:
   friend class ConnectionExchange;
 
-  enum class State : std::uint8_t { kLocal, kReleasing, kLent, kReturning, kDetached };
+  enum class State : std::uint8_t { kLocal, kReleasing, kOffloaded, kReturning, kDetached };
 
   bool needs_local_socket() const {
     return is_input_paused_ || needs_drain_ || needs_close_ || needs_detachment_;
   }
   void apply_requests();
   void report_activity();
-  void lend_socket(io::ReleasedStream released);
+  void offload_socket(io::ReleasedStream released);
   std::string& get_remote_output();
   void forward_output(std::size_t byte_count);
-  void recall_socket();
+  void reclaim_socket();
   void adopt_socket(io::ReleasedStream released);
   void handle_forwarded_input(std::string_view input);
 
@@ -89,7 +89,7 @@ class Connection {
   bool needs_close_ = false;
   bool needs_detachment_ = false;
   std::uint32_t activity_period_ = 0;
-  std::size_t borrower_index_ = 0;
+  std::size_t io_worker_index_ = 0;
   std::size_t output_bytes_since_input_ = 0;
   std::uint64_t total_output_bytes_ = 0;
   std::string returning_output_;

@@ -5,11 +5,11 @@
 namespace keelkv::server {
 
 // Serves another worker's socket. It never returns the socket by itself, because output may be on
-// its way here: it stops reading and asks the owner to recall it.
-class ConnectionExchange::BorrowedSocket final : public io::StreamHandler {
+// its way here: it stops reading and asks the owner to reclaim it.
+class ConnectionExchange::OffloadedSocket final : public io::StreamHandler {
  public:
-  BorrowedSocket(ConnectionExchange& exchange, std::size_t owner_index, std::uint64_t id,
-                 io::ReleasedStream released)
+  OffloadedSocket(ConnectionExchange& exchange, std::size_t owner_index, std::uint64_t id,
+                  io::ReleasedStream released)
       : exchange_(exchange),
         owner_index_(owner_index),
         id_(id),
@@ -18,7 +18,7 @@ class ConnectionExchange::BorrowedSocket final : public io::StreamHandler {
   void write_output(std::string_view bytes) {
     input_bytes_since_output_ = 0;
     stream_.write(bytes);
-    if (stream_.get_queued_bytes() > Connection::kMaxLentOutputBytes) request_recall();
+    if (stream_.get_queued_bytes() > Connection::kMaxOffloadedOutputBytes) request_reclaim();
   }
 
   void return_socket() {
@@ -37,21 +37,21 @@ class ConnectionExchange::BorrowedSocket final : public io::StreamHandler {
         owner_index_,
         {.type = EventType::kInput, .connection_id = id_, .byte_count = input.size()});
     input_bytes_since_output_ += input.size();
-    if (input_bytes_since_output_ > kMaxInputBytes) request_recall();
+    if (input_bytes_since_output_ > kMaxInputBytes) request_reclaim();
     return input.size();
   }
 
   // The owner reads the end again from the returned socket.
   bool handle_end_of_input() override {
-    request_recall();
+    request_reclaim();
     return true;
   }
 
   void handle_close(const Error& /*error*/) override { finish(EventType::kClosed, nullptr); }
 
-  void request_recall() {
+  void request_reclaim() {
     stream_.pause_input();
-    exchange_.send_event(owner_index_, {.type = EventType::kRequestRecall, .connection_id = id_});
+    exchange_.send_event(owner_index_, {.type = EventType::kRequestReclaim, .connection_id = id_});
   }
 
   // Destroys this object.
@@ -59,7 +59,7 @@ class ConnectionExchange::BorrowedSocket final : public io::StreamHandler {
     const std::uint64_t id = id_;
     exchange_.send_event(owner_index_,
                          {.type = type, .connection_id = id, .stream = std::move(released)});
-    exchange_.borrowed_sockets_.erase(id);
+    exchange_.offloaded_sockets_.erase(id);
   }
 
   ConnectionExchange& exchange_;
@@ -81,28 +81,29 @@ ConnectionExchange::~ConnectionExchange() = default;
 
 std::size_t ConnectionExchange::start_activity_period() {
   ++activity_period_;
-  remaining_lend_count_ = 0;
+  remaining_offload_count_ = 0;
   return std::exchange(active_connection_count_, 0);
 }
 
-void ConnectionExchange::lend_active_connections(std::size_t borrower_index, std::size_t count) {
-  next_borrower_index_ = borrower_index;
-  remaining_lend_count_ = count;
+void ConnectionExchange::offload_active_connections(std::size_t io_worker_index,
+                                                    std::size_t count) {
+  next_io_worker_index_ = io_worker_index;
+  remaining_offload_count_ = count;
 }
 
 std::optional<std::size_t> ConnectionExchange::count_active_connection() {
   ++active_connection_count_;
-  if (remaining_lend_count_ == 0) return std::nullopt;
-  --remaining_lend_count_;
-  return next_borrower_index_;
+  if (remaining_offload_count_ == 0) return std::nullopt;
+  --remaining_offload_count_;
+  return next_io_worker_index_;
 }
 
-void ConnectionExchange::recall_connections(std::optional<std::size_t> borrower_index,
-                                            std::size_t count) {
-  for (const auto& [id, connection] : lent_connections_) {
-    if (borrower_index && connection->borrower_index_ != *borrower_index) continue;
+void ConnectionExchange::reclaim_connections(std::optional<std::size_t> io_worker_index,
+                                             std::size_t count) {
+  for (const auto& [id, connection] : offloaded_connections_) {
+    if (io_worker_index && connection->io_worker_index_ != *io_worker_index) continue;
     if (count-- == 0) return;
-    connection->recall_socket();
+    connection->reclaim_socket();
   }
 }
 
@@ -128,37 +129,37 @@ void ConnectionExchange::handle_batch(std::size_t sender_index, Batch batch) {
     const std::string_view bytes = remaining_bytes.substr(0, event.byte_count);
     remaining_bytes.remove_prefix(event.byte_count);
     event.type < EventType::kInput ? handle_owner_event(sender_index, event, bytes)
-                                   : handle_borrower_event(event, bytes);
+                                   : handle_io_worker_event(event, bytes);
   }
 }
 
 void ConnectionExchange::handle_owner_event(std::size_t owner_index, Event& event,
                                             std::string_view bytes) {
   const std::uint64_t id = event.connection_id;
-  if (event.type == EventType::kLend) {
-    borrowed_sockets_[id] =
-        std::make_unique<BorrowedSocket>(*this, owner_index, id, std::move(*event.stream));
+  if (event.type == EventType::kOffload) {
+    offloaded_sockets_[id] =
+        std::make_unique<OffloadedSocket>(*this, owner_index, id, std::move(*event.stream));
     return;
   }
-  const auto entry = borrowed_sockets_.find(id);
-  if (entry == borrowed_sockets_.end()) return;
+  const auto entry = offloaded_sockets_.find(id);
+  if (entry == offloaded_sockets_.end()) return;
   if (event.type == EventType::kOutput) {
     entry->second->write_output(bytes);
-  } else if (event.type == EventType::kRecall) {
+  } else if (event.type == EventType::kReclaim) {
     entry->second->return_socket();
   } else {
-    borrowed_sockets_.erase(entry);
+    offloaded_sockets_.erase(entry);
   }
 }
 
-void ConnectionExchange::handle_borrower_event(Event& event, std::string_view bytes) {
-  const auto entry = lent_connections_.find(event.connection_id);
-  if (entry == lent_connections_.end()) return;
+void ConnectionExchange::handle_io_worker_event(Event& event, std::string_view bytes) {
+  const auto entry = offloaded_connections_.find(event.connection_id);
+  if (entry == offloaded_connections_.end()) return;
   Connection& connection = *entry->second;
   if (event.type == EventType::kInput) {
     connection.handle_forwarded_input(bytes);
-  } else if (event.type == EventType::kRequestRecall) {
-    connection.recall_socket();
+  } else if (event.type == EventType::kRequestReclaim) {
+    connection.reclaim_socket();
   } else if (event.type == EventType::kReturn) {
     connection.adopt_socket(std::move(*event.stream));
   } else {

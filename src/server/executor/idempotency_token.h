@@ -1,4 +1,4 @@
-// Tokens make a command or a MULTI block safe to send again (docs/formats/tokens.md).
+// Tokens make a command or a MULTI block safe to send again (docs/contributors/formats/tokens.md).
 #pragma once
 
 #include <optional>

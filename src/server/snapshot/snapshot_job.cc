@@ -35,8 +35,8 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
-      writer_(shard.get_database(),
-              {.lane_count = shard::kSnapshotLaneCount, .step_cost_bytes = kStepCostBytes}),
+      writer_(shard.get_database(), {.partition_count = shard::kSnapshotPartitionCount,
+                                     .step_cost_bytes = kStepCostBytes}),
       uploader_(std::move(options)),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {

@@ -89,7 +89,7 @@ class SnapshotUploader::SharedState {
       if (!section) break;
       KEELKV_RETURN_IF_ERROR(verifier.add_section(section->effects));
       shard::compress_section(section->effects, compressed);
-      KEELKV_RETURN_IF_ERROR(upload.add_section(section->lane, compressed));
+      KEELKV_RETURN_IF_ERROR(upload.add_section(section->partition, compressed));
       reach_injection_point("snapshot_section_uploaded");
       uploaded_bytes += compressed.size();
       queued_bytes -= section->effects.size();

@@ -8,23 +8,24 @@
 
 namespace keelkv::store {
 
-// A part of a snapshot. Its effects concern only the tables of one lane, so lanes load in parallel.
+// A part of a snapshot. Its effects concern only the tables of one partition, so partitions load in
+// parallel.
 struct SnapshotSection {
-  std::size_t lane = 0;
+  std::size_t partition = 0;
   std::string effects;
 };
 
-// The finished sections of all lanes, in the order in which they were finished.
+// The finished sections of all partitions, in the order in which they were finished.
 struct SectionQueue {
   std::deque<SnapshotSection> sections;
   std::size_t size_bytes = 0;
 };
 
-// Cuts the effects of one lane into sections.
+// Cuts the effects of one partition into sections.
 class SectionBuilder {
  public:
-  SectionBuilder(std::size_t lane, std::size_t section_bytes, SectionQueue& queue)
-      : lane_(lane), section_bytes_(section_bytes), queue_(queue) {}
+  SectionBuilder(std::size_t partition, std::size_t section_bytes, SectionQueue& queue)
+      : partition_(partition), section_bytes_(section_bytes), queue_(queue) {}
 
   template <typename AnyEffect>
   void write(TableId table, std::string_view name, const AnyEffect& effect) {
@@ -46,11 +47,11 @@ class SectionBuilder {
   void finish_section() {
     if (writer_.get_size() == 0) return;
     queue_.size_bytes += writer_.get_size();
-    queue_.sections.push_back({lane_, writer_.take_bytes()});
+    queue_.sections.push_back({partition_, writer_.take_bytes()});
   }
 
  private:
-  std::size_t lane_;
+  std::size_t partition_;
   std::size_t section_bytes_;
   SectionQueue& queue_;
   EffectWriter writer_;

@@ -16,7 +16,7 @@ namespace keelkv::store {
 // reveals memory corruption as well as a wrong scan.
 class SnapshotVerifier {
  public:
-  // The sections of a lane must be added in order.
+  // The sections of a partition must be added in order.
   Status add_section(std::string_view effects);
   Status finish(std::uint64_t expected_digest);
 

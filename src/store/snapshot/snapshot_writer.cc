@@ -18,7 +18,7 @@ constexpr std::size_t kScanBatchSize = 32;
 // In the cost of a step, a key counts as this many bytes more than are written.
 constexpr std::size_t kKeyCostBytes = 128;
 
-// The order in which a lane visits keys: the table, then the top bits of the hash.
+// The order in which a partition visits keys: the table, then the top bits of the hash.
 constexpr int kTableBits = 16;
 static_assert(kTableBits + KeyTable::kPositionBits <= 64);
 
@@ -34,8 +34,8 @@ KeyFingerprint get_fingerprint(const KeyLocation& location) {
           compute_checksum(location.name, combine_digest(key_hash_seed, 0))};
 }
 
-// Lane i has the tables whose id is i modulo the lane count.
-struct Lane {
+// Partition i has the tables whose id is i modulo the partition count.
+struct Partition {
   SectionBuilder output;
   // Where the scan continues. At least kTableCount once it has ended.
   std::size_t table = 0;
@@ -57,11 +57,11 @@ class SnapshotWriter::Implementation final : public MutationListener {
         options_(options),
         digest_(options.slots ? database.get_digest(*options.slots) : database.get_digest()),
         cut_undo_sequence_(state_->undo_log.get_end_sequence()) {
-    KEELKV_CHECK(options.lane_count > 0);
-    for (std::size_t index = 0; index < options.lane_count; ++index) {
-      lanes_.push_back(
+    KEELKV_CHECK(options.partition_count > 0);
+    for (std::size_t index = 0; index < options.partition_count; ++index) {
+      partitions_.push_back(
           {.output = SectionBuilder(index, options.section_bytes, queue_), .table = index});
-      skip_to_nonempty_table(lanes_.back());
+      skip_to_nonempty_table(partitions_.back());
     }
     write_table_sizes();
     state_->listeners.push_back(this);
@@ -74,20 +74,20 @@ class SnapshotWriter::Implementation final : public MutationListener {
     if (state_ != nullptr) std::erase(state_->listeners, this);
   }
 
-  // Stays in a lane until it has a new section, so that consecutive sections load in parallel.
+  // Stays in a partition until it has a new section, so that consecutive sections load in parallel.
   void run_step() {
     for (std::size_t cost = 0; cost < options_.step_cost_bytes && !is_complete() && !is_aborted_;) {
-      Lane& lane = lanes_[current_lane_];
+      Partition& partition = partitions_[current_partition_];
       const std::size_t section_count = queue_.sections.size();
-      if (!lane.captures.empty()) {
-        advance_capture(lane);
+      if (!partition.captures.empty()) {
+        advance_capture(partition);
         cost += options_.step_cost_bytes;
-      } else if (!lane.is_complete()) {
-        cost += scan_keys(lane);
+      } else if (!partition.is_complete()) {
+        cost += scan_keys(partition);
       }
-      if (lane.is_complete()) lane.output.finish_section();
-      if (lane.is_complete() || queue_.sections.size() != section_count) {
-        current_lane_ = (current_lane_ + 1) % lanes_.size();
+      if (partition.is_complete()) partition.output.finish_section();
+      if (partition.is_complete() || queue_.sections.size() != section_count) {
+        current_partition_ = (current_partition_ + 1) % partitions_.size();
       }
     }
   }
@@ -102,18 +102,18 @@ class SnapshotWriter::Implementation final : public MutationListener {
 
   std::size_t get_pending_bytes() const { return queue_.size_bytes; }
   bool is_complete() const {
-    return !is_aborted_ && std::ranges::all_of(lanes_, &Lane::is_complete);
+    return !is_aborted_ && std::ranges::all_of(partitions_, &Partition::is_complete);
   }
   bool is_aborted() const { return is_aborted_; }
   std::uint64_t get_digest() const { return digest_; }
 
   void before_key_change(const KeyLocation& location, const Entry* entry) override {
     if (is_aborted_ || !is_in_scope(location.table)) return;
-    Lane& lane = get_lane(location.table);
-    if (get_scan_order(location.table, location.hash) < lane.get_next_order()) return;
-    if (lane.changed_keys.insert(get_fingerprint(location)).second && entry != nullptr) {
+    Partition& partition = get_partition(location.table);
+    if (get_scan_order(location.table, location.hash) < partition.get_next_order()) return;
+    if (partition.changed_keys.insert(get_fingerprint(location)).second && entry != nullptr) {
       reach_injection_point("snapshot_key_written_before_change");
-      write_key(lane, location, *entry);
+      write_key(partition, location, *entry);
     }
   }
 
@@ -124,7 +124,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
 
   void before_tables_change(const DetachedTables& tables) override {
     for (const auto& [id, table] : tables) {
-      if (!is_aborted_ && is_in_scope(id) && id >= get_lane(id).table) abort();
+      if (!is_aborted_ && is_in_scope(id) && id >= get_partition(id).table) abort();
     }
   }
 
@@ -138,7 +138,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   }
 
  private:
-  Lane& get_lane(std::size_t table) { return lanes_[table % lanes_.size()]; }
+  Partition& get_partition(std::size_t table) { return partitions_[table % partitions_.size()]; }
 
   bool is_in_scope(std::size_t table) const {
     return !options_.slots || (table != kMetadataTable && (*options_.slots)[table % kSlotCount]);
@@ -150,24 +150,24 @@ class SnapshotWriter::Implementation final : public MutationListener {
   }
 
   // Every key that an empty table had at the cut has changed, and so has been written.
-  void skip_to_nonempty_table(Lane& lane) const {
-    while (lane.table < kTableCount && get_key_count(lane.table) == 0)
-      lane.table += options_.lane_count;
+  void skip_to_nonempty_table(Partition& partition) const {
+    while (partition.table < kTableCount && get_key_count(partition.table) == 0)
+      partition.table += options_.partition_count;
   }
 
   void write_table_sizes() {
     for (std::size_t id = 0;
          (id = state_->keyspace.find_nonempty_table(id, kTableCount)) < kTableCount; ++id) {
       if (const std::size_t key_count = get_key_count(id); key_count > 0) {
-        get_lane(id).output.write(effect::ReserveTable{static_cast<TableId>(id), key_count});
+        get_partition(id).output.write(effect::ReserveTable{static_cast<TableId>(id), key_count});
       }
     }
   }
 
   // Returns the cost.
-  std::size_t write_key(Lane& lane, const KeyLocation& location, const Entry& entry) {
+  std::size_t write_key(Partition& partition, const KeyLocation& location, const Entry& entry) {
     const auto write = [&](const auto& effect) {
-      lane.output.write(location.table, location.name, effect);
+      partition.output.write(location.table, location.name, effect);
     };
     Value* value = entry.get_value();
     const std::size_t size_bytes =
@@ -184,42 +184,43 @@ class SnapshotWriter::Implementation final : public MutationListener {
       value->visit_as_changes(write);
       return size_bytes + value->get_size() * kKeyCostBytes / 4;
     }
-    lane.captures.push_back(ValueCapture::create(location, *value, state_->allocator, lane.output));
-    captures_by_value_.emplace(value, lane.captures.back().get());
+    partition.captures.push_back(
+        ValueCapture::create(location, *value, state_->allocator, partition.output));
+    captures_by_value_.emplace(value, partition.captures.back().get());
     return 0;
   }
 
-  void advance_capture(Lane& lane) {
-    if (!lane.captures.front()->run_step()) return;
-    captures_by_value_.erase(&lane.captures.front()->get_value());
-    lane.captures.pop_front();
+  void advance_capture(Partition& partition) {
+    if (!partition.captures.front()->run_step()) return;
+    captures_by_value_.erase(&partition.captures.front()->get_value());
+    partition.captures.pop_front();
   }
 
   // Returns the cost.
-  std::size_t scan_keys(Lane& lane) {
-    const auto table = static_cast<TableId>(lane.table);
-    const std::uint64_t first_order = lane.get_next_order();
+  std::size_t scan_keys(Partition& partition) {
+    const auto table = static_cast<TableId>(partition.table);
+    const std::uint64_t first_order = partition.get_next_order();
     entries_.clear();
     const std::optional<std::uint64_t> next =
-        state_->keyspace.find_table(table)->keys.scan(lane.position, kScanBatchSize, entries_);
-    lane.position = next.value_or(0);
+        state_->keyspace.find_table(table)->keys.scan(partition.position, kScanBatchSize, entries_);
+    partition.position = next.value_or(0);
     if (!next) {
-      lane.table += lanes_.size();
-      skip_to_nonempty_table(lane);
+      partition.table += partitions_.size();
+      skip_to_nonempty_table(partition);
     }
     prefetch_values();
 
-    const auto passed_end = lane.changed_keys.lower_bound({lane.get_next_order(), 0});
-    const bool has_changed_keys = passed_end != lane.changed_keys.begin();
+    const auto passed_end = partition.changed_keys.lower_bound({partition.get_next_order(), 0});
+    const bool has_changed_keys = passed_end != partition.changed_keys.begin();
     std::size_t cost = kKeyCostBytes * (entries_.size() + 1);
     for (const Entry* entry : entries_) {
       const KeyLocation location = locate_key(table, entry->get_name());
       // A table that was emptied and refilled has coarser positions, and can return passed keys.
       if (get_scan_order(table, location.hash) < first_order) continue;
-      if (has_changed_keys && lane.changed_keys.contains(get_fingerprint(location))) continue;
-      cost += write_key(lane, location, *entry);
+      if (has_changed_keys && partition.changed_keys.contains(get_fingerprint(location))) continue;
+      cost += write_key(partition, location, *entry);
     }
-    lane.changed_keys.erase(lane.changed_keys.begin(), passed_end);
+    partition.changed_keys.erase(partition.changed_keys.begin(), passed_end);
     return cost;
   }
 
@@ -235,7 +236,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   void abort() {
     is_aborted_ = true;
     captures_by_value_.clear();
-    lanes_.clear();
+    partitions_.clear();
     queue_ = {};
   }
 
@@ -246,8 +247,8 @@ class SnapshotWriter::Implementation final : public MutationListener {
   const std::uint64_t cut_undo_sequence_;
 
   SectionQueue queue_;
-  std::deque<Lane> lanes_;
-  std::size_t current_lane_ = 0;
+  std::deque<Partition> partitions_;
+  std::size_t current_partition_ = 0;
   absl::flat_hash_map<const Value*, ValueCapture*> captures_by_value_;
   std::vector<Entry*> entries_;
   bool is_aborted_ = false;

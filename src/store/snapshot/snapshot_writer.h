@@ -12,7 +12,7 @@ namespace keelkv::store {
 struct SnapshotOptions {
   // If set, only the keys and tokens of these slots, and no metadata.
   std::optional<SlotSet> slots;
-  std::size_t lane_count = 1;
+  std::size_t partition_count = 1;
   // A section ends with the effect that reaches this size.
   std::size_t section_bytes = 256 * kKiB;
   // A value that takes more memory is copied in steps.

@@ -1,6 +1,6 @@
 // A stream with its consumer groups, stored as records in a SortedSet. So it needs no effects, undo
 // records, digest or snapshot code of its own, and every count is a difference of two ranks.
-// docs/formats/stream-records.md describes the records.
+// docs/contributors/formats/stream-records.md describes the records.
 #pragma once
 
 #include <absl/functional/function_ref.h>

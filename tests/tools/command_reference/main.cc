@@ -1,4 +1,4 @@
-// usage: build/command_reference > docs/commands.md
+// usage: build/command_reference > docs/developers/commands.md
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::string_view kIntroduction = R"(# Commands
 
-Generated from the command table by `build/command_reference > docs/commands.md`.
+Generated from the command table by `build/command_reference > docs/developers/commands.md`.
 
 Arguments, replies and error messages are those of Valkey 9.1, except as listed in
 [Compatibility](compatibility.md). `[a | b]` is optional, `(a | b)` is a choice and `...` repeats.

@@ -57,18 +57,18 @@ class ConnectionTest : public testing::TestWithParam<io::BackendKind>, public io
     if (size > 0) sent_.append(bytes.substr(0, size));
   }
 
-  void request_lending() {
+  void request_offloading() {
     exchanges_[0]->start_activity_period();
-    exchanges_[0]->lend_active_connections(1, 1);
+    exchanges_[0]->offload_active_connections(1, 1);
   }
 
-  void lend_socket() {
-    request_lending();
+  void offload_socket() {
+    request_offloading();
     send_request("ping");
-    run_until([this] { return is_lent() && received_ == sent_; });
+    run_until([this] { return is_offloaded() && received_ == sent_; });
   }
 
-  bool is_lent() const { return exchanges_[0]->get_lent_count() == 1; }
+  bool is_offloaded() const { return exchanges_[0]->get_offloaded_count() == 1; }
 
   std::size_t handle_input(std::string_view input) override {
     connection_->append_output([input](std::string& output) { output += input; });
@@ -92,13 +92,13 @@ class ConnectionTest : public testing::TestWithParam<io::BackendKind>, public io
 
 TEST_P(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
   std::mt19937 random(1);
-  std::size_t lent_step_count = 0;
+  std::size_t offloaded_step_count = 0;
   for (int step = 0; step < 20'000; ++step) {
     const unsigned action = random() % 100;
     if (action < 3) {
-      request_lending();
+      request_offloading();
     } else if (action < 4) {
-      exchanges_[0]->recall_connections(std::nullopt, 1);
+      exchanges_[0]->reclaim_connections(std::nullopt, 1);
     } else if (action < 8) {
       connection_->set_input_paused(action == 4);
     } else if (action < 30) {
@@ -109,33 +109,33 @@ TEST_P(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
     } else {
       run_iteration(action % 2);
     }
-    lent_step_count += is_lent() ? 1 : 0;
+    offloaded_step_count += is_offloaded() ? 1 : 0;
   }
   connection_->set_input_paused(false);
   shutdown(client_.get(), SHUT_WR);
   run_until([this] { return is_client_closed_; });
   EXPECT_TRUE(received_ == sent_);
-  EXPECT_GT(lent_step_count, 1000);
+  EXPECT_GT(offloaded_step_count, 1000);
 }
 
-TEST_P(ConnectionTest, EndOfInputOnLentSocketReachesTheHandler) {
-  lend_socket();
+TEST_P(ConnectionTest, EndOfInputOnOffloadedSocketReachesTheHandler) {
+  offload_socket();
   send_request("last");
   shutdown(client_.get(), SHUT_WR);
   run_until([this] { return is_client_closed_; });
   EXPECT_EQ(received_, sent_);
 }
 
-TEST_P(ConnectionTest, DestructionClosesLentSocket) {
-  lend_socket();
+TEST_P(ConnectionTest, DestructionClosesOffloadedSocket) {
+  offload_socket();
   connection_.reset();
   run_until([this] { return is_client_closed_; });
 }
 
 TEST_P(ConnectionTest, LargeOutputBringsTheSocketBack) {
-  lend_socket();
+  offload_socket();
   connection_->append_output([](std::string& output) { output.append(4 * kMiB, 'x'); });
-  run_until([this] { return !is_lent() && received_.size() == sent_.size() + (4 * kMiB); });
+  run_until([this] { return !is_offloaded() && received_.size() == sent_.size() + (4 * kMiB); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, ConnectionTest,
@@ -144,31 +144,31 @@ INSTANTIATE_TEST_SUITE_P(Backends, ConnectionTest,
 constexpr LoopLoad kSaturated{.utilization = 1, .cycle_seconds = 0.001F};
 
 BalancingStep plan_step(const std::vector<LoopLoad>& loops, std::size_t active_local_count,
-                        std::size_t lent_count) {
-  return plan_balancing_step({0, loops, active_local_count, lent_count});
+                        std::size_t offloaded_count) {
+  return plan_balancing_step({0, loops, active_local_count, offloaded_count});
 }
 
-TEST(BalancingPolicyTest, SaturatedWorkerLendsToTheLeastBusy) {
+TEST(BalancingPolicyTest, SaturatedWorkerOffloadsToTheLeastBusy) {
   const BalancingStep step = plan_step({kSaturated, {0.6F, 0}, {0.1F, 0}}, 1000, 0);
-  EXPECT_GT(step.lend_count, 0);
-  EXPECT_EQ(step.lend_to_index, 2);
+  EXPECT_GT(step.offload_count, 0);
+  EXPECT_EQ(step.offload_to_index, 2);
 }
 
 TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsCycleIsMuchShorter) {
-  EXPECT_GT(plan_step({kSaturated, {0.95F, 0.0001F}}, 1000, 0).lend_count, 0);
-  EXPECT_EQ(plan_step({kSaturated, {0.85F, 0.0005F}}, 1000, 0).lend_count, 0);
+  EXPECT_GT(plan_step({kSaturated, {0.95F, 0.0001F}}, 1000, 0).offload_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {0.85F, 0.0005F}}, 1000, 0).offload_count, 0);
 }
 
-TEST(BalancingPolicyTest, NothingIsLentUnderEvenLoadOrWithFewConnections) {
-  EXPECT_EQ(plan_step({kSaturated, kSaturated}, 1000, 0).lend_count, 0);
-  EXPECT_EQ(plan_step({kSaturated, {}}, 4, 0).lend_count, 0);
+TEST(BalancingPolicyTest, NothingIsOffloadedUnderEvenLoadOrWithFewConnections) {
+  EXPECT_EQ(plan_step({kSaturated, kSaturated}, 1000, 0).offload_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {}}, 4, 0).offload_count, 0);
 }
 
 TEST(BalancingPolicyTest, SocketsReturnFromBusierWorkerAndWhenLoadEnds) {
   const BalancingStep step = plan_step({{0.7F, 0.0001F}, {0.5F, 0.0001F}, kSaturated}, 100, 900);
-  EXPECT_EQ(step.recall_counts[1], 0);
-  EXPECT_GT(step.recall_counts[2], 0);
-  EXPECT_GT(plan_step({{0.2F, 0}, {0.2F, 0}}, 0, 900).recall_counts[1], 0);
+  EXPECT_EQ(step.reclaim_counts[1], 0);
+  EXPECT_GT(step.reclaim_counts[2], 0);
+  EXPECT_GT(plan_step({{0.2F, 0}, {0.2F, 0}}, 0, 900).reclaim_counts[1], 0);
 }
 
 }  // namespace

@@ -29,12 +29,12 @@ class SnapshotFormatTest : public testing::Test, public log::SnapshotDownload {
     }
     std::ignore = transaction.finish();
 
-    store::SnapshotWriter writer(source_,
-                                 {.lane_count = kSnapshotLaneCount, .section_bytes = 50'000});
+    store::SnapshotWriter writer(
+        source_, {.partition_count = kSnapshotPartitionCount, .section_bytes = 50'000});
     while (!writer.is_complete()) writer.run_step();
     while (const auto section = writer.take_section()) {
       compress_section(section->effects, sections_.emplace_back());
-      index_.sections.push_back({.tag = section->lane, .size_bytes = sections_.back().size()});
+      index_.sections.push_back({.tag = section->partition, .size_bytes = sections_.back().size()});
     }
     index_.description.metadata = encode_snapshot_metadata(writer.get_digest());
   }

@@ -289,7 +289,7 @@ TEST_F(DatabaseTest, SessionTakesAtMost142Bytes) {
   EXPECT_LE(database_.get_memory_bytes(), 142 * kKeyCount);
 }
 
-// Logs and snapshots store these bytes and digests. See docs/formats/effects.md.
+// Logs and snapshots store these bytes and digests. See docs/contributors/formats/effects.md.
 TEST_F(DatabaseTest, EffectsAndDigestKeepTheirFormat) {
   using namespace std::string_view_literals;
   EXPECT_EQ(set_string("k", "v", 300).effects, "\x01\x01k\x01v\xAC\x02"sv);

@@ -16,18 +16,18 @@ std::vector<SnapshotSection> take_sections(SnapshotWriter& writer) {
   return sections;
 }
 
-// Loads each lane into its own database, as the parallel loader does.
+// Loads each partition into its own database, as the parallel loader does.
 void load_sections(const std::vector<SnapshotSection>& sections, std::uint64_t digest,
                    Database& database) {
-  std::map<std::size_t, Database> lanes;
+  std::map<std::size_t, Database> partitions;
   SnapshotVerifier verifier;
   for (const SnapshotSection& section : sections) {
-    const Status loaded = lanes[section.lane].load_snapshot_section(section.effects);
+    const Status loaded = partitions[section.partition].load_snapshot_section(section.effects);
     ASSERT_TRUE(loaded) << loaded.error().message;
     const Status verified = verifier.add_section(section.effects);
     ASSERT_TRUE(verified) << verified.error().message;
   }
-  for (auto& [index, lane] : lanes) ASSERT_TRUE(database.absorb(lane));
+  for (auto& [index, partition] : partitions) ASSERT_TRUE(database.absorb(partition));
   EXPECT_TRUE(verifier.finish(digest));
   EXPECT_EQ(database.get_digest(), digest);
 }
@@ -72,7 +72,7 @@ class ConcurrentWritesTest : public testing::TestWithParam<int> {
 
 TEST_P(ConcurrentWritesTest, SnapshotHoldsStateAtItsCut) {
   const Model expected = model_;
-  SnapshotWriter writer(source_, {.lane_count = 1 + workload_.draw(4),
+  SnapshotWriter writer(source_, {.partition_count = 1 + workload_.draw(4),
                                   .section_bytes = 1 + workload_.draw(2000),
                                   .max_immediate_value_bytes = workload_.draw(400)});
   while (!writer.is_complete()) {
