@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from harness import SITES, Connection, find_key_in_slots, run_bench, wait_until
+from harness import KEELKV_INSTRUMENTED, SITES, Connection, find_key_in_slots, run_bench, wait_until
 from harness.backup import read_restorable_range, restore_archive, run_backup, wait_until_archived
 from harness.machine_image import MachineImage
 from history.rollover import RolloverLoad, list_reads
@@ -29,7 +29,17 @@ SETTINGS = {
     "snapshots.log_ratio": 0.5,
     "controller.spread_primaries_after": "1s",
 }
-REPLACEMENT_SETTINGS = {"controller.replace_node_after": "2s"}
+OPTIONS_BY_SEEDS = {
+    range(100, 108): {},
+    range(108, 112): {
+        "settings": SETTINGS | {"controller.replace_node_after": "2s"},
+        "up_arguments": ("--data-nodes", 2, "--log-nodes", 2),
+    },
+    range(112, 116): {
+        "executable": KEELKV_INSTRUMENTED,
+        "environment": {"KEELKV_ENABLE": "move_ports_at_random"},
+    },
+}
 GAME_OPTIONS = {"players": 2000, "seed": 1, "threads": 1}
 HOUR_S = 3600
 
@@ -196,13 +206,9 @@ def read_rollover_state(cluster):
 
 @pytest.fixture
 def run_mixed_faults(start_cluster, start_load, tmp_path, record_property):
-    def run(seed, round_count, nodes_per_site=1):
-        cluster = start_cluster(
-            shard_count=2,
-            settings=SETTINGS | (REPLACEMENT_SETTINGS if nodes_per_site > 1 else {}),
-            up_arguments=("--data-nodes", nodes_per_site, "--log-nodes", nodes_per_site),
-            has_clock_shim=True,
-        )
+    def run(seed, round_count, **options):
+        options = {"settings": SETTINGS} | options
+        cluster = start_cluster(shard_count=2, has_clock_shim=True, **options)
         archive = ["--archive", tmp_path / "archive"]
         game_options = GAME_OPTIONS | {"state": tmp_path / "game-state"}
         clients = [client_type(cluster, seed) for client_type in CLIENT_TYPES]
@@ -248,9 +254,10 @@ def test_mixed_faults(run_mixed_faults):
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("seed", range(100, 112))
+@pytest.mark.parametrize("seed", [seed for seeds in OPTIONS_BY_SEEDS for seed in seeds])
 def test_many_mixed_faults(run_mixed_faults, seed):
-    run_mixed_faults(seed, round_count=8, nodes_per_site=1 if seed < 108 else 2)
+    (options,) = (options for seeds, options in OPTIONS_BY_SEEDS.items() if seed in seeds)
+    run_mixed_faults(seed, round_count=8, **options)
 
 
 @pytest.mark.parametrize(
