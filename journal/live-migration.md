@@ -28,7 +28,10 @@ holds the offset for `PSYNC`, and the markers filter what is replayed after it.
   its primary does not own, so the `DEL` and the `RESTORE` of a slot move, which arrive in two streams, cannot race. The price is a
   reload of both shards, and a cutover that refuses to run during a move.
 - Every source shard replicates `FUNCTION` commands, in no common order. The cutover copies the libraries instead.
-- The `RESTORE` commands of a load are not fenced. One would do harm only if it executed after the whole load, on a node that is primary.
+- A load's commands were not fenced at first, so a duplicate from a lost connection or an earlier run could undo later writes. Each now
+  runs in a script that compares the marker without replacing it, which lets threads share a slot. The load ends by replacing all
+  markers. Comparing only the generation would not do, because that outlives the load. A piece of a large value that is too large for
+  a script stays unfenced: a duplicate can leave a temporary key behind, but the `RENAME` is fenced.
 
 ## Expiry during the lag
 
@@ -39,6 +42,11 @@ later, and the source's `DEL` expires the key.
 Restoring all deadlines in the pause would take time in proportion to the keys. Instead each slot has a set of the keys with postponed
 deadlines. Before the pause, the cutover drains these sets in passes and leaves only deadlines that are less than about 40 s away.
 A slot's marker expires with its first restored deadline, so after a failed cutover the target's own clock invalidates the slot.
+
+The first script examined all fields of a hash in one call, so a large hash exceeded the script time limit and failed every cutover.
+No test had a large hash with more than two deadlines. A call now examines about 2,000 fields, and leaves its `HSCAN` cursor in the set.
+That alone would never finish under writes, because each would start another scan. So a hash of over 256 fields gets an entry for each
+written or deferred field. The horizon still counts only keys: if the scans take over 30 s and pass a restored deadline, the cutover fails.
 
 ## Bugs and wrong guesses
 

@@ -7,11 +7,13 @@
 namespace keelkv::migration {
 namespace {
 
-constexpr std::int64_t kKeysPerCall = 64;
-
 // The keys are the marker, the index, the entries that were left for finish_slots(), and the
-// checkpoint. The argument is the horizon, or "0" followed by the generation. Returns the number of
-// entries examined.
+// checkpoint. The argument is the horizon, or "0" followed by the generation. A call does a bounded
+// amount of work. It returns the number of entries examined, and 1 if more may remain or else 0.
+//
+// Beside those of DeadlineScope, the index has two forms of entries for large hashes:
+//   c<cursor> <key>             the fields that an unfinished HSCAN has yet to return
+//   h<key size> <key><field>    one field
 constexpr std::string_view kRestoreScript = R"lua(
 local marker, index, deferred = KEYS[1], KEYS[2], KEYS[3]
 local horizon, generation = tonumber(ARGV[1]), ARGV[2]
@@ -21,36 +23,69 @@ if generation then
     return redis.error_reply('ERR the import has begun to reload a shard')
   end
 end
-local entries = redis.call('SPOP', index, keys_per_call)
-if generation and #entries < keys_per_call then
-  for _, entry in ipairs(redis.call('SPOP', deferred, keys_per_call - #entries)) do
-    entries[#entries + 1] = entry
-  end
+-- The budget and the cost of a key are in units of one field.
+local budget, key_cost, entries_per_pop = 2048, 32, 64
+local earliest, entry_count, has_more = math.huge, 0, false
+local function requeue_entry(entry)
+  redis.call('SADD', index, entry)
+  has_more = true
 end
-local earliest = math.huge
-local function restore_deadline(entry, stored, command, ...)
+local function restore_deadline(entry, stored, command, key, ...)
   local deadline = stored - postponement
   if deadline <= 0 or deadline > postponement then return end
   if deadline <= horizon then return redis.call('SADD', deferred, entry) end
   earliest = math.min(earliest, deadline)
-  redis.call(command, entry:sub(2), string.format('%.0f', deadline), ...)
+  redis.call(command, key, string.format('%.0f', deadline), ...)
 end
-for _, entry in ipairs(entries) do
-  local key = entry:sub(2)
-  if entry:sub(1, 1) == 'f' and redis.call('TYPE', key).ok == 'hash' then
-    for _, field in ipairs(redis.call('HKEYS', key)) do
-      local stored = redis.call('HPEXPIRETIME', key, 'FIELDS', 1, field)[1]
-      restore_deadline(entry, stored, 'HPEXPIREAT', 'FIELDS', 1, field)
-    end
+local function restore_field(entry, key, field)
+  local stored = redis.call('HPEXPIRETIME', key, 'FIELDS', 1, field)[1]
+  restore_deadline(entry, stored, 'HPEXPIREAT', key, 'FIELDS', 1, field)
+end
+local function is_hash(key) return redis.call('TYPE', key).ok == 'hash' end
+local function scan_fields(key, cursor)
+  if not is_hash(key) then return end
+  if budget <= 0 then return requeue_entry('c' .. cursor .. ' ' .. key) end
+  local hash_entry = redis.call('HLEN', key) <= max_small_hash_size and 'f' .. key
+  local page = redis.call('HSCAN', key, cursor, 'COUNT', budget, 'NOVALUES')
+  for _, field in ipairs(page[2]) do
+    restore_field(hash_entry or 'h' .. #key .. ' ' .. key .. field, key, field)
   end
-  restore_deadline(entry, redis.call('PEXPIRETIME', key), 'PEXPIREAT')
+  budget = budget - #page[2]
+  if page[1] ~= '0' then requeue_entry('c' .. page[1] .. ' ' .. key) end
 end
+local function restore_entry(entry)
+  local form = entry:sub(1, 1)
+  if form == 'h' then
+    local key_size, names = entry:match('^h(%d+) (.*)')
+    local key = names:sub(1, key_size)
+    if is_hash(key) then restore_field(entry, key, names:sub(key_size + 1)) end
+  elseif form == 'c' then
+    local cursor, key = entry:match('^c(%d+) (.*)')
+    scan_fields(key, cursor)
+  else
+    local key = entry:sub(2)
+    if form == 'f' then scan_fields(key, '0') end
+    restore_deadline('k' .. key, redis.call('PEXPIRETIME', key), 'PEXPIREAT', key)
+  end
+  budget = budget - (form == 'h' and 1 or key_cost)
+end
+local function drain_set(name)
+  while budget > 0 do
+    local entries = redis.call('SPOP', name, entries_per_pop)
+    for _, entry in ipairs(entries) do restore_entry(entry) end
+    entry_count = entry_count + #entries
+    if #entries < entries_per_pop then return end
+  end
+  has_more = true
+end
+drain_set(index)
+if generation then drain_set(deferred) end
 if generation then
   redis.call('DEL', marker, KEYS[4])
 elseif earliest < math.huge then
   redis.call('PEXPIREAT', marker, string.format('%.0f', earliest - 1), 'LT')
 end
-return #entries
+return {entry_count, has_more and 1 or 0}
 )lua";
 
 std::string make_index_key(Slot slot) { return make_migration_key(slot, "deadlines"); }
@@ -59,11 +94,24 @@ std::string make_index_entry(std::string_view key, DeadlineScope scope) {
   return fmt::format("{}{}", static_cast<char>(scope), key);
 }
 
-// Calls kRestoreScript on each slot until its index is empty, and returns the sum of the results.
+// A stalled node can exceed the time limit with any script. It then undoes the writes.
+Result<std::vector<resp::Reply>> execute_scripts(client::ClusterClient& target,
+                                                 const std::vector<client::Request>& requests) {
+  constexpr int kMaxAttemptCount = 5;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<std::vector<resp::Reply>> replies = target.execute_idempotent(requests);
+    if (replies || !replies.error().message.contains("its writes undone") ||
+        attempt_count == kMaxAttemptCount) {
+      return replies;
+    }
+  }
+}
+
+// Calls kRestoreScript on each slot until its index is empty, and returns the number of entries.
 Result<std::uint64_t> drain_indexes(client::ClusterClient& target, UnixMilliseconds horizon,
                                     std::span<const std::string> generations) {
-  const std::string script = fmt::format("local postponement, keys_per_call = {}, {}{}",
-                                         kPostponementMs, kKeysPerCall, kRestoreScript);
+  const std::string script = fmt::format("local postponement, max_small_hash_size = {}, {}{}",
+                                         kPostponementMs, kMaxSmallHashSize, kRestoreScript);
   KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> hashes,
                           target.execute_on_all_shards({"SCRIPT", "LOAD", script}));
   std::vector<Slot> slots(kSlotCount);
@@ -78,12 +126,13 @@ Result<std::uint64_t> drain_indexes(client::ClusterClient& target, UnixMilliseco
                            make_checkpoint_key(slot), std::to_string(horizon)}});
       if (!generations.empty()) requests.back().command.push_back(generations[slot]);
     }
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> counts,
-                            target.execute_idempotent(std::move(requests)));
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies,
+                            execute_scripts(target, requests));
     std::size_t remaining_count = 0;
-    for (std::size_t index = 0; index < counts.size(); ++index) {
-      entry_count += counts[index].integer;
-      if (counts[index].integer == kKeysPerCall) slots[remaining_count++] = slots[index];
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const std::vector<resp::Reply>& result = replies[index].elements;
+      entry_count += result.at(0).integer;
+      if (result.at(1).integer != 0) slots[remaining_count++] = slots[index];
     }
     slots.resize(remaining_count);
   }
@@ -123,6 +172,12 @@ Result<bool> postpone_field_deadlines(rdb::Value& value) {
 client::Request make_index_insertion(std::string_view key, DeadlineScope scope) {
   const Slot slot = get_key_slot(key);
   return {slot, {"SADD", make_index_key(slot), make_index_entry(key, scope)}};
+}
+
+client::Request make_field_index_insertion(std::string_view key, std::vector<std::string> fields) {
+  const Slot slot = get_key_slot(key);
+  fields.insert(fields.begin(), {"index-fields", std::string(key), make_index_key(slot)});
+  return {slot, std::move(fields)};
 }
 
 client::Request make_index_removal(std::string_view key) {

@@ -22,7 +22,12 @@ Result<bool> postpone_field_deadlines(rdb::Value& value);
 // Which deadlines of a key may be postponed. The value is the first byte of its index entry.
 enum class DeadlineScope : char { kKey = 'k', kKeyAndFields = 'f' };
 
+// The fields of a larger hash get their own index entries, so that a write causes no further scan.
+inline constexpr std::size_t kMaxSmallHashSize = 256;
+
 client::Request make_index_insertion(std::string_view key, DeadlineScope scope);
+// Only the script of SlotWriter can execute the result.
+client::Request make_field_index_insertion(std::string_view key, std::vector<std::string> fields);
 client::Request make_index_removal(std::string_view key);
 
 // Restores the deadlines after `horizon`, while writes continue, and returns the number of keys

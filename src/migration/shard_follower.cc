@@ -120,6 +120,8 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer) {
     const MonotonicTime start_time = MonotonicClock::now();
     KEELKV_RETURN_IF_ERROR(load_snapshot(options_, snapshot, writer, load_thread_count_,
                                          stop_source_.get_token(), counters_.loaded_key_count));
+    // A late duplicate of a loaded key would undo a later write or a restored deadline.
+    KEELKV_RETURN_IF_ERROR(writer.renew_markers());
     print_event(fmt::format("loaded {} bytes in {:.2f} s", snapshot.size(),
                             to_seconds(MonotonicClock::now() - start_time)));
     return {};

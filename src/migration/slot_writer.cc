@@ -11,8 +11,6 @@ namespace keelkv::migration {
 namespace {
 
 constexpr std::size_t kMaxBlockBytes = 512 * kKiB;
-// Lua's stack holds 8,000 values.
-constexpr std::size_t kMaxScriptArgumentCount = 4000;
 constexpr int kMaxTimeoutCount = 3;
 constexpr const char* kTokenSeconds = "3600";
 constexpr std::string_view kFailurePrefix = "failed: ";
@@ -35,13 +33,28 @@ local function postpone_fields(key, first, last)
     end
   end
 end
+-- This executes the request of make_field_index_insertion().
+local function index_fields(key, index_key, first, last)
+  if redis.call('HLEN', key) <= max_small_hash_size then
+    return redis.call('SADD', index_key, 'f' .. key)
+  end
+  for index = first, last do
+    redis.call('SADD', index_key, 'h' .. #key .. ' ' .. key .. ARGV[index])
+  end
+end
 local index = 3
 while ARGV[index] do
   local last = index + ARGV[index]
   if ARGV[index + 1] == 'hpexpireat' and ARGV[index + 4]:upper() ~= 'FIELDS' then
     pcall(postpone_fields, ARGV[index + 2], index + 7, last)
   end
-  local reply = redis.pcall(unpack(ARGV, index + 1, last))
+  local reply
+  if ARGV[index + 1] == 'index-fields' then
+    local is_indexed, cause = pcall(index_fields, ARGV[index + 2], ARGV[index + 3], index + 4, last)
+    if not is_indexed then reply = type(cause) == 'table' and cause or {err = cause} end
+  else
+    reply = redis.pcall(unpack(ARGV, index + 1, last))
+  end
   if type(reply) == 'table' and reply.err then
     local name = ARGV[index + 1]:upper()
     local key = ARGV[index + (name == 'XGROUP' and 3 or 2)]
@@ -64,11 +77,11 @@ SlotWriter::SlotWriter(client::ClusterClient& target, std::string generation)
 
 Status SlotWriter::acquire_slots(std::span<const Slot> slots,
                                  std::span<const resp::Reply> markers) {
-  KEELKV_ASSIGN_OR_RETURN(
-      const std::vector<resp::Reply> hashes,
-      target_.execute_on_all_shards(
-          {"SCRIPT", "LOAD",
-           fmt::format("local postponement = {}{}", kPostponementMs, kApplyScript)}));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> hashes,
+                          target_.execute_on_all_shards(
+                              {"SCRIPT", "LOAD",
+                               fmt::format("local postponement, max_small_hash_size = {}, {}{}",
+                                           kPostponementMs, kMaxSmallHashSize, kApplyScript)}));
   script_hash_ = hashes.front().text;
   for (std::size_t index = 0; index < slots.size(); ++index) {
     const Slot slot = slots[index];
@@ -88,6 +101,13 @@ Status SlotWriter::acquire_slots(std::span<const Slot> slots,
     status.error().code = ErrorCode::kUnavailable;
   }
   return status;
+}
+
+Status SlotWriter::renew_markers() {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (has_slot(slot)) start_block(slot);
+  }
+  return flush();
 }
 
 void SlotWriter::add_write(client::Request request, std::int64_t offset) {

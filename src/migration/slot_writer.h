@@ -5,6 +5,9 @@
 
 namespace keelkv::migration {
 
+// Lua's stack holds 8,000 values.
+inline constexpr std::size_t kMaxScriptArgumentCount = 4000;
+
 // The commands of a slot are grouped into blocks. A block commits atomically with the slot's
 // marker, and only if the marker is the one that its predecessor wrote. After an error, discard the
 // writer.
@@ -16,6 +19,9 @@ class SlotWriter {
   // A slot of another generation starts at offset 0.
   Status acquire_slots(std::span<const Slot> slots, std::span<const resp::Reply> markers);
   bool has_slot(Slot slot) const { return slots_[slot].is_acquired; }
+  const std::string& get_marker(Slot slot) const { return slots_[slot].marker; }
+  // Replaces the marker of every acquired slot, which fences requests that expect the current one.
+  Status renew_markers();
 
   // Queues a part of the source's write that ends at `offset`. Ignores it if the slot was not
   // acquired, or already had that write.

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "migration/deadlines.h"
+#include "migration/fenced_target.h"
 #include "migration/progress.h"
 #include "transfer/cluster_importer.h"
 #include "transfer/parallel_reader.h"
@@ -76,8 +77,8 @@ Status load_snapshot(const Options& options, std::string_view snapshot, const Sl
                      std::atomic<std::uint64_t>& key_count) {
   std::deque<transfer::ClusterImporter> importers;
   for (std::size_t index = 0; index < thread_count; ++index) {
-    KEELKV_RETURN_IF_ERROR(
-        importers.emplace_back(options.target).connect(/*allows_existing_keys=*/true));
+    KEELKV_RETURN_IF_ERROR(importers.emplace_back(make_fenced_target(options.target, writer))
+                               .connect(/*allows_existing_keys=*/true));
   }
   transfer::ParallelReadOptions read_options{.database = options.database,
                                              .thread_count = thread_count};

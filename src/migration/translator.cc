@@ -5,6 +5,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
 #include "migration/deadlines.h"
+#include "migration/slot_writer.h"
 #include "rdb/dump_payload.h"
 #include "resp/numbers.h"
 
@@ -70,6 +71,22 @@ Result<bool> postpone_payload(std::string& payload) {
   return has_deadlines;
 }
 
+// Returns the fields whose deadlines `command` sets, or none if the whole hash must be indexed.
+std::vector<std::string> list_indexed_fields(std::string_view name,
+                                             const client::Command& command) {
+  if (!is_any_keyword(name, {"hsetex", "hgetex", "hpexpireat"}) ||
+      command.size() > kMaxScriptArgumentCount) {
+    return {};
+  }
+  std::size_t index = 2;
+  while (index < command.size() && !is_keyword(command[index], "fields")) ++index;
+  std::vector<std::string> fields;
+  for (index += 2; index < command.size(); index += name == "hsetex" ? 2 : 1) {
+    fields.push_back(command[index]);
+  }
+  return fields;
+}
+
 // Appends `command`, whose lowercase name is `name`, and the update of the deadline index. `key` is
 // its last key, which is the destination of RENAME and COPY.
 Status append_command(std::string_view name, std::string_view key, client::Command command,
@@ -98,8 +115,11 @@ Status append_command(std::string_view name, std::string_view key, client::Comma
     return make_deadline_error();
   }
   std::vector<client::Request>& requests = translation.requests;
+  std::vector<std::string> fields = list_indexed_fields(name, command);
   requests.push_back({get_key_slot(key), std::move(command)});
-  if (has_field_deadlines) {
+  if (has_field_deadlines && !fields.empty()) {
+    requests.push_back(make_field_index_insertion(key, std::move(fields)));
+  } else if (has_field_deadlines) {
     requests.push_back(make_index_insertion(key, DeadlineScope::kKeyAndFields));
   } else if (has_key_deadline) {
     requests.push_back(make_index_insertion(key, DeadlineScope::kKey));

@@ -21,6 +21,7 @@ from harness import (
     run_keelkv,
     wait_until,
 )
+from harness.recording_proxy import RecordingProxy
 from test_import_export import (
     DEADLINE_MS,
     LIBRARY,
@@ -227,6 +228,56 @@ def test_every_type_is_loaded_and_followed(cluster, standalone, start_migration,
     assert_target_equals_source(cluster, standalone)
     with cluster.connect_to_primary() as primary:
         assert primary.execute("FCALL", "answer", 0) == 43
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_late_duplicates_of_a_load_change_nothing(
+    cluster, standalone, start_migration, is_restarted
+):
+    # The large value is loaded in pieces, and then renamed.
+    standalone.execute("MSET", "changed", "old", "deleted", "old", "large", "x" * 3_000_000)
+    standalone.execute("SET", "unchanged", "old", "PXAT", DEADLINE_MS)
+    with RecordingProxy(cluster.wait_for_primary()["address"]) as proxy:
+        migration = start_migration(proxy, [standalone.address])
+        migration.wait_until_following()
+        loads = [data for data in proxy.list_recordings() if re.search(b"ABSTTL|RENAME", data)]
+        assert all(name in b"".join(loads) for name in (b"unchanged", b"deleted", b"large"))
+        if is_restarted:
+            migration.kill_import()
+            migration.start_import()
+        execute_all(standalone, [("MSET", "changed", "new", "large", "new"), ("DEL", "deleted")])
+        migration.wait_until_equal()
+        proxy.replay_recordings(loads)
+        migration.cut_over()
+        proxy.replay_recordings(loads)
+    assert_target_equals_source(cluster, standalone)
+
+
+def test_field_deadlines_of_a_large_hash_fit_the_script_timeout(
+    cluster, standalone, start_migration
+):
+    def write_fields(key, indexes, deadline_ms):
+        pairs = [item for index in indexes for item in (f"field {index}", index)]
+        standalone.execute("HSETEX", key, "PXAT", deadline_ms, "FIELDS", len(indexes), *pairs)
+
+    key = b"expiring \0{large}"
+    for first_index in range(0, 200_000, 1000):
+        write_fields(key, range(first_index, first_index + 1000), DEADLINE_MS + first_index)
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    # These fields have only their own index entries, because the load did not include their hash.
+    write_fields("expiring{large}new", range(1000), DEADLINE_MS)
+    standalone.execute("HSET", "expiring{large}new", "a", 1, "fields", 2, "c", 3)
+    standalone.execute("HPEXPIREAT", "expiring{large}new", DEADLINE_MS, "FIELDS", 2, "a", "fields")
+    standalone.execute("HGETEX", "expiring{large}new", "PXAT", DEADLINE_MS, "FIELDS", 1, "c")
+    # These deadlines are near enough to be restored during the pause.
+    near_deadline_ms = int(time.time() * 1000) + 85_000
+    write_fields(key, range(5000), near_deadline_ms)
+    write_fields("expiring{large}new", range(900, 1100), near_deadline_ms)
+    with cluster.connect_to_primary() as primary:
+        primary.execute("CONFIG", "SET", "script-timeout", 100)
+    migration.cut_over()
+    assert_target_equals_source(cluster, standalone)
 
 
 def test_redis_is_migrated(cluster, start_migration, tmp_path):
