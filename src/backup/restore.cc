@@ -67,6 +67,7 @@ class Restore {
 
   Result<RestoreSummary> run() {
     KEELKV_RETURN_IF_ERROR(plan_shards());
+    if (options_.selector) restored_slots_ = ~options_.selector->get_slots();
     KEELKV_RETURN_IF_ERROR(
         transfer::ClusterImporter(options_.open_target()).connect(options_.allows_existing_keys));
     KEELKV_RETURN_IF_ERROR(
@@ -79,7 +80,7 @@ class Restore {
                         make_slot_ranges(~restored_slots_).front().first,
                         format_timestamp(summary_.time));
     }
-    KEELKV_RETURN_IF_ERROR(write_code());
+    if (!options_.selector) KEELKV_RETURN_IF_ERROR(write_code());
     return summary_;
   }
 
@@ -98,7 +99,13 @@ class Restore {
     return {};
   }
 
+  bool has_claimed_all_slots() {
+    const std::lock_guard lock(mutex_);
+    return restored_slots_.all();
+  }
+
   Status restore_served_slots(const ReplayPlan& plan) {
+    if (options_.selector && has_claimed_all_slots()) return {};
     KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
                             RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn));
     {
@@ -158,8 +165,9 @@ class Restore {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!slots[slot]) continue;
       KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
+        if (options_.selector && !options_.selector->matches_key(key.get_name())) return Status();
         ++key_count;
-        return importer->add_key(key);
+        return write_key(*importer, key);
       }));
     }
     KEELKV_RETURN_IF_ERROR(importer->finish());
@@ -167,6 +175,16 @@ class Restore {
     const std::lock_guard lock(mutex_);
     summary_.key_count += key_count;
     summary_.expired_key_count += importer->get_expired_key_count();
+    return {};
+  }
+
+  Status write_key(transfer::ClusterImporter& importer, const store::Key& key) {
+    const std::uint64_t expired_key_count = importer.get_expired_key_count();
+    KEELKV_RETURN_IF_ERROR(importer.add_key(key));
+    if (options_.report_key && importer.get_expired_key_count() == expired_key_count) {
+      const std::lock_guard lock(mutex_);
+      options_.report_key(key.get_name());
+    }
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "backup/archive.h"
+#include "backup/key_selector.h"
 #include "transfer/import_target.h"
 
 namespace keelkv::backup {
@@ -14,6 +15,10 @@ struct RestoreOptions {
   std::function<std::unique_ptr<transfer::ImportTarget>()> open_target;
   bool allows_existing_keys = false;
   std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
+  // Restores only these keys, and no functions or scripts.
+  std::optional<KeySelector> selector;
+  // If set, it is called for each key that is written, by one thread at a time.
+  std::function<void(std::string_view)> report_key;
 };
 
 struct RestoreSummary {

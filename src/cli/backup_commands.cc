@@ -4,6 +4,8 @@
 
 #include "backup/backup_process.h"
 #include "backup/dry_run_target.h"
+#include "backup/history.h"
+#include "backup/key_repair.h"
 #include "backup/restore.h"
 #include "backup/timestamps.h"
 #include "cli/connection_options.h"
@@ -115,16 +117,95 @@ Status print_backup_status(const backup::ArchiveLocation& location) {
   return backup::check_no_damage(catalog);
 }
 
+struct SelectorArguments {
+  void add_to(CLI::App& command) {
+    key = command.add_option("--key", text, "Select this key");
+    hash_tag =
+        command
+            .add_option("--hash-tag", text, "Select the keys with this text between their braces")
+            ->excludes(key);
+    pattern = command.add_option("--match", text, "Select the keys that match this glob pattern")
+                  ->excludes(key, hash_tag);
+  }
+
+  // An empty argument, as from an unset shell variable, must not select the whole archive.
+  Result<std::optional<backup::KeySelector>> make_selector() const {
+    if (key->count() > 0) return backup::KeySelector::make_for_key(text);
+    if (hash_tag->count() > 0) return backup::KeySelector::make_for_hash_tag(text);
+    if (pattern->count() > 0) return backup::KeySelector::make_for_pattern(text);
+    return std::nullopt;
+  }
+
+  std::string text;
+  CLI::Option* key = nullptr;
+  CLI::Option* hash_tag = nullptr;
+  CLI::Option* pattern = nullptr;
+};
+
+struct HistoryArguments {
+  backup::ArchiveLocation location;
+  SelectorArguments selector;
+  std::string since;
+  std::string until;
+};
+
+Status print_history(const HistoryArguments& arguments) {
+  backup::HistoryOptions options;
+  KEELKV_ASSIGN_OR_RETURN(options.selector, arguments.selector.make_selector());
+  if (!arguments.since.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(options.times.earliest, backup::parse_timestamp(arguments.since));
+  }
+  if (!arguments.until.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(options.times.latest, backup::parse_timestamp(arguments.until));
+  }
+  if (options.times.earliest > options.times.latest) {
+    return make_error(ErrorCode::kInvalidArgument, "--since {:?} is after --until {:?}",
+                      arguments.since, arguments.until);
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
+  KEELKV_ASSIGN_OR_RETURN(const auto changes, backup::list_changes(archive, options));
+  for (const auto& [time, shard, description] : changes) {
+    fmt::print("{} shard {} {}\n", backup::format_timestamp(time), shard, description);
+  }
+  return {};
+}
+
 struct RestoreArguments {
   backup::ArchiveLocation location;
   ConnectionOptions connection;
   std::string time;
   bool only_checks = false;
+  SelectorArguments selector;
+  bool keeps_new_keys = false;
   backup::RestoreOptions options;
 };
 
+void print_restore_summary(const backup::RestoreSummary& summary) {
+  fmt::print("Restored {} keys as of {}; skipped {} that have expired since.\n",
+             summary.key_count - summary.expired_key_count, backup::format_timestamp(summary.time),
+             summary.expired_key_count);
+}
+
+Status run_repair(const backup::ArchiveLocation& location, const backup::RepairOptions& options) {
+  // The latest archived time would only undo the writes of the last few seconds.
+  if (!options.restore.time) {
+    return make_error(ErrorCode::kInvalidArgument, "--key, --hash-tag and --match need --time");
+  }
+  KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
+  KEELKV_ASSIGN_OR_RETURN(const backup::RepairSummary summary,
+                          backup::repair_keys(archive, options));
+  print_restore_summary(summary.restore);
+  fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
+  return {};
+}
+
 Status run_restore(const RestoreArguments& arguments) {
   backup::RestoreOptions options = arguments.options;
+  KEELKV_ASSIGN_OR_RETURN(options.selector, arguments.selector.make_selector());
+  if (arguments.keeps_new_keys && !options.selector) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--keep-new-keys needs --key, --hash-tag or --match");
+  }
   if (!arguments.time.empty()) {
     KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(arguments.time));
   }
@@ -135,17 +216,19 @@ Status run_restore(const RestoreArguments& arguments) {
     if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
+    if (options.selector) {
+      return run_repair(arguments.location, {options, cluster, arguments.keeps_new_keys});
+    }
     options.open_target = [cluster] { return transfer::make_cluster_target(cluster); };
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RestoreSummary summary,
                           backup::restore_cluster(archive, options));
-  const std::string time = backup::format_timestamp(summary.time);
   if (arguments.only_checks) {
-    fmt::print("The archive has {} keys as of {}.\n", summary.key_count, time);
+    fmt::print("The archive has {} keys as of {}.\n", summary.key_count,
+               backup::format_timestamp(summary.time));
   } else {
-    fmt::print("Restored {} keys as of {}; skipped {} that have expired since.\n",
-               summary.key_count - summary.expired_key_count, time, summary.expired_key_count);
+    print_restore_summary(summary);
   }
   return {};
 }
@@ -170,6 +253,17 @@ void add_backup_run_command(CLI::App& parent) {
   set_action(command, [arguments] { return run_backup(*arguments); });
 }
 
+void add_backup_history_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("history", "Print each FLUSHALL and the changes of selected keys");
+  const auto arguments = std::make_shared<HistoryArguments>();
+  add_archive_options(command, arguments->location);
+  arguments->selector.add_to(command);
+  command.add_option("--since", arguments->since, "Omit earlier changes (RFC 3339)");
+  command.add_option("--until", arguments->until, "Omit later changes (RFC 3339)");
+  set_action(command, [arguments] { return print_history(*arguments); });
+}
+
 }  // namespace
 
 void add_backup_command(CLI::App& application) {
@@ -177,6 +271,7 @@ void add_backup_command(CLI::App& application) {
       *application.add_subcommand("backup", "Archive a cluster to a directory or an S3 bucket");
   command.require_subcommand(1);
   add_backup_run_command(command);
+  add_backup_history_command(command);
 
   CLI::App& status = *command.add_subcommand("status", "Print the times that can be restored");
   const auto location = std::make_shared<backup::ArchiveLocation>();
@@ -194,6 +289,9 @@ void add_restore_command(CLI::App& application) {
                      "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
   command.add_flag("--replace", arguments->options.allows_existing_keys,
                    "Accept a cluster that has keys, and overwrite those with the same names");
+  arguments->selector.add_to(command);
+  command.add_flag("--keep-new-keys", arguments->keeps_new_keys,
+                   "Do not delete the selected keys that did not exist at --time");
   command.add_flag("--check", arguments->only_checks,
                    "Run the restore's commands in this process instead of on a cluster");
   command

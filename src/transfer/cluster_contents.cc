@@ -54,8 +54,10 @@ Result<std::vector<std::string>> read_libraries(client::ClusterClient& client) {
 }
 
 Status scan_shard(client::ClusterClient& client, Slot slot,
-                  const std::function<Status(std::span<const resp::Reply>)>& visit_names) {
+                  const std::function<Status(std::span<const resp::Reply>)>& visit_names,
+                  std::string_view pattern) {
   client::Request scan{slot, {"SCAN", "0", "COUNT", std::string(kScanCount)}};
+  if (pattern != "*") scan.command.insert(scan.command.end(), {"MATCH", std::string(pattern)});
   do {
     KEELKV_ASSIGN_OR_RETURN(const resp::Reply page, client.execute_once({&scan, 1}).front());
     if (page.elements.size() != 2) {

@@ -13,8 +13,9 @@ const std::string& get_hash_tag(Slot slot);
 // Returns the source of every function library. Fails if shards have different code under one name.
 Result<std::vector<std::string>> read_libraries(client::ClusterClient& client);
 
-// Passes the key names of the primary of `slot` to `visit_names`, one page at a time.
+// Passes the key names of the primary of `slot` that match `pattern` to `visit_names`, in pages.
 Status scan_shard(client::ClusterClient& client, Slot slot,
-                  const std::function<Status(std::span<const resp::Reply>)>& visit_names);
+                  const std::function<Status(std::span<const resp::Reply>)>& visit_names,
+                  std::string_view pattern = "*");
 
 }  // namespace keelkv::transfer

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "backup/key_selector.h"
+#include "store/effects.h"
+
+namespace keelkv::backup {
+
+// Finds the flushes and the changes of selected keys in consecutive log records of one shard. A
+// slot move copies and deletes keys only in slots that are not served, so those are ignored.
+class ChangeDecoder {
+ public:
+  // Without `selector`, it finds only flushes. The first record must not be inside a record group.
+  ChangeDecoder(std::optional<KeySelector> selector, const SlotSet& served_slots)
+      : selector_(std::move(selector)), served_slots_(served_slots) {}
+
+  // Returns a description of each flush and of each key that `record` changes.
+  Result<std::vector<std::string>> decode_record(std::string_view record);
+
+ private:
+  struct KeyChange {
+    std::string description;
+    std::size_t effect_count = 0;
+  };
+
+  bool is_selected(store::TableId table, std::string_view name) const;
+  Status decode_effects(std::string_view effects);
+  Status decode_group_record(std::string_view record);
+  Status decode_fragment(std::string_view record);
+  void add_effect(std::string_view name, std::string_view description);
+  void add_flush(const store::effect::ClearTables& flush);
+  void finish_key_changes();
+
+  const std::optional<KeySelector> selector_;
+  SlotSet served_slots_;
+  std::vector<std::string> descriptions_;
+  std::map<std::string, KeyChange> key_changes_;
+  // These are the selected keys that the open group has locked, and those that it has changed.
+  std::set<std::string, std::less<>> locked_keys_;
+  std::set<std::string> group_changed_keys_;
+};
+
+}  // namespace keelkv::backup

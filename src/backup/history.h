@@ -1,0 +1,27 @@
+// Lists the changes of keys that an archive holds.
+#pragma once
+
+#include <limits>
+
+#include "backup/archive.h"
+#include "backup/key_selector.h"
+
+namespace keelkv::backup {
+
+struct HistoryOptions {
+  // Without it, only flushes are listed.
+  std::optional<KeySelector> selector;
+  TimeRange times{0, std::numeric_limits<UnixMilliseconds>::max()};
+};
+
+struct ArchivedChange {
+  // A restore to this time excludes the change.
+  UnixMilliseconds time = 0;
+  ShardId shard = 0;
+  std::string description;
+};
+
+// Returns the changes, oldest first, and logs a warning for times that the archive lacks.
+Result<std::vector<ArchivedChange>> list_changes(Archive& archive, const HistoryOptions& options);
+
+}  // namespace keelkv::backup

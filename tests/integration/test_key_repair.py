@@ -1,0 +1,213 @@
+"""`keelkv restore` of selected keys into a running cluster, and `keelkv backup history`."""
+
+import time
+
+import pytest
+
+from harness import compute_slot
+from harness.backup import format_time, run_backup, run_backup_once, run_tool, wait_until_archived
+from harness.recording_proxy import RecordingProxy
+from test_import_export import DEADLINE_MS, LIBRARY, assert_same_data, read_cluster
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return ["--archive", tmp_path / "archive"]
+
+
+def execute_all(cluster, *commands):
+    with cluster.create_client() as client:
+        for command in commands:
+            client.execute(*command)
+
+
+def record_time():
+    """Returns a time that is in another millisecond than the writes before and after the call."""
+    time.sleep(0.02)
+    now = time.time()
+    time.sleep(0.02)
+    return format_time(now)
+
+
+def repair_keys(archive, cluster, time_text, *options, check=True):
+    arguments = ["--address", cluster.seed_addresses[0], "--time", time_text, "--replace"]
+    return run_tool("restore", *archive, *arguments, *options, check=check)
+
+
+def read_history(archive, *options):
+    """Returns the time, the shard and the description of each change."""
+    lines = run_tool("backup", "history", *archive, *options).stdout.splitlines()
+    rows = [line.split(" ", 3) for line in lines]
+    return [(time_text, int(shard), description) for time_text, _, shard, description in rows]
+
+
+def read_descriptions(archive, *options):
+    return [description for _, _, description in read_history(archive, *options)]
+
+
+def test_only_the_selected_keys_return_to_the_time(start_cluster, archive):
+    cluster = start_cluster(shard_count=2)
+    slot = compute_slot("p*7")
+    same_slot_key = next(key for key in map(str, range(10**6)) if compute_slot(key) == slot)
+    other_keys = [same_slot_key, "p*7", "{p17}:gold", "{guild}{p*7}", "{}{p*7}"]
+    execute_all(
+        cluster,
+        ("HSET", "{p*7}:items", "sword", 1),
+        ("SET", "session:{p*7}", "token", "PXAT", DEADLINE_MS),
+        ("XADD", "{p*7}:mail", "1-1", "text", "hello"),
+        ("SET", "{p*7}:replay", "x" * 3_000_000),
+        *[("SET", key, "old") for key in other_keys],
+        *[("SET", f"price:{index}", "old") for index in range(20)],
+    )
+    original = read_cluster(cluster)
+    with cluster.connect_to_primary() as primary:
+        primary.execute("FUNCTION", "LOAD", LIBRARY)
+        repair_time = record_time()
+        primary.execute("FUNCTION", "LOAD", "REPLACE", LIBRARY.replace("42", "43"))
+    execute_all(
+        cluster,
+        ("HSET", "{p*7}:items", "sword", 0, "stick", 1),
+        ("DEL", "session:{p*7}", "{p*7}:mail"),
+        ("MSET", "{p*7}:replay", "short", "{p*7}:new", 1),
+        *[("SET", key, "new") for key in other_keys],
+        *[("SET", f"price:{index}", "new") for index in range(30)],
+    )
+    run_backup_once(cluster, archive)
+    execute_all(cluster, ("SET", "{p*7}:unarchived", 1))
+    expected = read_cluster(cluster)
+
+    repair_keys(archive, cluster, repair_time, "--hash-tag", "p*7", "--keep-new-keys")
+    for key in (b"{p*7}:items", b"session:{p*7}", b"{p*7}:mail", b"{p*7}:replay"):
+        expected[key] = original[key]
+    assert_same_data(read_cluster(cluster), expected)
+
+    output = repair_keys(archive, cluster, repair_time, "--hash-tag", "p*7").stdout
+    assert "Restored 4 keys" in output and "Deleted 2 other" in output
+    del expected[b"{p*7}:new"], expected[b"{p*7}:unarchived"]
+    assert_same_data(read_cluster(cluster), expected)
+
+    repair_keys(archive, cluster, repair_time, "--match", "price:*", "--parallel", 2)
+    expected = {key: value for key, value in expected.items() if not key.startswith(b"price:")}
+    expected |= {key: value for key, value in original.items() if key.startswith(b"price:")}
+    assert_same_data(read_cluster(cluster), expected)
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("FCALL", "answer", 0) == 43
+
+
+def test_keys_that_have_expired_since_are_deleted(cluster, archive):
+    deadline_ms = int(time.time() * 1000) + 3000
+    execute_all(
+        cluster,
+        ("SET", "{p}:boost", 1, "PXAT", deadline_ms),
+        ("HSETEX", "{p}:small", "PXAT", deadline_ms, "FIELDS", 1, "field", 1),
+        ("HSETEX", "{p}:large", "PXAT", deadline_ms, "FIELDS", 1, "field", "x" * 2_000_000),
+    )
+    repair_time = record_time()
+    execute_all(cluster, ("MSET", "{p}:boost", 2, "{p}:small", 2, "{p}:large", 2))
+    run_backup_once(cluster, archive)
+    time.sleep(max(deadline_ms / 1000 + 0.1 - time.time(), 0))
+    repair_keys(archive, cluster, repair_time, "--hash-tag", "p")
+    assert read_cluster(cluster) == {}
+
+
+def test_repeated_requests_of_a_repair_undo_no_later_write(cluster, archive):
+    execute_all(cluster, ("MSET", "{p}:small", "old", "{p}:large", "x" * 3_000_000))
+    repair_time = record_time()
+    overwrite = ("MSET", "{p}:small", "new", "{p}:large", "new", "{p}:created", "new")
+    execute_all(cluster, overwrite)
+    run_backup_once(cluster, archive)
+    with RecordingProxy(cluster.wait_for_primary()["address"]) as proxy:
+        repair_keys(archive, proxy, repair_time, "--hash-tag", "p")
+        recordings = proxy.list_recordings()
+        assert all(name in b"".join(recordings) for name in (b"RESTORE", b"RENAME", b":created"))
+        execute_all(cluster, overwrite)
+        proxy.replay_recordings(recordings)
+    with cluster.create_client() as client:
+        assert client.execute("MGET", *overwrite[1::2]) == ["new"] * 3
+
+
+def test_history_and_repair_follow_a_key_through_resharding(cluster, archive):
+    keys = [f"player:{index}" for index in range(20)]
+    with run_backup(cluster, archive):
+        execute_all(cluster, *[("HSET", key, "gold", 1) for key in keys])
+        wait_until_archived(archive)
+        cluster.run_cluster("reshard", "--shards", 2)
+        execute_all(cluster, *[("HINCRBY", key, "gold", 1) for key in keys])
+        with cluster.connect_to_primary(1) as primary:
+            key = primary.execute("RANDOMKEY")
+            record_time()
+            primary.execute("FLUSHALL")
+        execute_all(cluster, ("SET", key, "line\nbreak"))
+        wait_until_archived(archive)
+        cluster.run_cluster("reshard", "--shards", 1)
+        execute_all(cluster, ("PEXPIREAT", key, DEADLINE_MS), ("RENAME", key, f"{{{key}}}"))
+        wait_until_archived(archive)
+
+    history = read_history(archive, "--key", key)
+    assert [change[1:] for change in history] == [
+        (0, f'"{key}" set field "gold" to "1"'),
+        (1, f'"{key}" set field "gold" to "2"'),
+        (1, "FLUSHALL"),
+        (1, f'"{key}" set to "line\\nbreak"'),
+        (0, f'"{key}" expire at 2100-01-01T00:00:00.000Z'),
+        (0, f'"{key}" rename to "{{{key}}}"'),
+    ]
+    assert read_history(archive) == [history[2]]
+    times = ["--since", history[1][0], "--until", history[3][0]]
+    assert read_history(archive, "--key", key, *times) == history[1:4]
+    # The time of a change restores the state before it.
+    with cluster.create_client() as client:
+        for change_index, expected_gold in [(2, "2"), (1, "1"), (0, None)]:
+            repair_keys(archive, cluster, history[change_index][0], "--key", key)
+            assert client.execute("HGET", key, "gold") == expected_gold
+
+
+def test_result_of_a_large_command_is_listed_and_restored(cluster, archive):
+    for first_index in range(0, 100_000, 1000):
+        pairs = [item for index in range(first_index, first_index + 1000) for item in (index,) * 2]
+        execute_all(cluster, ("ZADD", "{s}board", *pairs))
+    execute_all(cluster, ("ZUNIONSTORE", "{s}next", 1, "{s}board", "WEIGHTS", 2))
+    expected = read_cluster(cluster)
+    execute_all(cluster, ("ZREMRANGEBYRANK", "{s}next", 0, 60_000))
+    run_backup_once(cluster, archive)
+
+    history = read_history(archive, "--key", "{s}next")
+    assert [change[2] for change in history] == ['"{s}next" result of a large command'] * 2
+    descriptions = read_descriptions(archive, "--match", "*board")
+    assert len(descriptions) == 100 and descriptions[-1].endswith(", and 992 more")
+    repair_keys(archive, cluster, history[1][0], "--key", "{s}next")
+    assert_same_data(read_cluster(cluster), expected)
+
+
+def test_history_starts_at_a_snapshot_of_a_resharded_cluster(cluster, archive):
+    cluster.run_cluster("reshard", "--shards", 2)
+    key = cluster.find_key_in_shard(1)
+    execute_all(cluster, ("SET", key, "before"))
+    cluster.run_cluster("snapshot")
+    run_backup_once(cluster, archive)
+    since = record_time()
+    execute_all(cluster, ("DEL", key))
+    run_backup_once(cluster, archive)
+    assert read_descriptions(archive, "--key", key, "--since", since) == [f'"{key}" delete']
+    assert "may lack changes" in run_tool("backup", "history", *archive).stderr
+
+
+def test_invalid_arguments_change_nothing(cluster, archive):
+    execute_all(cluster, ("SET", "{p}", "old"))
+    time_option = ["--time", record_time()]
+    execute_all(cluster, ("MSET", "{p}", "new", "{p}:new", 1))
+    run_backup_once(cluster, archive)
+    expected = read_cluster(cluster)
+    for options, message in [
+        (["--replace", "--hash-tag", "p"], "need --time"),
+        ([*time_option, "--hash-tag", "p"], "--replace"),
+        ([*time_option, "--replace", "--hash-tag", "{p}"], "between the braces"),
+        ([*time_option, "--replace", "--hash-tag", ""], "between the braces"),
+        ([*time_option, "--replace", "--hash-tag", "p", "--match", "*"], "excludes"),
+        ([*time_option, "--replace", "--keep-new-keys"], "needs --key"),
+        (["--time", "2100-01-01T00:00:00Z", "--replace", "--hash-tag", "p"], "archived only until"),
+    ]:
+        result = run_tool("restore", *archive, "--address", cluster.address, *options, check=False)
+        assert result.returncode != 0 and message in result.stderr
+    assert "Restored 0 keys" in repair_keys(archive, cluster, time_option[1], "--match", "").stdout
+    assert read_cluster(cluster) == expected
