@@ -1,6 +1,8 @@
 """Starts the servers under comparison, on other cores than the load generator's."""
 
+import math
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -14,8 +16,22 @@ from harness import Connection, LocalCluster, PortRange, ValkeyCluster, find_too
 from harness.paths import REPOSITORY_ROOT
 from harness.resp import is_listening
 
-ALL_CORES = sorted(os.sched_getaffinity(0))
-GENERATOR_CORES = ALL_CORES[-max(1, len(ALL_CORES) // 4) :]
+
+def list_usable_cores() -> list[int]:
+    """Leaves out a core that takes nearly all disk interrupts, because a thread there lags."""
+    cores = sorted(os.sched_getaffinity(0))
+    header, *lines = Path("/proc/interrupts").read_text().splitlines()
+    rows = [line.split()[1:] for line in lines if re.search(r"-req\.|nvme|ahci", line)]
+    counts = {
+        int(name.removeprefix("CPU")): sum(int(row[index]) for row in rows)
+        for index, name in enumerate(header.split())
+    }
+    limit = 0.9 * sum(counts.values())
+    return [core for core in cores if counts[core] <= limit or len(cores) < 8]
+
+
+ALL_CORES = list_usable_cores()
+GENERATOR_CORES = ALL_CORES[-math.ceil(len(ALL_CORES) / 4) :]
 SERVER_CORES = ALL_CORES[: -len(GENERATOR_CORES)] or ALL_CORES
 # KEELKV_BUILD_DIRECTORY may name an older build, which lacks the measuring tools.
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build"

@@ -46,8 +46,8 @@ struct NodeConfiguration {
   std::string client_host;  // Advertised to clients. Defaults to `host`.
   std::uint16_t client_port = 0;
   std::uint16_t client_port_count = 512;
-  std::uint32_t worker_count = 0;      // 0: one per core.
-  std::uint64_t max_memory_bytes = 0;  // 0: 80% of physical memory.
+  std::uint32_t worker_count = 0;      // 0 derives it from the available cores.
+  std::uint64_t max_memory_bytes = 0;  // 0 derives it from the available memory.
 };
 
 // [cluster]
@@ -67,7 +67,7 @@ struct LogSettings {
   ReadMode read_mode = ReadMode::kConfirmed;
   Duration min_confirmation_interval = 150us;  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
-  Duration min_lease_duration = 120ms;   // A node whose renewals are punctual requests this.
+  Duration min_lease_duration = 120ms;   // A node whose renewals are on time requests this.
   Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
   Duration min_append_interval{};        // A worker sends appends at most this often.
   Duration min_local_append_interval{};  // The same, to the log node in its own site.
@@ -76,10 +76,10 @@ struct LogSettings {
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
-  std::uint32_t max_concurrent_syncs = 1;
-  // Saves a tenth of a core per log node at the peak. It is off because completions then wait for a
-  // kernel thread on the core of the disk's interrupt. Turn it on if no busy thread runs on that
-  // core. See journal/log-storage.md.
+  std::uint32_t max_concurrent_syncs = 2;
+  // Saves a fifth of a core per log node and about 0.5 ms of write p99 at the peak. It is off
+  // because completions wait for a kernel thread on the core of the disk's interrupt, which adds 3
+  // ms if that core is busy. Turn it on if no busy thread runs there. See journal/peak-latency.md.
   bool async_journal_writes = false;
 };
 

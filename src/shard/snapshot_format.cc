@@ -63,7 +63,7 @@ class ParallelLoader {
     }
     for (std::future<Status>& result : results) KEELKV_RETURN_IF_ERROR(result.get());
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
-    for (store::Database& part : parts) KEELKV_RETURN_IF_ERROR(database.absorb(part));
+    for (store::Database& part : parts) KEELKV_RETURN_IF_ERROR(database.merge_from(part));
     return {};
   }
 

@@ -61,7 +61,7 @@ Status Database::load_snapshot_section(std::string_view effects) {
   return transaction_.replay(effects, /*is_snapshot=*/true);
 }
 
-Status Database::absorb(Database& other) {
+Status Database::merge_from(Database& other) {
   KEELKV_CHECK(other.state_->undo_log.is_empty() && other.state_->listeners.empty());
   const Keyspace& keyspace = state_->keyspace;
   for (std::size_t id = 0; (id = keyspace.find_nonempty_table(id, kTableCount)) < kTableCount;

@@ -87,7 +87,7 @@ class Database {
   Status load_snapshot_section(std::string_view effects);
   // Moves all data of `other` here. Fails if a slot has keys in both, which the partitions of a
   // valid snapshot never have.
-  Status absorb(Database& other);
+  Status merge_from(Database& other);
 
   // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed.
   // Best with 8 to 32 lookups.

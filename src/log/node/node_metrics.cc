@@ -10,7 +10,7 @@ void add_storage_metrics(io::MetricSet& metrics, const MetricSources& sources) {
   const StorageStatistics statistics = sources.storage.get_statistics();
   metrics.add_gauge("keelkv_log_start_info", "How the disk was classified at startup.", 1,
                     {{"kind", std::string(get_start_kind_name(sources.storage.get_start_kind()))}});
-  metrics.add_gauge("keelkv_log_disk_capacity_bytes", "Size of the disk, or max_disk_bytes.",
+  metrics.add_gauge("keelkv_log_disk_capacity_bytes", "Size of the disk, or max_disk_size.",
                     statistics.space.total_bytes);
   metrics.add_gauge("keelkv_log_disk_free_bytes", "Free disk space.", statistics.space.free_bytes);
   metrics.add_gauge("keelkv_log_disk_headroom_bytes", "Free space kept for the next snapshot.",

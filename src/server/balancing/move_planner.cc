@@ -13,7 +13,7 @@ constexpr double kMinSourceCoreCount = 0.4;
 constexpr double kMinDifferenceFraction = 0.25;
 constexpr double kMinGainFraction = 0.03;
 
-// Relieves the busiest worker that a move can relieve, by as much as possible.
+// Lowers the load of the busiest worker whose load a move can lower, by as much as possible.
 std::optional<PlannedMove> find_best_move(std::span<const PortLoad> ports,
                                           std::size_t worker_count) {
   std::vector<double> loads(worker_count);

@@ -27,7 +27,7 @@ void load_sections(const std::vector<SnapshotSection>& sections, std::uint64_t d
     const Status verified = verifier.add_section(section.effects);
     ASSERT_TRUE(verified) << verified.error().message;
   }
-  for (auto& [index, partition] : partitions) ASSERT_TRUE(database.absorb(partition));
+  for (auto& [index, partition] : partitions) ASSERT_TRUE(database.merge_from(partition));
   EXPECT_TRUE(verifier.finish(digest));
   EXPECT_EQ(database.get_digest(), digest);
 }
