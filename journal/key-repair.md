@@ -39,3 +39,8 @@ counts it, for each locked key that a fragment names.
 
 The log holds effects, so the history names no command or client, shows an expiry as a deletion and a stream's entries in their
 stored encoding, and omits a `FLUSHALL` that found no keys. It is sorted in memory, and refuses more than 1,000,000 changes.
+
+## Checks
+
+Two tests of `tests/integration/test_key_repair.py` ran against a build without the tokens and without the filter of served slots.
+The test of each rule failed.

@@ -76,7 +76,19 @@ the check, and each of one node's two workers 4 s. The lag stayed below 1 MB.
 36 load threads instead of 12 gave 64 and 192 MB/s for the last two rows, at a machine load of 10, and were not kept. About 1.5 s of
 each live load pass before its first write, because a snapshot is received whole before it is loaded. Overlapping the two was not tried.
 
+The rows above predate the fence of the load. It costs most for small keys. These are the times that the tool printed for one standalone
+source and three shards, in alternating runs at a machine load of 30 to 130:
+
+| Data | No fence | A script call for each key (kept) | A call for the queued keys of a slot |
+|---|--:|--:|--:|
+| 1,000,000 strings of 50 bytes | 0.8 to 1.6 s | 2.6 to 4.5 s, 2.7 times as long | 2.3 s, 2.5 to 2.8 times as long |
+| 300,000 strings of 1,000 bytes | 2.1 to 3.8 s | 3.8 s, as long (one run) | 2.5 to 2.9 s, 1.2 to 1.4 times as long |
+
+Each ratio compares adjacent runs. The guess that the call itself dominates was wrong: sharing it gained nothing and queued 32 MiB for
+each thread. The cost was not profiled.
+
 ## Checks
 
 `tests/integration/test_live_migration.py` ran against one build with three rules removed: the markers' filter, the comparison with
 `second_repl_offset`, and the postponement. The test of each rule failed.
+The tests of a replayed load and of a hash with 200,000 field deadlines failed on the executable from before their fixes.
