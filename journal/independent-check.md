@@ -95,3 +95,108 @@ The seeds reached 52 of the 70 named points in `src/`, not counting deliberate b
 | `server_token_replayed` | No test names it. The recorder's resent tokens exercise the behavior. |
 | `segment_replacement_written` | A test on real processes that crashes a node there, added after this count |
 | `shard_primary_diverged` | Unit tests of the replica and of the controller. No test makes a real primary diverge. |
+
+## Second check: all features at once
+
+**Problem.** After 9d4fcc2, reads, leases, membership, time, users, resharding, backups, the executor and the
+disk path all changed. Each change had its own fault tests, and few tests used two of them together.
+
+`tests/fault/test_mixed_faults.py` was written from the manual, without reading `src/`. In each round one
+node's wall clock stops or is off by 3 s or an hour, its elapsed time may jump, and a resharding and a snapshot
+begin. Meanwhile a log node reboots with an intact, old or empty disk while a site is dark; or the sites fail in
+turn; or three nodes pause and crash; or the node is suspended with its clock stopped. Some seeds also replace
+nodes, or move copies between workers.
+
+| Promise | Check |
+|---|---|
+| Linearizability, durability, tokens, monotonic replica reads | The recorded history, and the game workload with its audit |
+| A large command is atomic and applies once | The rollover history, which follows its slot through the reshardings |
+| A slow script applies once, or is undone whole | Two counters with exactly known values |
+| One clock moves no deadline and expires no token | Locks to within 2 ms, 30-minute sessions to within 1 s, resent tokens |
+| Memory churn changes no value | Every byte of the 10% that survive. The test does not assert that defragmentation ran. |
+| A change of a user holds at once on every node | `AUTH` on a random node after each change |
+| No copy diverges | No node logs a rebuild |
+| A running backup has no gap, and restores exactly | The sessions, counters, churned values, rollover state and audit on a restored cluster; one more restore for each round, to a time when a clock was wrong |
+
+With `bug_trust_own_wall_clock` the test fails with "lock78 exists 2126 ms too long". Seven short tests change
+data, tokens or users, and expect the new checks to fail.
+
+| Runs | Operations checked | Faults, besides those of clocks | Violations |
+|---|---|---|---|
+| 6 at 6d7b24d | 3,169,936 | 114 | 3 archive gaps |
+| 17 with the fix below, just before a26479f: every seed | 10,922,119 | 344 | 0 |
+| 5 at 585c525 | 2,886,398 | 96 | 0 |
+| 4 at 1dcc468 | 2,350,135 | 74 | 0 |
+| Random faults with lease reads, seed 100, beside the 17 | 957,826 | 92 | 0 |
+
+### Bug: removing a shard could leave a gap in a healthy archive
+
+Three of the first six runs ended with times that could not be restored, 0.1 s to 4.5 s just before a shard
+was removed. `backup status` reported each gap, and no restore was wrong. The test archives every 100 ms; the
+gap grows with that interval, which is 5 s by default.
+
+The archiver reads only up to a member's commit LSN, and calls a time complete once it has read everything that
+two members held then. Members learn of a commit from the leader's next message. If a removed shard's primary
+stops between an append and that message, no later leader sends it. The backup model missed this because it
+replicated every log before a removal, and the test on real processes removes an idle shard. It is rare even under
+load: 14 removals under a light load without faults showed no gap.
+
+| Option | Verdict |
+|---|---|
+| Take the commit LSN as the end of a removed shard's log | Unsafe: it is a hint, and may be older after a restart |
+| Stop the primary only after it has reported its last commit | A crash at that moment leaves the same gap |
+| Archive the whole log of the member with the highest position among two sites | Chosen. It has every commit, as in an election. The shard had already committed the departure of its slots, so an uncommitted entry after that changes no key. |
+
+The model now leaves a removed shard's log as it is, and catches `bug_wait_for_commits_of_removed_shard`. With
+that bug enabled, seed 101 shows the gap on real processes again.
+
+### The known faults, with other inputs
+
+Each fault that was fixed since 9d4fcc2 in these areas has a test, and none returned with the inputs below. The
+advice for ioredis, Lettuce and redis-rs, hash templates, expiring S3 tokens, a plaintext port beyond loopback and
+the firing of alerts were not tried again. The advice for Lettuce and redis-rs has no test.
+
+| Area | Input |
+|---|---|
+| Stopped clock | `HGETALL`, `DBSIZE`, a slow script, a large read and a write without effect on the suspended primary |
+| Wrong wall clock | A node starts 400 days ahead and becomes primary, with a resharding or a dark site; `XAUTOCLAIM`, `RESTORE` |
+| Expiry on an isolated replica | 16 commands, among them `DUMPSCAN`, `SORT_RO GET` and `CLUSTER GETKEYSINSLOT` |
+| Users, TLS | Rules added from three sites; a disabled user on a restarted, isolated node; an expired certificate for clients |
+| Resharding | `FLUSHDB ASYNC` and `FUNCTION DELETE` between 1 and 5 shards; a crash, handover or clock jump between two flushes |
+| Backup | Single runs between reshardings; a clock a day behind; S3 replies 408, 502 and 504; a deleted shard directory; a hash field of nearly 64 MiB |
+| Lost commits | Site a down and log-c1 reverted. The writes were quarantined and reported. |
+| Scripts, cursors, the example | Eight changes of shared Lua state; three more scans through Lua numbers; six invalid rewards |
+| RDB | Streams and lists at 26 sizes around the length boundaries, to and from Valkey |
+| Slow commands | 17 commands on 2 to 3 million elements or expired keys, six slow scripts, 40 large reads at once and an export: no election, and no other shard waited for more than 80 ms |
+
+### Caveats that a single fault can reach
+
+| Caveat | Fault | Result |
+|---|---|---|
+| Revocation takes up to 10 s on a node that is cut off | A partition | A deleted user keeps reading from that replica |
+| `KEELKV AUTH` takes the last known password | A restart while cut off | A disabled user was accepted, for diagnosis only |
+| A failover ends a move's wait for readers | A crash during a resharding | `KEYS`, `SCAN` or `DBSIZE` over all shards can miss or repeat keys without an error |
+| A copy applies every committed write | A node is unreachable while its shards grow | It can exceed `max_memory` |
+| Trims wait for a backup for 60 s | The archive is unreachable for longer | A reported gap |
+| `DBSIZE` counts a key until it is deleted | A partition | The isolated replica counted two expired keys, as did `CLUSTER COUNTKEYSINSLOT` |
+| Stock clients resend | A crash | A write without a token applies twice |
+
+### Review of the test edits since 9d4fcc2
+
+| Edit | Verdict |
+|---|---|
+| `TargetGetsConcurrentWritesAndShowsNothingEarly` counts the target's keys before the freeze | As strict. It first waits until the target holds data, and during the freeze the count must now wait. |
+| `IdleShardsSendFewMessages` allows 44 messages per node pair and second instead of 40 | Looser by exactly the new clock samples. The bound per shard is unchanged. |
+| `LeaseTest` moved to its own file | Stricter. All four cases remain, the quorum case in rounds instead of times, and four are new. |
+| The acceptor tests supply evidence of a lapsed lease | As strict: each refusal still rests on the acceptor's own clock |
+| Expected epochs 3 and 4 instead of 1 and 3 | As strict. They are still exact, the outage bound is unchanged, and the first also requires a single leader. |
+| `storage_crash_test` orders appends by the storage's own sequence | As strict within a log. It no longer demands the order of calls across logs, which large entries give up by design. |
+| `bug_trust_rebooted_member` runs with dark sites and without commit evidence | As strict for the quorum rule. Seed 6 exposes it, and is among the 40 that must pass without it. |
+| `LeaderStepsDownWhenDisksAreFull` stalls the disks instead | As strict, with the same 6 s. Full disks must now cause no election, which `full_disk_test.cc` checks. |
+| `test_random_faults` renames "lease" to "confirmed" | **Weaker:** lease reads lost their random faults on real processes. A soak test with the same four soak seeds restores them. |
+| `planner_test` drops "changed concurrently" | That request no longer exists. `test_cluster_wide_state.py` and the control simulation cover its replacement. |
+| `archive_test` | Stricter: exact ranges and both edges of a gap. The published S3 signature example went with the signer; the fake S3 server and SeaweedFS verify signatures. |
+| `test_upgrade` restarts the whole cluster | **Weaker, as is the promise:** mixed versions are refused, so nothing tests a rolling upgrade. |
+| `CopyRecoversWhenItsSnapshotVanishes` is a scenario instead of one seed | Stricter: it asserts that it reaches the case |
+| The simulator's workloads | Stricter overall: three more faults, and checked deadlines. Eight of 12 keys keep a whole history instead of ten, and the record workload stops writing when space is exhausted, as a shard does. |
+| The balancing policy's inputs, the histogram's buckets, port placement, the map's format version | They follow the new designs, and are as exact. A peer at 95% load may now receive sockets if its cycle is short. |

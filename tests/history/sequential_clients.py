@@ -1,4 +1,4 @@
-"""Clients that resend each request until it is answered, so that every reply has one right value."""
+"""Clients that resend each request until it is answered, so each reply has one right value."""
 
 import itertools
 import random
