@@ -121,3 +121,14 @@ obvious suspect, and were right. The flush had waited for a freeze, its primary 
 on the replica: the new executor had lost the call that refuses it. `tests/clients/test_keyless_handover.py`
 covers that call, but had last run before the executor was merged.
 With the call restored, the same 3,000 seeds passed, with about 160,000 moves and 11,700 refused attempts.
+
+## Readers across a failover
+
+The independent check noted that the wait for readers lived in the primary's memory, so a failover during a move let
+a fan-out `DBSIZE` count a slot twice. The simulator had hidden this: it skipped the count check after any fault.
+
+Logging each keyless read would turn it into a write. Instead, a new primary assumes that a reader came just before
+its term began. With the check enabled after faults, that alone left 12 of 2,400 seeds failing: the 5 s for readers
+ran from the start of the move, and waits for a flush or a failover had used them up before any reader came. The
+limit now counts only the time that readers delayed the move. All 2,400 seeds pass, and `bug_forget_readers_at_failover`
+shows that the check can fail.

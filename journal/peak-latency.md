@@ -85,3 +85,27 @@ Not tried, in the order of their promise:
 - A second event loop per log node. Its one loop is the busiest thread on the commit path.
 - Submitting journal writes from the loop with io_uring, which removes two of the nine wake-ups. Syncing on
   the loop saved 60 µs when idle ([log-storage.md](log-storage.md)), and T1 misses by about 100.
+
+## The disk's core, and journal writes in flight
+
+After [automatic pinning](core-pinning.md), the [stage timings](stage-timings.md) put the slowest writes behind the worker, and the generator still lagged by
+0.7 ms at p99. This guest's disk has one queue, whose interrupts and flush work all go to core 31, where a generator thread polled. The table above had dismissed
+that, from one run with steal. Three runs of 4 s with 300,000 players, at commit 67c0a21, with at most 0.3 cores of steal:
+
+| Variant | Write p99 (ms) | Generator lag p99 (ms) | Data + log cores |
+|---|---|---|---|
+| The generator on cores 24 to 31 | 5.5, 5.1, 5.2 | 0.79, 0.58, 0.66 | 11.0 + 3.5 |
+| Core 31 unused | 5.1, 6.2, 4.5 | 0.11, 0.15, 0.07 | 11.1 + 3.4 |
+| That, with three workers per node instead of four | 4.7, 5.0, 5.4 | 0.08 | 8.8 + 3.0 |
+| Core 31 unused, two journal writes in flight | 4.8, 5.4, 4.2 | 0.10 | 11.1 + 3.7 |
+| That, through Linux AIO | **4.2, 4.4, 4.3** | 0.10 | 11.0 + 3.1 |
+
+- The generator's lag was that one thread. The benchmarks now leave such a core out, for every server, so the cluster has 23 cores. That is a gain of the instrument.
+- Two writes in flight gained 0.3 to 0.9 ms in each run for 0.3 cores, and are the default.
+- **AIO, which had lost by 3 ms ([log-storage.md](log-storage.md)), wins once that core is free.** It stays a switch, because nothing keeps a busy thread off that core on a
+  user's machine. I tried to remove that condition, by letting pinned loops call `sched_yield` in each iteration, or by giving them a long time slice so that the kernel's worker
+  preempts them. The host withheld up to 9 cores during that comparison, and write p99 was 14 to 67 ms in no order. It decides nothing, neither was kept, and it is the next thing to repeat.
+- Clean reads have a p99 of about 3 ms in every variant, far above the sum of their stages. My guess, not checked: at this rate nearly every connection has a write in flight, so the
+  few reads that count as clean are mostly those sent right after a pause.
+
+A profile of the generator is flat: 54% kernel, and no function of its own above 4%.

@@ -126,3 +126,18 @@ shards in a loop, with a snapshot after each step.
 
 Each run's audit read 102,500 values and found none lost. Only the first run checked expiry times closely
 (`--clock-error-ms 100`), and only the second moved clocks and replaced machines.
+
+## Version 0.2: the peak on 46 machines
+
+One run, at commit 7f92cee. Each site had 4 log machines and 6 data machines of 4 vCPUs. Each of 16 clients used 1,024 slots and 250,000 players, with
+`--rate 112500 --threads 2 --connections 32 --pipeline 512 --arrival-interval 0.001`. That is the full rate, but pipelined and with 4 GB of data, so the rebuild
+is not comparable with the one above. A p99 here is a client's median over six seconds.
+
+| Period | Write p99 of the clients | Result |
+|---|---|---|
+| Three sites | 16-29 ms | |
+| Site a is cut off | 20-42 ms | The longest write gap was 156-250 ms for the 12 clients that lost a primary. The 16,113 failed requests were all writes on lost connections. |
+| It returns with empty disks | 42-57 ms in the first six seconds | Back to normal within 18 s, and no request failed. About twice the p99 misses the aim of 1.25 times. |
+| One data machine has 40 ms of delay, then another 5% loss | No six-second median stands out | Their primaries left after 1.8 s and 2.5 s |
+
+The audit read 20.5 million values back, and none was lost or wrong.

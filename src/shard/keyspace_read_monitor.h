@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.h"
 #include "commands/shard_counters.h"
 
@@ -14,19 +16,26 @@ class KeyspaceReadMonitor {
 
   // `read_count` is DatabaseStatistics::keyspace_read_count.
   void record_sample(std::uint64_t read_count, MonotonicTime now) {
-    if (std::exchange(read_count_, read_count) == read_count) return;
-    if (now >= burst_end_time_) burst_start_time_ = now;
+    if (std::exchange(read_count_, read_count) != read_count) record_read(now);
+  }
+
+  // A new primary calls this too, because its predecessor may just have answered a read.
+  void record_read(MonotonicTime now) {
+    burst_duration_ += now + kMaxReadGap - std::max(now, burst_end_time_);
     burst_end_time_ = now + kMaxReadGap;
   }
 
-  // A burst that does not end is a steady workload, which must not stop a resharding.
-  bool is_in_burst(MonotonicTime now) const {
-    return now < burst_end_time_ && now - burst_start_time_ < commands::kMaxFanOutDuration;
+  // Returns whether move `move_id`, which is ready to freeze its slots, has to wait. Reads that go
+  // on for longer than a fan-out in all are a steady workload, which must not stop a resharding.
+  bool should_delay_move(std::uint64_t move_id, MonotonicTime now) {
+    if (std::exchange(move_id_, move_id) != move_id) burst_duration_ = {};
+    return now < burst_end_time_ && burst_duration_ <= commands::kMaxFanOutDuration;
   }
 
  private:
   std::uint64_t read_count_ = 0;
-  MonotonicTime burst_start_time_;
+  std::uint64_t move_id_ = 0;
+  Duration burst_duration_{};  // The total since that move became ready.
   MonotonicTime burst_end_time_ = MonotonicTime::min();
 };
 

@@ -219,11 +219,10 @@ std::optional<FreezeRequest> MoveSource::make_freeze_request(MonotonicTime now) 
     return std::nullopt;
   }
   progress_->ready_time = std::min(progress_->ready_time, now);
-  const bool ignores_reads = now - progress_->ready_time >= commands::kMaxFanOutDuration;
   tick(now);
-  if (!ignores_reads && reads_.is_in_burst(now)) return std::nullopt;
+  if (reads_.should_delay_move(move_->move_id, now)) return std::nullopt;
   update_flush_counts(progress_->target_flushes);
-  return FreezeRequest{progress_->repeated_flushes, ignores_reads};
+  return FreezeRequest{progress_->repeated_flushes};
 }
 
 // A flush here repeats those of the target that were known before it. This needs no clock.

@@ -46,6 +46,7 @@ class MoveSource {
 
   void handle_reply(const ImportReply& reply, MonotonicTime now);
 
+  void begin_term(MonotonicTime now) { reads_.record_read(now); }
   // Call before uncommitted writes are undone.
   void end_term();
 

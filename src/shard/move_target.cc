@@ -96,7 +96,7 @@ bool MoveTarget::grant_freeze(const FreezeRequest& request, MonotonicTime now) {
   const bool is_newly_listed = context_.get_slot_ownership().get_owned_slots().none() &&
                                now - *first_import_time_ < kMinListedDuration &&
                                !reach_injection_point("bug_take_slots_before_listed");
-  const bool is_being_read = !request.ignores_reads && reads_.is_in_burst(now) &&
+  const bool is_being_read = reads_.should_delay_move(import_->attempt.move_id, now) &&
                              !reach_injection_point("bug_move_slots_between_counts");
   if (is_newly_listed || is_being_read || is_flush_pending(request.repeated_flushes)) return false;
   keyless_pause_deadline_ = now + kMaxKeylessPause;

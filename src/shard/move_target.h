@@ -16,6 +16,7 @@ class MoveTarget {
   void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
   void handle_finish(const ImportFinish& finish);
   void tick(MonotonicTime now);
+  void begin_term(MonotonicTime now) { reads_.record_read(now); }
   void end_term();
 
  private:

@@ -90,6 +90,10 @@ void Shard::handle_leadership_started() {
   is_accepting_commands_ = true;
   latency_sample_.reset();
   tracker_->begin_term(applied_lsn_);
+  if (!reach_injection_point("bug_forget_readers_at_failover")) {
+    move_source_.begin_term(host_.read_monotonic_clock());
+    move_target_.begin_term(host_.read_monotonic_clock());
+  }
   abort_inherited_group();
   update_role();
   log_info("shard {}: primary in epoch {} at LSN {}", get_id(), get_epoch(), applied_lsn_);

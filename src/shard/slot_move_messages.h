@@ -31,8 +31,6 @@ inline constexpr FlushKind kFlushKinds[] = {
 struct FreezeRequest {
   // The flushes of the target after which the source has executed one of the same kind.
   FlushCounts repeated_flushes;
-  // The move has waited long enough for clients that count or scan keys.
-  bool ignores_reads = false;
 };
 
 // `transfer.peer_shard` is the source. Chunk 0 starts the import.

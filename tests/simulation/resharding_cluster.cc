@@ -182,11 +182,6 @@ ShardId ReshardingCluster::get_newest_target_since(Duration time) const {
   return shard_id;
 }
 
-bool ReshardingCluster::is_undisturbed_for(Duration duration) const {
-  const auto is_recent = [&](Duration time) { return time_ - time < duration; };
-  return !is_recent(last_fault_time_) && (!is_moving_ || is_recent(moves_.back().start_time));
-}
-
 void ReshardingCluster::settle() {
   has_faults_ = false;
   is_settling_ = true;

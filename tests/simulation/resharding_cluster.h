@@ -47,8 +47,6 @@ class ReshardingCluster {
   ShardId get_newest_target_since(Duration time) const;
   // Returns the slots that the copy owned which executed the last command.
   const SlotSet& get_slots_at_last_execution() const { return slots_at_last_execution_; }
-  // Returns whether no fault happened in the last `duration`, and no move is older than that.
-  bool is_undisturbed_for(Duration duration) const;
 
   // Ends the faults, finishes the move, and compares each replica with its primary.
   void settle();

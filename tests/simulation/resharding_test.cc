@@ -185,10 +185,9 @@ class ModelClient {
 
   void count_keys() {
     cluster_.run_for(300ms);  // Ends the previous burst of reads.
-    const bool was_undisturbed = cluster_.is_undisturbed_for(4s);
     const Command command = cluster_.draw(2) == 0 ? Command{"DBSIZE"} : Command{"KEYS", "*"};
     const auto replies = fan_out(command, 100ms, kMaxReadFanOut);
-    if (!replies || !was_undisturbed || !cluster_.is_undisturbed_for(4s)) return;
+    if (!replies) return;
     resp::Reply total{.type = resp::ReplyType::kInteger};
     for (const resp::Reply& reply : *replies)
       total.integer += reply.integer + std::ssize(reply.elements);
@@ -265,10 +264,10 @@ TEST_P(ReshardingBug, IsFound) { expect_bug_is_found(GetParam(), 500, run_reshar
 INSTANTIATE_TEST_SUITE_P(
     , ReshardingBug,
     testing::Values("bug_continue_scan_after_slot_change", "bug_export_cross_slot_effect",
-                    "bug_fail_script_on_frozen_slot", "bug_hide_frozen_slots_on_replica",
-                    "bug_keep_deleted_library", "bug_keep_older_library",
-                    "bug_move_slots_between_counts", "bug_move_slots_between_flushes",
-                    "bug_take_slots_before_listed"),
+                    "bug_fail_script_on_frozen_slot", "bug_forget_readers_at_failover",
+                    "bug_hide_frozen_slots_on_replica", "bug_keep_deleted_library",
+                    "bug_keep_older_library", "bug_move_slots_between_counts",
+                    "bug_move_slots_between_flushes", "bug_take_slots_before_listed"),
     [](const auto& info) { return info.param; });
 
 }  // namespace
