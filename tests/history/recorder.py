@@ -29,7 +29,8 @@ from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnect
 from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
 from history.registers import EXPIRY_MS, REGISTER_TYPES, Command, Request
 
-# The errors that docs/developers/clients.md allows. Any other, ASK and TRYAGAIN included, is a violation.
+# The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
+# violation.
 REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABORT"}
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
