@@ -79,10 +79,29 @@ On an idle machine, at 10 million members, a union or a range store takes 1.5 s.
 export raised the game's write p99 to 24 ms, and its slowest write to 76 ms, because the log shares the disk. With
 write-back after each megabyte, these are 3.9 ms and 9.5 ms at 40 million members.
 
-[The figures for 40 million members](../docs/performance.md#large-shards) come from a session in which Valkey ran on
-the same machine at the same time, and the vCPUs waited 117 s in all for the host. Its time ran out during Valkey's
+`bench/season_end.py` runs each command on 40 million members, beside 28,000 game operations/s and writes to
+the source. Two runs had no error and no election. The target is ten times Valkey's speed, and no request above 20 ms.
+
+| Command | Time | Valkey | Write p99 of the game | Slowest request |
+|---|---|---|---|---|
+| None | | | 3.6-5.4 ms | 8 ms |
+| `ZUNIONSTORE` | 7.1-9.2 s | Not measured; 7x slower at 500,000 members | 5.0-10.7 ms | 11-36 ms: **missed** once |
+| `ZRANGESTORE` | 7.9-8.8 s | 46 s: **missed**, 5.6x | 6.4-10.5 ms | 18-28 ms: **missed** once |
+| `keelkv export` | 6.8-8.3 s | Not measured | 3.7-3.9 ms | 8-10 ms |
+| `COPY`, expiry | 4-13 ms | Not measured | 3.4-6.8 ms | 7-14 ms |
+
+Valkey ran on the same machine at the same time, and the vCPUs waited 117 s in all for the host. The run timed out during Valkey's
 union, so only the range store has a reference. On the busy machine, at 10 million members, Valkey took 57 s for the
 union, 14 s for the range store, 8.6 s for `COPY` and 7.3 s for `SAVE`.
+
+One later run completed Valkey's side at 40 million members, on the busy machine, whose other load varied between the two servers:
+
+| Seconds | Union | Range store | Export, or `SAVE` | `COPY` | Expiry |
+|---|---|---|---|---|---|
+| KeelKV | 12.9 | 20.3 | 10.9 | 0.049 | 0.013 |
+| Valkey | 282 | 112 | 28.7 | 38.8 | 0.001 |
+
+It had no error and no election. Sanitizer tests ran meanwhile, and the game's slowest write took 488 ms during the union and 837 ms during the export.
 
 Building costs 150-230 ns per member, on one thread. Its hottest instruction is the prefetch of the index slot, which
 suggests TLB misses; filling the index in hash order or on a second thread was not tried. A third of a union's CPU

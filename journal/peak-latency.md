@@ -109,3 +109,43 @@ that, from one run with steal. Three runs of 4 s with 300,000 players, at commit
   few reads that count as clean are mostly those sent right after a pause.
 
 A profile of the generator is flat: 54% kernel, and no function of its own above 4%.
+
+## Version 0.2 against 9d4fcc2, with the same instruments
+
+Commit 0c08f57 and 9d4fcc2 ran alternately, both with the new relay, the new generator and the free core. Runs took 60 s, except 8 s for Valkey and the old density.
+Steal was 0.4 cores in the first run of the first row, and otherwise 0.
+
+| Load | Server | Write p99 (ms) | Write p99.9 (ms) | Slowest write (ms) | Clean read p99 (ms) | Server cores |
+|---|---|---|---|---|---|---|
+| Peak | New | 6.95, 4.46, 4.39 | 10.0, 6.8, 8.7 | 27, 15, 43 | 3.70, 2.95, 2.85 | 14.7, 14.9, 14.5 |
+| | Old | 5.70, 4.78, 4.65 | 9.2, 7.9, 7.1 | 17, 17, 29 | 3.18, 2.92, 2.92 | 14.7, 14.5, 14.5 |
+| | Valkey | 0.98, 0.95, 0.97 | 2.5, 2.2, 2.0 | 13, 15, 21 | 0.96, 0.93, 0.94 | 16.8, 16.4, 16.5 |
+| Density | New | 4.10, 3.93, 3.96 | 6.1, 5.8, 48.8 | 11, 9, 99 | 0.81, 0.73, 0.70 | 8.5, 8.2, 8.1 |
+| | Old | 4.98, 4.98, 4.92 | 6.0, 6.9, 7.0 | 8, 9, 9 | 0.25, 0.26, 0.25 | 7.3, 7.3, 7.2 |
+
+**At the peak the server is no faster than before.** The published p99 fell from 12.6 to 4.5 ms, but the old server gets 4.8 ms from the same instruments. The work on the server
+paid for confirming every read, and no more. At density it gains 1 ms of write p99, and costs 0.9 cores and 0.5 ms of read p99. The one stall of 99 ms was not traced.
+
+### Loads that were not tuned
+
+The host withheld up to 17 cores during two of three repetitions, which decide nothing. In those, 13 requests of the 64 KiB mix failed, and 377,105 of the AIO peak, which fell seconds behind. The third,
+a single short run with at most 0.5 cores of steal:
+
+| Scenario | Result |
+|---|---|
+| Density with one write per read | Write p99 3.5 ms; the old server had 5.1 and 5.2, with a core of steal |
+| `large` | Write p99 6.7 ms; the old server had 6.0 in its one undisturbed run |
+| `mix64k` | 18,000 operations/s with a write p99 of 315 ms, against Valkey's 157,000 |
+| The peak with AIO and three workers | Write p99 10.5 ms on 11.3 cores, so their separate gains did not add up |
+| Density on Valkey | Write p99 0.5 ms on 3.8 cores |
+
+It also suggested a regression on one hot shard, which three more runs of 2 s at bf9572c confirmed. The second run of `writes` and the first of `hot` had up to 3 cores of steal.
+
+| Scenario | New | Old | New, with one setting changed |
+|---|---|---|---|
+| `writes`, thousands per second | 159, 105, 174 | 189, 147, 217 | `batch_interval = 0`: 163, 127, 162. One sync: 159, 148, 166. No spreading: 85, 57, 91. |
+| `hot`, thousands per second | 182, 271, 277 | 167, 291, 346 | |
+| `single`, write p50 above the floor (ms) | 0.20, 0.23, 0.23 | 0.23, 0.20, 0.20 | |
+
+**A saturated shard with unpipelined clients is 7 to 29% slower than at 9d4fcc2, and the cause is not found.** Neither input batching nor the second sync explains it. CPU time per write is no higher (18 to 20 µs against 21 to 23 without steal),
+and the data nodes use only 2.5 cores, so these closed-loop clients wait longer somewhere. The stage timings of `writes` are the next thing to read.

@@ -141,3 +141,14 @@ is not comparable with the one above. A p99 here is a client's median over six s
 | One data machine has 40 ms of delay, then another 5% loss | No six-second median stands out | Their primaries left after 1.8 s and 2.5 s |
 
 The audit read 20.5 million values back, and none was lost or wrong.
+
+The same cluster then ran three more tests. A p99 here is a client's over the whole run. Each audit read the 20.5 million values back, and none was lost or wrong.
+
+| Test | Result |
+|---|---|
+| 30 minutes at the peak | No failed request, and no expired lease. Write p99 was 23-39 ms, and the longest write gap 224 ms. A data node's resident memory grew by at most 2% in the last 20 minutes. |
+| Twice the peak for 45 s | It carried 3.6 million operations/s with no failed request, at a write p99 of 23-40 ms. So this was no overload, and shedding remains untested on separate machines. |
+| Power loss of all 30 servers at the peak, at commit bf9572c, which has two journal writes in flight | They restarted 5 s later. The clients' write gaps were 9.8-14.5 s. |
+
+**The controller moves primaries too readily on these machines.** In the 30 minutes it moved 58 away from a node that reached the log nodes several times more slowly than another, and later moved them back: 112 handovers
+without an injected fault. They cost no request. The guests share their hosts, so some of that slowness is real, but whether the handovers lowered any latency was not measured.

@@ -12,6 +12,11 @@ def read_file(path):
     return (REPOSITORY_ROOT / path).read_text()
 
 
+def list_anchors(path):
+    headings = re.findall(r"(?m)^#+ (.+)", path.read_text())
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
 def test_monitoring_page_lists_exactly_the_exported_metrics():
     source = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("src/**/*.cc"))
     exported = set(re.findall(f'"({METRIC_NAME})"', source)) - INFO_FIELDS
@@ -28,3 +33,15 @@ def test_configuration_page_lists_exactly_the_parsed_settings():
     documented = set(re.findall(r"`(\w+)`", "".join(first_cells)))
     assert "read_mode" in parsed
     assert documented == parsed
+
+
+def test_relative_links_name_existing_files_and_headings():
+    patterns = ("*.md", "docs/**/*.md", "journal/*.md", "spec/*.md", "examples/**/*.md")
+    broken_links = []
+    for page in (path for pattern in patterns for path in REPOSITORY_ROOT.glob(pattern)):
+        for link in re.findall(r"\]\(([^):\s]+)\)", page.read_text()):
+            relative_path, _, anchor = link.partition("#")
+            target = page.parent / relative_path if relative_path else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.relative_to(REPOSITORY_ROOT)}: {link}")
+    assert not broken_links, "\n".join(broken_links)
