@@ -148,4 +148,8 @@ It also suggested a regression on one hot shard, which three more runs of 2 s at
 | `single`, write p50 above the floor (ms) | 0.20, 0.23, 0.23 | 0.23, 0.20, 0.20 | |
 
 **A saturated shard with unpipelined clients is 7 to 29% slower than at 9d4fcc2, and the cause is not found.** Neither input batching nor the second sync explains it. CPU time per write is no higher (18 to 20 µs against 21 to 23 without steal),
-and the data nodes use only 2.5 cores, so these closed-loop clients wait longer somewhere. The stage timings of `writes` are the next thing to read.
+and the data nodes use only 2.5 cores, so these closed-loop clients wait longer somewhere.
+
+Three more runs, without steal, gave 161, 159 and 172 thousand against the old 223, 221 and 209. Turning off pinning or `move_copies` changed nothing. The stage timings locate the wait: at the median, a write
+spends 1.1 to 1.7 ms unread in its socket and its reply 0.9 to 1.1 ms before it is sent, while the commit takes 2.9 to 3.2 ms. Iterations have a p99 of 2.2 to 2.8 ms, and sending takes most of the workers' time. So
+clients seem to move in large groups, whose replies a worker sends without reading in between. Limiting the sends per iteration, or offloading more connections, was not tried.
