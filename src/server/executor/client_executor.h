@@ -52,8 +52,6 @@ class ClientExecutor : public RequestEnvironment,
 
   bool has_pending_request() const { return blocked_command_ || is_suspended_; }
   bool is_request_deferred() const { return is_request_deferred_; }
-  // The handler must then return without a reply or a side effect.
-  void defer_request() { is_request_deferred_ = true; }
 
   bool is_blocked() const { return blocked_command_ && !is_suspended_; }
   bool has_due_retry() const { return is_blocked() && blocked_command_->needs_retry(); }
