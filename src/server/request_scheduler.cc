@@ -185,7 +185,6 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   }
   const MonotonicTime start_time = now;
   const MonotonicTime deadline = now + kMaxTurnDuration;
-  shard::TimeWait& time_wait = session.get_output().get_gate().get_time_wait();
   if (session.trace) [[unlikely]] {
     RequestTracer::begin_turn(session, now);
   }
@@ -201,7 +200,7 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
                                         request.argument_count);
     const store::KeyLocation* location = request.location ? &*request.location : nullptr;
     const bool is_marked = session.get_input().is_marked(request.byte_count);
-    if (!is_marked) time_wait.forget_arrival_time();
+    if (!is_marked) session.forget_earlier_waits();
     if (!arguments.empty() && !session.execute_request(request.spec, arguments, location, now)) {
       // Clock samples that are requested from now on also serve the requests behind this one.
       if (!is_marked) session.get_input().mark_bytes();

@@ -32,11 +32,11 @@ void Session::refresh_input_limits() {
 }
 
 Session::Resumer Session::suspend() {
-  suspend_request();
+  delegate_request();
   return [post = port_.get_worker().make_session_poster(port_.get_index(), get_id())](
              ReplyFunction write_reply) {
     post([write_reply = std::move(write_reply)](Session& session) mutable {
-      session.resume_request([&] { write_reply(session, session.get_reply()); });
+      session.finish_delegated_request([&] { write_reply(session, session.get_reply()); });
     });
   };
 }
@@ -91,12 +91,12 @@ void Session::finish_turn(bool is_input_exhausted) {
   input_.rewind();
   has_waiting_requests_ = !is_input_exhausted;
   // An element popped for a client that has left would be lost.
-  if (has_input_ended_ && ((is_input_exhausted && !is_suspended()) || is_blocked())) {
+  if (has_input_ended_ && ((is_input_exhausted && !expects_callback()) || is_blocked())) {
     stop_blocking();
     is_closing_ = true;
   }
   release_replies();
-  if (!is_input_exhausted && can_execute() && !is_request_deferred()) {
+  if (!is_input_exhausted && can_execute() && !is_waiting()) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
   }
   update_flow_control(is_input_exhausted);
@@ -116,7 +116,7 @@ void Session::release_replies() {
   socket_queued_bytes_ = connection_.get_queued_bytes();
   if (!gate.is_empty()) return;
   get_output().forget_released_replies();
-  if (is_closing_ && !is_suspended()) connection_.close_after_flush();
+  if (is_closing_ && !expects_callback()) connection_.close_after_flush();
 }
 
 void Session::update_flow_control(bool is_input_exhausted) {

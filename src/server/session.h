@@ -85,7 +85,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void pause_for_move() { is_moving_ = true; }
   // Returns whether the kernel has taken every reply, and no callback is expected.
   bool is_idle() const {
-    return !is_closing_ && !is_suspended() && get_output().get_gate().is_empty() &&
+    return !is_closing_ && !expects_callback() && get_output().get_gate().is_empty() &&
            connection_.get_queued_bytes() == 0;
   }
   bool detach_socket() { return connection_.detach_socket(); }

@@ -119,6 +119,7 @@ void TestConnection::handle_wakeup() {
     if (!execute_request(spec, arguments, nullptr, now)) break;
     get_output().get_gate().get_time_wait().forget_arrival_time();
   }
+  if (input_.empty() && !has_pending_request()) forget_earlier_waits();
   deliver_replies();
 }
 

@@ -106,7 +106,8 @@ void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& repl
 void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   auto elapsed = std::chrono::system_clock::now().time_since_epoch();
   if (const shard::Shard* shard = session.get_port().find_shard()) {
-    const bool is_busy_for_other_client = shard->is_offloaded() && !session.is_suspended();
+    const bool is_busy_for_other_client =
+        shard->is_offloaded() && session.get_request_state() != RequestState::kRunning;
     elapsed += is_busy_for_other_client ? (shard->read_unix_time() - get_unix_milliseconds()) * 1ms
                                         : shard->get_clock_correction();
   }

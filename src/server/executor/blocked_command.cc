@@ -53,26 +53,14 @@ void BlockedCommand::schedule_retry() {
 
 BlockedCommand::RetryResult BlockedCommand::retry() {
   if (client_.is_leaving()) return RetryResult::kNotAttempted;
-  needs_retry_ = client_.is_suspended();
-  if (needs_retry_) return RetryResult::kNotAttempted;
-  const std::size_t reply_begin = client_.get_reply().get_position();
-  client_.get_port_executor().refresh_shard_time();
-  client_.execute_blocked_command(spec_, arguments_.get(), slot_);
-  needs_retry_ = is_deferred_ = client_.take_deferral();
-  return needs_retry_ ? RetryResult::kNotAttempted : conclude_retry(reply_begin);
+  if (client_.is_blocked()) return client_.retry_blocked_command();
+  needs_retry_ = true;
+  return RetryResult::kNotAttempted;
 }
 
-BlockedCommand::RetryResult BlockedCommand::conclude_retry(std::size_t reply_begin) {
-  client_.wake();
-  needs_retry_ = has_timed_out_;
-  is_deferred_ = false;
-  if (std::exchange(client_.blocking_request_, nullptr)) return RetryResult::kStillBlocked;
-  if (const std::string_view reply = client_.get_reply().get_bytes_since(reply_begin);
-      reply.starts_with('-')) {
-    client_.get_port_executor().get_statistics().record_failure(spec_.index, reply);
-  }
-  client_.finish_blocked_command(reply_begin);
-  return RetryResult::kFinished;
+void BlockedCommand::record_retry(bool is_complete) {
+  is_deferred_ = !is_complete;
+  needs_retry_ = is_deferred_ || has_timed_out_;
 }
 
 }  // namespace keelkv::server

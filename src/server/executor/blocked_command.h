@@ -4,6 +4,7 @@
 
 #include "base/slot.h"
 #include "commands/environment.h"
+#include "server/executor/atomic_request.h"
 #include "server/executor/blocking_registry.h"
 #include "server/executor/owned_arguments.h"
 
@@ -24,10 +25,13 @@ class BlockedCommand {
   BlockedCommand& operator=(const BlockedCommand&) = delete;
   ~BlockedCommand();
 
+  AtomicRequest get_request() const { return {.spec = &spec_, .arguments = arguments_.get()}; }
+  std::optional<Slot> get_slot() const { return slot_; }
+
   // Executes the command again. After kFinished, this object no longer exists.
   RetryResult retry();
-  // Ends a retry whose reply, if any, starts at `reply_begin`.
-  RetryResult conclude_retry(std::size_t reply_begin);
+  // A retry is incomplete if it has to wait, or continues on another thread.
+  void record_retry(bool is_complete);
   void schedule_retry();
   // Returns whether retry() must be called at the client's next wakeup.
   bool needs_retry() const { return needs_retry_; }

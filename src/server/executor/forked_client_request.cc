@@ -148,7 +148,7 @@ void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Depend
   ClientExecutor* const client = port_.find_client(client_id_);
   if (outcome == kInterrupted) {
     is_interrupted_ = true;
-    if (client != nullptr) client->repeat_offloaded_request();
+    if (client != nullptr) client->repeat_slow_request();
     return;
   }
   if (outcome == kExecuted) {
@@ -163,8 +163,8 @@ void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Depend
                   store::kMaxEffectsBytes));
   }
   if (client != nullptr) {
-    client->finish_offloaded_request(shard_request_, request_.get(), reply_buffer_,
-                                     port_.read_clock() - start_time_, dependency);
+    client->finish_slow_request({shard_request_, request_.get(), reply_buffer_,
+                                 port_.read_clock() - start_time_, dependency});
   } else if (!port_.get_outbox().is_empty()) {
     port_.publish_messages(dependency);
   }

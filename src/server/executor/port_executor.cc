@@ -56,14 +56,14 @@ void PortExecutor::pause_clients(Duration duration, bool pauses_reads) {
 void PortExecutor::resume_clients() {
   pause_ = {};
   for (const auto& [id, client] : clients_) {
-    if (client->is_request_deferred()) client->wake();
+    if (client->is_waiting()) client->wake();
   }
 }
 
 std::size_t PortExecutor::count_paused_clients() const {
   if (!pause_.is_active()) return 0;
-  return std::ranges::count_if(
-      clients_, [](const auto& entry) { return entry.second->is_request_deferred(); });
+  return std::ranges::count_if(clients_,
+                               [](const auto& entry) { return entry.second->is_waiting(); });
 }
 
 void PortExecutor::schedule_retry_of_blocked_commands() {

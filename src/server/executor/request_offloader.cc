@@ -74,8 +74,11 @@ class RequestOffloader::Execution {
     }
     reach_injection_point("offload_finished");
     offloader_.finish_execution(duration);
-    client->finish_offloaded_request(shard_request_, request_.get(),
-                                     environment_.get_reply_buffer(), duration);
+    client->finish_slow_request(
+        {shard_request_, request_.get(), environment_.get_reply_buffer(), duration});
+    // A command must have blocked before the replica applies the entries that could unblock it.
+    shard_.resume_after_offload();
+    port_.serve_blocked_clients();
     return true;
   }
 
@@ -96,7 +99,7 @@ class RequestOffloader::Execution {
     offloader_.finish_execution(port_.read_clock() - start_time_);
     shard_.abandon_offload();
     shard_.resume_after_offload();
-    if (ClientExecutor* client = environment_.find_client()) client->repeat_offloaded_request();
+    if (ClientExecutor* client = environment_.find_client()) client->repeat_slow_request();
     port_.schedule_retry_of_blocked_commands();
   }
 

@@ -19,7 +19,7 @@ class RequestOffloader {
   explicit RequestOffloader(PortExecutor& port) : port_(port) {}
 
   // Starts `request`, which the shard has just admitted, and later calls the client's
-  // finish_offloaded_request() or repeat_offloaded_request(). Returns false if it is too early for
+  // finish_slow_request() or repeat_slow_request(). Returns false if it is too early for
   // another slow request, and then wakes the client later.
   bool try_start(ClientExecutor& client, const shard::Request& shard_request,
                  const AtomicRequest& request);

@@ -99,7 +99,7 @@ void execute_exec(ClientExecutor& client, Arguments /*arguments*/, ReplyWriter& 
     reply.write_error(error.what());
   }
   client.get_watches().set_ignores_writes(false);
-  if (client.is_request_deferred()) {
+  if (client.get_request_state() != RequestState::kExecuting) {
     client.set_command_queue(std::move(queue));
   } else {
     client.get_watches().clear();

@@ -64,7 +64,7 @@ class RequestMeter {
     CALLGRIND_TOGGLE_COLLECT;
     CALLGRIND_DUMP_STATS;
     if (connection.has_pending_request()) return connection.is_blocked() ? "blocked" : "offloaded";
-    KEELKV_CHECK(!connection.is_request_deferred());
+    KEELKV_CHECK(!connection.is_waiting());
     const std::string& reply = connection.get_output().get_gate().get_buffer();
     return reply.starts_with('-') ? reply.substr(0, reply.find('\r')) : "answered";
   }

@@ -7,6 +7,7 @@ namespace keelkv::server {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::StartsWith;
 using Command = TestConnection::Command;
@@ -189,6 +190,84 @@ TEST_F(ExecutorTest, ClosedConnectionCancelsItsRequest) {
     for (int step = 0; step < 3; ++step) node_.port.offload_thread.run_step();
   }
   EXPECT_THAT(client_.execute({{"GET", "k"}}), ElementsAre("nil"));
+}
+
+// A large write of the key {k}locked never ends, because its task is held.
+class LockedKeyTest : public ExecutorTest {
+ protected:
+  static constexpr Duration kWaitTimeout = 30s;
+  static constexpr std::string_view kRefusal = "CLUSTERDOWN The request has waited 30000 ms";
+
+  LockedKeyTest() {
+    Command addition{"SADD", "{k}source"};
+    for (int index = 0; index < 100; ++index) addition.push_back(std::to_string(index));
+    writer_.execute({addition});
+    node_.port.settings.commands.max_inline_work = 50;
+    node_.copy.held_tasks.emplace();
+    EXPECT_THAT(writer_.execute({{"SUNIONSTORE", "{k}locked", "{k}source"}}), IsEmpty());
+  }
+
+  void advance_time(Duration duration) {
+    node_.copy.advance_time(duration);
+    node_.run_until_idle();
+  }
+
+  void finish_write() {
+    for (auto tasks = *std::exchange(node_.copy.held_tasks, {}); auto& task : tasks) task();
+    for (int step = 0; step < 4; ++step) advance_time(1ms);
+    EXPECT_THAT(writer_.take_replies(), ElementsAre("100"));
+  }
+
+  Client writer_{node_, 3};
+};
+
+TEST_F(LockedKeyTest, RequestWaitsForALockThatEndsInTime) {
+  EXPECT_THAT(client_.execute({{"SCARD", "{k}locked"}}), IsEmpty());
+  advance_time(kWaitTimeout - 1s);
+  finish_write();
+  EXPECT_THAT(client_.take_replies(), ElementsAre("100"));
+}
+
+TEST_F(LockedKeyTest, PipelineIsRefusedAfterOneTimeoutAndHasNoEffect) {
+  client_.execute({{"SADD", "{k}locked", "a"},
+                   {"SET", "{k}free", "1"},
+                   {"SUNIONSTORE", "{k}second", "{k}source"},
+                   {"IDEMPOTENT", "{k}token", "SADD", "{k}locked", "b"},
+                   {"DBSIZE"}});
+  advance_time(kWaitTimeout - 1ms);
+  EXPECT_THAT(client_.take_replies(), IsEmpty());
+  advance_time(1ms);
+  EXPECT_THAT(client_.take_replies(), ElementsAre(HasSubstr(kRefusal), "OK", HasSubstr(kRefusal),
+                                                  HasSubstr(kRefusal), HasSubstr(kRefusal)));
+  EXPECT_THAT(client_.execute({{"SCARD", "{k}locked"}, {"EXISTS", "{k}second"}}), IsEmpty());
+  finish_write();
+  EXPECT_THAT(client_.take_replies(), ElementsAre("100", "0"));
+}
+
+TEST_F(LockedKeyTest, RefusedTransactionIsDiscarded) {
+  client_.execute({{"MULTI"}, {"INCR", "{k}count"}, {"SADD", "{k}locked", "a"}, {"EXEC"}});
+  advance_time(kWaitTimeout);
+  EXPECT_THAT(client_.take_replies(), ElementsAre(HasSubstr(kRefusal)));
+  finish_write();
+  EXPECT_THAT(client_.execute({{"GET", "{k}count"}}), ElementsAre("nil"));
+}
+
+TEST_F(LockedKeyTest, BlockedCommandIsRefusedWhenItsRetryMeetsTheLock) {
+  client_.execute({{"BLMOVE", "{k}list", "{k}locked", "LEFT", "LEFT", "0"}});
+  other_.execute({{"RPUSH", "{k}list", "a"}});
+  advance_time(kWaitTimeout);
+  EXPECT_THAT(client_.take_replies(), ElementsAre(HasSubstr(kRefusal)));
+  finish_write();
+  EXPECT_THAT(client_.execute({{"LLEN", "{k}list"}}), ElementsAre("1"));
+}
+
+TEST_F(ExecutorTest, PauseAndBlockingOutlastTheWaitLimit) {
+  other_.execute({{"BLPOP", "list", "0"}});
+  node_.port.pause_clients(60s, /*pauses_reads=*/false);
+  client_.execute({kSlowIncrement, {"RPUSH", "list", "a"}});
+  node_.copy.advance_time(60s);
+  EXPECT_THAT(client_.execute({}), ElementsAre("1", "1"));
+  EXPECT_THAT(other_.take_replies(), ElementsAre(HasSubstr(R"("a")")));
 }
 
 }  // namespace

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "commands/command_context.h"
+#include "server/executor/atomic_request.h"
+#include "server/executor/client_state.h"
+
+namespace keelkv::server {
+
+// The services that command handlers use while a client's request runs on its worker.
+class ClientEnvironment : public RequestEnvironment, public ClientState {
+ public:
+  ClientEnvironment(PortExecutor& port, std::uint64_t id);
+
+  bool is_in_nested_command() const { return is_in_nested_command_; }
+  // Marks the start of the messages that discard_command_messages() drops.
+  void begin_command_messages() {
+    first_command_message_index_ = get_port_executor().get_outbox().get_message_count();
+  }
+
+  // RequestEnvironment
+  const commands::CommandTable& get_command_table() const final {
+    return get_port_executor().get_context().commands;
+  }
+  commands::ScriptEngine& get_script_engine() final {
+    return get_port_executor().get_script_engine();
+  }
+  MonotonicTime read_clock() const final { return get_port_executor().read_clock(); }
+  void log_command(std::string_view name) final;
+  void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
+                              std::string_view key) final;
+  std::optional<std::string> check_script_command(const commands::CommandSpec& spec,
+                                                  commands::Arguments arguments) final;
+  std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
+                                               commands::Arguments arguments) final;
+  bool is_memory_limit_reached() const final { return get_available_memory_bytes() == 0; }
+  SpaceLevel get_log_space_level() const final;
+  std::size_t get_available_memory_bytes() const final {
+    return get_port_executor().get_available_memory_bytes();
+  }
+  void discard_command_messages() final;
+  void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
+                              store::Transaction* transaction) final;
+  bool check_watches(store::Transaction& transaction) final;
+  void record_token_replay() final { ++get_port_executor().get_statistics().replayed_token_count; }
+
+ protected:
+  [[gnu::always_inline]] void run_handler(const commands::CommandSpec& spec,
+                                          commands::Arguments arguments,
+                                          store::Transaction& transaction) {
+    if (spec.keys.first == 1) get_port_executor().get_hot_keys().record_access(arguments[1]);
+    begin_command_messages();
+    commands::CommandContext context{transaction, arguments, get_reply(), *this};
+    commands::execute_command(spec, context);
+  }
+
+  // Drops the messages and statistics of a request whose transaction was undone.
+  void discard_side_effects();
+
+ private:
+  void handle_work_limit(std::size_t unit_count) final;
+
+  bool is_in_nested_command_ = false;
+  std::size_t first_command_message_index_ = 0;
+};
+
+}  // namespace keelkv::server

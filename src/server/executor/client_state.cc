@@ -1,0 +1,53 @@
+#include "server/executor/client_state.h"
+
+namespace keelkv::server {
+
+ClientState::ClientState(PortExecutor& port, std::uint64_t id)
+    : port_(port),
+      id_(id),
+      authorization_(port.get_context().users),
+      last_request_time_(port.read_clock()),
+      output_(*this),
+      watches_(port.get_watches(), id),
+      info_{.created_at = last_request_time_} {}
+
+void ClientState::reset_execution_state() {
+  command_queue_.reset();
+  watches_.clear();
+  get_reply().set_protocol(resp::Protocol::kResp2);
+  output_.set_mode(ReplyMode::kOn);
+  set_read_only(false);
+  info_.name.clear();
+  authorization_.reset(last_request_time_);
+  handle_user_change();
+}
+
+bool ClientState::authenticate(std::string_view name, std::string_view password) {
+  if (!authorization_.authenticate(name, password, last_request_time_)) return false;
+  handle_user_change();
+  return true;
+}
+
+bool ClientState::apply_users() {
+  const bool user_exists = authorization_.refresh_user();
+  if (get_user() == nullptr) handle_user_change();
+  const auto may_stay_subscribed = [this](SubscriptionKind kind) {
+    return std::ranges::all_of(get_subscriptions(kind), [&](const std::string& name) {
+      return get_user() != nullptr &&
+             get_user()->may_use_channel(name, kind == SubscriptionKind::kPattern);
+    });
+  };
+  return user_exists && std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed);
+}
+
+void ClientState::write_refusal(std::string& output, std::optional<Slot> slot) {
+  const std::string error = access_policy_.describe_refusal(slot);
+  port_.get_statistics().record_error(error);
+  resp::ReplyWriter(output).write_error(error);
+}
+
+std::string ClientState::describe_for_log() const {
+  return fmt::format("client {} at {} (user {:?})", id_, info_.address, get_user_name());
+}
+
+}  // namespace keelkv::server

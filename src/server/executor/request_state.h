@@ -1,0 +1,82 @@
+// The state machine of one client's current request. docs/contributors/architecture.md lists the
+// bound of each state's duration.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/clock.h"
+
+namespace keelkv::server {
+
+enum class RequestState : std::uint8_t {
+  kIdle,         // Every request so far has its reply in the gate.
+  kExecuting,    // The worker is running the request. No callback of the event loop ends here.
+  kWaiting,      // It has had no effect, and its owner submits it again after a wakeup.
+  kAuthorizing,  // It has had no effect, and the node is confirming that its users are current.
+  kRunning,      // It is too slow for the worker, and runs on another thread.
+  kBlocked,      // It is a command such as BLPOP, and is executed again when a key changes.
+  kDelegated,    // Its handler has passed it to another component, which supplies the reply.
+};
+
+constexpr bool is_valid_transition(RequestState from, RequestState to) {
+  using enum RequestState;
+  switch (from) {
+    case kExecuting:
+      return to != kExecuting;
+    case kAuthorizing:
+      return to == kWaiting;
+    case kWaiting:
+      return to == kExecuting || to == kBlocked;
+    case kBlocked:
+      return to == kExecuting || to == kIdle;
+    default:
+      return to == kExecuting;
+  }
+}
+
+class RequestStateMachine {
+ public:
+  RequestState get_state() const { return state_; }
+  bool is_in(RequestState state) const { return state_ == state; }
+
+  void enter_state(RequestState state) {
+    KEELKV_CHECK(is_valid_transition(state_, state), "request state {} cannot follow state {}",
+                 std::to_underlying(state), std::to_underlying(state_));
+    state_ = state;
+  }
+
+ private:
+  RequestState state_ = RequestState::kIdle;
+};
+
+// Limits the total time for which a request waits, whatever its causes and however they alternate.
+class WaitLimit {
+ public:
+  // The limit is this multiple of write_timeout, because a key stays locked for a whole large
+  // write.
+  static constexpr int kWriteTimeoutFactor = 20;
+
+  // Returns false once `timeout` has passed since the first call for the current request.
+  bool try_wait(MonotonicTime now, Duration timeout) {
+    if (!start_time_) start_time_ = now;
+    has_expired_ = now - *start_time_ >= timeout;
+    return !has_expired_;
+  }
+
+  // An expired limit also applies to the following requests, which have been waiting behind this
+  // one. Otherwise each request of a pipeline would wait for the whole timeout in turn.
+  void finish_request() {
+    if (!has_expired_) start_time_.reset();
+  }
+
+  void reset() { *this = {}; }
+
+ private:
+  std::optional<MonotonicTime> start_time_;
+  bool has_expired_ = false;
+};
+
+}  // namespace keelkv::server

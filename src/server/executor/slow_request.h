@@ -1,0 +1,37 @@
+// The only way in which a request leaves its worker, and the result with which it returns.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "server/executor/atomic_request.h"
+#include "shard/shard.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+
+struct SlowStart {
+  // This is false if the shard has undone the request, as in Shard::execute(), or if it is the turn
+  // of the shard's other requests. The client is woken after that turn.
+  bool is_running = false;
+  // Opening the keys of a fork can delete expired ones, which has this dependency.
+  shard::Dependency dependency = {};
+};
+
+// Starts `request`, which the shard has just admitted, on another thread. It runs on a fork if its
+// keys are known, and otherwise takes the shard's database. If it runs, the client gets one
+// call of finish_slow_request() or repeat_slow_request() if it still exists.
+SlowStart start_slow_request(ClientExecutor& client, const shard::Request& shard_request,
+                             const AtomicRequest& request);
+
+struct SlowResult {
+  const shard::Request& shard_request;
+  const AtomicRequest& request;
+  std::string& reply;
+  Duration duration;
+  // This is empty if the request had the shard's database, whose transaction is then still open.
+  std::optional<shard::Dependency> fork_dependency = std::nullopt;
+};
+
+}  // namespace keelkv::server
