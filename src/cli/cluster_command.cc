@@ -47,6 +47,11 @@ class ClusterCommandBuilder {
     add_node_commands();
     add_failover();
     add_log_commands();
+    add_command("finalize-upgrade",
+                "Enable this release's new features once every node runs it; cannot be undone",
+                [](ClusterOperations& operations, const ClusterArguments&) {
+                  return operations.finalize_upgrade();
+                });
   }
 
  private:

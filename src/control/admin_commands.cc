@@ -9,6 +9,7 @@
 #include "control/control_node.h"
 #include "control/planning/planner.h"
 #include "control/planning/trimming.h"
+#include "control/planning/upgrading.h"
 #include "control/status_report.h"
 
 namespace keelkv::control {
@@ -73,6 +74,17 @@ Status reshard(ControlNode& node, const AdminCall& call) {
 
 Status rebalance(ControlNode& node, const AdminCall& call) {
   return submit_request(node, StartRebalancing{}, call);
+}
+
+Status finalize_upgrade(ControlNode& node, const AdminCall& call) {
+  node.refresh_view([&node, call] {
+    // A controller of an older release could not decode the request, and so not refuse it.
+    MapEditor editor(node.get_map());
+    const Status status = begin_finalization(editor, node.get_view());
+    if (!status) return call.reply(std::unexpected(status.error()));
+    std::ignore = submit_request(node, FinalizeUpgrade{}, call);
+  });
+  return {};
 }
 
 Status add_node(ControlNode& node, const AdminCall& call) {
@@ -220,6 +232,7 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|init", initialize_cluster},
     {"keelkv|reshard", reshard},
     {"keelkv|rebalance", rebalance},
+    {"keelkv|finalize-upgrade", finalize_upgrade},
     {"keelkv|add-node", add_node},
     {"keelkv|remove-node", remove_node},
     {"keelkv|failover-shard", run_with_current_view<fail_over_shard>},

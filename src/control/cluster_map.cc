@@ -15,11 +15,23 @@ struct MapRecord {
   std::vector<MapChange> changes;
 };
 
+ClusterVersion read_version(const SharedTable& settings, std::string_view key) {
+  const auto entry = settings.find(key);
+  if (entry == settings.end()) return ClusterVersion::k1;
+  return decode<ClusterVersion>(entry->second).value();
+}
+
 }  // namespace
 
 const CopyRecord* ShardRecord::find_copy(std::string_view node) const {
   const auto copy = std::ranges::find(copies, node, &CopyRecord::node);
   return copy == copies.end() ? nullptr : &*copy;
+}
+
+ClusterVersion ClusterMap::get_version() const { return read_version(settings, kVersionKey); }
+
+ClusterVersion ClusterMap::get_required_version() const {
+  return read_version(settings, kRequiredVersionKey);
 }
 
 const NodeRecord* ClusterMap::find_node(std::string_view name) const {
@@ -88,6 +100,10 @@ Result<std::vector<MapChange>> decode_map_record(std::string_view record) {
   }
   KEELKV_ASSIGN_OR_RETURN(MapRecord decoded, decode<MapRecord>(reader.get_remaining()));
   return std::move(decoded.changes);
+}
+
+SharedEntry make_version_entry(std::string_view key, ClusterVersion version) {
+  return {SharedTableId::kSettings, std::string(key), encode(version)};
 }
 
 NodeRecord make_node_record(const config::NodeConfiguration& node) {

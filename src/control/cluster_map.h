@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/slot.h"
 #include "config/configuration.h"
 #include "log/protocol/membership.h"
@@ -21,6 +22,10 @@ inline constexpr std::uint32_t kMaxShardCount = 4096;
 // Cluster-wide entries whose values only the server interprets.
 using SharedTable = std::map<std::string, std::string, std::less<>>;
 enum class SharedTableId : std::uint8_t { kUsers, kSettings };
+
+// These entries of the settings table hold cluster versions. Release 0.2 preserves them there.
+inline constexpr std::string_view kVersionKey = "cluster-version";
+inline constexpr std::string_view kRequiredVersionKey = "required-cluster-version";
 
 struct NodeRecord {
   std::string name;
@@ -123,6 +128,10 @@ struct ClusterMap {
   SharedTable settings;
 
   bool is_initialized() const { return !cluster.id.empty(); }
+  // Nodes may write the messages and formats of this version.
+  ClusterVersion get_version() const;
+  // Nodes refuse peers that lack this version. It is higher while an upgrade is being finalized.
+  ClusterVersion get_required_version() const;
   const NodeRecord* find_node(std::string_view name) const;
   const SharedTable& get_table(SharedTableId id) const;
   void apply_change(const MapChange& change);
@@ -136,6 +145,7 @@ struct ClusterMap {
 std::string encode_map_record(const std::vector<MapChange>& changes);
 Result<std::vector<MapChange>> decode_map_record(std::string_view record);
 
+SharedEntry make_version_entry(std::string_view key, ClusterVersion version);
 NodeRecord make_node_record(const config::NodeConfiguration& node);
 log::NodeAddress make_node_address(const NodeRecord& node);
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/cluster_version.h"
 #include "control/copy_status.h"
 #include "io/tls.h"
 #include "log/client/path_monitor.h"
@@ -21,7 +22,8 @@ struct NodeView {
   bool has_failed = false;    // It was reachable, and then unreachable, at least once.
   MonotonicTime change_time;  // When is_reachable last changed.
   bool is_shutting_down = false;
-  std::string version;
+  std::string version;  // Its release.
+  ClusterVersion supported_version = kNewestClusterVersion;
   std::string problem;
   UnixMilliseconds certificate_expiry_time = io::TlsContext::kNoExpiry;
   std::uint64_t capacity_bytes = 0;         // Memory of a data node, disk of a log node.
@@ -33,6 +35,10 @@ struct NodeView {
   std::uint64_t quarantined_log_count = 0;  // Log nodes only.
   std::map<ShardId, CopyStatus> copies;     // Includes the system shard. Kept while unreachable.
   bool is_disk_full = false;                // Log nodes only.
+
+  // Log nodes only; see log::LogNodeStatus.
+  ClusterVersion stored_version = ClusterVersion::k1;
+  std::set<std::string> outdated_peers;
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;

@@ -274,6 +274,7 @@ void ControlNode::run_update() {
   last_update_time_ = MonotonicClock::now();
   const ClusterMap& map = get_map();
   const std::vector<NodeRecord> nodes = list_nodes();
+  peers_.require_version(map.get_required_version());
   peers_.set_nodes(nodes);
   if (has_unpublished_map() && map.is_initialized()) {
     system_log_.get_session().set_seeds(list_log_nodes(nodes));

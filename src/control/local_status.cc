@@ -122,6 +122,7 @@ NodeStatus LocalStatus::make_empty_status() const {
 bool apply_node_status(NodeView& node, NodeStatus status) {
   bool is_urgent = node.is_shutting_down != status.is_shutting_down;
   node.version = std::move(status.version);
+  node.supported_version = status.supported_version;
   node.capacity_bytes = status.memory_capacity_bytes;
   is_urgent |= store_resident_bytes(node, status.resident_bytes);
   node.certificate_expiry_time = status.certificate_expiry_time;

@@ -43,6 +43,8 @@ struct SetPreferredNodes {
 
 struct StartRebalancing {};
 
+struct FinalizeUpgrade {};
+
 enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
 
 // A change of users or settings, whose arguments only the SharedStatePolicy interprets.
@@ -51,8 +53,9 @@ struct EditSharedState {
   std::vector<std::string> arguments;
 };
 
-using MapRequest = std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount,
-                                SetPreferredNodes, StartRebalancing, EditSharedState>;
+using MapRequest =
+    std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
+                 StartRebalancing, EditSharedState, FinalizeUpgrade>;
 
 // The client on whose behalf a node makes a request.
 struct Requester {
@@ -170,6 +173,7 @@ struct NodeStatus {
   bool is_complete = false;
   // A complete status has the sender's NodeView::lagging_logs of each log node.
   std::map<std::string, std::set<ShardId>> lagging_logs;
+  ClusterVersion supported_version = kNewestClusterVersion;
 };
 
 struct Reply {

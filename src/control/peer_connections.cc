@@ -48,6 +48,11 @@ void PeerConnections::set_nodes(const std::vector<NodeRecord>& nodes) {
   }
 }
 
+void PeerConnections::require_version(ClusterVersion version) {
+  required_version_ = std::max(required_version_, version);
+  context_.versions->require_cluster_version(version);
+}
+
 void PeerConnections::send_request(const std::string& node, PeerRequest body, Duration timeout,
                                    RequestCallback callback) {
   io::PeerChannel* channel = find_channel(node, NodeRole::kData);
@@ -138,6 +143,10 @@ void PeerConnections::handle_log_node_frame(const std::string& node, std::string
   view.quarantined_log_count = status->quarantined_log_count;
   view.stored_logs = std::move(status->shards);
   view.held_logs = std::move(status->held_shards);
+  view.version = std::move(status->release);
+  view.supported_version = status->supported_version;
+  view.stored_version = status->stored_version;
+  view.outdated_peers = std::move(status->outdated_peers);
   exchange_.handle_complete_status(node, MonotonicClock::now());
   finish_requests_to(node, RequestResult());
 }
@@ -168,7 +177,7 @@ void PeerConnections::finish_requests_to(const std::string& node,
 
 void PeerConnections::poll_log_node(const std::string& node) {
   if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
-    channel->send_message(log::LogNodeStatusRequest{});
+    channel->send_message(log::LogNodeStatusRequest{required_version_});
   }
 }
 

@@ -21,6 +21,9 @@ class PeerConnections {
   // Connects to each of `nodes` except this one, and forgets all others.
   void set_nodes(const std::vector<NodeRecord>& nodes);
 
+  // Makes this process, and each log node that it polls, refuse peers that lack `version`.
+  void require_version(ClusterVersion version);
+
   // See SystemShardHost::send_request. A log node answers any request with its fresh status.
   void send_request(const std::string& node, PeerRequest body, Duration timeout,
                     RequestCallback callback);
@@ -60,6 +63,7 @@ class PeerConnections {
   std::map<std::string, Peer> peers_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t next_request_id_ = 0;
+  ClusterVersion required_version_ = ClusterVersion::k1;
 };
 
 }  // namespace keelkv::control

@@ -19,6 +19,7 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
       {"site", node.site},
       {"peer_address", io::format_endpoint({node.host, node.peer_port})},
       {"is_reachable", view.is_reachable},
+      {"version", view.version},
       {"state_age_seconds", to_seconds(state.now - view.change_time)},
       {"is_leaving", node.is_leaving},
       {"is_safe_to_restart", is_safe_to_restart(state, node)},
@@ -44,7 +45,6 @@ Json describe_node(const ClusterState& state, const NodeRecord& node) {
       state.map.shards, [&node](const auto& entry) { return entry.second.find_copy(node.name); });
   json["primary_count"] = primary_count;
   json["address"] = io::format_endpoint({node.client_host, node.client_port});
-  json["version"] = view.version;
   return json;
 }
 
@@ -132,6 +132,8 @@ Json describe_cluster(const ClusterState& state) {
   return {{"name", state.configuration.cluster.name},
           {"reported_by", state.reporting_node},
           {"is_initialized", map.is_initialized()},
+          {"version", get_version_number(map.get_version())},
+          {"newest_version", get_version_number(kNewestClusterVersion)},
           {"controller", controller ? Json(controller->node) : Json()},
           {"log_members", describe_log_members(state.view, kSystemShardId)},
           {"needs_forced_recovery", needs_forced_recovery(state, kSystemShardId)},

@@ -75,6 +75,7 @@ struct Topology {
   bool is_initialized = false;
   bool is_member = false;  // The cluster map lists this node.
   std::string cluster_id;
+  ClusterVersion cluster_version = ClusterVersion::k1;
   std::vector<ShardRoute> shards;  // Sorted by id.
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);

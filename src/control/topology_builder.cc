@@ -103,6 +103,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.is_initialized = true;
   topology.is_member = map.find_node(self.name) != nullptr;
   topology.cluster_id = map.cluster.id;
+  topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
   topology.users = map.users;
   topology.settings = map.settings;
 

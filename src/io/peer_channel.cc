@@ -38,8 +38,10 @@ PeerChannel::PeerChannel(EventLoop& loop, const PeerContext& context, const Peer
               make_stream_options(context, peer)),
       idle_timer_(loop, [this] { check_idle_time(); }),
       idle_timeout_(idle_timeout),
+      versions_(context.versions),
       is_awaiting_hello_reply_(true) {
-  send_message(PeerHello{.cluster = context.cluster,
+  send_message(PeerHello{.oldest_version = versions_->get_required_version(),
+                         .cluster = context.cluster,
                          .source_node = context.node,
                          .source_site = context.site,
                          .destination_node = peer.node,
@@ -51,7 +53,8 @@ PeerChannel::PeerChannel(EventLoop& loop, const PeerContext& context, FileDescri
                          Callbacks callbacks)
     : callbacks_(std::make_shared<Callbacks>(std::move(callbacks))),
       stream_(loop, std::move(socket), *this, {.tls = context.tls, .is_urgent = true}),
-      idle_timer_(loop, nullptr) {}
+      idle_timer_(loop, nullptr),
+      versions_(context.versions) {}
 
 PeerChannel::~PeerChannel() { *is_active_ = false; }
 
@@ -119,6 +122,10 @@ std::size_t PeerChannel::handle_input(std::string_view input) {
 }
 
 void PeerChannel::handle_frame(std::string_view frame) {
+  if (version_ < versions_->get_required_version()) [[unlikely]] {
+    return handle_close({ErrorCode::kPermissionDenied,
+                         "the upgrade is finalized, and the peer runs an older release"});
+  }
   const std::shared_ptr<Callbacks> callbacks = callbacks_;
   if (!std::exchange(is_awaiting_hello_reply_, false)) [[likely]] {
     callbacks->handle_frame(frame);
@@ -130,6 +137,7 @@ void PeerChannel::handle_frame(std::string_view frame) {
   } else if (!reply->refusal.empty()) {
     handle_close({ErrorCode::kPermissionDenied, "connection refused: " + reply->refusal});
   } else {
+    version_ = reply->version;
     max_frame_bytes_ = kMaxFrameBytes;
     if (callbacks->handle_open) callbacks->handle_open();
   }

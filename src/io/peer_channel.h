@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/types.h"
 #include "io/peer_handshake.h"
+#include "io/peer_versions.h"
 #include "io/stream.h"
 
 namespace keelkv::io {
@@ -22,6 +23,7 @@ struct PeerContext {
   std::string site;               // Empty for a command-line tool, which bypasses the relay.
   std::optional<Endpoint> relay;  // Carries the connections to other sites, if set.
   std::shared_ptr<TlsContext> tls;
+  std::shared_ptr<PeerVersions> versions = std::make_shared<PeerVersions>();
 };
 
 struct PeerAddress {
@@ -108,6 +110,9 @@ class PeerChannel final : private StreamHandler {
   Stream stream_;
   Timer idle_timer_;
   Duration idle_timeout_{};
+  std::shared_ptr<const PeerVersions> versions_;
+  std::shared_ptr<const std::string> outdated_peer_;  // See PeerVersions::add_outdated_peer().
+  std::uint32_t version_ = kNewestProtocolVersion;    // The handshake may lower it.
   std::size_t max_frame_bytes_ = kMaxHandshakeBytes;
   std::uint64_t sent_bytes_at_last_tick_ = 0;
   int idle_tick_count_ = 0;

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "io/endpoint.h"
 
 namespace keelkv::io {
@@ -17,9 +18,14 @@ using FrameSize = std::uint32_t;
 inline constexpr std::uint32_t kMaxHandshakeBytes = 4096;
 inline constexpr std::uint32_t kPeerMagic = 0x4C45454B;  // "KEEL"
 
+// Protocol versions 1 and 2 precede the first cluster version.
+constexpr std::uint32_t get_protocol_version(ClusterVersion version) {
+  return get_version_number(version) + 2;
+}
+
 // The versions of the node-to-node messages that this build reads and writes.
-inline constexpr std::uint32_t kOldestProtocolVersion = 3;
-inline constexpr std::uint32_t kNewestProtocolVersion = 3;
+inline constexpr std::uint32_t kOldestProtocolVersion = get_protocol_version(ClusterVersion::k1);
+inline constexpr std::uint32_t kNewestProtocolVersion = get_protocol_version(kNewestClusterVersion);
 
 // Asks the delay relay to forward the rest of the connection to `destination`.
 struct RelayRequest {

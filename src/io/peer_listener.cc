@@ -57,21 +57,24 @@ void PeerListener::finish_handshake(HandshakeIterator handshake, std::string_vie
   std::unique_ptr<PeerChannel> channel = std::move(handshake->channel);
   handshakes_.erase(handshake);
   channel->max_frame_bytes_ = kMaxFrameBytes;
-  channel->send_message(
-      PeerHelloReply{.version = std::min(hello->newest_version, kNewestProtocolVersion)});
+  channel->version_ = std::min(hello->newest_version, kNewestProtocolVersion);
+  if (channel->version_ < kNewestProtocolVersion) {
+    channel->outdated_peer_ = context_.versions->add_outdated_peer(hello->source_node);
+  }
+  channel->send_message(PeerHelloReply{.version = channel->version_});
   services_.at(hello->service)(*hello, std::move(channel));
 }
 
 Status PeerListener::check_hello(const Result<PeerHello>& hello) const {
   constexpr ErrorCode kRefused = ErrorCode::kPermissionDenied;
   if (!hello || hello->magic != kPeerMagic) return make_error(kRefused, "malformed handshake");
-  if (hello->oldest_version > kNewestProtocolVersion ||
-      hello->newest_version < kOldestProtocolVersion) {
+  const std::uint32_t required_version = context_.versions->get_required_version();
+  if (hello->oldest_version > kNewestProtocolVersion || hello->newest_version < required_version) {
     return make_error(kRefused,
-                      "node {:?} has protocol versions {}-{}, and node {:?} has {}-{}: stop every "
-                      "node, and start them all with the same release",
+                      "node {:?} has protocol versions {}-{}, and node {:?} has {}-{}: upgrade "
+                      "the one with the lower versions",
                       hello->source_node, hello->oldest_version, hello->newest_version,
-                      context_.node, kOldestProtocolVersion, kNewestProtocolVersion);
+                      context_.node, required_version, kNewestProtocolVersion);
   }
   if (hello->cluster != context_.cluster) {
     return make_error(kRefused, "node {:?} belongs to cluster {:?}, not {:?}", context_.node,

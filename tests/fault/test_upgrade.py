@@ -1,44 +1,46 @@
-"""The upgrade from the previous release, whose executable scripts/test-upgrade builds."""
+"""The rolling upgrade from the previous release, which scripts/build-previous-release builds."""
 
-import os
+import json
 from pathlib import Path
 
 import pytest
 
-from harness import KEELKV, wait_until
+from harness import KEELKV
+from harness.paths import PREVIOUS_KEELKV
+
+NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 
 
 @pytest.fixture
 def previous_cluster(start_cluster):
-    executable = Path(os.environ["KEELKV_PREVIOUS_EXECUTABLE"])
-    return start_cluster(shard_count=3, executable=executable)
+    return start_cluster(shard_count=3, executable=PREVIOUS_KEELKV)
 
 
-def test_restart_with_this_release_keeps_every_write(previous_cluster, start_load):
+def restart_node(cluster, name, executable):
+    cluster.terminate_node(name)
+    cluster.executable = executable
+    cluster.start_nodes(name)
+    assert Path(f"/proc/{cluster.get_node(name)['pid']}/exe").samefile(executable)
+    cluster.wait_until_healthy()
+
+
+def get_cluster_version(cluster):
+    return json.loads(cluster.run_cluster("status", "--json").stdout)["cluster"]["version"]
+
+
+def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
     cluster = previous_cluster
     load = start_load(cluster)
+    for name in NODE_NAMES:
+        restart_node(cluster, name, KEELKV)
+        load.wait_for_progress()
+    assert get_cluster_version(cluster) == 1
     cluster.run_cluster("snapshot")
+    for executable in (PREVIOUS_KEELKV, KEELKV):
+        for name in ("log-b1", "data-b1"):
+            restart_node(cluster, name, executable)
+            load.wait_for_progress()
+    cluster.run_cluster("finalize-upgrade")
+    assert get_cluster_version(cluster) == 2
     load.wait_for_progress()
-    cluster.stop_cluster()
-    cluster.executable = KEELKV
-    cluster.start_cluster()
-    assert Path(f"/proc/{cluster.get_node('data-a1')['pid']}/exe").samefile(KEELKV)
-    load.wait_for_progress()
-    cluster.wait_until_healthy()
-    # The new log node refills from files that the previous release wrote.
-    cluster.wipe_nodes("log-a1")
-    cluster.start_nodes("log-a1")
-    cluster.wait_until_healthy()
-    cluster.run_cluster("reshard", "--shards", 4)
-    cluster.run_cluster("snapshot")
     load.finish()
-
-
-def test_node_of_the_previous_release_is_refused(previous_cluster):
-    cluster = previous_cluster
-    cluster.terminate_node("log-a1")
-    cluster.executable = KEELKV
-    cluster.start_nodes("log-a1")
-    log_path = next(cluster.directory.rglob("log-a1.log"))
-    advice = "start them all with the same release"
-    wait_until(lambda: advice in log_path.read_text(), "the new node names the mismatch")

@@ -10,6 +10,7 @@ KEELKV = BUILD_DIRECTORY / "keelkv"
 # Honors the environment variables KEELKV_CRASH_AT and KEELKV_ENABLE.
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
 CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
+PREVIOUS_KEELKV = REPOSITORY_ROOT / "build" / "previous-release" / "keelkv"
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 

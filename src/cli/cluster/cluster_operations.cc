@@ -301,6 +301,20 @@ Status ClusterOperations::rebalance() {
   return {};
 }
 
+Status ClusterOperations::finalize_upgrade() {
+  KEELKV_RETURN_IF_ERROR(start_change({"FINALIZE-UPGRADE"}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done([](const Json& status) -> Result<std::string> {
+    const Json& cluster = status.at("cluster");
+    if (cluster.contains("version") && cluster.at("version") == cluster.at("newest_version"))
+      return "";
+    return "waiting for every log node to store the cluster version";
+  }));
+  // The repetition changes nothing, but returns only when every data node uses the new map.
+  KEELKV_RETURN_IF_ERROR(start_change({"FINALIZE-UPGRADE"}));
+  print_text("The upgrade is finalized. The cluster now refuses nodes of older releases.\n");
+  return {};
+}
+
 Result<Json> ClusterOperations::start_change(const std::vector<std::string>& arguments) {
   KEELKV_RETURN_IF_ERROR(client_.fetch_status());
   return client_.execute_command(arguments);

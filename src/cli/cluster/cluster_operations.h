@@ -31,6 +31,7 @@ class ClusterOperations {
   Status remove_node(const std::string& name);
   Status reshard(std::uint32_t shard_count);
   Status rebalance();
+  Status finalize_upgrade();
 
  private:
   // Returns what is still pending, or an empty string once nothing is.

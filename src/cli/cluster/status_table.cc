@@ -98,6 +98,10 @@ std::string format_summary(const Json& status) {
                            format_value(cluster.at("slots_to_move")));
   }
   if (cluster.at("is_rebalancing")) summary += "Rebalancing is in progress.\n";
+  if (cluster.at("is_initialized") &&
+      cluster.value("version", 0) < cluster.value("newest_version", 0)) {
+    summary += "Once every node is upgraded, run `keelkv cluster finalize-upgrade`.\n";
+  }
   return summary;
 }
 

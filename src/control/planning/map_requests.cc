@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
+#include "control/planning/upgrading.h"
 
 namespace keelkv::control {
 namespace {
@@ -26,6 +27,7 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const Initializ
     return make_error(ErrorCode::kAlreadyExists, "the cluster is already initialized");
   }
   editor.apply_change(ClusterRecord{.id = request.cluster_id});
+  set_initial_version(editor, view);
   KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
   for (const NodeRecord& node : request.nodes) editor.apply_change(node);
   // The controller fills in the members from its own session.
@@ -144,6 +146,10 @@ Status apply_request(MapEditor& editor, const ClusterView&, const SetPreferredNo
 Status apply_request(MapEditor& editor, const ClusterView&, const StartRebalancing&) {
   editor.set_rebalancing(true);
   return {};
+}
+
+Status apply_request(MapEditor& editor, const ClusterView& view, const FinalizeUpgrade&) {
+  return begin_finalization(editor, view);
 }
 
 // All of `entries` belong to one table.

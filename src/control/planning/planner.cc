@@ -6,6 +6,7 @@
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
 #include "control/planning/trimming.h"
+#include "control/planning/upgrading.h"
 
 namespace keelkv::control {
 namespace {
@@ -70,6 +71,7 @@ void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
 
 std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInput& input) {
   MapEditor editor(map);
+  plan_finalization(editor, input.view);
   plan_repairs(editor, input);
   plan_resharding(editor, input);
   plan_rebalancing(editor, input);

@@ -130,6 +130,7 @@ class LogNode final : private Endpoint {
                         storage.error().message);
     }
     storage_ = *std::move(storage);
+    context_.versions->require_cluster_version(storage_->get_cluster_version());
     return {};
   }
 
@@ -220,12 +221,17 @@ class LogNode final : private Endpoint {
     io::PeerChannel& channel = **item;
     channel.set_callbacks(
         {.handle_frame =
-             [this, &channel](std::string_view) {
-               if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) {
-                 channel.send_message(get_status());
-               }
-             },
+             [this, &channel](std::string_view frame) { answer_status_request(channel, frame); },
          .handle_close = [this, item](const Error&) { status_channels_.erase(item); }});
+  }
+
+  void answer_status_request(io::PeerChannel& channel, std::string_view frame) {
+    const Result<LogNodeStatusRequest> request = decode<LogNodeStatusRequest>(frame);
+    if (request && request->required_version <= kNewestClusterVersion) {
+      context_.versions->require_cluster_version(request->required_version);
+      storage_->raise_cluster_version(request->required_version);
+    }
+    if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) channel.send_message(get_status());
   }
 
   std::uint64_t count_stored_bytes() const {
@@ -251,6 +257,9 @@ class LogNode final : private Endpoint {
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
     status.stored_bytes = count_stored_bytes();
+    status.release = KEELKV_VERSION;
+    status.stored_version = storage_->get_cluster_version();
+    status.outdated_peers = context_.versions->list_outdated_peers();
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();

@@ -3,10 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/cluster_version.h"
 #include "base/types.h"
 
 namespace keelkv::log {
@@ -15,6 +18,8 @@ inline constexpr std::string_view kLogNodeStatusService = "log-status";
 
 struct LogNodeStatusRequest {
   static constexpr std::string_view kSchema = "keelkv.schema.LogNodeStatusRequest";
+  // The log node stores this version, and from then on refuses peers that lack it.
+  ClusterVersion required_version = ClusterVersion::k1;
 };
 
 struct LogNodeStatus {
@@ -30,6 +35,10 @@ struct LogNodeStatus {
   std::uint64_t quarantined_log_count = 0;
   // The journal, segments and snapshots. `disk_used_bytes` includes all else on the file system.
   std::uint64_t stored_bytes = 0;
+  std::string release;
+  ClusterVersion supported_version = kNewestClusterVersion;
+  ClusterVersion stored_version = ClusterVersion::k1;  // The durable `required_version`.
+  std::set<std::string> outdated_peers;                // See io::PeerVersions.
 };
 
 }  // namespace keelkv::log

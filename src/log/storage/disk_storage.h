@@ -82,6 +82,11 @@ class DiskStorage final : public LogStorage {
   void request_checkpoint() { writeback_.request_checkpoint(); }
   bool is_checkpoint_requested() const { return writeback_.is_checkpoint_requested(); }
 
+  // The next checkpoint stores `version`. Releases that lack it then refuse the directory.
+  void raise_cluster_version(ClusterVersion version) { state_->raise_cluster_version(version); }
+  // Returns the version that is durable.
+  ClusterVersion get_cluster_version() const { return writeback_.get_checkpointed_version(); }
+
   // Deletes a file that no log has adopted.
   void discard_file(std::string name) { options_->delete_file(std::move(name)); }
 

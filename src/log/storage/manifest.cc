@@ -24,8 +24,9 @@ std::string encode_copy(const Manifest& manifest) {
   const std::string payload = encode_protobuf(manifest, kSchema);
   std::string bytes(kMagic);
   ByteWriter writer(bytes);
-  writer.write_fixed(kStorageFormatVersion);
-  writer.write_fixed(compute_checksum(payload, kStorageFormatVersion));
+  const std::uint32_t version = get_storage_format_version(manifest.cluster_version);
+  writer.write_fixed(version);
+  writer.write_fixed(compute_checksum(payload, version));
   writer.write_string(payload);
   return bytes;
 }

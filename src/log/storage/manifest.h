@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/types.h"
 #include "log/protocol/epoch_history.h"
 #include "log/storage/file_system.h"
@@ -14,8 +15,14 @@
 
 namespace keelkv::log {
 
-// Covers the manifest, the journal, segments and snapshot files.
-inline constexpr std::uint32_t kStorageFormatVersion = 3;
+// The format version covers the manifest, the journal, segments and snapshot files. It follows the
+// cluster version, so the previous release opens a directory until the upgrade is finalized.
+constexpr std::uint32_t get_storage_format_version(ClusterVersion version) {
+  return get_version_number(version) + 2;
+}
+
+inline constexpr std::uint32_t kStorageFormatVersion =
+    get_storage_format_version(kNewestClusterVersion);
 inline constexpr std::uint32_t kOldestStorageFormatVersion = 1;
 
 // A file of consecutive entries, between which zeros may pad to the end of a block. After a
@@ -73,6 +80,7 @@ struct Manifest {
   std::uint64_t journal_offset = 0;  // Where replay starts.
   std::vector<LogManifest> logs;
   std::map<QuarantineId, LogManifest> quarantined_logs;
+  ClusterVersion cluster_version = ClusterVersion::k1;
 };
 
 // Keeps two copies of the manifest and rewrites one after the other, so that one is always intact

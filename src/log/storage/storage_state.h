@@ -23,6 +23,11 @@ class StorageState {
   const StorageOptions& get_options() const { return context_.options; }
   NodeIdentity& get_identity() { return identity_; }
   const NodeIdentity& get_identity() const { return identity_; }
+
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  void raise_cluster_version(ClusterVersion version) {
+    cluster_version_ = std::max(cluster_version_, version);
+  }
   const LogMap& get_logs() const { return logs_; }
   const QuarantineMap& get_quarantined_logs() const { return quarantined_logs_; }
   // Returns the logs of both maps.
@@ -58,6 +63,7 @@ class StorageState {
  private:
   LogContext context_;
   NodeIdentity identity_;
+  ClusterVersion cluster_version_;
   LogMap logs_;
   QuarantineMap quarantined_logs_;
 };

@@ -58,7 +58,8 @@ std::uint64_t WritebackScheduler::get_write_offset() const {
 
 bool WritebackScheduler::is_checkpoint_due() const {
   if (get_replay_bytes() >= journal_layout_.size_bytes / 2) return true;
-  if (is_checkpoint_requested()) return true;
+  if (is_checkpoint_requested() || checkpointed_version_ < state_.get_cluster_version())
+    return true;
   if (!is_tick_pending_) return false;
   return state_.get_obsolete_files().size() > deletable_file_count_ ||
          (journal_.get_used_bytes() > 0 && ticks_since_checkpoint_ >= kMaxTicksBetweenCheckpoints);
@@ -76,7 +77,8 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .journal_layout = journal_layout_,
                             .journal_offset = position.offset,
                             .logs = state_.begin_checkpoint(),
-                            .quarantined_logs = state_.copy_quarantined_manifests()};
+                            .quarantined_logs = state_.copy_quarantined_manifests(),
+                            .cluster_version = state_.get_cluster_version()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
     covered_large_entry_bytes_ = large_entries_.get_written_bytes();
   }
@@ -118,6 +120,7 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
     checkpointed_large_entry_bytes_ = covered_large_entry_bytes_;
     deletable_file_count_ = checkpointed_file_count_;
     checkpointed_sequence_ = position.sequence;
+    checkpointed_version_ = job.manifest->cluster_version;
     ticks_since_checkpoint_ = 0;
   }
   update_space(outcome);

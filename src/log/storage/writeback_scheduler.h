@@ -31,6 +31,7 @@ class WritebackScheduler {
 
   void request_checkpoint() { requested_sequence_ = journal_.get_last_sequence(); }
   bool is_checkpoint_requested() const { return checkpointed_sequence_ < requested_sequence_; }
+  ClusterVersion get_checkpointed_version() const { return checkpointed_version_; }
 
   SpaceLevel get_space_level() const { return space_level_; }
   bool is_disk_full() const { return space_level_ != SpaceLevel::kAvailable; }
@@ -73,6 +74,7 @@ class WritebackScheduler {
   bool is_waiting_for_space_ = false;
   std::uint64_t checkpoint_number_ = 0;
   std::uint64_t checkpointed_sequence_;
+  ClusterVersion checkpointed_version_ = state_.get_cluster_version();
   std::uint64_t requested_sequence_ = 0;
   std::uint64_t last_job_offset_ = 0;  // get_write_offset() when the last job began.
   // This prefix of the state's obsolete files is in neither manifest copy.

@@ -1,0 +1,23 @@
+// The cluster version says which messages and formats every node of a cluster can read. Code that
+// writes a newer one checks it first. It only rises, when the operator finalizes an upgrade.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+namespace keelkv {
+
+// Release 0.2 reports and stores no version, which decodes as k1.
+enum class ClusterVersion : std::uint32_t {
+  k1,  // Release 0.2.
+  k2,  // Release 0.3.
+};
+
+inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k2;
+
+// Returns the number that operators see.
+constexpr std::uint32_t get_version_number(ClusterVersion version) {
+  return std::to_underlying(version) + 1;
+}
+
+}  // namespace keelkv

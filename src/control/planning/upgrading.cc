@@ -1,0 +1,57 @@
+#include "control/planning/upgrading.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace keelkv::control {
+
+void set_initial_version(MapEditor& editor, const ClusterView& view) {
+  ClusterVersion version = kNewestClusterVersion;
+  for (const auto& [name, node] : view.nodes) {
+    if (node.is_reachable) version = std::min(version, node.supported_version);
+  }
+  editor.apply_change(make_version_entry(kRequiredVersionKey, version));
+  editor.apply_change(make_version_entry(kVersionKey, version));
+}
+
+Status begin_finalization(MapEditor& editor, const ClusterView& view) {
+  if (editor.get_map().get_required_version() >= kNewestClusterVersion) return {};
+  std::set<std::string> outdated_names;
+  for (const auto& [name, record] : editor.get_map().nodes) {
+    const NodeView& node = view.get_node(name);
+    if (!node.is_reachable) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node {} is unreachable; start or remove it before finalizing", name);
+    }
+    if (node.supported_version < kNewestClusterVersion) outdated_names.insert(name);
+    outdated_names.insert(node.outdated_peers.begin(), node.outdated_peers.end());
+  }
+  if (!outdated_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "upgrade these processes to release {} before finalizing: {}", KEELKV_VERSION,
+                      fmt::join(outdated_names, ", "));
+  }
+  editor.apply_change(make_version_entry(kRequiredVersionKey, kNewestClusterVersion));
+  return {};
+}
+
+void plan_finalization(MapEditor& editor, const ClusterView& view) {
+  const ClusterMap& map = editor.get_map();
+  // A forced recovery of the system shard can lose the requirement that the log nodes have stored.
+  for (const auto& [name, node] : view.nodes) {
+    if (node.stored_version > map.get_required_version()) {
+      editor.apply_change(make_version_entry(kRequiredVersionKey, node.stored_version));
+    }
+  }
+  const ClusterVersion version = map.get_required_version();
+  const auto has_stored_version = [&](const auto& entry) {
+    return entry.second.role != config::NodeRole::kLog ||
+           view.get_node(entry.first).stored_version >= version;
+  };
+  if (version > map.get_version() && std::ranges::all_of(map.nodes, has_stored_version)) {
+    editor.apply_change(make_version_entry(kVersionKey, version));
+  }
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,20 @@
+// Raises the cluster version in two steps. First the map requires the version, and every node that
+// learns this refuses older ones. The version takes effect once each log node has stored the
+// requirement, because no older node can then read or write a log.
+#pragma once
+
+#include "control/cluster_view.h"
+#include "control/planning/map_editor.h"
+
+namespace keelkv::control {
+
+// Gives a new cluster the newest version that all its reachable nodes support.
+void set_initial_version(MapEditor& editor, const ClusterView& view);
+
+// Takes the first step, unless a node is unreachable or a process runs an older release.
+Status begin_finalization(MapEditor& editor, const ClusterView& view);
+
+// Takes the second step when it is due.
+void plan_finalization(MapEditor& editor, const ClusterView& view);
+
+}  // namespace keelkv::control
