@@ -83,13 +83,13 @@ struct DatabaseState {
   Keyspace keyspace;
   Allocator allocator;
   UndoLog undo_log;
-  // Of the current transaction.
+  // These are the effects of the current transaction.
   EffectWriter effects;
   std::vector<MutationListener*> listeners;
   KeyObserver* observer = nullptr;
   KeyLocks key_locks;
 
-  // Storage for the views of the current transaction.
+  // The views of the current transaction point into these.
   std::vector<const UndoRecord*> value_changes;
   std::vector<FieldChange> field_changes;
   std::vector<ScoreChange> score_changes;
@@ -109,8 +109,8 @@ struct DatabaseState {
   LayerMerger layer_merger{allocator};
   ValueCursors value_cursors{allocator};
   std::size_t fork_bytes = 0;
-  // A Fork deletes nothing that has expired. Its effects omit the elements of new values, which it
-  // either streams or encodes later.
+  // A Fork deletes expired data only in the keys that it has written. Its effects omit the elements
+  // of new values, which it either streams or encodes later.
   bool is_fork = false;
   ValueStream* value_stream = nullptr;
   std::vector<DeferredValue> deferred_values;

@@ -95,8 +95,13 @@ bool Transaction::prepare_expiry_write() {
 // to be in the future.
 void Transaction::apply_deadlines(Key& key) {
   const UnixMilliseconds final_deadline = get_final_deadline(*key.entry_);
+  // The origin of a fork has deleted or hidden what had expired in the shared keys. It cannot do so
+  // for a value that the fork has written, and the fork cannot raise the watermark, so it deletes.
+  const bool is_written_by_fork = state_.is_fork &&
+                                  state_.undo_log.find_newest(key.location_) != nullptr &&
+                                  !reach_injection_point("bug_keep_expired_data_in_fork");
   if (final_deadline < time_.passed_before_ms) {
-    if (prepare_expiry_write()) delete_expired_key(key);
+    if (is_written_by_fork || prepare_expiry_write()) delete_expired_key(key);
     if (is_read_only()) {
       key.entry_ = nullptr;
       key.hidden_before_ms_ = time_.passed_before_ms;
@@ -110,7 +115,7 @@ void Transaction::apply_deadlines(Key& key) {
     return;
   }
   const std::size_t field_count = hash->count_deadlines_before(time_.passed_before_ms);
-  if (try_reserve_inline_deletions(field_count)) {
+  if (is_written_by_fork || try_reserve_inline_deletions(field_count)) {
     delete_expired_fields(key, field_count);
   } else {
     rely_on_watermark(

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "base/injection.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
 #include "store/value_stream.h"
@@ -184,6 +185,9 @@ void Transaction::copy_key(const Key& source, Key& destination) {
   log_effect(destination, copy);
   replace_entry(destination, state_.allocator.copy_entry(destination.get_name(), *original,
                                                          Value::SharingPurpose::kCopy));
+  // The copy starts with the unmerged changes of its source, and may never be written.
+  if (!original->is_inline() && !reach_injection_point("bug_skip_merge_of_copy"))
+    state_.layer_merger.add_value(*destination.entry_->get_value());
   track_inherited_deadline(destination);
 }
 
@@ -194,7 +198,11 @@ void Transaction::install_entry(const KeyLocation& location, const Entry* entry)
     replace_entry(key, state_.allocator.share_entry(location.name, *entry, entry->get_deadline()));
   } else if (key.exists()) {
     replace_entry(key, nullptr);
+  } else {
+    return;
   }
+  if (!is_replaying_ && !reach_injection_point("bug_read_version_before_group"))
+    state_.undo_log.get_newest().is_old_version_stale = true;
 }
 
 void Transaction::clear_tables(TableId first, TableId last) {

@@ -35,6 +35,9 @@ struct alignas(kCacheLineBytes) UndoRecord {
   std::uint64_t next_in_bucket = 0;
   TableId table = 0;
   Kind kind = Kind::kReplaceEntry;
+  // The result of a fork is ordered before records that may have committed already, so the version
+  // that it replaces is not a part of the committed state.
+  bool is_old_version_stale = false;
   // Nonzero if `old_entry` is to be recycled, which then need not be read again.
   std::uint16_t recycled_size = 0;
 
@@ -55,6 +58,7 @@ class UndoLog {
   std::uint64_t get_end_sequence() const { return end_sequence_; }
   const UndoRecord& get_oldest() const { return get(first_sequence_); }
   const UndoRecord& get_newest() const { return get(end_sequence_ - 1); }
+  UndoRecord& get_newest() { return get(end_sequence_ - 1); }
 
   // Precondition: !is_empty().
   void prefetch_bucket(std::uint64_t hash) const { prefetch_line(&buckets_[hash & bucket_mask_]); }

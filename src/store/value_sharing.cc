@@ -53,7 +53,10 @@ std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
 
 std::size_t Value::get_change_bytes() const {
   std::size_t change_bytes = 0;
-  visit_layers(container_, [&](auto&, auto& layers) { change_bytes = layers.get_change_bytes(); });
+  // Containers that writes have emptied again may keep memory, which no merge would release.
+  visit_layers(container_, [&](auto&, auto& layers) {
+    if (layers.has_changes()) change_bytes = layers.get_change_bytes();
+  });
   return change_bytes;
 }
 

@@ -138,6 +138,7 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
         record->entry == entry && (entry != nullptr || record->get_name() == name);
     if (!is_same_key || ++record_count > kMaxUndoRecordCount) return std::nullopt;
     if (record->kind == UndoRecord::Kind::kReplaceEntry) {
+      if (record->is_old_version_stale) return std::nullopt;
       entry = record->old_entry;
       deadline.reset();
       state_.value_changes.clear();

@@ -195,3 +195,55 @@ def test_consecutive_writes_do_not_starve_a_reader_on_a_lagging_replica(cluster)
         while scores[-1] < write_count:
             scores.append(int(replica.execute("ZSCORE", NEXT, member)))
     assert len(set(scores)) > write_count // 3
+
+
+def test_read_after_a_later_write_to_the_source_sees_the_result(start_cluster):
+    cluster = start_cluster(site_delay_ms=5)
+    admin, player = cluster.connect_to_primary(), cluster.connect_to_primary()
+    fill_sorted_set(admin, BOARD, MEMBER_COUNT)
+    admin.execute("ZADD", BOARD, 0, "player")
+    overlap_count = 0
+    while overlap_count < 3:
+        admin.execute("DEL", NEXT)
+        admin.send_command("ZUNIONSTORE", NEXT, 1, BOARD)
+        score = player.execute("ZINCRBY", BOARD, 1, "player")
+        observed_count = player.execute("ZCARD", NEXT)
+        assert admin.read_reply() == MEMBER_COUNT + 1
+        # A result without the increment precedes it, and so also precedes the read.
+        if admin.execute("ZSCORE", NEXT, "player") != score:
+            overlap_count += 1
+            assert observed_count == MEMBER_COUNT + 1
+
+
+def test_copy_made_right_after_a_large_removal_can_be_read(cluster):
+    with cluster.connect_to_primary() as admin:
+        fill_sorted_set(admin, BOARD, 300_000)
+        commands = [["ZREMRANGEBYRANK", BOARD, 0, 99_999], ["COPY", BOARD, NEXT]]
+        assert admin.execute_pipeline(commands) == [100_000, 1]
+        assert len(admin.execute("ZRANGE", NEXT, 0, -1)) == 200_000
+
+
+@pytest.mark.parametrize("live_fields", [[], ["live", "1"]])
+def test_large_transaction_does_not_show_an_expired_field_that_it_restores(cluster, live_fields):
+    key = "{season}hash"
+    with cluster.connect_to_primary() as admin:
+        fill_sorted_set(admin, BOARD, MEMBER_COUNT)
+        setup = [
+            ["HSET", key, "field", 5, *live_fields],
+            ["HPEXPIRE", key, 200, "FIELDS", 1, "field"],
+            ["DUMP", key],
+        ]
+        payload = admin.execute_pipeline([["MULTI"], *setup, ["EXEC"]])[-1][-1]
+        wait_until(lambda: admin.execute("HEXISTS", key, "field") == 0, "the field expires")
+        block = [
+            ["ZUNIONSTORE", NEXT, 1, BOARD],
+            ["RESTORE", key, 0, payload.encode(errors="surrogateescape"), "REPLACE"],
+            ["HGET", key, "field"],
+            ["HINCRBY", key, "field", 1],
+        ]
+        replies = admin.execute_pipeline([["MULTI"], *block, ["EXEC"]])[-1]
+        assert replies == [MEMBER_COUNT, "OK", None, 1]
+        assert admin.execute("HGET", key, "field") == "1"
+    cluster.wait_until_replicated()
+    with cluster.connect_to_replica() as replica:
+        assert replica.execute("HGET", key, "field") == "1"

@@ -188,5 +188,80 @@ TEST(LayerMergerTest, WrittenCopyGetsItsOwnBaseFromOneTask) {
   EXPECT_EQ(copy.get_sorted_set()->find_score("21"), 21);
 }
 
+// Its parameter adds one element to a key of each container type.
+class CopiedLayerTest
+    : public testing::TestWithParam<void (*)(Transaction&, Key&, const std::string&)> {};
+
+TEST_P(CopiedLayerTest, CopyThatIsNeverWrittenIsMergedOnPrimaryAndReplica) {
+  Database primary;
+  Database replica;
+  Transaction& transaction = primary.begin({.lsn = 1});
+  Key source = transaction.open("source");
+  int element_count = 0;
+  // The second copy inherits the changes that the source has collected since the first.
+  for (const char* name : {"first", "second"}) {
+    for (int index = 0; index < 20'000; ++index)
+      GetParam()(transaction, source, fmt::format("{:050}", element_count++));
+    Key copy = transaction.open(name);
+    transaction.copy_key(source, copy);
+  }
+  ASSERT_TRUE(replica.apply_record(transaction.finish().effects));
+  primary.mark_committed(1);
+
+  const std::array keys{make_key_name("second")};
+  for (Database* database : {&primary, &replica}) {
+    finish_background_work(*database);
+    EXPECT_TRUE(Fork::is_cheap(*database, keys));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Types, CopiedLayerTest,
+                         testing::Values(
+                             +[](Transaction& transaction, Key& key, const std::string& name) {
+                               transaction.set_score(key, name, 1);
+                             },
+                             +[](Transaction& transaction, Key& key, const std::string& name) {
+                               transaction.set_field(key, name, "1");
+                             },
+                             +[](Transaction& transaction, Key& key, const std::string& name) {
+                               transaction.add_member(key, name);
+                             },
+                             +[](Transaction& transaction, Key& key, const std::string& name) {
+                               transaction.push_element(key, ListEnd::kBack, name);
+                             }));
+
+TEST(StagedChangesTest, CommittedReadWaitsForAnUncommittedResultEvenIfItIsOverwritten) {
+  Database database;
+  const auto set_string = [](Transaction& transaction, const char* name, const char* bytes) {
+    Key key = transaction.open(name);
+    transaction.set_string(key, bytes);
+  };
+  Transaction& transaction = database.begin({.lsn = 1});
+  for (const char* name : {"replaced", "deleted", "overwritten"})
+    set_string(transaction, name, "old");
+  std::ignore = transaction.finish();
+  database.mark_committed(1);
+
+  const std::array keys{make_key_name("created"), make_key_name("replaced"),
+                        make_key_name("deleted"), make_key_name("overwritten")};
+  Fork fork(database, keys);
+  Transaction& forked = fork.begin_transaction();
+  for (const char* name : {"created", "replaced", "overwritten"}) set_string(forked, name, "new");
+  Key deleted = forked.open("deleted");
+  forked.delete_key(deleted);
+  ASSERT_TRUE(fork.finish_transaction());
+  const StagedChanges changes(database, fork);
+  changes.install(database.begin({.lsn = 2}));
+  std::ignore = transaction.finish();
+  set_string(database.begin({.lsn = 3}), "overwritten", "newer");
+  std::ignore = transaction.finish();
+
+  for (const KeyName& key : keys) {
+    database.begin({.mode = TransactionMode::kCommitted, .lsn = 4});
+    EXPECT_NE(transaction.open_string(key.name).get_string(), "old") << key.name;
+    EXPECT_GE(transaction.finish().dependency_lsn, 2U) << key.name;
+  }
+}
+
 }  // namespace
 }  // namespace keelkv::store
