@@ -3,13 +3,14 @@ set(keelkv_modules base io resp client config log store rdb commands shard contr
                    migration backup bench cli)
 
 # Each module has two variants: keelkv_MODULE for tests, with the injection points of
-# base/injection.h, and keelkv_MODULE_release without them. They share all other object files.
+# base/injection.h and the variable limits of base/threshold.h, and keelkv_MODULE_release without
+# them. They share all other object files.
 set(lower_module "")
 foreach(module IN LISTS keelkv_modules)
   file(GLOB_RECURSE shared_sources CONFIGURE_DEPENDS src/${module}/*.cc)
   set(variant_sources "")
   foreach(source IN LISTS shared_sources)
-    file(STRINGS ${source} injection_include REGEX "#include \"base/injection.h\"")
+    file(STRINGS ${source} injection_include REGEX "#include \"base/(injection|threshold).h\"")
     if(injection_include)
       list(APPEND variant_sources ${source})
       list(REMOVE_ITEM shared_sources ${source})

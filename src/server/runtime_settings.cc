@@ -4,6 +4,7 @@
 #include <array>
 #include <limits>
 
+#include "base/threshold.h"
 #include "commands/argument_parsing.h"
 #include "resp/numbers.h"
 #include "store/record_limit.h"
@@ -175,6 +176,10 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   settings.commands.max_reply_bytes = configuration.server.max_output_bytes;
   settings.commands.script_timeout = get_integer("script-timeout") * 1ms;
   settings.commands.max_effects_bytes = store::kMaxEffectsBytes;
+  settings.commands.max_inline_work =
+      Threshold{"inline_work", settings.commands.max_inline_work, 9, 200}.get();
+  settings.commands.max_inline_reply_bytes =
+      Threshold{"inline_reply_bytes", settings.commands.max_inline_reply_bytes, 16, 4 * kKiB}.get();
   settings.commands.stream_trim_batch_entries = get_integer("stream-node-max-entries");
   const std::int64_t threshold_us = get_integer("slowlog-log-slower-than");
   settings.slow_log_threshold = threshold_us < 0 ? Duration::max() : Duration(threshold_us * 1us);

@@ -1,11 +1,12 @@
 #include "shard/fork_scheduler.h"
 
 #include "base/injection.h"
+#include "base/threshold.h"
 
 namespace keelkv::shard {
 namespace {
 
-constexpr std::size_t kMaxReadCount = 16;
+constexpr Threshold kMaxReadCount{"forked_reads", 16, 1, 8};
 
 void execute_request(ForkExecution& execution) {
   if (execution.is_cancelled) return;
@@ -17,14 +18,15 @@ void execute_request(ForkExecution& execution) {
 }  // namespace
 
 bool ForkScheduler::can_start(const ForkKeys& keys) const {
-  return (keys.locked.empty() ? jobs_.size() < kMaxReadCount : !writer_) &&
+  return (keys.locked.empty() ? jobs_.size() < kMaxReadCount.get() : !writer_) &&
          store::Fork::is_cheap(context_.get_database(), keys.shared);
 }
 
 void ForkScheduler::start_request(const ForkKeys& keys, std::shared_ptr<ForkedRequest> request,
                                   const Dependency& dependency, MonotonicTime now) {
-  auto execution = std::make_shared<ForkExecution>(context_.get_database(), keys, fragment_bytes_,
-                                                   std::move(request));
+  const Threshold fragment_bytes{"fragment_bytes", fragment_bytes_, 16, 4 * kKiB};
+  auto execution = std::make_shared<ForkExecution>(context_.get_database(), keys,
+                                                   fragment_bytes.get(), std::move(request));
   // A record that deleted an expired key confirms the leadership, but is not the request's own.
   jobs_.push_back({execution, {dependency.lsn, dependency.term_id}, !keys.locked.empty()});
   if (jobs_.back().is_write) writer_.emplace(context_, keys, execution, now);

@@ -1,11 +1,12 @@
 #include "shard/group_replayer.h"
 
 #include "base/injection.h"
+#include "base/threshold.h"
 
 namespace keelkv::shard {
 namespace {
 
-constexpr std::size_t kMaxWaitingBytes = 64 * kMiB;
+constexpr Threshold kMaxWaitingBytes{"waiting_fragment_bytes", 64 * kMiB, 0, 4 * kKiB};
 
 }  // namespace
 
@@ -57,7 +58,7 @@ void GroupReplayer::continue_assembly() {
 bool GroupReplayer::is_behind() const {
   if (!assembly_) return false;
   return is_prepared_ ? assembly_->is_running || waiting_bytes_ > 0
-                      : waiting_bytes_ > kMaxWaitingBytes;
+                      : waiting_bytes_ > kMaxWaitingBytes.get();
 }
 
 // `effects` are those that the primary executed together with the commit.

@@ -4,12 +4,13 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "base/threshold.h"
 
 namespace keelkv::shard {
 namespace {
 
 // Commits pace the fragments, so another record queues behind at most this many bytes of them.
-constexpr std::size_t kMaxUncommittedBytes = 384 * kKiB;
+constexpr Threshold kMaxUncommittedBytes{"uncommitted_fragment_bytes", 384 * kKiB, 1, 64 * kKiB};
 
 // Estimates for how long replicas stay busy with the result of `fork` after an execution that took
 // `execution_time`. An earlier commit would make their feed wait for that long.
@@ -75,7 +76,7 @@ bool GroupWriter::log_next_fragment() {
     uncommitted_bytes_ -= uncommitted_fragments_.front().size_bytes;
     uncommitted_fragments_.pop_front();
   }
-  if (uncommitted_bytes_ >= kMaxUncommittedBytes) return false;
+  if (uncommitted_bytes_ >= kMaxUncommittedBytes.get()) return false;
   const std::optional<std::string> record = encoder_->take_record();
   if (!record) return false;
   uncommitted_fragments_.push_back({session.append(*record), record->size()});

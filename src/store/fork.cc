@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/snapshot/value_capture.h"
 #include "store/value_stream.h"
@@ -11,7 +12,7 @@ namespace keelkv::store {
 namespace {
 
 // Sharing a layered value clones its changes. This many take about a millisecond.
-constexpr std::size_t kMaxClonedChangeBytes = 512 * kKiB;
+constexpr Threshold kMaxClonedChangeBytes{"cloned_change_bytes", 512 * kKiB, 0, 4 * kKiB};
 
 }  // namespace
 
@@ -184,7 +185,7 @@ bool Fork::is_cheap(Database& origin, std::span<const KeyName> keys) {
       change_bytes += entry->get_value()->get_change_bytes();
     }
   }
-  return change_bytes <= kMaxClonedChangeBytes;
+  return change_bytes <= kMaxClonedChangeBytes.get();
 }
 
 Transaction& Fork::begin_transaction() { return implementation_->begin_transaction(); }

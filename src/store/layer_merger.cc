@@ -1,13 +1,15 @@
 #include "store/layer_merger.h"
 
+#include "base/threshold.h"
+
 namespace keelkv::store {
 namespace {
 
 // One write adds at most two changes.
 constexpr std::size_t kMergedChangesPerWrite = 4;
 // These limit a step to about 100 microseconds.
-constexpr std::size_t kMergedChangesPerRound = 16;
-constexpr std::size_t kRoundsPerStep = 8;
+constexpr Threshold kMergedChangesPerRound{"merged_changes_per_round", 16, 1, 4};
+constexpr Threshold kRoundsPerStep{"merge_rounds_per_step", 8, 1, 4};
 
 }  // namespace
 
@@ -31,12 +33,12 @@ void LayerMerger::handle_change(Value& value) {
 void LayerMerger::run_step() {
   using enum Value::MergeState;
   if (clone_job_ && clone_job_->is_done) finish_clone();
-  for (std::size_t round = 0; round < kRoundsPerStep && unexamined_count_ > 0; ++round) {
+  for (std::size_t round = 0; round < kRoundsPerStep.get() && unexamined_count_ > 0; ++round) {
     Value& value = *values_.front();
     const std::size_t old_bytes = value.get_memory_bytes();
     const bool is_deleted = !value.is_shared();
     const Value::MergeState state =
-        is_deleted ? kComplete : value.merge_changes(kMergedChangesPerRound);
+        is_deleted ? kComplete : value.merge_changes(kMergedChangesPerRound.get());
     allocator_.count_resize(old_bytes, value.get_memory_bytes());
     if (state == kIncomplete) continue;
 

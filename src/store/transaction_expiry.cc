@@ -3,6 +3,7 @@
 // See journal/expiry.md.
 #include "base/bytes.h"
 #include "base/injection.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
 
@@ -10,9 +11,9 @@ namespace keelkv::store {
 namespace {
 
 // The number of hash fields and scanned keys that one request deletes.
-constexpr std::size_t kMaxInlineDeletionCount = 64;
+constexpr Threshold kMaxInlineDeletionCount{"inline_deletions", 64, 0, 4};
 // The number of hash fields that one call of expire_keys() deletes.
-constexpr std::size_t kMaxExpiredFieldCount = 256;
+constexpr Threshold kMaxExpiredFieldCount{"expired_fields_per_step", 256, 1, 8};
 
 // Returns the deadline of the key, or that of its last field if that is earlier, or kNeverMs.
 UnixMilliseconds get_final_deadline(const Entry& entry) {
@@ -145,7 +146,7 @@ void Transaction::append_live_keys(std::span<Entry* const> entries, std::vector<
 }
 
 bool Transaction::try_reserve_inline_deletions(std::size_t count) {
-  if (inline_deletion_count_ + count > kMaxInlineDeletionCount || !prepare_expiry_write()) {
+  if (inline_deletion_count_ + count > kMaxInlineDeletionCount.get() || !prepare_expiry_write()) {
     return false;
   }
   inline_deletion_count_ += count;
@@ -207,7 +208,7 @@ bool Transaction::expire_keys() {
   const UnixMilliseconds passed_before_ms = time_.passed_before_ms;
   Keyspace& keyspace = state_.keyspace;
   std::vector<std::string>& unfinished_names = state_.partly_expired_hash_names;
-  std::size_t field_budget = kMaxExpiredFieldCount;
+  std::size_t field_budget = kMaxExpiredFieldCount.get();
   const auto expire_key = [&](Key key) {
     if (state_.key_locks.is_locked(key.location_))
       return keyspace.register_deadline(key.location_, *key.entry_);

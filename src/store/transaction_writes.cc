@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
 #include "store/value_stream.h"
@@ -13,6 +14,7 @@ namespace {
 
 // write_string_range() copies a string up to this size, and changes a longer one in place.
 constexpr std::size_t kMaxCopiedStringBytes = 256;
+constexpr Threshold kCopiedStringBytes{"copied_string_bytes", kMaxCopiedStringBytes, 0, 16};
 
 template <typename AnyChange>
 constexpr bool kIsRemoval = std::is_same_v<AnyChange, effect::DeleteField> ||
@@ -327,7 +329,7 @@ void Transaction::write_string_range(Key& key, std::size_t offset, std::string_v
   if (!key.exists() || key.entry_->is_inline()) {
     Allocator& allocator = state_.allocator;
     const std::size_t size = std::max(key.get_string().size(), offset + bytes.size());
-    if (size <= kMaxCopiedStringBytes) {
+    if (size <= kCopiedStringBytes.get()) {
       std::array<char, kMaxCopiedStringBytes> copy;
       std::fill(store_bytes(copy.data(), key.get_string()), copy.data() + size, '\0');
       store_bytes(copy.data() + offset, bytes);

@@ -1,6 +1,7 @@
 // The functions of Value that share its contents with another Value.
 #include "base/injection.h"
 #include "base/overloaded.h"
+#include "base/threshold.h"
 #include "store/types/layered_hash.h"
 #include "store/types/layered_list.h"
 #include "store/types/layered_set.h"
@@ -12,7 +13,7 @@ namespace keelkv::store {
 namespace {
 
 // A smaller container is cloned in well under a millisecond.
-constexpr std::size_t kMinSharedBytes = 64 * kKiB;
+constexpr Threshold kMinSharedBytes{"shared_value_bytes", 64 * kKiB, 0, 2 * kKiB};
 
 // Calls `function(container, layers)` if `variant` holds a layered container.
 template <typename Variant, typename Function>
@@ -30,7 +31,8 @@ void visit_layers(Variant& variant, Function function) {
 }  // namespace
 
 std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
-  const bool is_small = purpose == SharingPurpose::kCopy && get_memory_bytes() < kMinSharedBytes &&
+  const bool is_small = purpose == SharingPurpose::kCopy &&
+                        get_memory_bytes() < kMinSharedBytes.get() &&
                         !reach_injection_point("store_share_small_value");
   std::unique_ptr<Value> copy = copy_header();
   std::visit(Overloaded{[&](const BufferPointer& buffer) { copy->container_ = buffer; },

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/overloaded.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/transaction.h"
 
@@ -14,7 +15,7 @@ namespace keelkv::store {
 namespace {
 
 // A read's cost is linear in the key's uncommitted changes. Beyond these limits it waits instead.
-constexpr std::size_t kMaxUndoRecordCount = 1024;
+constexpr Threshold kMaxUndoRecordCount{"viewed_undo_records", 1024, 1, 32};
 constexpr std::size_t kMaxInverseBytes = 64 * kKiB;
 
 // Visits the inverses of state.value_changes, each of which is an Update or a Removal.
@@ -136,7 +137,7 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
     // A mismatch means that two uncommitted keys have the same hash.
     const bool is_same_key =
         record->entry == entry && (entry != nullptr || record->get_name() == name);
-    if (!is_same_key || ++record_count > kMaxUndoRecordCount) return std::nullopt;
+    if (!is_same_key || ++record_count > kMaxUndoRecordCount.get()) return std::nullopt;
     if (record->kind == UndoRecord::Kind::kReplaceEntry) {
       if (record->is_old_version_stale) return std::nullopt;
       entry = record->old_entry;

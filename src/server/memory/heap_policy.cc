@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/injection.h"
 #include "base/types.h"
 
 namespace keelkv::server {
@@ -34,6 +35,7 @@ bool HeapPolicy::should_release_pages(const store::HeapUsage& usage, bool is_nea
 
 bool HeapPolicy::should_defragment(const store::HeapUsage& usage, bool is_near_limit,
                                    MonotonicTime now) {
+  if (reach_injection_point("store_defragment_everything")) return true;
   // A pass gains little if the allocations cannot move yet, or if the slabs are being filled.
   if (const auto previous_bytes = std::exchange(fragmented_bytes_before_pass_, std::nullopt)) {
     const bool was_effective = usage.fragmented_bytes < *previous_bytes / 4 * 3;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/injection.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -12,7 +13,7 @@ namespace {
 
 // The target applies a chunk without interruption, in about half a millisecond.
 constexpr std::size_t kChunkBytes = 16 * kKiB;
-constexpr std::size_t kMaxImmediateValueBytes = 256 * kKiB;
+constexpr Threshold kMaxImmediateValueBytes{"immediately_exported_bytes", 256 * kKiB, 0, 4 * kKiB};
 
 // Returns the key whose value a rename or a copy reads.
 std::optional<std::string_view> find_source_name(const Effect& any_effect) {
@@ -183,7 +184,7 @@ class SlotExporter::Implementation final : public MutationListener {
     Value& value = *entry->get_value();
     write(effect::CreateValue{value.get_type(), value.get_size()});
     if (entry->has_deadline()) write(effect::SetDeadline{entry->get_deadline()});
-    if (value.get_memory_bytes() <= kMaxImmediateValueBytes || value.get_size() == 0) {
+    if (value.get_memory_bytes() <= kMaxImmediateValueBytes.get() || value.get_size() == 0) {
       return value.visit_as_changes(write);
     }
     BacklogSegment& segment = backlog_.back();

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "base/threshold.h"
 #include "store/digest.h"
 
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kStepElementCount = 1024;
+constexpr Threshold kStepElementCount{"captured_elements_per_step", 1024, 1, 64};
 constexpr std::size_t kStepBytes = 256 * kKiB;
 
 // A container for a capture's own use. As a Value it is counted, and freed in steps, like any
@@ -86,7 +87,7 @@ class CaptureBase : public ValueCapture {
   // Returns how many elements of the average size fit in one step.
   std::size_t get_step_count() const {
     const std::size_t element_bytes = value_.get_memory_bytes() / (value_.get_size() + 1) + 1;
-    return std::clamp<std::size_t>(kStepBytes / element_bytes, 1, kStepElementCount);
+    return std::clamp<std::size_t>(kStepBytes / element_bytes, 1, kStepElementCount.get());
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/threshold.h"
 #include "store/types/hash_table.h"
 #include "store/types/key_hash.h"
 #include "store/types/layered_hash.h"
@@ -13,7 +14,7 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kMaxPackedFieldCount = 2048;
+constexpr Threshold kMaxPackedFieldCount{"packed_hash_fields", 2048, 1, 8};
 constexpr std::size_t kMaxPackedNameBytes = 255;
 constexpr std::size_t kMaxPackedValueBytes = 1024;
 constexpr std::size_t kMaxPackedBytes = 48 * 1024;
@@ -75,7 +76,7 @@ class PackedName {
 
 bool can_stay_packed(const PackedArray& fields, const HashField& field) {
   return field.deadline_ms == 0 && field.name.size() <= kMaxPackedNameBytes &&
-         field.value.size() <= kMaxPackedValueBytes && fields.size() < kMaxPackedFieldCount &&
+         field.value.size() <= kMaxPackedValueBytes && fields.size() < kMaxPackedFieldCount.get() &&
          fields.get_used_bytes() < kMaxPackedBytes;
 }
 
@@ -223,7 +224,7 @@ HashField Hash::select_field(std::uint64_t random) const {
 }
 
 void Hash::reserve(std::size_t field_count) {
-  if (!empty() || field_count <= kMaxPackedFieldCount) return;
+  if (!empty() || field_count <= kMaxPackedFieldCount.get()) return;
   convert_to_table();
   storage_.get_large().reserve(field_count);
 }

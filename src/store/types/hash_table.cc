@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/bytes.h"
+#include "base/threshold.h"
 #include "store/types/memory.h"
 
 namespace keelkv::store {
@@ -11,7 +12,7 @@ namespace {
 
 // The average size of one element of the deadline B-tree, whose nodes are partly full.
 constexpr std::size_t kBytesPerDeadline = 24;
-constexpr std::size_t kMinIndexedDeadlineCount = 1024;
+constexpr Threshold kMinIndexedDeadlineCount{"indexed_field_deadlines", 1024, 1, 8};
 // The nodes of a B-tree move only when it is copied, which has to fit in one step.
 constexpr std::size_t kMaxRelocatedDeadlineCount = 2048;
 constexpr std::size_t kIndexUpdateCost = 16;  // In the units of a Relocator.
@@ -100,7 +101,7 @@ void Hash::Table::remove_from_indexes(const Entry* entry, std::int64_t deadline_
 // Takes one step, after a change.
 void Hash::Table::build_expiry_index() {
   if (!expiry_index_) {
-    if (deadlines_.size() < kMinIndexedDeadlineCount) return;
+    if (deadlines_.size() < kMinIndexedDeadlineCount.get()) return;
     expiry_index_ = std::make_unique<FieldExpiryIndex<Entry>>();
     for (const auto& [deadline_ms, entry] : deadlines_)
       expiry_index_->add_entry(entry, deadline_ms);

@@ -5,13 +5,14 @@
 #include <ranges>
 #include <string>
 
+#include "base/threshold.h"
 #include "store/types/sharing.h"
 
 namespace keelkv::store {
 namespace {
 
 // After this many consecutive removed members, a visit searches for the next one by rank.
-constexpr std::size_t kMaxSkippedCount = 256;
+constexpr Threshold kMaxSkippedCount{"skipped_removed_members", 256, 1, 4};
 
 // Returns the number of leading indexes below `count` that satisfy `is_before`. The cost is
 // logarithmic in the distance between `estimate` and the result.
@@ -192,7 +193,7 @@ std::optional<std::size_t> LayeredSortedSet::visit_until_gap(const Boundary& sta
   visit_from_boundary(*base_, start.base_count, is_reversed, [&](const ScoredMember& entry) {
     if (removed.get_current() != nullptr && *removed.get_current() == entry) {
       removed.advance();
-      return ++skipped_count < kMaxSkippedCount;
+      return ++skipped_count < kMaxSkippedCount.get();
     }
     skipped_count = 0;
     visit_added_before(&entry);
@@ -200,7 +201,7 @@ std::optional<std::size_t> LayeredSortedSet::visit_until_gap(const Boundary& sta
     continues = continues && visit(entry);
     return continues;
   });
-  if (skipped_count == kMaxSkippedCount) return visited_count;
+  if (skipped_count == kMaxSkippedCount.get()) return visited_count;
   visit_added_before(nullptr);
   return std::nullopt;
 }

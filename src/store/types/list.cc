@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/threshold.h"
 #include "store/types/external_string.h"
 #include "store/types/layered_list.h"
 #include "store/types/sharing.h"
@@ -13,7 +14,7 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kMaxChunkElementCount = 128;
+constexpr Threshold kMaxChunkElementCount{"list_chunk_elements", 128, 2, 8};
 constexpr std::size_t kMaxChunkBytes = 4096;
 constexpr std::size_t kMaxInlineElementBytes = 512;
 
@@ -32,7 +33,8 @@ void insert_inline(PackedArray& elements, std::size_t index, std::string_view el
 }
 
 bool is_full(const PackedArray& elements) {
-  return elements.size() >= kMaxChunkElementCount || elements.get_used_bytes() >= kMaxChunkBytes;
+  return elements.size() >= kMaxChunkElementCount.get() ||
+         elements.get_used_bytes() >= kMaxChunkBytes;
 }
 
 bool visit_chunk_forward(const PackedArray& elements, std::size_t first_index,
@@ -223,7 +225,7 @@ class List::Chunks : public DataAllocated {
     if (chunk + 1 >= chunks_.size()) return;
     PackedArray& left = chunks_[chunk].elements;
     PackedArray& right = chunks_[chunk + 1].elements;
-    if (left.size() + right.size() > kMaxChunkElementCount / 2 ||
+    if (left.size() + right.size() > kMaxChunkElementCount.get() / 2 ||
         left.get_used_bytes() + right.get_used_bytes() > kMaxChunkBytes / 2) {
       return;
     }

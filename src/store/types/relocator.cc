@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "base/injection.h"
+
 namespace keelkv::store {
 namespace {
 
@@ -15,7 +17,8 @@ constexpr int kPoisonByte = 0xDD;
 
 bool Relocator::should_move(const void* address) {
   ++cost_;
-  return address != nullptr && (policy_ == Policy::kEverything || is_in_sparse_slab(address));
+  return address != nullptr && (policy_ == Policy::kEverything || is_in_sparse_slab(address) ||
+                                reach_injection_point("store_defragment_everything"));
 }
 
 void* Relocator::move_bytes(void* allocation) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/threshold.h"
 #include "store/types/incremental_table.h"
 #include "store/types/key_hash.h"
 #include "store/types/layered_set.h"
@@ -12,7 +13,7 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kMaxPackedMemberCount = 512;
+constexpr Threshold kMaxPackedMemberCount{"packed_set_members", 512, 1, 8};
 constexpr std::size_t kMaxPackedMemberBytes = 255;
 constexpr std::size_t kMaxPackedBytes = 16 * 1024;
 
@@ -126,7 +127,7 @@ bool Set::insert(std::string_view member) {
     PackedArray& members = storage_.get_packed();
     const std::uint16_t fingerprint = compute_fingerprint(member);
     if (find_packed_member(members, member, fingerprint) < members.size()) return false;
-    if (members.size() < kMaxPackedMemberCount && member.size() <= kMaxPackedMemberBytes &&
+    if (members.size() < kMaxPackedMemberCount.get() && member.size() <= kMaxPackedMemberBytes &&
         members.get_used_bytes() < kMaxPackedBytes) {
       store_bytes(members.insert_record(members.size(), fingerprint, member.size()), member);
       return true;
@@ -175,7 +176,7 @@ std::string_view Set::select_member(std::uint64_t random) const {
 }
 
 void Set::reserve(std::size_t member_count) {
-  if (!empty() || member_count <= kMaxPackedMemberCount) return;
+  if (!empty() || member_count <= kMaxPackedMemberCount.get()) return;
   convert_to_table();
   storage_.get_large().reserve(member_count);
 }

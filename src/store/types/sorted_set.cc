@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/threshold.h"
 #include "store/types/layered_sorted_set.h"
 #include "store/types/sharing.h"
 #include "store/types/sorted_set_leaf.h"
@@ -12,7 +13,7 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kMaxPackedMemberCount = 128;
+constexpr Threshold kMaxPackedMemberCount{"packed_sorted_set_members", 128, 1, 8};
 constexpr std::size_t kMaxPackedBytes = 8192;
 constexpr std::size_t kCopyBatchSize = 1024;
 
@@ -22,8 +23,8 @@ std::size_t find_packed_member(const PackedArray& records, std::string_view memb
 
 // The packed form has no external members.
 bool can_stay_packed(const PackedArray& records, std::string_view new_member) {
-  return records.size() < kMaxPackedMemberCount && records.get_used_bytes() < kMaxPackedBytes &&
-         !leaf::is_external(new_member);
+  return records.size() < kMaxPackedMemberCount.get() &&
+         records.get_used_bytes() < kMaxPackedBytes && !leaf::is_external(new_member);
 }
 
 void insert_packed(PackedArray& records, const ScoredMember& entry, std::uint64_t hash) {
@@ -187,7 +188,7 @@ std::uint64_t SortedSet::scan(std::uint64_t cursor, std::size_t count,
 }
 
 void SortedSet::reserve(std::size_t member_count) {
-  if (!empty() || member_count <= kMaxPackedMemberCount) return;
+  if (!empty() || member_count <= kMaxPackedMemberCount.get()) return;
   convert_to_tree();
   storage_.get_large().reserve(member_count);
 }

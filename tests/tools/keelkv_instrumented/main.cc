@@ -1,6 +1,6 @@
 // keelkv with its injection points active. Two environment variables list point names, separated
 // by commas: the process kills itself at those in KEELKV_CRASH_AT, and those in KEELKV_ENABLE
-// return true.
+// return true. KEELKV_THRESHOLD_SEED selects the values of the limits of base/threshold.h.
 #include <absl/strings/str_split.h>
 
 #include <csignal>
@@ -10,6 +10,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "base/threshold.h"
 #include "cli/command_line.h"
 
 namespace {
@@ -35,5 +36,7 @@ bool handle_injection_point(std::string_view name) {
 
 int main(int argument_count, char** arguments) {
   keelkv::injection_handler = handle_injection_point;
+  if (const char* seed = std::getenv("KEELKV_THRESHOLD_SEED"))
+    keelkv::threshold_seed = std::stoull(seed);
   return keelkv::cli::run_command_line(argument_count, arguments);
 }
