@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "base/random.h"
 #include "commands/command_table.h"
 #include "config/configuration.h"
@@ -53,6 +54,7 @@ struct NodeContext {
 
   // Read by every write command, so it has its own cache line.
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;
+  alignas(64) MemoryBudget memory_budget{self.max_memory_bytes, data_bytes};
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
   std::atomic<std::uint64_t> moved_copy_count = 0;

@@ -120,6 +120,7 @@ class DataCache {
     write_control("tcache.destroy", cache_);
   }
 
+  unsigned get_arena() const { return arena_; }
   void flush() const { write_control("tcache.flush", cache_); }
 
  private:
@@ -155,6 +156,11 @@ std::vector<unsigned> list_arenas() {
 
 std::size_t read_arena_statistic(unsigned arena, std::string_view name) {
   return read_control<std::size_t>(fmt::format("stats.arenas.{}.{}", arena, name));
+}
+
+void purge_arena(unsigned arena) {
+  const std::string name = fmt::format("arena.{}.purge", arena);
+  KEELKV_CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0, "cannot call {}", name);
 }
 
 // The result of jemalloc's experimental.utilization.query. A bin is one size class of one arena.
@@ -237,10 +243,23 @@ HeapUsage measure_heap() {
 }
 
 void release_free_pages() {
-  for (const unsigned arena : list_arenas()) {
-    const std::string name = fmt::format("arena.{}.purge", arena);
-    KEELKV_CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0, "cannot call {}", name);
-  }
+  for (const unsigned arena : list_arenas()) purge_arena(arena);
+}
+
+void release_free_buffer_pages() {
+  const auto automatic_arena_count = read_control<unsigned>("opt.narenas");
+  for (unsigned arena = 0; arena < automatic_arena_count; ++arena) purge_arena(arena);
+}
+
+void release_thread_pages() {
+  purge_arena(read_control<unsigned>("thread.arena"));
+  purge_arena(get_data_cache().get_arena());
+}
+
+std::int64_t measure_thread_allocations() {
+  thread_local const auto* const allocated = read_control<std::uint64_t*>("thread.allocatedp");
+  thread_local const auto* const freed = read_control<std::uint64_t*>("thread.deallocatedp");
+  return static_cast<std::int64_t>(*allocated - *freed);
 }
 
 void update_huge_page_advice() { get_heap().pages.update_advice(); }
@@ -294,6 +313,9 @@ void free_cell_array(std::uint64_t* cells) { free_bytes(cells); }
 std::jthread start_heap_maintenance() { return {}; }
 HeapUsage measure_heap() { return {}; }
 void release_free_pages() {}
+void release_free_buffer_pages() {}
+void release_thread_pages() {}
+std::int64_t measure_thread_allocations() { return 0; }
 void update_huge_page_advice() {}
 void flush_thread_cache() {}
 bool is_in_sparse_slab(const void* /*address*/) { return false; }

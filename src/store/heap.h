@@ -57,12 +57,20 @@ struct HeapUsage {
   std::size_t free_page_bytes = 0;
 };
 
-// These three may block.
+// These functions may block.
 HeapUsage measure_heap();
 // Returns the free data pages to the kernel. Nothing else does.
 void release_free_pages();
+// Returns the free pages of buffers now, instead of within a second.
+void release_free_buffer_pages();
+// Returns the free pages, of buffers and of data, in the arenas that the calling thread uses.
+void release_thread_pages();
 // See HugePagePool::update_advice(). Call it about once a second.
 void update_huge_page_advice();
+
+// Returns the bytes that the calling thread has allocated by any means, minus those that it has
+// freed. The result is 0 in a sanitizer build.
+std::int64_t measure_thread_allocations();
 
 // Frees the allocations that the calling thread has cached, each of which keeps a slab resident.
 void flush_thread_cache();

@@ -26,10 +26,11 @@ MemoryMonitor::MemoryMonitor(io::EventLoop& loop, NodeContext& node)
 
 void MemoryMonitor::sample_memory() {
   const std::uint64_t limit_bytes = node_.self.max_memory_bytes;
-  // Most of a sanitizer build's resident memory is the sanitizer's. The data can be the larger
-  // figure, because it counts a shared value for each of its keys.
-  const std::uint64_t used_bytes = std::max<std::uint64_t>(
-      KEELKV_USE_JEMALLOC ? io::read_resident_bytes() : 0, node_.data_bytes);
+  node_.memory_budget.forget_released_bytes(returned_bytes_.exchange(0));
+  // Most of a sanitizer build's resident memory is the sanitizer's.
+  const std::uint64_t resident_bytes = KEELKV_USE_JEMALLOC ? io::read_resident_bytes() : 0;
+  node_.memory_budget.record_resident_bytes(resident_bytes);
+  const std::uint64_t used_bytes = std::max<std::uint64_t>(node_.memory_budget.get_used_bytes(), 1);
   const std::uint64_t change_bytes =
       std::max(used_bytes, reported_bytes_) - std::min(used_bytes, reported_bytes_);
   if ((used_bytes >= limit_bytes) != (reported_bytes_ >= limit_bytes) ||
@@ -37,10 +38,11 @@ void MemoryMonitor::sample_memory() {
     reported_bytes_ = used_bytes;
     node_.control_plane->report_resident_memory(used_bytes);
   }
-  node_.is_near_memory_limit = used_bytes >= kNearLimitRatio * limit_bytes;
+  const std::uint64_t total_bytes = std::max(used_bytes, resident_bytes);
+  node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
 
   const Duration time_to_limit =
-      1ms * ((limit_bytes - std::min(used_bytes, limit_bytes)) / kMaxGrowthBytesPerMillisecond);
+      1ms * ((limit_bytes - std::min(total_bytes, limit_bytes)) / kMaxGrowthBytesPerMillisecond);
   timer_.start_after(std::clamp(time_to_limit, kMinSampleInterval, kMaxSampleInterval));
   const MonotonicTime now = MonotonicClock::now();
   if (now - last_reclaim_time_ >=
@@ -52,6 +54,7 @@ void MemoryMonitor::sample_memory() {
 }
 
 void MemoryMonitor::reclaim_memory() {
+  const std::uint64_t released_bytes = node_.memory_budget.get_released_bytes();
   const bool is_defragmenting = node_.defragmenting_worker_count > 0;
   const store::HeapUsage usage = store::measure_heap();
   const MonotonicTime now = MonotonicClock::now();
@@ -63,6 +66,11 @@ void MemoryMonitor::reclaim_memory() {
   if (HeapPolicy::should_release_pages(usage, node_.is_near_memory_limit)) {
     store::release_free_pages();
   }
+  if (node_.is_near_memory_limit &&
+      released_bytes >= kReportedChangeRatio * node_.self.max_memory_bytes) {
+    store::release_free_buffer_pages();
+  }
+  returned_bytes_ = released_bytes;
   if (now >= next_advice_time_) {
     next_advice_time_ = now + kAdviceInterval;
     store::update_huge_page_advice();

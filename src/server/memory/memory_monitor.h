@@ -9,7 +9,7 @@
 
 namespace keelkv::server {
 
-// Reports the node's resident memory to the control plane, which enforces the limit. Starts
+// Reports the node's used memory to the control plane, which enforces the limit. Starts
 // defragmentation and returns free pages. It does both more often as the limit comes closer.
 class MemoryMonitor {
  public:
@@ -24,6 +24,8 @@ class MemoryMonitor {
   std::uint64_t reported_bytes_ = 0;
   MonotonicTime last_reclaim_time_ = MonotonicClock::now();
   std::atomic<bool> is_reclaiming_ = false;
+  // The last reclaim_memory() has returned this much of the memory that reservations had released.
+  std::atomic<std::uint64_t> returned_bytes_ = 0;
 
   // These belong to the thread of `reclaim_pool_`.
   HeapPolicy policy_;
