@@ -2,6 +2,7 @@
 
 #include "backup/effect_description.h"
 #include "base/codec.h"
+#include "shard/receipt.h"
 #include "shard/record_group.h"
 #include "shard/slot_ownership.h"
 
@@ -13,6 +14,7 @@ constexpr std::size_t kMaxDescribedEffectCount = 8;
 }  // namespace
 
 Result<std::vector<std::string>> ChangeDecoder::decode_record(std::string_view record) {
+  record = shard::strip_forwarding_data(record);
   if (shard::is_group_record(record)) {
     KEELKV_RETURN_IF_ERROR(decode_group_record(record));
   } else if (shard::get_record_type(record) != shard::RecordType::kDigest) {

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "shard/divergence_monitor.h"
+#include "shard/receipt.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::backup {
@@ -69,6 +70,7 @@ Status RebuiltShard::replay_to(Lsn lsn, const SlotSet& awaited_slots) {
 Status RebuiltShard::apply_entry(const log::EntryView& entry) {
   Status status;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    record = shard::strip_forwarding_data(record);
     if (!status || record.empty()) return;
     if (shard::is_group_record(record)) {
       status = group_replayer_->apply_record(*database_, record);
@@ -78,7 +80,7 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
       status = database_->apply_record(record);
     } else {
       digest_mismatch_lsn_ =
-          record == shard::encode_digest_record(database_->get_digest()) ? 0 : lsn;
+          record == shard::encode_digest_record(database_->get_digest()) ? Lsn() : lsn;
     }
   });
   KEELKV_RETURN_IF_ERROR(status);

@@ -56,6 +56,16 @@ PeerChannel::PeerChannel(EventLoop& loop, const PeerContext& context, FileDescri
       idle_timer_(loop, nullptr),
       versions_(context.versions) {}
 
+PeerChannel::PeerChannel(EventLoop& loop, ReleasedStream released, Callbacks callbacks,
+                         Duration idle_timeout)
+    : callbacks_(std::make_shared<Callbacks>(std::move(callbacks))),
+      stream_(loop, std::move(released), *this, /*is_urgent=*/true),
+      idle_timer_(loop, [this] { check_idle_time(); }),
+      idle_timeout_(idle_timeout),
+      max_frame_bytes_(kMaxFrameBytes) {
+  set_idle_check_enabled(true);
+}
+
 PeerChannel::~PeerChannel() { *is_active_ = false; }
 
 void PeerChannel::set_callbacks(Callbacks callbacks) {

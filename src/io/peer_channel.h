@@ -53,6 +53,9 @@ class PeerChannel final : private StreamHandler {
   PeerChannel(EventLoop& loop, const PeerContext& context, FileDescriptor socket,
               Callbacks callbacks);
 
+  // Continues an accepted channel that another loop has released.
+  PeerChannel(EventLoop& loop, ReleasedStream released, Callbacks callbacks, Duration idle_timeout);
+
   ~PeerChannel() override;
 
   // Replaces the callbacks, also from inside one.
@@ -87,6 +90,10 @@ class PeerChannel final : private StreamHandler {
   std::size_t get_queued_bytes() const { return stream_.get_queued_bytes(); }
   void request_drain_notification() { stream_.request_drain_notification(); }
   void close_after_flush() { stream_.close_after_flush(); }
+  void release(std::move_only_function<void(ReleasedStream)> callback) {
+    is_input_paused_ = true;
+    stream_.release(std::move(callback));
+  }
   void pause_input();
   void resume_input();
   // A channel whose idle check is disabled sends no pings, and does not notice a silent peer.

@@ -20,9 +20,9 @@ Stream::Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler
   socket_->connect(endpoint);
 }
 
-Stream::Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler)
+Stream::Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler, bool is_urgent)
     : loop_(loop), socket_(loop.get_backend().make_socket()) {
-  socket_->configure(loop, handler, {}, nullptr);
+  socket_->configure(loop, handler, {.is_urgent = is_urgent}, nullptr);
   socket_->adopt(std::move(released));
 }
 

@@ -60,7 +60,7 @@ class Stream {
          const StreamOptions& options = {});
 
   // Continues a released connection, and presents its unconsumed input.
-  Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler);
+  Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler, bool is_urgent = false);
 
   // Closes the connection and discards unsent output. No callback follows.
   ~Stream();

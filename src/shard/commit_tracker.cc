@@ -25,6 +25,7 @@ void CommitTracker::begin_term(Lsn commit_lsn) {
 void CommitTracker::advance_commit(Lsn lsn) {
   latest_term_.commit_lsn = std::max(latest_term_.commit_lsn, lsn);
   wake_up_to(commit_waiters_, static_cast<std::int64_t>(lsn));
+  wake_up_to(offer_waiters_, static_cast<std::int64_t>(lsn));
   if (active_term_id_ == 0) wake_state_waiters();
 }
 
@@ -48,7 +49,7 @@ void CommitTracker::set_primary_known(bool is_known) {
 }
 
 void CommitTracker::expire_waiters(MonotonicTime now) {
-  for (WaiterSet* waiters : {&commit_waiters_, &confirmation_waiters_}) {
+  for (WaiterSet* waiters : {&commit_waiters_, &offer_waiters_, &confirmation_waiters_}) {
     for (auto iterator = waiters->begin(); iterator != waiters->end();) {
       Waiter& waiter = *iterator++;
       if (waiter.deadline_ > now) continue;
@@ -82,6 +83,17 @@ ExecutionStamp CommitTracker::make_stamp() const {
 bool CommitTracker::is_committed(const Dependency& dependency) const {
   const Term* term = find_term(dependency.term_id);
   return term != nullptr && dependency.lsn <= term->commit_lsn;
+}
+
+Lsn CommitTracker::get_commit_lsn(TermId term_id) const {
+  const Term* term = find_term(term_id);
+  return term == nullptr ? Lsn() : term->commit_lsn;
+}
+
+bool CommitTracker::is_confirmed(const Dependency& dependency, const ExecutionStamp& stamp) const {
+  return dependency.term_id == active_term_id_ &&
+         (dependency.wrote_record || stamp.round <= latest_term_.confirmed_round ||
+          reach_injection_point("bug_offer_unconfirmed_read"));
 }
 
 ReplyStatus CommitTracker::get_reply_status(const Dependency& dependency,
@@ -120,6 +132,20 @@ void CommitTracker::wait_for_reply(Waiter& waiter, const Dependency& dependency,
   }
 }
 
+void CommitTracker::wait_for_offer(Waiter& waiter, const Dependency& dependency,
+                                   const ExecutionStamp& stamp) {
+  if (!is_confirmed(dependency, stamp)) {
+    return wait_for_reply(waiter, {.term_id = dependency.term_id}, stamp);
+  }
+  waiter.deadline_ = stamp.time + reply_timeout_;
+  insert_waiter(offer_waiters_, waiter, static_cast<std::int64_t>(dependency.lsn));
+}
+
+void CommitTracker::wait_for_commit(Waiter& waiter, Lsn lsn) {
+  waiter.deadline_ = MonotonicTime::max();
+  insert_waiter(commit_waiters_, waiter, static_cast<std::int64_t>(lsn));
+}
+
 void CommitTracker::wait_for_state_change(Waiter& waiter) {
   insert_waiter(state_waiters_, waiter, 0);
 }
@@ -134,6 +160,7 @@ const CommitTracker::Term* CommitTracker::find_term(TermId id) const {
 
 void CommitTracker::wake_everyone() {
   wake_all(commit_waiters_);
+  wake_all(offer_waiters_);
   wake_all(confirmation_waiters_);
   wake_all(state_waiters_);
 }

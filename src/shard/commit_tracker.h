@@ -74,6 +74,8 @@ class CommitTracker {
   void advance_commit(Lsn lsn);
   // Wakes the replies whose rounds have been confirmed.
   void advance_confirmation();
+  // Wakes the replies that may now be offered to a gateway.
+  void advance_offer() { wake_all(offer_waiters_); }
   void end_term();
   // The latest term's records above its commit position will never commit.
   void seal_term();
@@ -93,6 +95,10 @@ class CommitTracker {
   ExecutionStamp make_stamp() const;
   TermId get_active_term_id() const { return active_term_id_; }
   bool is_committed(const Dependency& dependency) const;
+  // Returns how far the records of the term are known to have committed.
+  Lsn get_commit_lsn(TermId term_id) const;
+  // Returns whether a reply of the active term waits for nothing but the commit of its dependency.
+  bool is_confirmed(const Dependency& dependency, const ExecutionStamp& stamp) const;
 
   ReplyStatus get_reply_status(const Dependency& dependency, const ExecutionStamp& stamp,
                                MonotonicTime now) const;
@@ -109,6 +115,10 @@ class CommitTracker {
 
   // Wakes `waiter` when the status, which is kPending, may have changed.
   void wait_for_reply(Waiter& waiter, const Dependency& dependency, const ExecutionStamp& stamp);
+  // Works like wait_for_reply(), but also wakes `waiter` at advance_offer().
+  void wait_for_offer(Waiter& waiter, const Dependency& dependency, const ExecutionStamp& stamp);
+  // Wakes `waiter` when the active term commits `lsn` or ends.
+  void wait_for_commit(Waiter& waiter, Lsn lsn);
   // Wakes `waiter` when the shard's role or capacity changes, and at each expire_waiters().
   void wait_for_state_change(Waiter& waiter);
 
@@ -137,6 +147,7 @@ class CommitTracker {
   bool is_primary_known_ = false;
   bool is_closed_ = false;
   WaiterSet commit_waiters_;        // By LSN.
+  WaiterSet offer_waiters_;         // By LSN.
   WaiterSet confirmation_waiters_;  // By round.
   WaiterSet state_waiters_;
 };

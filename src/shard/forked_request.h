@@ -31,6 +31,11 @@ class ForkedRequest {
   // Adds small writes of locked keys to the transaction that commits a record group.
   virtual void extend_commit(store::Transaction& /*transaction*/) {}
 
+  // Returns whether the record group must abort although the execution has succeeded.
+  virtual bool is_cancelled() const { return false; }
+  // Appends the receipt, if any, of the record that commits the group.
+  virtual void write_receipt(std::string& /*output*/) {}
+
   // Is called once, from Shard::run_background_step(), and must execute no command. After
   // kExecuted, the reply has `dependency`. After kInterrupted, execute() may still be running.
   virtual void finish(ForkOutcome outcome, const Dependency& dependency) = 0;

@@ -45,6 +45,7 @@ std::optional<ForkOutcome> GroupWriter::run_step(MonotonicTime now) {
   has_work_ = log_next_fragment();
   // An outcome must not be reported while the request is still executing.
   if (!min_commit_time_) return std::nullopt;
+  if (execution_.request->is_cancelled()) return abort_group(ForkOutcome::kInterrupted);
   if (encoder_->has_failed()) return abort_group(ForkOutcome::kElementTooLarge);
   if (!encoder_->is_complete() || now < *min_commit_time_ ||
       reach_injection_point("shard_keep_group_open")) {
@@ -96,7 +97,10 @@ ForkOutcome GroupWriter::commit_group() {
   execution_.request->extend_commit(transaction);
   const store::TransactionResult result = transaction.finish();
   KEELKV_CHECK(result.wait_reason == store::WaitReason::kNone);
-  closing_lsn_ = session.append(encode_group_record(RecordType::kGroupCommit, result.effects));
+  std::string record;
+  execution_.request->write_receipt(record);
+  record += encode_group_record(RecordType::kGroupCommit, result.effects);
+  closing_lsn_ = session.append(record);
   has_work_ = false;
   encoder_.reset();
   reach_injection_point("shard_group_committing");

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "log/protocol/entry.h"
+#include "shard/receipt.h"
 #include "store/record_limit.h"
 #include "store/transaction.h"
 
@@ -14,7 +15,8 @@ static_assert(2 * store::kMaxEffectsBytes + store::kMaxBytesBesideElement <= log
 
 inline bool exceeds_record(const store::Transaction& transaction) {
   return transaction.get_effects_bytes() > store::kMaxEffectsBytes &&
-         !store::fits_in_record(transaction.get_effects());
+         (transaction.get_effects_bytes() > log::kMaxRecordBytes - kMaxReceiptBytes ||
+          !store::fits_in_record(transaction.get_effects()));
 }
 
 // Undoes a transaction that exceeds a record, and replaces its reply with the error.

@@ -15,6 +15,8 @@ enum class RecordType : std::uint8_t {
   kGroupPrepare = 0x0C,
   kGroupCommit = 0x10,
   kGroupAbort = 0x14,
+  kReceipt = 0x40,
+  kFence = 0x44,
 };
 
 // An epoch record is empty, and counts as effects.

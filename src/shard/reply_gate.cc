@@ -1,16 +1,13 @@
 #include "shard/reply_gate.h"
 
 #include <span>
+#include <utility>
 
 #include "base/injection.h"
 #include "store/types/memory.h"
 
 namespace keelkv::shard {
 namespace {
-
-// No stock client resends a command after this error.
-constexpr std::string_view kUncertainReply =
-    "-UNCERTAIN write may or may not have been applied\r\n";
 
 // Above these capacities, an emptied gate frees its memory.
 constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
@@ -71,6 +68,59 @@ void ReplyGate::release_replies(std::string& output) {
   } else {
     move_bytes(buffer_.size(), output);
   }
+  clear();
+}
+
+void ReplyGate::release_replies(Consumer& consumer, bool may_offer) {
+  const MonotonicTime now = get_held_reply_count() > 0 ? stamp_new_replies() : MonotonicTime();
+  for (; first_mark_index_ < marks_.size(); ++first_mark_index_) {
+    const Mark& mark = marks_[first_mark_index_];
+    pass_ungated_bytes(mark.begin, consumer);
+    const ReplyStatus status = tracker_->get_reply_status(mark.dependency, mark.stamp, now);
+    if (status == ReplyStatus::kRelease) {
+      pass_reply(mark, 0, consumer);
+    } else if (status != ReplyStatus::kPending) [[unlikely]] {
+      std::string error;
+      replace_reply(mark, status, error);
+      consumer.consume_ungated_replies(error);
+    } else if (may_offer && tracker_->is_confirmed(mark.dependency, mark.stamp) &&
+               consumer.try_offer(mark.dependency.lsn)) {
+      pass_reply(mark, mark.dependency.lsn, consumer);
+    } else {
+      may_offer ? tracker_->wait_for_offer(reply_waiter_, mark.dependency, mark.stamp)
+                : tracker_->wait_for_reply(reply_waiter_, mark.dependency, mark.stamp);
+      return compact();
+    }
+  }
+  pass_ungated_bytes(buffer_.size(), consumer);
+  clear();
+}
+
+// The commit of a record also confirms the leadership for every reply that was written before it.
+void ReplyGate::release_final_replies(Consumer& consumer) {
+  std::span<const Mark> marks = std::span(marks_).subspan(first_mark_index_);
+  while (!marks.empty() && !(marks.back().dependency.wrote_record &&
+                             tracker_->is_committed(marks.back().dependency))) {
+    marks = marks.first(marks.size() - 1);
+  }
+  for (const Mark& mark : marks) {
+    pass_ungated_bytes(mark.begin, consumer);
+    pass_reply(mark, 0, consumer);
+  }
+}
+
+inline void ReplyGate::pass_ungated_bytes(std::size_t end, Consumer& consumer) {
+  const std::size_t begin = std::exchange(released_bytes_, end);
+  if (begin < end) consumer.consume_ungated_replies({buffer_.data() + begin, end - begin});
+}
+
+inline void ReplyGate::pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consumer& consumer) {
+  released_bytes_ = mark.end;
+  if (mark.begin == mark.end) return;
+  consumer.consume_reply({buffer_.data() + mark.begin, mark.end - mark.begin}, uncommitted_lsn);
+}
+
+void ReplyGate::clear() {
   buffer_.clear();
   marks_.clear();
   if (buffer_.capacity() > kMaxRetainedBytes) buffer_.shrink_to_fit();

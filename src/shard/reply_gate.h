@@ -13,6 +13,12 @@
 
 namespace keelkv::shard {
 
+class ReceiptSource;
+
+// No stock client resends a command after this error.
+inline constexpr std::string_view kUncertainReply =
+    "-UNCERTAIN write may or may not have been applied\r\n";
+
 // Holds one connection's replies, in order, until the records that they depend on are committed and
 // the leadership is confirmed for a time after their requests arrived. Performs no I/O. May outlive
 // the Shard.
@@ -34,6 +40,19 @@ class ReplyGate {
     virtual void write_refusal(std::string& output, std::optional<Slot> slot) = 0;
   };
 
+  // Takes the replies of a forwarded client, in order.
+  class Consumer {
+   public:
+    virtual ~Consumer() = default;
+
+    // Unless `uncommitted_lsn` is 0, no client may see `reply` before that record is durable.
+    virtual void consume_reply(std::string_view reply, Lsn uncommitted_lsn) = 0;
+    // `replies` were written outside Shard::execute(), or replace a reply that has failed.
+    virtual void consume_ungated_replies(std::string_view replies) = 0;
+    // Returns whether it can now take a reply that depends on the uncommitted record `lsn`.
+    virtual bool try_offer(Lsn lsn) = 0;
+  };
+
   explicit ReplyGate(Owner& owner) : reply_waiter_(owner), admission_waiter_(owner) {}
 
   std::string& get_buffer() { return buffer_; }
@@ -53,6 +72,16 @@ class ReplyGate {
   // Moves the replies that may leave to `output`. Call it after each batch of commands, which reads
   // the clock once, and after each wakeup.
   void release_replies(std::string& output);
+
+  // --- For a forwarded client ---
+
+  // `source` adds a receipt to the record of each write that has a reply.
+  void set_receipt_source(ReceiptSource& source) { receipt_source_ = &source; }
+  // Works like the other overload. Only if `may_offer` does it call Consumer::try_offer().
+  void release_replies(Consumer& consumer, bool may_offer);
+  // After the end of the term, releases every reply up to the last one whose record has committed.
+  // The gate must not be used again.
+  void release_final_replies(Consumer& consumer);
 
  private:
   friend class Shard;
@@ -107,6 +136,9 @@ class ReplyGate {
   MonotonicTime stamp_new_replies();
   void replace_reply(const Mark& mark, ReplyStatus status, std::string& output);
   void move_bytes(std::size_t end, std::string& output);
+  void pass_ungated_bytes(std::size_t end, Consumer& consumer);
+  void pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consumer& consumer);
+  void clear();
   void compact();
 
   std::string buffer_;
@@ -117,6 +149,7 @@ class ReplyGate {
   ReadRound arrival_round_ = std::numeric_limits<ReadRound>::max();
   Lsn max_dependency_lsn_ = 0;  // Of the held replies.
   std::shared_ptr<CommitTracker> tracker_;
+  ReceiptSource* receipt_source_ = nullptr;
   OwnerWaiter reply_waiter_;
   OwnerWaiter admission_waiter_;
   TimeWait time_wait_;

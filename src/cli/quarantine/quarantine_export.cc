@@ -5,6 +5,7 @@
 #include "backup/timestamps.h"
 #include "cli/quarantine/effect_json.h"
 #include "io/output_file.h"
+#include "shard/receipt.h"
 #include "shard/snapshot_format.h"
 
 namespace keelkv::cli {
@@ -47,12 +48,13 @@ Status export_snapshot(log::BulkClient& client, ShardId shard, const log::Snapsh
 std::string format_entry(ShardId shard, const log::EntryView& entry, Lsn commit_lsn) {
   std::string lines;
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
-    lines += format_line({{"shard", describe_shard(shard)},
-                          {"epoch", entry.header.epoch},
-                          {"lsn", lsn},
-                          {"time", backup::format_timestamp(entry.header.timestamp)},
-                          {"is_known_committed", lsn <= commit_lsn}},
-                         shard, record);
+    lines +=
+        format_line({{"shard", describe_shard(shard)},
+                     {"epoch", entry.header.epoch},
+                     {"lsn", lsn},
+                     {"time", backup::format_timestamp(entry.header.timestamp)},
+                     {"is_known_committed", lsn <= commit_lsn}},
+                    shard, shard == kSystemShardId ? record : shard::strip_forwarding_data(record));
   });
   return lines;
 }

@@ -1,0 +1,84 @@
+// A receipt precedes the record of a forwarded write, and tells the gateway that sent the write its
+// outcome. See docs/contributors/forwarding.md, and formats/records.md for the bytes.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/types.h"
+#include "shard/record_type.h"
+
+namespace keelkv::shard {
+
+// This bounds everything that a receipt adds to its record.
+inline constexpr std::size_t kMaxReceiptBytes = kMiB + (64 * kKiB);
+
+struct Receipt {
+  Lsn fence_lsn = 0;  // The LSN of its fence record identifies a stream.
+  std::string_view body;
+};
+
+inline bool has_receipt(std::string_view record) {
+  return get_record_type(record) == RecordType::kReceipt;
+}
+
+// Removes the receipt from `record`, which leaves effects or a group's commit record. A malformed
+// record stays unchanged, so that decoding it as effects fails. Precondition: has_receipt(record).
+inline Receipt take_receipt(std::string_view& record) {
+  ByteReader reader(record.substr(1));
+  const Lsn fence_lsn = reader.read_varint();
+  const std::string_view body = reader.read_string();
+  if (reader.has_failed()) return {};
+  record = reader.get_remaining();
+  return {fence_lsn, body};
+}
+
+inline void append_receipt(std::string& output, const Receipt& receipt) {
+  ByteWriter writer(output);
+  writer.write_byte(static_cast<std::uint8_t>(RecordType::kReceipt));
+  writer.write_varint(receipt.fence_lsn);
+  writer.write_string(receipt.body);
+}
+
+// Returns the part of `record` that concerns the shard's data, which is empty for a fence.
+inline std::string_view strip_forwarding_data(std::string_view record) {
+  if (has_receipt(record)) take_receipt(record);
+  return get_record_type(record) == RecordType::kFence ? std::string_view() : record;
+}
+
+// The primary's side of one forwarded client.
+class ReceiptSource {
+ public:
+  virtual ~ReceiptSource() = default;
+
+  // Calls append_receipt() for the running request, whose record is about to be logged.
+  virtual void write_receipt(std::string_view reply, std::string& output) = 0;
+};
+
+// A gateway's view of its copy's log. These calls come from the log client, so they may read the
+// database but never change it.
+class ReceiptListener {
+ public:
+  struct Context {
+    Lsn lsn = 0;
+    UnixMilliseconds timestamp = 0;
+    // After this call, the database has the state directly before the record.
+    absl::FunctionRef<void()> apply_earlier_records;
+  };
+
+  virtual ~ReceiptListener() = default;
+
+  // A committed record with `receipt` is about to be applied. A primary does not apply its own.
+  virtual void handle_receipt(const Receipt& receipt, const Context& context) = 0;
+  virtual void handle_fence() = 0;
+  // The copy continues from a snapshot, and may have skipped receipts.
+  virtual void handle_log_gap() = 0;
+  // The log's member in this site has acknowledged further records.
+  virtual void handle_member_acknowledgement() = 0;
+};
+
+}  // namespace keelkv::shard
