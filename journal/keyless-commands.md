@@ -132,3 +132,25 @@ its term began. With the check enabled after faults, that alone left 12 of 2,400
 ran from the start of the move, and waits for a flush or a failover had used them up before any reader came. The
 limit now counts only the time that readers delayed the move. All 2,400 seeds pass, and `bug_forget_readers_at_failover`
 shows that the check can fail.
+
+## Readers that never pause
+
+In version 0.2, a client that sent `DBSIZE` to both primaries within 40 ms, again and again, got totals of 2,067 and 1,943 for 2,000
+keys. With pauses of 0.3 s or more between totals there was no wrong one. So the cause was the limit of 5 s: a move that had waited that
+long went ahead in the middle of a count, and said nothing. The random test missed it because it paused for 300 ms before each count.
+
+A client that alternates between the shards at equal intervals may add up (source, target) or (target, source). Every instant
+splits one of these pairs, so no design has progress, right totals and no errors together. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Wait without a limit | One monitoring loop stops a resharding for good. |
+| Move in the longest pause | Right only if every count is faster than the pause. |
+| Move when both shards have answered equally often | Wrong for two clients that use opposite orders, and for a client of one shard. |
+| Answer with the old owner for a while | Moves the problem to the end of that time. |
+| **After the 5 s, refuse what could complete a wrong total** | The same choice as for `SCAN` cursors. |
+
+Each side tells the other, in the messages that settle the move, whether it was read in the last 250 ms. The other side logs that with
+its slot change, so that a failover keeps it, and refuses `DBSIZE`, `KEYS` and `SCAN 0` for 250 ms. A client of one shard alone is never refused. The error is `ERR`, because GLIDE
+would repeat a `TRYAGAIN` on the one shard and add up the wrong total. This also closes a second path: the target's pause ends after 250 ms, and it
+could answer a count just before a late request for the outcome. `bug_count_keys_after_forced_move` shows that the random test now finds the fault.

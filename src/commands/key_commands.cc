@@ -130,6 +130,12 @@ std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
   return cursor;
 }
 
+// A script or transaction that has already written is no reader of every shard, and must not fail
+// halfway.
+void begin_keyspace_read(const CommandContext& context) {
+  if (context.transaction.get_effects_bytes() == 0) check_keyspace_read(context.transaction);
+}
+
 // The upper bits of a cursor count the shard's slot changes. A scan of every shard that continued
 // after one could miss the keys that moved.
 void execute_scan(CommandContext& context) {
@@ -139,6 +145,7 @@ void execute_scan(CommandContext& context) {
   const std::uint64_t generation =
       read_shard_counter(context.transaction, ShardEvent::kSlotChange).count %
       (kScanCursorLimit / kStoreCursorCount);
+  if (cursor == 0) begin_keyspace_read(context);
   if (cursor >= kScanCursorLimit) throw_error("ERR invalid cursor");
   if (cursor != 0 && cursor / kStoreCursorCount != generation &&
       !reach_injection_point("bug_continue_scan_after_slot_change")) {
@@ -153,6 +160,7 @@ void execute_scan(CommandContext& context) {
 }
 
 void execute_keys(CommandContext& context) {
+  begin_keyspace_read(context);
   const ScanOptions options{.count = kKeysBatchSize, .pattern = context.arguments[1]};
   const std::size_t position = context.reply.get_position();
   std::size_t key_count = 0;
@@ -168,6 +176,7 @@ void execute_randomkey(CommandContext& context) {
 }
 
 void execute_dbsize(CommandContext& context) {
+  begin_keyspace_read(context);
   context.reply.write_integer(context.transaction.count_keys());
 }
 

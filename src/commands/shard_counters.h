@@ -10,12 +10,16 @@ namespace keelkv::commands {
 
 // The longest time that a client may take to send one command to every primary.
 inline constexpr std::chrono::milliseconds kMaxFanOutDuration{5000};
+// The longest pause between two shards of a client that counts or lists the keys of every shard.
+inline constexpr std::chrono::milliseconds kMaxKeyspaceReadGap{250};
 
 enum class ShardEvent : std::uint8_t {
-  kSlotChange,   // The shard gained or lost slots.
-  kKeyFlush,     // FLUSHALL or FLUSHDB.
-  kScriptFlush,  // SCRIPT FLUSH.
-  kLibraryFlush  // FUNCTION FLUSH.
+  kSlotChange,    // The shard gained or lost slots.
+  kKeyFlush,      // FLUSHALL or FLUSHDB.
+  kScriptFlush,   // SCRIPT FLUSH.
+  kLibraryFlush,  // FUNCTION FLUSH.
+  // A kSlotChange less than kMaxKeyspaceReadGap after a read of the other shard's keyspace.
+  kSlotChangeDuringRead
 };
 
 struct ShardCounter {
@@ -30,5 +34,9 @@ void count_shard_event(store::Transaction& transaction, ShardEvent event);
 inline bool is_within_fan_out(const store::Transaction& transaction, UnixMilliseconds time_ms) {
   return time_ms != 0 && transaction.get_now_ms() - time_ms < kMaxFanOutDuration.count();
 }
+
+// Throws a CommandError if the client may have counted or listed the keys of another shard before
+// slots moved between that shard and this one, because its total would then be wrong.
+void check_keyspace_read(store::Transaction& transaction);
 
 }  // namespace keelkv::commands

@@ -162,6 +162,10 @@ control::CopyStatus ShardCopy::get_status() {
   return status;
 }
 
+ClusterVersion ShardCopy::get_cluster_version() const {
+  return port_.get_topology().cluster_version;
+}
+
 void ShardCopy::handle_state_change() {
   port_.handle_shard_state_change();
   state_hook_.schedule();

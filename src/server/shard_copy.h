@@ -74,6 +74,7 @@ class ShardCopy final : private shard::ShardHost {
   // shard::ShardHost
   MonotonicTime read_monotonic_clock() override { return MonotonicClock::now(); }
   UnixMilliseconds read_wall_clock() override { return get_unix_milliseconds(); }
+  ClusterVersion get_cluster_version() const override;
   void handle_state_change() override;
   void handle_rollback() override;
   void schedule_background_work() override { background_hook_.schedule(); }

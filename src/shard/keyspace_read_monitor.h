@@ -12,7 +12,7 @@ namespace keelkv::shard {
 class KeyspaceReadMonitor {
  public:
   // Reads that follow each other more closely than this form one burst.
-  static constexpr Duration kMaxReadGap = 250ms;
+  static constexpr Duration kMaxReadGap = commands::kMaxKeyspaceReadGap;
 
   // `read_count` is DatabaseStatistics::keyspace_read_count.
   void record_sample(std::uint64_t read_count, MonotonicTime now) {
@@ -25,11 +25,15 @@ class KeyspaceReadMonitor {
     burst_end_time_ = now + kMaxReadGap;
   }
 
+  // Returns whether a client that has read this shard may be about to read another.
+  bool is_being_read(MonotonicTime now) const { return now < burst_end_time_; }
+
   // Returns whether move `move_id`, which is ready to freeze its slots, has to wait. Reads that go
   // on for longer than a fan-out in all are a steady workload, which must not stop a resharding.
+  // The other shard of the move then refuses such reads briefly (commands::check_keyspace_read).
   bool should_delay_move(std::uint64_t move_id, MonotonicTime now) {
     if (std::exchange(move_id_, move_id) != move_id) burst_duration_ = {};
-    return now < burst_end_time_ && burst_duration_ <= commands::kMaxFanOutDuration;
+    return is_being_read(now) && burst_duration_ <= commands::kMaxFanOutDuration;
   }
 
  private:

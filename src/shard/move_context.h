@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/cluster_version.h"
 #include "log/client/log_session.h"
 #include "shard/commit_tracker.h"
 #include "shard/slot_move_messages.h"
@@ -17,6 +18,7 @@ class MoveContext {
   // Whether this copy is the primary and is not handing over.
   virtual bool is_accepting_commands() const = 0;
   virtual log::LogSession& get_log_session() = 0;
+  virtual ClusterVersion get_cluster_version() const = 0;
   virtual ShardId get_id() const = 0;
   virtual Epoch get_epoch() const = 0;
   virtual const SlotOwnership& get_slot_ownership() const = 0;

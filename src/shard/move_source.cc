@@ -252,7 +252,7 @@ void MoveSource::handle_reply(const ImportReply& reply, MonotonicTime now) {
   if (!context_.is_accepting_commands() || ownership.has_uncommitted_state()) return;
   if (const auto& frozen = ownership.get_state().frozen) {
     if (reply.attempt == frozen->attempt && reply.outcome >= ImportOutcome::kOwned) {
-      record_outcome(reply.outcome == ImportOutcome::kOwned, now);
+      record_outcome(reply.outcome, now);
     }
   } else if (attempt_ && reply.attempt == attempt_->id) {
     if (reply.outcome == ImportOutcome::kReceived) {
@@ -319,17 +319,21 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
   if (now < next_outcome_request_time_) return;
   next_outcome_request_time_ = now + kOutcomeRequestInterval;
   reach_injection_point(attempt_ ? "move_source_frozen" : "move_source_inherited_freeze");
-  context_.send_message(
-      frozen.peer_shard,
-      ImportFinish{.transfer = {frozen.attempt, context_.get_id(), frozen.slots},
-                   .chunk_count = attempt_ ? attempt_->sent_chunk_count : 0,
-                   .digest = attempt_ ? attempt_->digest : 0,
-                   .repeated_flushes = progress_->repeated_flushes,
-                   .code = attempt_ ? attempt_->unsent_code : std::nullopt,
-                   .expiry_watermark = context_.get_database().get_expiry_watermark()});
+  ImportFinish finish{.transfer = {frozen.attempt, context_.get_id(), frozen.slots},
+                      .chunk_count = attempt_ ? attempt_->sent_chunk_count : 0,
+                      .digest = attempt_ ? attempt_->digest : 0,
+                      .repeated_flushes = progress_->repeated_flushes,
+                      .code = attempt_ ? attempt_->unsent_code : std::nullopt,
+                      .expiry_watermark = context_.get_database().get_expiry_watermark()};
+  if (reads_.is_being_read(now) && context_.get_cluster_version() >= ClusterVersion::k2) {
+    context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
+  } else {
+    context_.send_message(frozen.peer_shard, std::move(finish));
+  }
 }
 
-void MoveSource::record_outcome(bool is_owned_by_target, MonotonicTime now) {
+void MoveSource::record_outcome(ImportOutcome outcome, MonotonicTime now) {
+  const bool is_owned_by_target = outcome != ImportOutcome::kRefused;
   reach_injection_point(is_owned_by_target ? "move_source_finishing" : "move_source_refused");
   SlotState state = context_.get_slot_ownership().get_state();
   const SlotTransfer transfer = *std::exchange(state.frozen, std::nullopt);
@@ -343,6 +347,9 @@ void MoveSource::record_outcome(bool is_owned_by_target, MonotonicTime now) {
         if (!is_owned_by_target) return;
         for (const SlotRange range : transfer.slots) transaction.delete_slots(range);
         commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
+        if (outcome == ImportOutcome::kOwnedDuringRead) {
+          commands::count_shard_event(transaction, commands::ShardEvent::kSlotChangeDuringRead);
+        }
       },
       &state);
   attempt_.reset();

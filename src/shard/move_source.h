@@ -96,7 +96,7 @@ class MoveSource {
   void handle_chunks_received(const ImportReply& reply, MonotonicTime now);
   void freeze_slots(MonotonicTime now);
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
-  void record_outcome(bool is_owned_by_target, MonotonicTime now);
+  void record_outcome(ImportOutcome outcome, MonotonicTime now);
 
   MoveContext& context_;
   std::optional<SlotMove> move_;

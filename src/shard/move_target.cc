@@ -153,7 +153,8 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
       &state);
 }
 
-void MoveTarget::handle_finish(const ImportFinish& finish) {
+void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_read,
+                               MonotonicTime now) {
   const SlotOwnership& ownership = context_.get_slot_ownership();
   if (!context_.is_accepting_commands() || ownership.has_uncommitted_state() ||
       reach_injection_point("move_target_ignores_finish")) {
@@ -162,16 +163,21 @@ void MoveTarget::handle_finish(const ImportFinish& finish) {
   const SlotState& state = ownership.get_state();
   const SlotTransfer& transfer = finish.transfer;
   const bool is_importing = state.importing && state.importing->attempt == transfer.attempt;
+  tick(now);
+  const ImportOutcome owned_outcome =
+      reads_.is_being_read(now) && context_.get_cluster_version() >= ClusterVersion::k2
+          ? ImportOutcome::kOwnedDuringRead
+          : ImportOutcome::kOwned;
 
   if (state.finished.attempt == transfer.attempt) {
-    send_reply({}, transfer, ImportOutcome::kOwned);
+    send_reply({}, transfer, owned_outcome);
   } else if (!is_importing && transfer.attempt <= state.latest_import) {
     send_reply({}, transfer, ImportOutcome::kRefused);
   } else if (import_ && import_->attempt == transfer.attempt &&
              import_->chunk_count == finish.chunk_count &&
              context_.get_database().get_digest(make_slot_set(transfer.slots)) == finish.digest &&
              !is_flush_pending(finish.repeated_flushes)) {
-    send_reply(take_ownership(finish), transfer, ImportOutcome::kOwned);
+    send_reply(take_ownership(finish, is_source_being_read), transfer, owned_outcome);
   } else {
     reach_injection_point("move_target_refusing");
     send_reply(supersede_import(transfer, /*is_importing=*/false), transfer,
@@ -179,7 +185,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish) {
   }
 }
 
-Dependency MoveTarget::take_ownership(const ImportFinish& finish) {
+Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source_being_read) {
   reach_injection_point("move_target_taking_ownership");
   SlotState state = context_.get_slot_ownership().get_state();
   state.owned_slots =
@@ -194,6 +200,9 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish) {
   return context_.execute_internal(
       [&](store::Transaction& transaction) {
         commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
+        if (is_source_being_read) {
+          commands::count_shard_event(transaction, commands::ShardEvent::kSlotChangeDuringRead);
+        }
         if (finish.expiry_watermark > context_.get_database().get_expiry_watermark()) {
           transaction.set_expiry_watermark(finish.expiry_watermark);
         }
@@ -206,7 +215,10 @@ void MoveTarget::send_reply(const Dependency& dependency, const SlotTransfer& tr
   const ImportReply reply{transfer.attempt, outcome, import_ ? import_->chunk_count : 0, flushes,
                           may_freeze};
   context_.run_when_released(dependency, [this, source = transfer.peer_shard, reply] {
-    if (reply.outcome == ImportOutcome::kOwned) reach_injection_point("move_target_owned");
+    if (reply.outcome == ImportOutcome::kOwned ||
+        reply.outcome == ImportOutcome::kOwnedDuringRead) {
+      reach_injection_point("move_target_owned");
+    }
     context_.send_message(source, reply);
   });
 }

@@ -69,6 +69,7 @@ class ShardHost {
 
   virtual MonotonicTime read_monotonic_clock() = 0;
   virtual UnixMilliseconds read_wall_clock() = 0;
+  virtual ClusterVersion get_cluster_version() const { return kNewestClusterVersion; }
 
   // The role, the epoch, the known primary or the owned slots changed.
   virtual void handle_state_change() = 0;
@@ -260,6 +261,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
 
   // --- State ---
 
+  ClusterVersion get_cluster_version() const override { return host_.get_cluster_version(); }
   ShardId get_id() const override { return options_.session.shard_id; }
   const ShardOptions& get_options() const { return options_; }
   Role get_role() const { return role_; }

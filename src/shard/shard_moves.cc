@@ -96,7 +96,12 @@ void Shard::process_move_message(std::string_view bytes) {
   }
   std::visit(
       Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk, now_); },
-                 [this](const ImportFinish& finish) { move_target_.handle_finish(finish); },
+                 [this](const ImportFinish& finish) {
+                   move_target_.handle_finish(finish, /*is_source_being_read=*/false, now_);
+                 },
+                 [this](const ImportFinishDuringRead& request) {
+                   move_target_.handle_finish(request.finish, /*is_source_being_read=*/true, now_);
+                 },
                  [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
       *message);
 }

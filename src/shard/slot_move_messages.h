@@ -56,11 +56,20 @@ struct ImportFinish {
   UnixMilliseconds expiry_watermark = 0;
 };
 
+// Replaces ImportFinish while a client that has read the source's keyspace may be about to read the
+// target's. Requires cluster version 2.
+struct ImportFinishDuringRead {
+  ImportFinish finish;
+};
+
 enum class ImportOutcome : std::uint8_t {
   kReceived,     // The first `chunk_count` chunks are committed.
   kInterrupted,  // The target cannot continue this attempt. Says nothing about ownership.
   kOwned,        // Committed.
   kRefused,      // Committed: the target will never own the slots through this attempt.
+  // Replaces kOwned while a reader of the target may be about to read the source. Requires cluster
+  // version 2.
+  kOwnedDuringRead,
 };
 
 struct ImportReply {
@@ -71,6 +80,7 @@ struct ImportReply {
   bool may_freeze = false;
 };
 
-using SlotMoveMessage = std::variant<ImportChunk, ImportFinish, ImportReply>;
+using SlotMoveMessage =
+    std::variant<ImportChunk, ImportFinish, ImportReply, ImportFinishDuringRead>;
 
 }  // namespace keelkv::shard

@@ -3,6 +3,7 @@
 Each `time.sleep` is a slow client's pause between its commands to two primaries.
 """
 
+import itertools
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slo
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 KEYS = [f"key{index}" for index in range(2000)]
+MAX_READ_GAP_S = 0.25
 
 
 def make_library(version):
@@ -99,6 +101,41 @@ def test_scan_of_one_shard_after_another_returns_every_key(start_cluster):
                 scanned_keys += keys
                 time.sleep(0.01)
     assert sorted(scanned_keys) == sorted(KEYS)
+
+
+def test_steady_reader_of_every_shard_gets_the_total_or_an_error(start_cluster):
+    """Every two consecutive replies form a total, so some total spans each move."""
+    cluster = start_cluster(shard_count=2)
+    primaries = list_primaries(cluster)
+    write_keys(primaries)
+    queries = [("DBSIZE",), ("KEYS", "*"), ("SCAN", 0, "COUNT", 2 * len(KEYS))]
+
+    def read_key_counts(connection):
+        """Returns the count that each of `queries` gives, or None for one that was refused."""
+        counts = []
+        for reply, count_keys in zip(
+            connection.execute_pipeline(queries), (int, len, lambda page: len(page[1]))
+        ):
+            is_refused = isinstance(reply, ReplyError)
+            assert not is_refused or "read every shard again" in str(reply)
+            counts.append(None if is_refused else count_keys(reply))
+        return counts
+
+    with Connection(primaries[0]) as target, Connection(primaries[1]) as source:
+        previous_time = time.monotonic()
+        previous_counts = initial_counts = read_key_counts(source)
+        target.execute("KEELKV", "RESHARD", 1)
+        deadline = time.monotonic() + 60
+        for connection in itertools.cycle((target, source)):
+            assert time.monotonic() < deadline, "the readers have stopped the resharding"
+            start_time = time.monotonic()
+            counts = read_key_counts(connection)
+            if time.monotonic() - previous_time < MAX_READ_GAP_S:
+                for pair in zip(previous_counts, counts):
+                    assert None in pair or sum(pair) == len(KEYS)
+            if connection is source and None not in counts and max(counts) < initial_counts[0]:
+                break
+            previous_time, previous_counts = start_time, counts
 
 
 def test_scan_that_continues_after_slots_have_moved_fails(cluster):

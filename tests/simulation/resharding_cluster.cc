@@ -255,6 +255,9 @@ void ReshardingCluster::send_message(std::string bytes) {
   const ShardId destination = std::visit(
       Overloaded{
           [&](const shard::ImportReply& reply) { return moves_[reply.attempt.move_id - 1].source; },
+          [&](const shard::ImportFinishDuringRead& request) {
+            return moves_[request.finish.transfer.attempt.move_id - 1].target;
+          },
           [&](const auto& request) { return moves_[request.transfer.attempt.move_id - 1].target; }},
       message);
   const auto* reply = std::get_if<shard::ImportReply>(&message);
@@ -265,7 +268,7 @@ void ReshardingCluster::send_message(std::string bytes) {
   }
   const bool is_about_outcome = reply != nullptr
                                     ? reply->outcome >= shard::ImportOutcome::kOwned
-                                    : std::holds_alternative<shard::ImportFinish>(message);
+                                    : !std::holds_alternative<shard::ImportChunk>(message);
   if (draw_fault(is_about_outcome ? 8 : 1000)) return;
   messages_.push_back({time_ + 1ms * static_cast<int>(draw(8)), destination, std::move(bytes)});
   if (has_faults_ && draw(50) == 0) messages_.push_back(messages_[draw(messages_.size())]);

@@ -31,6 +31,7 @@ class ReshardingCluster {
   // Returns a random number below `bound`.
   std::uint64_t draw(std::uint64_t bound) { return random_() % bound; }
   Duration get_time() const { return time_; }
+  bool has_faults() const { return has_faults_; }
   void run_for(Duration duration);
 
   // These run the cluster until the last command has a reply, and return that. The first two repeat

@@ -24,6 +24,8 @@ constexpr Duration kMaxTopologyAge = 400ms;
 constexpr Duration kMaxWriteFanOut = 4500ms;
 constexpr Duration kMaxReadFanOut = 240ms;
 
+constexpr std::string_view kReadRefusal = "-ERR slots have moved since another shard was read";
+
 std::string make_key(std::size_t index) { return fmt::format("key{}", index); }
 std::string make_library_name(std::size_t index) { return fmt::format("library{}", index); }
 std::string make_script(std::size_t index) { return fmt::format("return {}", index); }
@@ -41,11 +43,11 @@ class ModelClient {
   void run_operation() {
     using Operation = void (ModelClient::*)();
     static constexpr std::pair<Operation, int> kWeightedOperations[] = {
-        {&ModelClient::set_keys, 15},       {&ModelClient::run_transfer, 25},
-        {&ModelClient::flush_keys, 2},      {&ModelClient::change_scripts, 5},
-        {&ModelClient::change_library, 15}, {&ModelClient::count_keys, 5},
-        {&ModelClient::scan_shard, 3},      {&ModelClient::read_replica, 15},
-        {&ModelClient::check_state, 15}};
+        {&ModelClient::set_keys, 15},           {&ModelClient::run_transfer, 25},
+        {&ModelClient::flush_keys, 2},          {&ModelClient::change_scripts, 5},
+        {&ModelClient::change_library, 15},     {&ModelClient::count_keys_once, 4},
+        {&ModelClient::count_keys_steadily, 1}, {&ModelClient::scan_shard, 3},
+        {&ModelClient::read_replica, 15},       {&ModelClient::check_state, 15}};
     auto remaining_weight = static_cast<int>(cluster_.draw(100));
     for (const auto& [operation, weight] : kWeightedOperations) {
       remaining_weight -= weight;
@@ -183,14 +185,28 @@ class ModelClient {
     }
   }
 
-  void count_keys() {
-    cluster_.run_for(300ms);  // Ends the previous burst of reads.
+  // A single count delays the move. Only a failover, after which the new primary assumes that there
+  // are readers, can get it refused.
+  void count_keys_once() {
+    cluster_.run_for(600ms);  // Ends the previous burst of reads, and the refusals after it.
+    count_keys(/*may_be_refused=*/cluster_.has_faults());
+  }
+
+  // This lasts longer than a move waits for readers.
+  void count_keys_steadily() {
+    const Duration end_time = cluster_.get_time() + 6s;
+    while (cluster_.get_time() < end_time) count_keys(/*may_be_refused=*/true);
+  }
+
+  void count_keys(bool may_be_refused) {
     const Command command = cluster_.draw(2) == 0 ? Command{"DBSIZE"} : Command{"KEYS", "*"};
     const auto replies = fan_out(command, 100ms, kMaxReadFanOut);
     if (!replies) return;
     resp::Reply total{.type = resp::ReplyType::kInteger};
-    for (const resp::Reply& reply : *replies)
+    for (const resp::Reply& reply : *replies) {
+      if (reply.is_error() && may_be_refused) return check_reply(reply, kReadRefusal, command);
       total.integer += reply.integer + std::ssize(reply.elements);
+    }
     check_reply(total, std::to_string(values_.size()), command);
   }
 
@@ -202,8 +218,10 @@ class ModelClient {
     Command command{"SCAN", "0", "COUNT", "5"};
     do {
       const resp::Reply page = cluster_.execute_on_primary(shard_id, {command});
-      if (page.is_error())
-        return check_reply(page, "-ERR invalid cursor: slots have moved", command);
+      if (page.is_error()) {
+        return check_reply(page, slots ? "-ERR invalid cursor: slots have moved" : kReadRefusal,
+                           command);
+      }
       if (!slots) slots = cluster_.get_slots_at_last_execution();
       for (const resp::Reply& key : page.elements.at(1).elements) keys.insert(key.text);
       command[1] = page.elements[0].text;
@@ -223,7 +241,9 @@ class ModelClient {
     const resp::Reply reply = cluster_.execute_on_replica(
         cluster_.get_mapped_owner(get_key_slot(key)),
         {{"MULTI"}, {"EXISTS", key}, {"KEYS", "*"}, {"DBSIZE"}, {"RANDOMKEY"}, {"EXEC"}});
-    if (reply.is_error()) return;
+    if (reply.is_error() || resp::format_reply(reply.elements.at(1)).starts_with(kReadRefusal)) {
+      return;
+    }
     const std::vector<resp::Reply>& keys = reply.elements.at(1).elements;
     if (reply.elements[0].integer != std::ranges::count(keys, key, &resp::Reply::text) ||
         reply.elements[2].integer != std::ssize(keys) ||
@@ -263,11 +283,12 @@ TEST_P(ReshardingBug, IsFound) { expect_bug_is_found(GetParam(), 500, run_reshar
 
 INSTANTIATE_TEST_SUITE_P(
     , ReshardingBug,
-    testing::Values("bug_continue_scan_after_slot_change", "bug_export_cross_slot_effect",
-                    "bug_fail_script_on_frozen_slot", "bug_forget_readers_at_failover",
-                    "bug_hide_frozen_slots_on_replica", "bug_keep_deleted_library",
-                    "bug_keep_older_library", "bug_move_slots_between_counts",
-                    "bug_move_slots_between_flushes", "bug_take_slots_before_listed"),
+    testing::Values("bug_continue_scan_after_slot_change", "bug_count_keys_after_forced_move",
+                    "bug_export_cross_slot_effect", "bug_fail_script_on_frozen_slot",
+                    "bug_forget_readers_at_failover", "bug_hide_frozen_slots_on_replica",
+                    "bug_keep_deleted_library", "bug_keep_older_library",
+                    "bug_move_slots_between_counts", "bug_move_slots_between_flushes",
+                    "bug_take_slots_before_listed"),
     [](const auto& info) { return info.param; });
 
 }  // namespace
