@@ -211,7 +211,8 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
     return make_error(ErrorCode::kInvalidArgument, "shard {} has {}", call.arguments[0],
                       copy ? "a primary, and needs no recovery" : "no reachable copy");
   }
-  node.send_command({copy->node, id, ForceRecover{}});
+  node.send_command(
+      {copy->node, id, ForceRecover{{call.arguments.begin() + 1, call.arguments.end()}}});
   call.reply(nlohmann::json{{"node", copy->node}}.dump());
   return {};
 }

@@ -73,8 +73,8 @@ void operate_on_session(log::LogSession& session, const CopyOperation& operation
     session.replace_member(replace->node);
   } else if (const auto* discard = std::get_if<DiscardLogMember>(&operation)) {
     session.discard_former_member(discard->node);
-  } else if (std::holds_alternative<ForceRecover>(operation)) {
-    session.force_recover();
+  } else if (const auto* recovery = std::get_if<ForceRecover>(&operation)) {
+    session.force_recover(recovery->required_nodes);
   }
 }
 

@@ -117,7 +117,9 @@ struct DeliverMoveMessage {
 struct TakeSnapshot {};
 
 // The exception: it may discard writes, so only an operator's request sends it.
-struct ForceRecover {};
+struct ForceRecover {
+  std::vector<std::string> required_nodes;  // The recovery does not proceed without these.
+};
 
 using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, DeliverMoveMessage,
                                    TakeSnapshot, ForceRecover, DiscardLogMember>;

@@ -88,7 +88,7 @@ void FaultInjector::force_recovery(SimulatedDataNode& node) {
     for (ShardId shard_id = 0; shard_id < cluster_.get_options().shard_count; ++shard_id) {
       if (cluster_.find_leader(shard_id) != nullptr) continue;
       scheduler_.trace("operator: {} forces shard {}", node.get_name(), shard_id);
-      node.get_application().get_session(shard_id).force_recover();
+      node.get_application().get_session(shard_id).force_recover({});
     }
   });
 }

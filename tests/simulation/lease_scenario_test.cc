@@ -190,7 +190,7 @@ TEST(PromiseLeases, OfCopyThatWaitsForWitnessesDoNotStarveForcedRecovery) {
     run.cluster.get_data_node(index).start(run.application);
   }
   run.run_for(100ms);
-  run.cluster.get_data_node(2).get_application().get_session(kShardId).force_recover();
+  run.cluster.get_data_node(2).get_application().get_session(kShardId).force_recover({});
   run.run_for(2s);
   EXPECT_EQ(run.cluster.find_leader(kShardId), &run.cluster.get_data_node(2));
   for (const auto& node : run.cluster.get_log_nodes()) node->start();

@@ -243,7 +243,7 @@ TEST_F(LogScenario, ElectionWithDamagedMemberNeedsOtherLogNodesOfTwoSitesOrForce
   get_log_node(kSiteB).wipe_disk();
   for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_log_node(index).start();
   EXPECT_FALSE(commits_within(30s));
-  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_session(index).force_recover();
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) get_session(index).force_recover({});
   EXPECT_TRUE(commits_within(2s));
   for (const auto& node : cluster_->get_log_nodes()) node->start();
 }
@@ -256,7 +256,7 @@ TEST_F(LogScenario, TwoEmptyDisksNeedForcedRecovery) {
   for (const auto& node : cluster_->get_log_nodes()) node->start();
   EXPECT_FALSE(commits_within(10s));
   application_->allow_data_loss();
-  get_session(kSiteB).force_recover();
+  get_session(kSiteB).force_recover({});
   EXPECT_TRUE(commits_within(2s));
 }
 
@@ -270,7 +270,7 @@ TEST_F(LogScenario, MemberThatMissedForcedRecoveryDiscardsItsLog) {
   get_log_node(kSiteC).start();
   EXPECT_FALSE(commits_within(3s));
   application_->allow_data_loss();
-  get_session(kSiteC).force_recover();
+  get_session(kSiteC).force_recover({});
   EXPECT_TRUE(commits_within(2s));
   get_log_node(kSiteA).start();
   run_for(2s);

@@ -75,7 +75,7 @@ TEST_P(LostCommit, CopyBlocksElectionByWipedAndRolledBackMembers) {
   run_for(15s);
   require(get_session(kSiteC).get_status().commit_loss.missing.lsn > 0, "the status explains why");
   application_->allow_data_loss();
-  get_session(kSiteB).force_recover();
+  get_session(kSiteB).force_recover({});
 }
 
 TEST_P(LostCommit, RevertedMemberStopsVoting) {

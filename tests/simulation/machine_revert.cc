@@ -49,7 +49,7 @@ void MachineRevert::force_recovery_of_damaged_logs() {
     log::LogSession& session = node.get_application().get_session(shard_id);
     if (std::ranges::count(session.get_status().members, log::MemberHealth::kDamaged,
                            &log::MemberStatus::health) > 1) {
-      session.force_recover();
+      session.force_recover({});
     }
   }
 }

@@ -211,7 +211,9 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
   KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
   const Json& cluster = status.at("cluster");
   std::vector<std::string> shard_names;
+  Json log_members;
   const auto add_shard = [&](const std::string& name, const Json& members) {
+    log_members[name] = members;
     shard_names.push_back(name);
     print_text(describe_possible_loss(name, members));
   };
@@ -236,7 +238,7 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
   } else {
     for (const Json& shard : shards) KEELKV_RETURN_IF_ERROR(save_replica_state(shard));
   }
-  KEELKV_RETURN_IF_ERROR(recover_shards(shard_names));
+  KEELKV_RETURN_IF_ERROR(recover_shards(shard_names, log_members));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.
   KEELKV_RETURN_IF_ERROR(wait_until_done(describe_undiagnosed_shards, kElectionTimeout));
@@ -406,9 +408,14 @@ Status ClusterOperations::save_replica_state(const Json& shard) {
   });
 }
 
-Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names) {
+Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names,
+                                         const Json& log_members) {
   for (const std::string& name : shard_names) {
-    KEELKV_RETURN_IF_ERROR(client_.execute_command({"FORCE-RECOVER", name}));
+    std::vector<std::string> arguments = {"FORCE-RECOVER", name};
+    for (const Json& member : log_members.at(name)) {
+      if (member.at("health") != "unreachable") arguments.push_back(member.at("node"));
+    }
+    KEELKV_RETURN_IF_ERROR(client_.execute_command(arguments));
   }
   KEELKV_RETURN_IF_ERROR(wait_until_done(
       [&shard_names](const Json& status) {
@@ -418,7 +425,8 @@ Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_n
           return shard != nullptr && !has_primary(*shard);
         };
         return describe_pending(std::ranges::count_if(shard_names, is_pending),
-                                "shards have no primary; each needs two reachable log members");
+                                "shards have no primary; each needs two log members, and all that "
+                                "were listed as reachable");
       },
       kElectionTimeout));
   print_text(fmt::format("Recovered shards: {}.\n", fmt::join(shard_names, ", ")));

@@ -44,7 +44,8 @@ class ClusterOperations {
   // Returns whether any selected shard needed it.
   Result<bool> recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss);
   Status save_replica_state(const Json& shard);
-  Status recover_shards(const std::vector<std::string>& shard_names);
+  // `log_members` has each shard's members, by its name, as they were shown to the operator.
+  Status recover_shards(const std::vector<std::string>& shard_names, const Json& log_members);
 
   AdminClient client_;
   MonotonicTime deadline_;

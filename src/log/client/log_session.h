@@ -193,8 +193,9 @@ class LogSession {
   virtual void discard_former_member(NodeAddress node) = 0;
 
   // Lets this copy win an election during the next few seconds with any two reachable members,
-  // whatever they have lost. Acknowledged writes may be discarded.
-  virtual void force_recover() = 0;
+  // whatever they have lost. Acknowledged writes may be discarded. The election waits for the log
+  // nodes in `required_nodes`, and for every one that is connected.
+  virtual void force_recover(const std::vector<std::string>& required_nodes) = 0;
 };
 
 }  // namespace keelkv::log

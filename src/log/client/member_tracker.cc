@@ -105,6 +105,14 @@ const LogStatus* MemberTracker::find_status(std::string_view node_name) const {
   return peer != nullptr && peer->status ? &*peer->status : nullptr;
 }
 
+std::vector<std::string> MemberTracker::list_connected_nodes() const {
+  std::vector<std::string> names;
+  for (const Peer& peer : peers_) {
+    if (context_.is_connected(peer.connection.get_id())) names.push_back(peer.node.name);
+  }
+  return names;
+}
+
 bool MemberTracker::has_heard_from(ConnectionId connection) const {
   return std::ranges::any_of(peers_, [connection](const Peer& peer) {
     return peer.connection.get_id() == connection && peer.sync_mark.incarnation != 0;

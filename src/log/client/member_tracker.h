@@ -65,6 +65,7 @@ class MemberTracker {
   MemberReports get_reports() const;
   const Peer* find_peer(std::string_view node_name) const;
   const LogStatus* find_status(std::string_view node_name) const;
+  std::vector<std::string> list_connected_nodes() const;
 
   // Returns true if `connection` has ever delivered a status.
   bool has_heard_from(ConnectionId connection) const;

@@ -1,6 +1,7 @@
 #include "log/client/session.h"
 
 #include "base/check.h"
+#include "base/injection.h"
 #include "base/overloaded.h"
 
 namespace keelkv::log {
@@ -9,7 +10,6 @@ namespace {
 // Repeating the watches refreshes the members' positions, and repairs lost messages.
 constexpr Duration kWatchInterval = 1s;
 constexpr Duration kClockSampleInterval = ShardClock::kMaxSampleAge / 2;
-constexpr Duration kForceDuration = 10s;
 
 }  // namespace
 
@@ -212,8 +212,7 @@ void Session::restart_from(Position position) {
   is_waiting_for_snapshot_ = false;
   is_caught_up_ = has_reached_feed_end_ = false;
   is_status_stale_ = true;
-  // Loading a snapshot does not use up the time that force_recover() granted.
-  if (force_end_ == MonotonicTime::max()) force_recover();
+  if (force_request_) force_request_->resume_expiry(context_.get_environment().get_time());
   interrupt();
 }
 
@@ -229,9 +228,10 @@ void Session::discard_former_member(NodeAddress node) {
   request_poll();
 }
 
-void Session::force_recover() {
-  force_end_ = context_.get_environment().get_time() + kForceDuration;
-  // A candidacy that waits for witnesses could outlast that time.
+void Session::force_recover(const std::vector<std::string>& required_nodes) {
+  if (is_leader()) return;
+  force_request_.emplace(members_, required_nodes, context_.get_environment().get_time());
+  // A candidacy that waits for witnesses could outlast the request.
   if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
   schedule_election_check();
 }
@@ -268,6 +268,11 @@ void Session::update_status() {
     if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
   }
   if (status.has_live_leader) guard_.handle_live_leader();
+  // The operator's permission does not extend to a failure after the shard has served again.
+  if (force_request_ && status.has_live_leader && applied_.epoch == status.leader_epoch &&
+      !reach_injection_point("bug_keep_force_request")) {
+    force_request_.reset();
+  }
   status.commit_loss = guard_.get_commit_loss();
   is_caught_up_ |= has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn;
   status.is_caught_up = is_caught_up_;

@@ -8,6 +8,7 @@
 #include "log/client/candidacy.h"
 #include "log/client/election_guard.h"
 #include "log/client/feed_reader.h"
+#include "log/client/force_request.h"
 #include "log/client/leadership.h"
 #include "log/client/log_session.h"
 #include "log/client/member_tracker.h"
@@ -62,7 +63,7 @@ class Session final : public LogSession {
   void restart_from(Position position) override;
   void replace_member(NodeAddress node) override;
   void discard_former_member(NodeAddress node) override;
-  void force_recover() override;
+  void force_recover(const std::vector<std::string>& required_nodes) override;
 
  private:
   enum class Role : std::uint8_t {
@@ -137,7 +138,7 @@ class Session final : public LogSession {
   MonotonicTime leaderless_since_ =
       MonotonicTime::max();  // Since when an election has been possible.
   MonotonicTime backoff_end_;
-  MonotonicTime force_end_;  // force_recover() is in effect until this time.
+  std::optional<ForceRequest> force_request_;
   int failed_election_count_ = 0;
   int election_timeout_count_ = 0;
   Epoch last_used_epoch_ = 0;

@@ -70,7 +70,7 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
   feed_.consume_data(data, payload_bytes, now);
   if (data.state != FeedState::kCurrent) return;
   has_reached_feed_end_ = true;
-  is_status_stale_ |= !is_caught_up_;
+  is_status_stale_ |= !is_caught_up_ || force_request_.has_value();
   if (leaderless_since_ != MonotonicTime::max()) schedule_election_check();
 }
 
@@ -92,7 +92,7 @@ void Session::require_snapshot(bool has_diverged) {
   feed_.stop();
   is_waiting_for_snapshot_ = true;
   is_caught_up_ = has_reached_feed_end_ = false;
-  if (force_end_ > context_.get_environment().get_time()) force_end_ = MonotonicTime::max();
+  if (force_request_) force_request_->suspend_expiry(context_.get_environment().get_time());
   members_.update();
   update_status();
   schedule_election_check();
@@ -101,13 +101,14 @@ void Session::require_snapshot(bool has_diverged) {
 
 // Campaigns if it is this copy's turn. Otherwise returns when that will be.
 MonotonicTime Session::consider_election(MonotonicTime now) {
+  const bool may_force = force_request_ && force_request_->permits_election(now);
   std::optional<Election> election;
   if (can_campaign() && members_.get_membership()) {
     ElectionInput input{.proposer = proposer_,
                         .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
                         .membership = *members_.get_membership(),
                         .reports = members_.get_reports(),
-                        .may_force = now < force_end_,
+                        .may_force = may_force,
                         .log_nodes = context_.get_log_nodes(),
                         .lease_evidence = members_.get_lease_evidence()};
     input.own_commit = applied_;
@@ -122,13 +123,15 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
   leaderless_since_ = std::min(leaderless_since_, now);
 
   const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
+  // A preferred copy would otherwise keep taking the promises for elections that it cannot win.
+  const Duration election_delay = may_force ? Duration::zero() : get_election_delay();
   MonotonicTime campaign_time =
-      std::max({backoff_end_, leaderless_since_ + get_election_delay(),
+      std::max({backoff_end_, leaderless_since_ + election_delay,
                 open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
   // What only another member knows as committed arrives with the adopted log instead.
   if (feed_.has_source_committed_after(applied_.lsn)) {
-    campaign_time = std::max(campaign_time,
-                             feed_.get_progress_time() + kFeedWaitTimeout + get_election_delay());
+    campaign_time =
+        std::max(campaign_time, feed_.get_progress_time() + kFeedWaitTimeout + election_delay);
   }
   if (now < campaign_time) return campaign_time;
 
@@ -143,8 +146,6 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
 }
 
 Duration Session::get_election_delay() const {
-  // A preferred copy would otherwise keep taking the promises for elections that it cannot win.
-  if (context_.get_environment().get_time() < force_end_) return {};
   const Duration rank_delay = std::min(election_rank_, kMaxRank) * kRankDelay;
   for (const LogStatus* status : members_.get_reports()) {
     if (status == nullptr || status->successor_name.empty()) continue;

@@ -165,7 +165,7 @@ void Session::start_serving() {
            replicator_->get_epoch(), applied_.lsn);
   role_ = Role::kLeader;
   failed_election_count_ = election_timeout_count_ = 0;
-  force_end_ = {};
+  force_request_.reset();
   is_caught_up_ = true;
   leadership_->handle_members_changed();
   listener_.handle_leadership_started();

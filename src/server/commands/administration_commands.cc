@@ -132,7 +132,8 @@ constexpr std::array kCommands{
     make_keelkv_row("keelkv|failover-shard", -3, "shard [successor-node]"),
     make_keelkv_row("keelkv|failover-node", 3, "name"),
     make_keelkv_row("keelkv|snapshot", 3, "shard"),
-    make_keelkv_row("keelkv|force-recover", 3, "shard | SYSTEM", kAllowUnconfirmed),
+    make_keelkv_row("keelkv|force-recover", -3, "shard | SYSTEM [required-log-node ...]",
+                    kAllowUnconfirmed),
     make_help_command("keelkv|help", 0),
 };
 

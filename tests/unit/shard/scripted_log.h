@@ -100,7 +100,7 @@ class ScriptedSession final : public log::LogSession {
   void resume_feed() override {}
   void replace_member(log::NodeAddress /*node*/) override {}
   void discard_former_member(log::NodeAddress /*node*/) override {}
-  void force_recover() override {}
+  void force_recover(const std::vector<std::string>& /*required_nodes*/) override {}
 
   log::SessionStatus status;
   std::deque<std::string> uncommitted_records;

@@ -1,0 +1,45 @@
+#include "log/client/force_request.h"
+
+#include <algorithm>
+
+#include "base/injection.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kForceDuration = 10s;
+
+}  // namespace
+
+ForceRequest::ForceRequest(const MemberTracker& members,
+                           const std::vector<std::string>& required_nodes, MonotonicTime now)
+    : members_(members),
+      required_nodes_(required_nodes.begin(), required_nodes.end()),
+      expiry_time_(now + kForceDuration) {
+  require_connected_nodes();
+}
+
+bool ForceRequest::permits_election(MonotonicTime now) {
+  if (now >= expiry_time_) return false;
+  require_connected_nodes();
+  const auto has_reported = [this](const std::string& name) {
+    const MemberTracker::Peer* peer = members_.find_peer(name);
+    return peer == nullptr || peer->status.has_value();
+  };
+  return std::ranges::all_of(required_nodes_, has_reported) ||
+         reach_injection_point("bug_force_without_reachable_member");
+}
+
+void ForceRequest::suspend_expiry(MonotonicTime now) {
+  if (now < expiry_time_) expiry_time_ = MonotonicTime::max();
+}
+
+void ForceRequest::resume_expiry(MonotonicTime now) {
+  if (expiry_time_ == MonotonicTime::max()) expiry_time_ = now + kForceDuration;
+}
+
+void ForceRequest::require_connected_nodes() {
+  for (std::string& name : members_.list_connected_nodes()) required_nodes_.insert(std::move(name));
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,34 @@
+// An operator's permission for one forced recovery. It covers only the members that are
+// unreachable, because a forced election discards the log of each member that it leaves out.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "log/client/member_tracker.h"
+
+namespace keelkv::log {
+
+class ForceRequest {
+ public:
+  ForceRequest(const MemberTracker& members, const std::vector<std::string>& required_nodes,
+               MonotonicTime now);
+
+  // Returns true if the request has not expired and every required node has reported its status.
+  // A node that is connected at any call is required from then on.
+  bool permits_election(MonotonicTime now);
+
+  // Loading a snapshot does not use up the time of the request.
+  void suspend_expiry(MonotonicTime now);
+  void resume_expiry(MonotonicTime now);
+
+ private:
+  void require_connected_nodes();
+
+  const MemberTracker& members_;
+  std::set<std::string> required_nodes_;
+  MonotonicTime expiry_time_;
+};
+
+}  // namespace keelkv::log

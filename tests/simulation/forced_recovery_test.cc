@@ -1,0 +1,88 @@
+// A forced recovery may discard only what the operator was told is unreachable.
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+class ForcedRecovery : public MutatedLogScenario {
+ protected:
+  // Leaves every committed record on log-c1 alone.
+  void wipe_two_members() {
+    application_->set_workload_running(false);
+    run_for(100ms);
+    for (const std::size_t index : {kSiteA, kSiteB}) {
+      get_log_node(index).wipe_disk();
+      get_log_node(index).start();
+    }
+    run_for(10s);
+    application_->set_workload_running(true);
+    run_for(10s);
+    ASSERT_EQ(get_leader_name(), "");
+  }
+
+  void set_delay_of_intact_member(Duration delay) {
+    cluster_->get_network().node_impairments["log-c1"] = {delay};
+  }
+};
+
+// A candidate that gives up asks every member for its status again.
+TEST_P(ForcedRecovery, WaitsForIntactMemberThatReportsLastAfterAbandonedCandidacy) {
+  start_with_bug("bug_force_without_reachable_member");
+  wipe_two_members();
+  set_delay_of_intact_member(50ms);
+  get_session(kSiteA).force_recover({});
+  run_for(1ms);
+  get_session(kSiteA).pause_feed();
+  get_session(kSiteA).resume_feed();
+  require(commits_within(3s), "the shard recovers");
+  set_delay_of_intact_member(0ms);
+}
+
+TEST_P(ForcedRecovery, WaitsForMemberThatRestartsDuringElection) {
+  start_with_bug("bug_force_without_reachable_member");
+  wipe_two_members();
+  get_session(kSiteA).force_recover({});
+  get_log_node(kSiteC).kill();
+  run_for(3s);
+  get_log_node(kSiteC).start();
+  require(commits_within(3s), "the shard recovers");
+}
+
+TEST_P(ForcedRecovery, WaitsForRequiredMemberThatHasStoppedBeforeRequest) {
+  start_with_bug("bug_force_without_reachable_member");
+  wipe_two_members();
+  get_log_node(kSiteC).kill();
+  run_for(1s);
+  get_session(kSiteA).force_recover({"log-a1", "log-b1", "log-c1"});
+  require(!commits_within(15s), "the request expires without effect");
+  get_log_node(kSiteC).start();
+  get_session(kSiteA).force_recover({"log-c1"});
+}
+
+TEST_P(ForcedRecovery, RequestEndsOnceAnotherCopyServes) {
+  start_with_bug("bug_keep_force_request");
+  get_log_node(kSiteB).kill();
+  get_log_node(kSiteC).kill();
+  run_for(10s);
+  get_session(kSiteC).set_eligible(false);
+  get_session(kSiteC).force_recover({});
+  get_log_node(kSiteB).start();
+  run_for(2s);
+  ASSERT_EQ(get_leader_name(), "data-a1");
+
+  get_data_node(kSiteA).kill();
+  for (const std::size_t index : {kSiteA, kSiteB}) {
+    get_log_node(index).wipe_disk();
+    get_log_node(index).start();
+  }
+  get_session(kSiteC).set_eligible(true);
+  require(!commits_within(5s), "the second failure needs a request of its own");
+  application_->allow_data_loss();
+  get_log_node(kSiteC).start();
+  get_session(kSiteC).force_recover({"log-c1"});
+}
+
+INSTANTIATE_TEST_SUITE_P(, ForcedRecovery, testing::Bool(), ForcedRecovery::get_run_name);
+
+}  // namespace
+}  // namespace keelkv::simulation
