@@ -266,6 +266,15 @@ CommandWorkload::CommandWorkload(Scheduler& run_scheduler)
 CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard)
     : workload_(workload), node_(node), port_(*this, shard) {
   port_.settings.commands = workload.settings;
+  if (workload.slot_workload) {
+    for (const GroupKeys& keys : {GroupKeys(0), GroupKeys(1)}) {
+      for (const bool is_replica_reader : {false, false, false, false, true}) {
+        slot_connections_.emplace_back(*workload.slot_workload, node, port_, connection_count_,
+                                       keys.tag, is_replica_reader);
+      }
+    }
+    return;
+  }
   using enum Client::Kind;
   for (const auto kind :
        {kWriter, kWriter, kWatcher, kWatcher, kConsumer, kConsumer, kReplicaReader}) {
@@ -276,7 +285,8 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
 CommandPort::~CommandPort() = default;
 
 bool CommandPort::is_idle() const {
-  return !port_.offload_thread.has_task() && std::ranges::all_of(clients_, &Client::is_idle);
+  return !port_.offload_thread.has_task() && std::ranges::all_of(clients_, &Client::is_idle) &&
+         std::ranges::all_of(slot_connections_, &SlotConnection::is_idle);
 }
 
 void CommandPort::schedule_at(MonotonicTime time, std::function<void()> action) {

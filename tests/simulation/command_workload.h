@@ -7,6 +7,7 @@
 
 #include "simulation/command_checker.h"
 #include "simulation/simulated_data_node.h"
+#include "simulation/slot_connection.h"
 #include "support/test_port.h"
 
 namespace keelkv::simulation {
@@ -22,6 +23,8 @@ struct CommandWorkload {
   // Any client may send one of these writes again, at any time and to any copy.
   std::deque<Invocation> token_writes;
   bool is_running = true;
+  // If this exists, its clients replace those of `checker`.
+  std::optional<slot_check::SlotWorkload> slot_workload;
 };
 
 // The port and the clients of one shard copy.
@@ -47,6 +50,7 @@ class CommandPort final : private server::TestWorker {
   server::TestPort port_;
   std::uint64_t connection_count_ = 0;
   std::vector<std::unique_ptr<Client>> clients_;
+  std::deque<SlotConnection> slot_connections_;
 };
 
 }  // namespace keelkv::simulation

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
+#include "base/threshold.h"
 #include "shard/shard.h"
 #include "simulation/forked_operation.h"
 #include "store/defragmenter.h"
@@ -192,7 +193,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   void tick() {
     shard_.tick();
-    if (!shard_.is_offloaded()) defragmenter_.run_step(shard_.get_database());
+    if (application_.defragments_ && !shard_.is_offloaded())
+      defragmenter_.run_step(shard_.get_database());
     if (shard_.get_divergence_monitor().get_rebuild_count() > 0) {
       application_.report(node_, "a copy's state differs from the primary's");
     }
@@ -280,7 +282,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
   void load_snapshot(Lsn min_lsn) override {
     node_.get_worker().schedule(scheduler_.draw_log_uniform_duration(1ms, 200ms), [this, min_lsn] {
       const auto snapshot = cluster_.download_snapshot(node_, shard_.get_id());
-      if ((snapshot ? snapshot->position.lsn : 0) < min_lsn) {
+      if ((snapshot ? snapshot->position.lsn : Lsn()) < min_lsn) {
         load_snapshot(shard_.get_log_session().get_status().snapshot.lsn);
         return;
       }
@@ -349,6 +351,17 @@ ShardApplication::ShardApplication(Cluster& cluster, double fork_probability)
   }
 }
 
+void ShardApplication::enable_slot_workload() {
+  Scheduler& scheduler = cluster_.get_scheduler();
+  enable_command_workload();
+  command_workload_->settings.max_inline_work =
+      9 + scheduler.draw_index(8U << scheduler.draw_index(6));
+  command_workload_->slot_workload.emplace(
+      scheduler.draw_integer(), [&scheduler] { return kUnixOrigin + scheduler.get_time() / 1ms; });
+  // Defragmentation also starts the merge of layered values, which must not depend on it.
+  defragments_ = scheduler.draw_chance(0.5);
+}
+
 std::unique_ptr<NodeApplication> ShardApplication::start_node(SimulatedDataNode& node) {
   return std::make_unique<Node>(*this, node);
 }
@@ -374,7 +387,7 @@ void ShardApplication::deliver_move_message(ShardId shard_id, const std::string&
 bool ShardApplication::is_available() {
   return (is_data_loss_allowed_ && moves_slots_) ||
          (checker_.was_every_key_written_after(faults_end_time_) &&
-          (!command_workload_ ||
+          (!command_workload_ || has_slot_workload() ||
            command_workload_->checker.was_every_group_written_after(faults_end_time_)));
 }
 
@@ -399,7 +412,19 @@ bool ShardApplication::has_converged() {
       }
     }
   }
-  return owned_slot_count == kSlotCount;
+  return owned_slot_count == kSlotCount && (!has_slot_workload() || check_slot_histories());
+}
+
+// Returns false while the final reads are incomplete.
+bool ShardApplication::check_slot_histories() {
+  slot_check::SlotWorkload& workload = *command_workload_->slot_workload;
+  if (!workload.is_audit_complete()) return false;
+  // The model has the production thresholds, so it shares none of the code for large values.
+  const std::uint64_t seed = std::exchange(threshold_seed, 0);
+  const std::string violation = workload.find_violation(/*clock_tolerance_ms=*/5);
+  threshold_seed = seed;
+  if (!violation.empty()) cluster_.get_scheduler().report_violation("{}", violation);
+  return true;
 }
 
 }  // namespace keelkv::simulation

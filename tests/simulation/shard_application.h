@@ -23,7 +23,9 @@ class ShardApplication final : public Application {
   }
   // Adds clients that send real commands through the command executor.
   void enable_command_workload() { command_workload_.emplace(cluster_.get_scheduler()); }
-  bool controls_clocks() const override { return clock_faults_.has_value(); }
+  // Adds the clients of support/slot_check. No clock is faulty then.
+  void enable_slot_workload();
+  bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
@@ -35,6 +37,7 @@ class ShardApplication final : public Application {
   void stop_workload() override {
     is_workload_running_ = false;
     if (command_workload_) command_workload_->is_running = false;
+    if (has_slot_workload()) command_workload_->slot_workload->start_audit();
   }
   bool has_converged() override;
 
@@ -44,6 +47,8 @@ class ShardApplication final : public Application {
   class Node;
 
   static Copy& get_copy(SimulatedDataNode& node, ShardId shard_id);
+  bool has_slot_workload() const { return command_workload_ && command_workload_->slot_workload; }
+  bool check_slot_histories();
   void report(const SimulatedDataNode& node, const std::string& violation);
   void deliver_move_message(ShardId shard_id, const std::string& message);
 
@@ -55,6 +60,7 @@ class ShardApplication final : public Application {
   const Duration mean_request_interval_;
   const bool takes_snapshots_;
   const bool moves_slots_;
+  bool defragments_ = true;
   bool is_data_loss_allowed_ = false;
   bool is_workload_running_ = true;
   Duration faults_end_time_{};

@@ -1,0 +1,42 @@
+// Random commands for several keys of a slot, under random faults and with random thresholds.
+#include <gtest/gtest.h>
+
+#include "base/threshold.h"
+#include "simulation/runner.h"
+#include "simulation/shard_application.h"
+
+namespace keelkv::simulation {
+namespace {
+
+RunResult run_slot_workload(std::uint64_t seed) {
+  threshold_seed = seed;
+  RunResult result = run_with_faults(seed, [](Cluster& cluster) {
+    auto application = std::make_unique<ShardApplication>(cluster);
+    application->enable_slot_workload();
+    return application;
+  });
+  threshold_seed = 0;
+  return result;
+}
+
+TEST(SlotFaults, KeysOfASlotAreLinearizableTogetherAndEveryRequestIsAnswered) {
+  expect_seeds_pass({.first = 0, .count = 30}, run_slot_workload);
+}
+
+TEST(SlotFaults, SameSeedGivesSameRun) {
+  const InjectionScope scope;
+  for (std::uint64_t seed = 1; seed < 3; ++seed)
+    EXPECT_EQ(run_slot_workload(seed).event_count, run_slot_workload(seed).event_count);
+}
+
+class SlotBugs : public testing::TestWithParam<const char*> {};
+
+TEST_P(SlotBugs, IsFound) { expect_bug_is_found(GetParam(), 1000, run_slot_workload); }
+
+INSTANTIATE_TEST_SUITE_P(Deliberate, SlotBugs,
+                         testing::Values("bug_read_version_before_group", "bug_skip_merge_of_copy",
+                                         "bug_keep_expired_data_in_fork"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace keelkv::simulation

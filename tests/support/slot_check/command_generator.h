@@ -1,0 +1,46 @@
+#pragma once
+
+#include <random>
+
+#include "support/slot_check/sequential_model.h"
+
+namespace keelkv::slot_check {
+
+struct CommandFamily;
+
+// Generates the commands of one history: a few keys of one or two types, with a few elements each.
+// No reply depends on the order of a hash table or on a relative time.
+class CommandGenerator {
+ public:
+  static constexpr std::size_t kKeyCount = 3;
+
+  // Every key starts with `key_prefix`. `model` builds the payloads of RESTORE, and `deadlines`
+  // receives each deadline that is generated.
+  CommandGenerator(std::uint64_t seed, std::string key_prefix, SequentialModel& model,
+                   std::set<UnixMilliseconds>& deadlines);
+
+  Command generate_read();
+  Command generate_write(UnixMilliseconds now_ms);
+  // Returns commands that read the whole value and the deadline of a key.
+  std::vector<Command> make_full_read(std::size_t key_index);
+  std::string get_key_name(std::size_t key_index) const;
+
+ private:
+  std::size_t draw_index(std::size_t count) { return random_() % count; }
+  const CommandFamily& draw_family() { return *families_[draw_index(families_.size())]; }
+  Command expand_any(const std::vector<std::string_view>& patterns, std::size_t key_index);
+  Command expand_pattern(std::string_view pattern, std::size_t key_index);
+  std::string expand_word(std::string_view word, std::size_t key_index);
+  UnixMilliseconds draw_deadline();
+  std::string generate_payload();
+
+  std::mt19937_64 random_;
+  const std::string key_prefix_;
+  SequentialModel& model_;
+  std::set<UnixMilliseconds>& deadlines_;
+  std::vector<const CommandFamily*> families_;
+  UnixMilliseconds now_ms_ = 0;
+  std::uint64_t unique_count_ = 0;
+};
+
+}  // namespace keelkv::slot_check

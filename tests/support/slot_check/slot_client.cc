@@ -1,0 +1,192 @@
+#include "support/slot_check/slot_client.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace keelkv::slot_check {
+namespace {
+
+constexpr std::size_t kMaxPipelineLength = 3;
+// The search tries every order of every subset of the writes whose outcome is unknown.
+constexpr std::size_t kMaxUnknownWriteCount = 5;
+
+// ARGV has the length of each command, followed by its words.
+constexpr std::string_view kScript =
+    "local replies, index = {}, 1 "
+    "while ARGV[index] do "
+    "replies[#replies + 1] = redis.call(unpack(ARGV, index + 1, index + ARGV[index])) "
+    "index = index + ARGV[index] + 1 "
+    "end return replies";
+
+Command make_script(const CommandGenerator& generator, const std::vector<Command>& commands,
+                    bool is_write) {
+  Command script{is_write ? "EVAL" : "EVAL_RO", std::string(kScript), "1",
+                 generator.get_key_name(0)};
+  for (const Command& command : commands) {
+    script.push_back(std::to_string(command.size()));
+    script.insert(script.end(), command.begin(), command.end());
+  }
+  return script;
+}
+
+// Any other error is the result of executing the request, and the model must give it too.
+Outcome classify_reply(const resp::Reply& reply) {
+  constexpr std::array kRefusals{"MOVED ",
+                                 "CLUSTERDOWN ",
+                                 "LOADING ",
+                                 "EXECABORT ",
+                                 "disks of the log nodes are full",
+                                 "its writes undone"};
+  if (!reply.is_error()) return Outcome::kAnswered;
+  if (reply.text.starts_with("UNCERTAIN")) return Outcome::kUnknown;
+  const auto is_in_reply = [&](const char* text) { return reply.text.contains(text); };
+  return std::ranges::any_of(kRefusals, is_in_reply) ? Outcome::kRefused : Outcome::kAnswered;
+}
+
+}  // namespace
+
+SlotClient::SlotClient(SlotWorkload& workload, std::string hash_tag, bool is_replica_reader,
+                       std::function<void(Command)> send_command)
+    : workload_(workload),
+      hash_tag_(std::move(hash_tag)),
+      is_replica_reader_(is_replica_reader),
+      send_command_(std::move(send_command)) {
+  if (!is_replica_reader) return;
+  attempts_.push_back({.reply_count = 1});
+  send_command_({"READONLY"});
+}
+
+SlotClient::~SlotClient() {
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.request) workload_.finish_attempt(hash_tag_, *attempt.request, Outcome::kUnknown);
+  }
+}
+
+void SlotClient::start_operation() {
+  if (attempts_.size() == kMaxPipelineLength || (!attempts_.empty() && attempts_.back().has_watch))
+    return;
+  if (!is_replica_reader_) {
+    if (const auto request = workload_.take_repeated_request(hash_tag_))
+      return send_request(*request);
+  }
+  if (workload_.is_auditing()) return;
+
+  KeyGroup& group = workload_.get_current_group(hash_tag_);
+  const bool is_write = !is_replica_reader_ && group.unknown_write_count < kMaxUnknownWriteCount &&
+                        workload_.draw_index(2) == 0;
+  if (is_write && workload_.draw_index(10) == 0) return start_watch(group);
+  const std::size_t command_count = workload_.draw_index(5) < 3 ? 1 : 2 + workload_.draw_index(4);
+  std::vector<Command> commands = generate_commands(group, command_count, is_write);
+  if (command_count > 1 && workload_.draw_index(4) == 0)
+    commands = {make_script(group.generator, commands, is_write)};
+  Request request = workload_.add_operation(
+      group,
+      {.commands = std::move(commands), .is_write = is_write, .may_be_stale = is_replica_reader_});
+  request.is_block = request.get_operation().commands.size() > 1;
+  if (is_write && workload_.draw_index(3) == 0)
+    request.token = hash_tag_ + "token" + std::to_string(request.get_operation().start.sequence);
+  send_request(request);
+}
+
+std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t count,
+                                                   bool is_write) {
+  std::vector<Command> commands;
+  while (commands.size() < count) {
+    commands.push_back(is_write && (commands.empty() || workload_.draw_index(3) > 0)
+                           ? group.generator.generate_write(workload_.make_timestamp().time_ms)
+                           : group.generator.generate_read());
+  }
+  return commands;
+}
+
+void SlotClient::start_watch(KeyGroup& group) {
+  const std::size_t key_index = workload_.draw_index(CommandGenerator::kKeyCount);
+  send_request(workload_.add_operation(
+                   group, {.commands = {group.generator.make_full_read(key_index).back()}}),
+               {{"WATCH", group.generator.get_key_name(key_index)}});
+  attempts_.back().has_watch = true;
+}
+
+// If EXEC succeeds, the read that followed WATCH must still have the same reply at that moment.
+void SlotClient::finish_watch(const Attempt& attempt, Outcome outcome) {
+  KeyGroup& group = *attempt.request->group;
+  if (outcome != Outcome::kAnswered || attempt.replies.front().is_error() ||
+      workload_.is_auditing()) {
+    attempts_.push_back({.reply_count = 1});
+    return send_command_({"UNWATCH"});
+  }
+  const Operation& read = attempt.request->get_operation();
+  std::vector<Command> commands =
+      generate_commands(group, 1 + workload_.draw_index(3), /*is_write=*/true);
+  commands.insert(commands.begin(), read.commands.front());
+  Request request = workload_.add_operation(
+      group, {.commands = std::move(commands), .replies = read.replies, .is_write = true});
+  request.watched_count = 1;
+  request.is_block = true;
+  send_request(request);
+}
+
+void SlotClient::send_request(const Request& request, std::vector<Command> preceding_commands) {
+  std::vector<Command> commands = std::move(preceding_commands);
+  const Command token{"IDEMPOTENT", request.token, "EX", "86400"};
+  if (request.is_block) commands.push_back({"MULTI"});
+  if (request.is_block && !request.token.empty()) commands.push_back(token);
+  std::ranges::copy(std::span(request.get_operation().commands).subspan(request.watched_count),
+                    std::back_inserter(commands));
+  if (request.is_block) {
+    commands.push_back({"EXEC"});
+  } else if (!request.token.empty()) {
+    commands.back().insert(commands.back().begin(), token.begin(), token.end());
+  }
+  attempts_.push_back({.request = request, .reply_count = commands.size()});
+  for (Command& command : commands) send_command_(std::move(command));
+}
+
+std::string SlotClient::describe_pending_request() const {
+  std::string text;
+  if (const std::optional<Request>& request = attempts_.front().request) {
+    for (const Command& command : request->get_operation().commands)
+      text += fmt::format("{:?}; ", fmt::join(command, " "));
+  }
+  return text;
+}
+
+void SlotClient::handle_reply(resp::Reply reply) {
+  KEELKV_CHECK(!attempts_.empty(), "reply {} has no request", resp::format_reply(reply));
+  attempts_.front().replies.push_back(std::move(reply));
+  if (attempts_.front().replies.size() < attempts_.front().reply_count) return;
+  const Attempt attempt = std::move(attempts_.front());
+  attempts_.pop_front();
+  if (!attempt.request) return;
+  const Outcome outcome = store_replies(*attempt.request, attempt.replies.back());
+  was_last_request_refused_ = outcome == Outcome::kRefused && attempt.replies.back().is_error();
+  workload_.finish_attempt(hash_tag_, *attempt.request, outcome);
+  if (attempt.has_watch) finish_watch(attempt, outcome);
+}
+
+Outcome SlotClient::store_replies(const Request& request, resp::Reply last_reply) {
+  if (request.watched_count > 0 && last_reply.is_null()) return Outcome::kRefused;
+  const Outcome outcome = classify_reply(last_reply);
+  if (outcome != Outcome::kAnswered) return outcome;
+
+  Operation& operation = request.get_operation();
+  if (request.is_block) {
+    const std::size_t count = operation.commands.size() - request.watched_count;
+    KEELKV_CHECK(last_reply.elements.size() == count + (request.token.empty() ? 0 : 1),
+                 "EXEC of {} commands returned {}", count, resp::format_reply(last_reply));
+    std::ranges::move(std::span(last_reply.elements).last(count),
+                      std::back_inserter(operation.replies));
+  } else {
+    operation.replies.push_back(std::move(last_reply));
+  }
+  // An earlier attempt of a repeated request may have taken effect on another connection.
+  if (last_answered_request_ && last_answered_request_->group == request.group &&
+      !request.is_repeated)
+    operation.predecessor_index = last_answered_request_->operation_index;
+  last_answered_request_ = request;
+  return outcome;
+}
+
+}  // namespace keelkv::slot_check
