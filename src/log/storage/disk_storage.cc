@@ -31,7 +31,9 @@ DiskStorage::DiskStorage(FileSystem& file_system, DiskExecutor& executor, Restar
       journal_(recovered.journal_file, executor,
                {.layout = recovered.journal_layout,
                 .last_sequence = recovered.sequence,
-                .max_concurrent_syncs = options_->max_concurrent_syncs},
+                .max_concurrent_syncs = options_->max_concurrent_syncs,
+                .begin_offset = recovered.journal_begin_offset,
+                .end_offset = recovered.journal_end_offset},
                [this](const Status& status) { handle_disk_result(status); }),
       large_entries_(file_system, journal_, executor,
                      [this](const Status& status) {
@@ -126,6 +128,7 @@ std::vector<SnapshotHandle> DiskStorage::list_open_snapshots(ShardId shard) cons
 StorageStatistics DiskStorage::get_statistics() const {
   return {.space = writeback_.get_space(),
           .headroom_bytes = writeback_.get_headroom_bytes(),
+          .reservable_bytes = writeback_.get_reservable_bytes(),
           .is_disk_full = writeback_.is_disk_full(),
           .cached_bytes = state_->get_cached_bytes(),
           .journal_used_bytes = journal_.get_used_bytes(),

@@ -17,7 +17,8 @@ namespace keelkv::log {
 
 struct StorageStatistics {
   DiskSpace space;
-  std::uint64_t headroom_bytes = 0;  // The next snapshot is expected to need this much.
+  std::uint64_t headroom_bytes = 0;    // The next snapshot is expected to need this much.
+  std::uint64_t reservable_bytes = 0;  // Record groups may use this much.
   bool is_disk_full = false;
   std::uint64_t cached_bytes = 0;
   std::uint64_t journal_used_bytes = 0;

@@ -22,6 +22,15 @@ std::optional<FrameHeader> parse_header(std::string_view block, const JournalLay
   return header;
 }
 
+Status write_zeros(File& file, std::uint64_t begin_offset, std::uint64_t end_offset) {
+  AlignedBuffer zeros;
+  zeros.append_zeros(std::min(kTransferBytes, end_offset));
+  for (std::uint64_t offset = begin_offset; offset < end_offset; offset += kTransferBytes) {
+    KEELKV_RETURN_IF_ERROR(file.write(offset, zeros.get_view().substr(0, end_offset - offset)));
+  }
+  return {};
+}
+
 // Reads the ring forward through a buffer, because most frames are one block long.
 class RingReader {
  public:
@@ -66,12 +75,17 @@ Result<std::shared_ptr<JournalFile>> JournalFile::open(FileSystem& file_system) 
 
 Status JournalFile::extend(std::uint64_t size_bytes) {
   KEELKV_ASSIGN_OR_RETURN(const std::uint64_t old_size, file_->get_size());
-  AlignedBuffer zeros;
-  zeros.append_zeros(std::min(kTransferBytes, size_bytes));
-  for (std::uint64_t offset = old_size - old_size % kBlockBytes; offset < size_bytes;
-       offset += kTransferBytes) {
-    KEELKV_RETURN_IF_ERROR(file_->write(offset, zeros.get_view().substr(0, size_bytes - offset)));
-  }
+  KEELKV_RETURN_IF_ERROR(write_zeros(*file_, old_size - old_size % kBlockBytes, size_bytes));
+  return file_->sync();
+}
+
+Status JournalFile::erase_frames(const JournalLayout& layout, std::uint64_t begin_offset,
+                                 std::uint64_t end_offset) {
+  const std::uint64_t file_offset = begin_offset % layout.size_bytes;
+  const std::uint64_t file_end = file_offset + (end_offset - begin_offset);
+  const std::uint64_t wrap_offset = std::min(file_end, layout.size_bytes);
+  KEELKV_RETURN_IF_ERROR(write_zeros(*file_, file_offset, wrap_offset));
+  KEELKV_RETURN_IF_ERROR(write_zeros(*file_, 0, file_end - wrap_offset));
   return file_->sync();
 }
 

@@ -44,6 +44,10 @@ class JournalFile {
   Status extend(std::uint64_t size_bytes);
   Status shrink(std::uint64_t size_bytes);
 
+  // Overwrites at most one lap of the ring with zeros, and syncs. This needs no free space.
+  Status erase_frames(const JournalLayout& layout, std::uint64_t begin_offset,
+                      std::uint64_t end_offset);
+
   File& get_file() { return *file_; }
 
   // Fills in the checksums of `frame`, which starts with a FrameHeader, and pads it to a block.

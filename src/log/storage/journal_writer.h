@@ -23,6 +23,9 @@ class JournalWriter {
     JournalLayout layout;
     std::uint64_t last_sequence = 0;
     std::size_t max_concurrent_syncs = 1;
+    // An earlier run has written the frames between these offsets, and no checkpoint covers them.
+    std::uint64_t begin_offset = 0;
+    std::uint64_t end_offset = 0;
   };
 
   // The records that a checkpoint covers.
@@ -80,9 +83,9 @@ class JournalWriter {
   std::uint64_t last_sequence_;
   std::uint64_t pending_first_sequence_;
   std::uint64_t synced_sequence_;
-  std::uint64_t next_offset_ = 0;
-  std::uint64_t synced_offset_ = 0;
-  std::uint64_t released_offset_ = 0;
+  std::uint64_t next_offset_ = options_.end_offset;
+  std::uint64_t synced_offset_ = options_.end_offset;
+  std::uint64_t released_offset_ = options_.begin_offset;
 };
 
 }  // namespace keelkv::log

@@ -95,6 +95,8 @@ Status ManifestFiles::store(const Manifest& manifest) {
   const std::string bytes = encode_copy(manifest);
   for (std::size_t count = 0; count < copies_.size(); ++count) {
     KEELKV_RETURN_IF_ERROR(copies_.front()->write(0, bytes));
+    // The spare block lets a start on a full disk store a longer identity.
+    std::ignore = copies_.front()->allocate(round_up_to_block(bytes.size()) + kBlockBytes);
     KEELKV_RETURN_IF_ERROR(make_fatal(copies_.front()->sync()));
     std::swap(copies_.front(), copies_.back());
     reach_injection_point("checkpoint_manifest_copy_written");

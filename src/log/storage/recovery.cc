@@ -56,6 +56,7 @@ class Recovery {
     result_.sequence = manifest->sequence;
     old_layout_ = manifest->journal_layout;
     journal_offset_ = manifest->journal_offset;
+    old_manifest_ = *manifest;
     result_.state = std::make_unique<StorageState>(options_, *std::move(manifest));
     return {};
   }
@@ -187,11 +188,34 @@ class Recovery {
                                                        options_.max_writeback_thread_count);
     KEELKV_RETURN_IF_ERROR(result_.journal_file->extend(options_.journal_bytes));
     KEELKV_ASSIGN_OR_RETURN(result_.first_checkpoint, result_.worker->run_job(job));
-    if (!result_.first_checkpoint.is_written) {
-      return make_error(ErrorCode::kNoSpace, "the disk is too full to finish crash recovery");
-    }
+    if (!result_.first_checkpoint.is_written) return continue_old_journal();
+    result_.checkpointed_sequence = result_.sequence;
     state.complete_segment_writes(job.writes);
     return result_.journal_file->shrink(options_.journal_bytes);
+  }
+
+  // Starts the run from the old checkpoint, and overwrites only blocks that are already allocated.
+  // The replayed entries stay in the journal and in memory, as they did before the restart.
+  Status continue_old_journal() {
+    if (!has_manifest_ || damage_ || old_layout_.size_bytes != options_.journal_bytes) {
+      return make_error(ErrorCode::kNoSpace, "the disk is too full to start {}",
+                        damage_         ? "with damaged files"
+                        : has_manifest_ ? "with another log.journal_size"
+                                        : "for the first time");
+    }
+    reach_injection_point("recovery_continues_old_journal");
+    // The salt stays the same, so a frame behind a torn one could otherwise be replayed later.
+    if (!reach_injection_point("bug_keep_frames_after_journal_end")) {
+      KEELKV_RETURN_IF_ERROR(result_.journal_file->erase_frames(
+          old_layout_, journal_offset_, old_manifest_.journal_offset + old_layout_.size_bytes));
+    }
+    result_.journal_layout = old_layout_;
+    result_.journal_begin_offset = old_manifest_.journal_offset;
+    result_.journal_end_offset = journal_offset_;
+    result_.checkpointed_sequence = old_manifest_.sequence;
+    old_manifest_.identity = get_identity();
+    old_manifest_.checkpoint_number = 0;
+    return result_.worker->store_manifest(old_manifest_);
   }
 
   void update_proof() {
@@ -209,6 +233,7 @@ class Recovery {
   ManifestFiles manifest_files_;
   RecoveredStorage result_;
   bool has_manifest_ = false;
+  Manifest old_manifest_;
   JournalLayout old_layout_;
   std::uint64_t journal_offset_ = 0;
   std::optional<std::string> damage_;

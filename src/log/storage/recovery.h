@@ -23,14 +23,20 @@ struct RecoveredStorage {
   StartKind start_kind = StartKind::kFirst;
   std::unique_ptr<StorageState> state;
   std::shared_ptr<JournalFile> journal_file;
-  JournalLayout journal_layout;  // Of the new run, whose journal is empty.
+  JournalLayout journal_layout;
+  // The journal is empty, unless the disk had no room for the first checkpoint. The frames between
+  // these offsets then hold the records after `checkpointed_sequence`.
+  std::uint64_t journal_begin_offset = 0;
+  std::uint64_t journal_end_offset = 0;
+  std::uint64_t checkpointed_sequence = 0;
   std::uint64_t sequence = 0;
   std::shared_ptr<WritebackWorker> worker;
   WritebackOutcome first_checkpoint;
 };
 
 // Loads the manifest, replays the journal, writes a checkpoint and updates `proof`. Blocks. Fails
-// if the directory belongs to another owner, has another format version, or cannot be written.
+// if the directory belongs to another owner, has another format version, or cannot be written. On a
+// full disk, the checkpoint is left to the WritebackScheduler.
 Result<RecoveredStorage> recover_storage(FileSystem& file_system, RestartProof& proof,
                                          const StorageOptions& options);
 

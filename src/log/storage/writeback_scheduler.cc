@@ -25,8 +25,13 @@ WritebackScheduler::WritebackScheduler(RecoveredStorage& recovered, JournalWrite
       executor_(executor),
       worker_(std::move(recovered.worker)),
       callback_(std::move(callback)),
-      checkpointed_sequence_(recovered.sequence),
-      deletable_file_count_(state_.get_obsolete_files().size()) {
+      checkpointed_sequence_(recovered.checkpointed_sequence) {
+  if (recovered.first_checkpoint.is_written) {
+    deletable_file_count_ = state_.get_obsolete_files().size();
+  } else {
+    is_waiting_for_space_ = true;
+    request_checkpoint();
+  }
   update_space(recovered.first_checkpoint);
 }
 
@@ -126,28 +131,44 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
   update_space(outcome);
 }
 
-SpaceLevel WritebackScheduler::compute_space_level(const WritebackOutcome& outcome) const {
-  const std::uint64_t reserve_bytes = journal_layout_.size_bytes;
-  if (!outcome.is_written || (!outcome.has_reserve && space_.free_bytes < reserve_bytes / 4)) {
-    return SpaceLevel::kExhausted;
-  }
-  // A snapshot in progress, and then the files that it makes obsolete, are what the headroom is
-  // for.
+// A snapshot in progress, and then the files that it makes obsolete, are what the headroom is for.
+std::uint64_t WritebackScheduler::compute_unused_headroom() const {
+  // The reserve file is as large as the journal.
   const std::uint64_t permanent_bytes =
-      journal_layout_.size_bytes + reserve_bytes + state_.count_referenced_bytes();
+      2 * journal_layout_.size_bytes + state_.count_referenced_bytes();
   const std::uint64_t temporary_bytes =
       space_.directory_bytes - std::min(space_.directory_bytes, permanent_bytes);
-  const std::uint64_t needed_bytes = headroom_bytes_ - std::min(headroom_bytes_, temporary_bytes);
-  if (!outcome.has_reserve || space_.free_bytes <= needed_bytes) return SpaceLevel::kCritical;
-  // The margin takes the writes that the primaries have executed before they learn of kLow.
-  const std::uint64_t margin_bytes = std::min(reserve_bytes, space_.total_bytes / 32);
-  return space_.free_bytes <= needed_bytes + margin_bytes ? SpaceLevel::kLow
-                                                          : SpaceLevel::kAvailable;
+  return headroom_bytes_ - std::min(headroom_bytes_, temporary_bytes);
+}
+
+// The margin takes the writes that the primaries have executed before they learn of kLow.
+std::uint64_t WritebackScheduler::get_margin_bytes() const {
+  return std::min(journal_layout_.size_bytes, space_.total_bytes / 32);
+}
+
+// An open group prevents its shard's snapshot, so it leaves room for the other writes meanwhile.
+std::uint64_t WritebackScheduler::get_reservable_bytes() const {
+  if (is_disk_full()) return 0;
+  const std::uint64_t kept_bytes = unused_headroom_bytes_ + 3 * get_margin_bytes();
+  return space_.free_bytes - std::min(space_.free_bytes, kept_bytes);
+}
+
+SpaceLevel WritebackScheduler::compute_space_level(const WritebackOutcome& outcome) const {
+  if (!outcome.is_written ||
+      (!outcome.has_reserve && space_.free_bytes < journal_layout_.size_bytes / 4)) {
+    return SpaceLevel::kExhausted;
+  }
+  if (!outcome.has_reserve || space_.free_bytes <= unused_headroom_bytes_) {
+    return SpaceLevel::kCritical;
+  }
+  return space_.free_bytes <= unused_headroom_bytes_ + get_margin_bytes() ? SpaceLevel::kLow
+                                                                          : SpaceLevel::kAvailable;
 }
 
 void WritebackScheduler::update_space(const WritebackOutcome& outcome) {
   space_ = outcome.space;
   headroom_bytes_ = state_.estimate_snapshot_headroom(space_.total_bytes);
+  unused_headroom_bytes_ = compute_unused_headroom();
   const bool was_full = is_disk_full();
   space_level_ = compute_space_level(outcome);
   if (is_disk_full() == was_full) return;

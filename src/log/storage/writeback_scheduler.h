@@ -44,6 +44,8 @@ class WritebackScheduler {
 
   DiskSpace get_space() const { return space_; }
   std::uint64_t get_headroom_bytes() const { return headroom_bytes_; }
+  // Returns how much record groups may add, without bringing the disk close to SpaceLevel::kLow.
+  std::uint64_t get_reservable_bytes() const;
   std::uint64_t get_checkpoint_count() const { return checkpoint_number_; }
 
  private:
@@ -53,6 +55,8 @@ class WritebackScheduler {
   void delete_obsolete_files();
   void complete_job(const WritebackJob& job, const JournalWriter::Position& position,
                     const WritebackOutcome& outcome);
+  std::uint64_t compute_unused_headroom() const;
+  std::uint64_t get_margin_bytes() const;
   SpaceLevel compute_space_level(const WritebackOutcome& outcome) const;
   void update_space(const WritebackOutcome& outcome);
 
@@ -83,6 +87,7 @@ class WritebackScheduler {
 
   DiskSpace space_;
   std::uint64_t headroom_bytes_ = 0;
+  std::uint64_t unused_headroom_bytes_ = 0;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;
 };
 

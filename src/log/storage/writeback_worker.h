@@ -47,6 +47,8 @@ class WritebackWorker {
 
   // Any error is fatal.
   Result<WritebackOutcome> run_job(const WritebackJob& job);
+  // Replaces the manifest with one that refers only to synced data.
+  Status store_manifest(const Manifest& manifest) { return manifest_files_.store(manifest); }
 
  private:
   Status write_job(const WritebackJob& job);
