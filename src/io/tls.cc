@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <vector>
 
 #include "base/types.h"
 #include "io/prometheus.h"
@@ -50,6 +51,14 @@ Result<UnixMilliseconds> check_validity_period(const X509* certificate, const st
   return UnixMilliseconds{timegm(&expiry)} * 1000;
 }
 
+// Returns OpenSSL's purposes that `role` needs, with the names of their extended key usages.
+std::vector<std::pair<int, std::string_view>> list_purposes(TlsRole role) {
+  std::vector<std::pair<int, std::string_view>> purposes;
+  if (role != TlsRole::kClient) purposes.emplace_back(X509_PURPOSE_SSL_SERVER, "serverAuth");
+  if (role != TlsRole::kServer) purposes.emplace_back(X509_PURPOSE_SSL_CLIENT, "clientAuth");
+  return purposes;
+}
+
 // Checks the certificate that `context` presents. Returns the earliest expiry in its chain.
 Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOptions& options) {
   X509* certificate = SSL_CTX_get0_certificate(context);
@@ -58,8 +67,15 @@ Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOption
   SSL_CTX_get0_chain_certs(context, &chain);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  if (!options.own_host.empty()) {
+  for (const auto& [purpose, usage_name] : list_purposes(options.role)) {
+    if (X509_check_purpose(certificate, purpose, /*ca=*/0) != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "the key usage of {:?} does not allow {}",
+                        options.certificate_file, usage_name);
+    }
+    if (options.own_host.empty()) continue;
+    X509_STORE_CTX_cleanup(verification.get());
     X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context), certificate, chain);
+    X509_STORE_CTX_set_purpose(verification.get(), purpose);
     set_expected_host(X509_STORE_CTX_get0_param(verification.get()), options.own_host);
     if (X509_verify_cert(verification.get()) != 1) {
       return make_error(
@@ -67,6 +83,8 @@ Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOption
           options.certificate_file, options.own_host,
           X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
     }
+  }
+  if (!options.own_host.empty()) {
     chain = X509_STORE_CTX_get0_chain(verification.get());  // It includes the authority.
   }
   KEELKV_ASSIGN_OR_RETURN(UnixMilliseconds earliest_expiry,
@@ -107,7 +125,7 @@ Status TlsContext::reload() {
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host] =
+  const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host, role] =
       options_;
   if (!certificate_file.empty()) {
     KEELKV_RETURN_IF_ERROR(

@@ -16,6 +16,8 @@ namespace keelkv::io {
 
 class MetricSet;
 
+enum class TlsRole : std::uint8_t { kClient, kServer, kClientAndServer };
+
 // Paths of PEM files.
 struct TlsOptions {
   std::string certificate_file;  // Empty for a client that presents no certificate.
@@ -25,6 +27,7 @@ struct TlsOptions {
   // If not empty, peers verify the certificate against `ca_file` and this host, so loading does
   // too.
   std::string own_host;
+  TlsRole role = TlsRole::kClient;  // Loading checks that the certificate's key usage allows it.
 };
 
 // Certificates for both directions, TLS 1.2 or newer. A connecting side verifies that the server's

@@ -18,7 +18,11 @@ class CertificateAuthority:
         )
 
     def issue_certificate(
-        self, name: str, day_count: int = DAY_COUNT, address: str = "127.0.0.1"
+        self,
+        name: str,
+        day_count: int = DAY_COUNT,
+        address: str = "127.0.0.1",
+        usage: str | None = None,
     ) -> tuple[Path, Path]:
         """Writes or replaces NAME.crt and NAME.key, and returns both paths."""
         return self._create_certificate(
@@ -26,6 +30,7 @@ class CertificateAuthority:
             *("-days", day_count, "-CA", self.certificate_file, "-CAkey", self._key_file),
             *("-addext", f"subjectAltName=IP:{address}"),
             *("-addext", "basicConstraints=CA:FALSE"),
+            *(("-addext", f"extendedKeyUsage={usage}") if usage else ()),
         )
 
     def expire_certificate(self, name: str) -> None:

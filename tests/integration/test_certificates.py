@@ -72,6 +72,8 @@ def test_bad_certificate_is_refused_and_expiry_is_reported(node_name, start_clus
     for cause, replace_certificate in {
         "has expired": lambda: authority.expire_certificate("node"),
         "mismatch": lambda: authority.issue_certificate("node", address="127.0.0.2"),
+        "allow clientAuth": lambda: authority.issue_certificate("node", usage="serverAuth"),
+        "allow serverAuth": lambda: authority.issue_certificate("node", usage="clientAuth"),
     }.items():
         replace_certificate()
         os.kill(pid, signal.SIGHUP)
@@ -85,6 +87,17 @@ def test_bad_certificate_is_refused_and_expiry_is_reported(node_name, start_clus
     wait_until(lambda: read_metrics(metrics_address)[EXPIRY_METRIC] < first_expiry_s, "it reloads")
     problem = f"{node_name}: a TLS certificate expires in"
     wait_until(lambda: problem in str(cluster.get_status()["problems"]), "a problem is reported")
+
+
+def test_client_port_keeps_its_certificate_if_the_new_one_is_not_for_servers(
+    start_cluster, authority
+):
+    files = authority.issue_certificate("port", usage="serverAuth")
+    cluster = start_cluster(settings=make_tls_settings("client_tls", *files))
+    authority.issue_certificate("port", usage="clientAuth")
+    os.kill(cluster.get_node("data-a1")["pid"], signal.SIGHUP)
+    log_path = next(cluster.directory.rglob("data-a1.log"))
+    wait_until(lambda: "does not allow serverAuth" in log_path.read_text(), "the node refuses it")
 
 
 def test_documented_certificates_and_user_work(start_cluster, tmp_path):
