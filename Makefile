@@ -26,6 +26,7 @@ portable: configure
 
 build-tests: configure
 	scripts/install-test-packages
+	scripts/build-previous-release
 	cmake --build build -j $(JOBS)
 
 test: build-tests

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import KEELKV
+from harness import KEELKV, backup, run_keelkv, wait_until
 from harness.paths import PREVIOUS_KEELKV
+from history.recorder import summarize_history
 
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 
@@ -43,4 +44,49 @@ def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_
     cluster.run_cluster("finalize-upgrade")
     assert get_cluster_version(cluster) == 2
     load.wait_for_progress()
-    load.finish()
+    counts = summarize_history(load.finish())
+    assert counts["write_ok"] > 0 and "write_unknown" not in counts
+    assert [phase["unknown_writes"] for phase in load.game_report["measurements"]] == [0]
+
+
+def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_cluster, tmp_path):
+    cluster = previous_cluster
+    archive = ["--archive", tmp_path / "archive"]
+
+    def get_refusal():
+        result = cluster.run_cluster("finalize-upgrade", address=cluster.address, check=False)
+        assert result.returncode != 0
+        return result.stderr.strip()
+
+    backup.write_keys(cluster, "before")
+    for name in NODE_NAMES[:-2]:
+        restart_node(cluster, name, KEELKV)
+    assert get_refusal().endswith("before finalizing: data-c1, log-c1")
+    cluster.kill_nodes("c")
+    assert "data-c1 is unreachable" in get_refusal()
+    cluster.start_nodes("c")
+    cluster.wait_until_healthy()
+    with backup.run_backup(cluster, archive, executable=PREVIOUS_KEELKV):
+        backup.wait_until_archived(archive)
+        assert get_refusal().endswith("before finalizing: backup")
+    cluster.run_cluster("finalize-upgrade")
+
+    # The log nodes remember the version without any data node of this release.
+    cluster.reboot_nodes(*NODE_NAMES)
+    arguments = ["--config", cluster.directory / "keelkv.toml", "--name", "log-a1"]
+    result = run_keelkv("log-node", *arguments, executable=PREVIOUS_KEELKV, check=False)
+    assert "has format version 4" in result.stderr
+    cluster.start_nodes("log-a1", "log-b1", "log-c1")
+    cluster.executable = PREVIOUS_KEELKV
+    cluster.start_nodes("data-a1")
+    log_path = next(cluster.directory.rglob("log-a1.log"))
+    refusal = 'node "data-a1" has protocol versions 3-3'
+    wait_until(lambda: refusal in log_path.read_text(), "the log node refuses the data node")
+
+    cluster.kill_nodes("data-a1")
+    cluster.executable = KEELKV
+    cluster.start_nodes("data-a1", "data-b1", "data-c1")
+    cluster.wait_until_healthy()
+    backup.write_keys(cluster, "after")
+    backup.run_backup_once(cluster, archive)
+    assert backup.count_archived_keys(archive) == backup.count_keys(cluster) == 40

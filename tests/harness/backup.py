@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime, timezone
+from pathlib import Path
 
 from harness.local_cluster import LocalCluster
 from harness.metrics import read_metrics
@@ -51,12 +52,13 @@ def run_backup(
     archive: Archive,
     *options: str,
     environment: Mapping[str, str] = S3_CREDENTIALS,
+    executable: Path = KEELKV,
 ) -> Iterator[RunningBackup]:
     """Runs a continuous backup."""
     with PortRange() as ports:
         address = f"127.0.0.1:{ports.base_port}"
         arguments = [*make_backup_arguments(cluster, archive), "--metrics-address", address]
-        command = [str(part) for part in (KEELKV, *arguments, "--interval", "100ms", *options)]
+        command = [str(part) for part in (executable, *arguments, "--interval", "100ms", *options)]
         with subprocess.Popen(command, env={**os.environ, **environment}) as process:
             try:
                 wait_until(lambda: is_listening(address), "the backup listens")

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from harness import SITES, LocalCluster, run_keelkv
-from released_formats import dataset
+from released_formats import dataset, large_values
 
 SETTINGS = {"log.journal_size": "4MiB"}
 STORED_PATTERNS = [
@@ -36,6 +36,7 @@ def write_cluster(directory: Path) -> None:
         cluster.stop_cluster()
         cluster.start_cluster()
         dataset.write_stage(cluster, "journal")
+        large_values.write_large_values(cluster)
         configuration = cluster.directory / "keelkv.toml"
         archive = directory / "archive"
         run_keelkv("backup", "run", "--once", "--config", configuration, "--archive", archive)
