@@ -52,10 +52,12 @@ Result<UnixMilliseconds> check_validity_period(const X509* certificate, const st
 }
 
 // Returns OpenSSL's purposes that `role` needs, with the names of their extended key usages.
+// A mere client needs none, because its server may not ask for a certificate.
 std::vector<std::pair<int, std::string_view>> list_purposes(TlsRole role) {
   std::vector<std::pair<int, std::string_view>> purposes;
   if (role != TlsRole::kClient) purposes.emplace_back(X509_PURPOSE_SSL_SERVER, "serverAuth");
-  if (role != TlsRole::kServer) purposes.emplace_back(X509_PURPOSE_SSL_CLIENT, "clientAuth");
+  if (role == TlsRole::kClientAndServer)
+    purposes.emplace_back(X509_PURPOSE_SSL_CLIENT, "clientAuth");
   return purposes;
 }
 

@@ -93,7 +93,10 @@ def test_client_port_keeps_its_certificate_if_the_new_one_is_not_for_servers(
     start_cluster, authority
 ):
     files = authority.issue_certificate("port", usage="serverAuth")
-    cluster = start_cluster(settings=make_tls_settings("client_tls", *files))
+    settings = make_tls_settings("client_tls", *files)
+    settings |= make_tls_settings("peer_tls", *authority.issue_certificate("node"))
+    settings["security.peer_tls.ca_file"] = authority.certificate_file
+    cluster = start_cluster(settings=settings)
     authority.issue_certificate("port", usage="clientAuth")
     os.kill(cluster.get_node("data-a1")["pid"], signal.SIGHUP)
     log_path = next(cluster.directory.rglob("data-a1.log"))
