@@ -249,8 +249,8 @@ Result<std::vector<LogObject>> Archive::list_log_objects(ShardId shard) {
   KEELKV_ASSIGN_OR_RETURN(const auto names, store_->list_objects(get_directory(shard, "log")));
   std::vector<LogObject> objects;
   for (const std::string& name : names) {
-    LogObject object{parse_name_field<Lsn>(name, 0).value_or(0),
-                     parse_name_field<Lsn>(name, 1).value_or(0)};
+    LogObject object{parse_name_field<std::uint64_t>(name, 0).value_or(0),
+                     parse_name_field<std::uint64_t>(name, 1).value_or(0)};
     const auto earliest = parse_name_field<UnixMilliseconds>(name, 2);
     const auto latest = parse_name_field<UnixMilliseconds>(name, 3);
     if (earliest && latest) object.window = {*earliest, *latest};
@@ -320,7 +320,7 @@ Status Archive::delete_objects_before(ShardId shard, Lsn lsn) {
   }
   KEELKV_ASSIGN_OR_RETURN(const auto names, list_snapshot_objects(shard));
   for (const std::string& name : names) {
-    if (parse_name_field<Lsn>(name, 0).value_or(lsn) >= lsn) continue;
+    if (parse_name_field<std::uint64_t>(name, 0).value_or(lsn) >= lsn) continue;
     KEELKV_RETURN_IF_ERROR(store_->delete_object(name));
   }
   return {};

@@ -8,7 +8,7 @@ namespace {
 
 Lsn get_applied_lsn(const Session& session) {
   const shard::Shard* const shard = session.get_port().find_shard();
-  return shard == nullptr ? 0 : shard->get_applied_lsn();
+  return shard == nullptr ? Lsn() : shard->get_applied_lsn();
 }
 
 }  // namespace

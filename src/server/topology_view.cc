@@ -106,7 +106,7 @@ void TopologyView::write_shards(resp::ReplyWriter& reply) const {
     reply.write_array_header(shard.copies.size());
     for (const Endpoint& copy : shard.copies) {
       write_shard_node(reply, copy, &copy == &shard.get_primary(),
-                       copy.cluster_node_id == self.cluster_node_id ? applied_lsn : 0);
+                       copy.cluster_node_id == self.cluster_node_id ? applied_lsn : Lsn());
     }
   }
 }
@@ -127,8 +127,8 @@ std::string TopologyView::describe_node(const Endpoint& node, const ShardRoute* 
   std::string line = fmt::format(
       "{} {}:{}@0 {}{}{} {} 0 0 {} {}", node.cluster_node_id, node.host, node.port,
       is_self ? "myself," : "", is_primary ? "master" : "slave", is_connected ? "" : ",fail",
-      is_primary ? "-" : shard->get_primary().cluster_node_id, shard == nullptr ? 0 : shard->epoch,
-      is_connected ? "connected" : "disconnected");
+      is_primary ? "-" : shard->get_primary().cluster_node_id,
+      shard == nullptr ? Epoch() : shard->epoch, is_connected ? "connected" : "disconnected");
   if (shard == nullptr || !is_primary) return line;
   for (const SlotRange range : shard->slots) {
     line += range.first == range.last ? fmt::format(" {}", range.first)
@@ -157,7 +157,7 @@ std::string TopologyView::describe_state() const {
       "cluster_size:{}\r\ncluster_current_epoch:{}\r\ncluster_my_epoch:{}\r\n",
       served_slot_count > 0 ? "ok" : "fail", assigned_slot_count, served_slot_count,
       assigned_slot_count - served_slot_count, node_count, shards.size(), highest_epoch,
-      own_shard == nullptr ? 0 : own_shard->epoch);
+      own_shard == nullptr ? Epoch() : own_shard->epoch);
 }
 
 }  // namespace keelkv::server

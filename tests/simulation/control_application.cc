@@ -231,8 +231,8 @@ class SimulatedClient {
     const std::string& name = request_.rbegin()[1];
     const std::string& password = request_.back();
     const bool is_accepted = authorization_.authenticate(name, password, get_time());
-    const ModelState* const state =
-        find_state_with_password(may_be_unconfirmed ? 0 : start_lsn_, name, password, is_accepted);
+    const ModelState* const state = find_state_with_password(
+        may_be_unconfirmed ? Lsn() : start_lsn_, name, password, is_accepted);
     if (state == nullptr) return report("was answered from outdated users");
     if (!is_accepted) return;
     password_ = password;
@@ -248,7 +248,7 @@ class SimulatedClient {
     const std::string& name = authorization_.get_user_name();
     const auto& lsns = run_.acknowledged_lsns[worker_.node.get_name()];
     const auto later = lsns.lower_bound(get_time() - kUserLeaseDuration);
-    const Lsn min_lsn = later == lsns.begin() ? 0 : std::prev(later)->second;
+    const Lsn min_lsn = later == lsns.begin() ? Lsn() : std::prev(later)->second;
     const auto is_permitted = [&](const ModelState& state) {
       return may_run_commands(state, name);
     };

@@ -20,14 +20,14 @@ bool holds_every_commit(const Exclusion& exclusion, const Member& member, const 
   // What an earlier incarnation knew may have been rolled back to.
   return get_member_health(member, &status) == MemberHealth::kVoting &&
          status.state.exclusion == exclusion && commit_epoch >= member.generation &&
-         commit_epoch > (reach_injection_point("bug_forget_bypass") ? 0 : last_bypass_epoch);
+         commit_epoch > (reach_injection_point("bug_forget_bypass") ? Epoch() : last_bypass_epoch);
 }
 
 }  // namespace
 
 std::optional<Exclusion> find_followed_exclusion(const MemberReports& reports) {
   const LogStatus* latest = std::ranges::max(reports, {}, [](const LogStatus* status) {
-    return status == nullptr ? 0 : status->state.followed_epoch;
+    return status == nullptr ? Epoch() : status->state.followed_epoch;
   });
   return latest == nullptr ? std::nullopt : latest->state.exclusion;
 }

@@ -259,7 +259,7 @@ std::vector<QuarantineExtent> LogCatalog::list_quarantined_logs() {
       const LogManifest& log = contents->get_manifest();
       extents.push_back({.id = id,
                          .shard = log.shard,
-                         .snapshot_lsn = log.snapshot ? log.snapshot->position.lsn : 0,
+                         .snapshot_lsn = log.snapshot ? log.snapshot->position.lsn : Lsn(),
                          .first_lsn = log.start.lsn + 1,
                          .last_lsn = log.end.lsn,
                          .commit_lsn = log.commit_hint});

@@ -20,7 +20,7 @@ bool LogContents::contains(Position position) const {
 }
 
 std::uint64_t LogContents::estimate_bytes_after_snapshot() const {
-  const Lsn snapshot_lsn = snapshot_ ? snapshot_->position.lsn : 0;
+  const Lsn snapshot_lsn = snapshot_ ? snapshot_->position.lsn : Lsn();
   std::uint64_t byte_count = size_bytes_;
   for (const SegmentDescriptor& segment : manifest_.segments) {
     if (segment.first_lsn > snapshot_lsn) break;

@@ -9,7 +9,7 @@ using namespace commands;
 TopologyView make_view(const Session& session) {
   const ClientPort& port = session.get_port();
   const shard::Shard* const shard = port.find_shard();
-  return {port.get_topology(), port.get_self(), shard == nullptr ? 0 : shard->get_commit_lsn()};
+  return {port.get_topology(), port.get_self(), shard == nullptr ? Lsn() : shard->get_commit_lsn()};
 }
 
 // An error makes a client ask another node, whereas it would accept an empty map.

@@ -31,7 +31,7 @@ const control::ShardRoute* find_own_route(const ClientPort& port) {
 }
 
 Lsn get_commit_lsn(const ClientPort& port) {
-  return port.find_shard() == nullptr ? 0 : port.find_shard()->get_commit_lsn();
+  return port.find_shard() == nullptr ? Lsn() : port.find_shard()->get_commit_lsn();
 }
 
 // Returns the last known primary if there is none now.
