@@ -40,3 +40,19 @@ it. ioredis routes from a built-in command list, so it follows one `MOVED`.
   so each retry paid the gold again. Its tests had injected crashes, but no bad input. The siblings: a negative price created gold,
   and a rating loss below zero refused a player's whole reward. Work is now validated before it is committed, the script computes before
   it writes, and a payout clamps instead of refusing.
+
+## Requests that differ only in form
+
+ioredis's `defineCommand` sends `EVAL` first on each connection and `EVALSHA` afterwards, so a retry on a new connection was refused
+as a different request. The tests had resent identical bytes. The fingerprint now hashes both forms as `EVALSHA`. That needs
+format 3, because a node of version 0.2 would refuse the identical `EVAL` if it read such a fingerprint.
+
+The change has a sibling. A `MULTI` block whose `EVALSHA` got `NOSCRIPT` stored that reply, and its retry with `EVAL` would now have
+been answered with it. Such a block leaves its token unused if it changed nothing.
+
+## Lifetimes of slow requests
+
+A resend waits for the first execution, so a token must live from the end of that. A fork renewed its token by writing the value
+again in the commit record, and skipped values above 64 KiB to spare the worker. Their resend could apply twice. A fork now
+stores the token without a deadline, and the commit record sets one, which takes constant time at any size. The sibling was a request
+on the offload thread, whose token was never renewed: its running time is now added to the lifetime.

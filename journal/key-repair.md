@@ -44,3 +44,18 @@ stored encoding, and omits a `FLUSHALL` that found no keys. It is sorted in memo
 
 Two tests of `tests/integration/test_key_repair.py` ran against a build without the tokens and without the filter of served slots.
 The test of each rule failed.
+
+## Tokens of undone writes
+
+A payment with a token, a repair to before it, and a resend gave the first reply and paid nothing. The tests had checked keys, and
+no token of a client. A slot holds the tokens of about 2,400 players under hashed names, so the difficulty is to find the right ones.
+
+| Option | Result |
+|---|---|
+| Delete every token of the slot | Other players' resends apply twice. |
+| Find the tokens in the archived records that changed the keys | Exact, but the archive lacks the newest writes, which are the most likely to be resent. |
+| Store the time in the token | The cut uses the entry's timestamp, which can be a millisecond later. `history` prints exactly that time. |
+| **Store hashes of the keys in the token, and keep the tokens that the archived shard has** | Chosen. It needs no clock, and costs 9 bytes for one key. That moves a token with an integer reply to the next size class, 16 bytes more. |
+
+A request that wrote a restored and an unrestored key can be neither replayed nor repeated, so its token gives an error. Tokens are
+listed before their slot's keys change. A write during the repair can therefore keep a token that it should lose, but none applies twice.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/token_repair.h"
 #include "base/random.h"
 #include "transfer/cluster_contents.h"
 #include "transfer/cluster_target.h"
@@ -96,12 +97,13 @@ Result<KeyNames> list_selected_keys(const client::ClusterOptions& options,
   return names;
 }
 
-Status delete_keys(const client::ClusterOptions& options, const KeyNames& names) {
+Status execute_deletions(const client::ClusterOptions& options,
+                         std::vector<client::Request> requests) {
   RepairTarget target(options);
   KEELKV_RETURN_IF_ERROR(target.retry_while_unavailable([&] { return target.refresh_topology(); }));
   std::vector<client::Request> batch;
-  for (const std::string& name : names) {
-    batch.push_back({get_key_slot(name), {"UNLINK", name}});
+  for (client::Request& request : requests) {
+    batch.push_back(std::move(request));
     if (batch.size() < kDeletionsPerBatch) continue;
     KEELKV_RETURN_IF_ERROR(target.execute_idempotent(std::exchange(batch, {})));
   }
@@ -116,12 +118,22 @@ Result<RepairSummary> repair_keys(Archive& archive, const RepairOptions& options
     KEELKV_ASSIGN_OR_RETURN(new_keys,
                             list_selected_keys(options.cluster, options.restore.selector.value()));
   }
+  TokenRepair tokens(options, new_keys);
   RestoreOptions restore = options.restore;
+  restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
+    return tokens.examine_slot(slot, shard);
+  };
   restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster); };
   restore.report_key = [&](std::string_view name) { new_keys.erase(std::string(name)); };
   KEELKV_ASSIGN_OR_RETURN(const RestoreSummary summary, restore_cluster(archive, restore));
-  KEELKV_RETURN_IF_ERROR(delete_keys(options.cluster, new_keys));
-  return RepairSummary{summary, new_keys.size()};
+  // The tokens go first, because a repeated repair would not find those of a deleted key.
+  KEELKV_RETURN_IF_ERROR(execute_deletions(options.cluster, tokens.take_requests()));
+  std::vector<client::Request> deletions;
+  deletions.reserve(new_keys.size());
+  for (const std::string& name : new_keys)
+    deletions.push_back({get_key_slot(name), {"UNLINK", name}});
+  KEELKV_RETURN_IF_ERROR(execute_deletions(options.cluster, std::move(deletions)));
+  return RepairSummary{summary, new_keys.size(), tokens.get_counts()};
 }
 
 }  // namespace keelkv::backup

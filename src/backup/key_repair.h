@@ -12,9 +12,17 @@ struct RepairOptions {
   bool keeps_new_keys = false;
 };
 
+// The idempotency tokens that were used after the time of a repair, in the slots of its keys.
+struct TokenCounts {
+  std::uint64_t deleted_count = 0;      // The repair has undone their writes.
+  std::uint64_t invalidated_count = 0;  // It has undone their writes to only some keys.
+  std::uint64_t unscoped_count = 0;     // Their format does not name the keys, so they stay.
+};
+
 struct RepairSummary {
   RestoreSummary restore;
   std::uint64_t deleted_key_count = 0;
+  TokenCounts tokens;
 };
 
 // Replaces each selected key, atomically and at most once, with its archived version. Unless

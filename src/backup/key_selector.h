@@ -19,6 +19,8 @@ class KeySelector {
   // Every selected key matches this glob pattern and is in one of these slots.
   const std::string& get_pattern() const { return pattern_; }
   const SlotSet& get_slots() const { return slots_; }
+  // Returns the hash tag of a selector from make_for_hash_tag().
+  std::optional<std::string_view> find_tag() const { return find_hash_tag(hash_tag_); }
 
  private:
   std::string pattern_;

@@ -164,6 +164,7 @@ class Restore {
     std::uint64_t key_count = 0;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!slots[slot]) continue;
+      if (options_.prepare_slot) KEELKV_RETURN_IF_ERROR(options_.prepare_slot(slot, shard));
       KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
         if (options_.selector && !options_.selector->matches_key(key.get_name())) return Status();
         ++key_count;

@@ -8,6 +8,8 @@
 
 namespace keelkv::backup {
 
+class RebuiltShard;
+
 struct RestoreOptions {
   // Restores the entries that their primaries sealed before this time. Default: the latest.
   std::optional<UnixMilliseconds> time;
@@ -19,6 +21,8 @@ struct RestoreOptions {
   std::optional<KeySelector> selector;
   // If set, it is called for each key that is written, by one thread at a time.
   std::function<void(std::string_view)> report_key;
+  // If set, it is called from several threads, before any key of the slot is written.
+  std::function<Status(Slot, RebuiltShard&)> prepare_slot;
 };
 
 struct RestoreSummary {

@@ -40,14 +40,16 @@ unsigned compute_crc16(std::string_view text) {
 
 }  // namespace
 
+std::optional<std::string_view> find_hash_tag(std::string_view key) {
+  const std::size_t open = key.find('{');
+  if (open == std::string_view::npos) return std::nullopt;
+  const std::size_t close = key.find('}', open + 1);
+  if (close == std::string_view::npos || close == open + 1) return std::nullopt;
+  return key.substr(open + 1, close - open - 1);
+}
+
 Slot get_key_slot(std::string_view key) {
-  if (const std::size_t open = key.find('{'); open != std::string_view::npos) {
-    const std::size_t close = key.find('}', open + 1);
-    if (close != std::string_view::npos && close > open + 1) {
-      key = key.substr(open + 1, close - open - 1);
-    }
-  }
-  return static_cast<Slot>(compute_crc16(key) % kSlotCount);
+  return static_cast<Slot>(compute_crc16(find_hash_tag(key).value_or(key)) % kSlotCount);
 }
 
 SlotSet make_slot_set(const std::vector<SlotRange>& ranges) {

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -21,6 +22,9 @@ struct SlotRange {
 };
 
 using SlotSet = std::bitset<kSlotCount>;
+
+// Returns the text between the braces, unless `key` has no hash tag.
+std::optional<std::string_view> find_hash_tag(std::string_view key);
 
 // CRC16 (XMODEM) of the key's hash tag, or of the whole key if it has none, modulo kSlotCount.
 Slot get_key_slot(std::string_view key);

@@ -196,6 +196,14 @@ Status run_repair(const backup::ArchiveLocation& location, const backup::RepairO
                           backup::repair_keys(archive, options));
   print_restore_summary(summary.restore);
   fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
+  fmt::print("Deleted {} idempotency tokens, and invalidated {} of partly undone requests.\n",
+             summary.tokens.deleted_count, summary.tokens.invalidated_count);
+  if (summary.tokens.unscoped_count > 0) {
+    fmt::print(
+        "Kept {} tokens from before the upgrade was finalized, which do not name their keys. Send "
+        "undone writes again with new tokens.\n",
+        summary.tokens.unscoped_count);
+  }
   return {};
 }
 

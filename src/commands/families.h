@@ -11,6 +11,7 @@ namespace keelkv::commands {
 std::span<const CommandSpec> get_bitfield_commands();
 std::span<const CommandSpec> get_bitmap_commands();
 std::span<const CommandSpec> get_dump_commands();
+std::span<const CommandSpec> get_token_commands();
 std::span<const CommandSpec> get_expiry_commands();
 std::span<const CommandSpec> get_geo_commands();
 std::span<const CommandSpec> get_hash_commands();

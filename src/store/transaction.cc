@@ -35,7 +35,7 @@ std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t posi
 void Transaction::reset_progress() {
   const UndoLog& undo_log = state_.undo_log;
   dependency_lsn_ = 0;
-  previous_lsn_ = undo_log.is_empty() ? 0 : undo_log.get_newest().lsn;
+  previous_lsn_ = undo_log.is_empty() ? Lsn() : undo_log.get_newest().lsn;
   first_undo_sequence_ = undo_log.get_end_sequence();
   is_replaying_ = false;
   has_read_old_version_ = false;
@@ -181,6 +181,17 @@ std::uint64_t Transaction::scan_keys(std::uint64_t cursor, std::size_t count,
   wait_for_locks(first_slot, cursor == 0 ? end_slot : (cursor >> kCursorPositionBits) + 1);
   append_live_keys(entries, keys);
   return must_wait() ? 0 : cursor;
+}
+
+std::uint64_t Transaction::scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
+                                       std::vector<Entry*>& tokens) {
+  depend_on_all_writes();
+  const std::size_t table_id = kFirstTokenTable + slot;
+  wait_for_locks(table_id, table_id + 1);
+  const Table* table = state_.keyspace.find_table(table_id);
+  if (table == nullptr) return 0;
+  return make_cursor(
+      0, scan_table(table->keys, cursor << kUnusedPositionBits, count, tokens).value_or(0));
 }
 
 std::optional<std::string_view> Transaction::find_random_key() {

@@ -143,6 +143,9 @@ class Transaction {
   // slot. The names stay valid until the transaction finishes.
   std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
                           std::optional<Slot> slot = std::nullopt);
+  // Works like scan_keys(), for the tokens of `slot`. It includes expired ones.
+  std::uint64_t scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
+                            std::vector<Entry*>& tokens);
   std::optional<std::string_view> find_random_key();
   std::vector<std::string_view> list_metadata_names(std::string_view prefix);
 

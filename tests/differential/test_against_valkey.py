@@ -24,6 +24,8 @@ UNTESTED_COMMANDS = {
     "dumpscan",
     "flushtokens",
     "idempotent",
+    "tokendel",
+    "tokenscan",
 }
 
 

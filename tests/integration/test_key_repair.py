@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import compute_slot
+from harness import ReplyError, compute_slot
 from harness.backup import format_time, run_backup, run_backup_once, run_tool, wait_until_archived
 from harness.recording_proxy import RecordingProxy
 from test_import_export import DEADLINE_MS, LIBRARY, assert_same_data, read_cluster
@@ -124,6 +124,46 @@ def test_repeated_requests_of_a_repair_undo_no_later_write(cluster, archive):
         proxy.replay_recordings(recordings)
     with cluster.create_client() as client:
         assert client.execute("MGET", *overwrite[1::2]) == ["new"] * 3
+
+
+def make_payment(token, key):
+    return ("IDEMPOTENT", token, "INCRBY", key, 100)
+
+
+@pytest.mark.parametrize(
+    "selection", [("--hash-tag", "p"), ("--key", "{p}:gold"), ("--match", "*:gold")]
+)
+def test_only_undone_writes_apply_again_with_their_tokens(cluster, archive, selection):
+    earlier, archived, unarchived = [make_payment(f"{{p}}{name}", "{p}:gold") for name in "abc"]
+    unselected = make_payment("{p}d", "p")
+    execute_all(cluster, ("SET", "{p}:gold", 900), earlier)
+    repair_time = record_time()
+    execute_all(cluster, archived, unselected)
+    run_backup_once(cluster, archive)
+    execute_all(cluster, unarchived)
+    with cluster.connect_to_primary() as primary:
+        primary.execute_pipeline([make_payment(f"{{p}}{index}", "p") for index in range(3000)])
+        output = repair_keys(archive, cluster, repair_time, *selection).stdout
+        assert "Deleted 2 idempotency tokens, and invalidated 0" in output
+        replies = primary.execute_pipeline([earlier, archived, unarchived, unselected, archived])
+        assert replies == [1000, 1100, 1200, 100, 1100]
+        assert primary.execute("MGET", "{p}:gold", "p") == ["1200", "300100"]
+
+
+def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive):
+    purchase = ("IDEMPOTENT", "{p}a", "MSET", "{p}:gold", 0, "{p}:sword", 1)
+    execute_all(cluster, ("SET", "{p}:gold", 100))
+    repair_time = record_time()
+    execute_all(cluster, purchase)
+    run_backup_once(cluster, archive)
+    with cluster.connect_to_primary() as primary:
+        repair_keys(archive, cluster, repair_time, "--hash-tag", "p", "--keep-new-keys")
+        with pytest.raises(ReplyError, match="a repair has undone"):
+            primary.execute(*purchase)
+        assert primary.execute("MGET", "{p}:gold", "{p}:sword") == ["100", "1"]
+        repair_keys(archive, cluster, repair_time, "--hash-tag", "p")
+        assert primary.execute(*purchase) == "OK"
+        assert primary.execute("MGET", "{p}:gold", "{p}:sword") == ["0", "1"]
 
 
 def test_history_and_repair_follow_a_key_through_resharding(cluster, archive):

@@ -35,6 +35,12 @@ const commands::CommandTable& get_command_table() {
   return table;
 }
 
+std::shared_ptr<const control::Topology> make_topology() {
+  auto topology = std::make_shared<control::Topology>();
+  topology->cluster_version = kNewestClusterVersion;
+  return topology;
+}
+
 std::shared_ptr<const UserTable> get_user_table() {
   static const std::string name(kDefaultUserName);
   static const auto table = std::make_shared<const UserTable>(
@@ -49,7 +55,7 @@ TestContext::TestContext(TestWorker& test_worker)
       settings{.slow_log_threshold = Duration::max(),
                .max_memory_bytes = 64 * kGiB,
                .max_request_bytes = kGiB},
-      state{.topology = std::make_shared<const control::Topology>(), .users = get_user_table()},
+      state{.topology = make_topology(), .users = get_user_table()},
       users(state.users, 48h),
       offload_thread(
           [this] { worker.schedule_offload_step([this] { offload_thread.run_step(); }); }) {

@@ -21,9 +21,7 @@ struct RequestRun {
   }
 
   void run_command_with_token() const {
-    const IdempotencyToken token(transaction, *request.token,
-                                 extend_fingerprint(0, *request.spec, request.arguments),
-                                 reply.get_protocol());
+    const IdempotencyToken token(transaction, request, reply.get_protocol());
     if (const std::optional<std::string_view> first_reply = token.find_reply()) {
       environment.record_token_replay();
       reply.write_raw(*first_reply);
@@ -33,14 +31,27 @@ struct RequestRun {
     if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level())) {
       throw_error("{}", commands::kLogSpaceError);
     }
+    run_and_store_reply(token);
+  }
+
+  void run_and_store_reply(const IdempotencyToken& token) const {
     const std::size_t reply_begin = reply.get_position();
     const std::size_t effects_bytes = transaction.get_effects_bytes();
-    run_command();
-    // An error that changed nothing leaves the token unused, as for EVAL after NOSCRIPT.
-    const std::string_view reply_bytes = reply.get_bytes_since(reply_begin);
-    if (!reply_bytes.starts_with('-') || transaction.get_effects_bytes() > effects_bytes) {
-      token.store_reply(reply_bytes);
-    }
+    bool has_error = false;
+    const auto execute = [&](const commands::CommandSpec& spec, commands::Arguments arguments) {
+      const std::size_t position = reply.get_position();
+      environment.execute_nested_command(spec, arguments, &transaction);
+      has_error |=
+          reply.get_bytes_since(position).starts_with(request.is_block() ? "-NOSCRIPT" : "-");
+    };
+    if (!request.is_block()) execute(*request.spec, request.arguments);
+    for (const QueuedCommand& command : request.block)
+      execute(*command.spec, command.arguments.get());
+    // An error that changed nothing leaves the token unused, so that EVAL may follow NOSCRIPT.
+    if (has_error && transaction.get_effects_bytes() == effects_bytes) return;
+    const std::int64_t lifetime_ms = 1000 * request.token->lifetime_seconds;
+    token.store_reply(reply.get_bytes_since(reply_begin),
+                      environment.compute_token_deadline(transaction, lifetime_ms));
   }
 
   void run_block() const {
@@ -51,11 +62,7 @@ struct RequestRun {
 
   // The token is checked before the watches, which the first execution has invalidated.
   void run_block_with_token() const {
-    std::uint64_t fingerprint = 1;
-    for (const QueuedCommand& command : request.block) {
-      fingerprint = extend_fingerprint(fingerprint, *command.spec, command.arguments.get());
-    }
-    const IdempotencyToken token(transaction, *request.token, fingerprint, reply.get_protocol());
+    const IdempotencyToken token(transaction, request, reply.get_protocol());
     if (const std::optional<std::string_view> first_replies = token.find_reply()) {
       environment.record_token_replay();
       reply.write_array_header(1 + request.block.size());
@@ -64,9 +71,7 @@ struct RequestRun {
     } else if (may_run_block()) {
       reply.write_array_header(1 + request.block.size());
       reply.write_ok();
-      const std::size_t replies_begin = reply.get_position();
-      run_block_commands();
-      token.store_reply(reply.get_bytes_since(replies_begin));
+      run_and_store_reply(token);
     }
   }
 

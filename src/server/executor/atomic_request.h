@@ -48,6 +48,11 @@ class RequestEnvironment : public commands::Environment {
   virtual bool check_watches(store::Transaction& transaction) = 0;
 
   virtual void record_token_replay() = 0;
+  // A resend waits for the whole first execution, so the lifetime must count from the end of that.
+  virtual UnixMilliseconds compute_token_deadline(store::Transaction& transaction,
+                                                  std::int64_t lifetime_ms) {
+    return transaction.get_lifetime_start(lifetime_ms) + lifetime_ms;
+  }
 };
 
 // Writes exactly one reply to `reply`, which is the writer that `environment` gives to commands.

@@ -178,6 +178,12 @@ void DetachedEnvironment::record_token_replay() {
   notify_client([](ClientExecutor& client) { client.record_token_replay(); });
 }
 
+UnixMilliseconds DetachedEnvironment::compute_token_deadline(store::Transaction& transaction,
+                                                             std::int64_t lifetime_ms) {
+  return RequestEnvironment::compute_token_deadline(transaction, lifetime_ms) +
+         ((read_clock() - start_time_) / 1ms);
+}
+
 void DetachedEnvironment::on_key_changed(std::string_view name) {
   notify_client([this, name = std::string(name)](ClientExecutor&) {
     port_.get_key_observer().on_key_changed(name);

@@ -71,6 +71,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                               store::Transaction* transaction) override;
   bool check_watches(store::Transaction& transaction) override;
   void record_token_replay() override;
+  UnixMilliseconds compute_token_deadline(store::Transaction& transaction,
+                                          std::int64_t lifetime_ms) override;
 
  private:
   using Notification = std::move_only_function<void(ClientExecutor&)>;
@@ -101,6 +103,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   const bool is_blocking_retry_;
   const bool is_memory_limit_reached_;
   const SpaceLevel log_space_level_;
+  const MonotonicTime start_time_ = read_clock();
   std::atomic<bool> is_cancelled_ = false;
 
   // The other thread uses these only while the worker waits for it.

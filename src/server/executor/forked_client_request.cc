@@ -22,7 +22,6 @@ constexpr std::size_t kMaxKeyBytes = 64 * kKiB;
 constexpr std::size_t kMinBatchArgumentCount = 2048;
 constexpr std::size_t kMaxBatchArgumentCount = 65'536;
 
-constexpr std::size_t kMaxRenewedTokenBytes = 64 * kKiB;
 constexpr std::size_t kWorkPerInterruptionCheck = 4096;
 
 }  // namespace
@@ -87,10 +86,6 @@ void ForkedClientRequest::execute(store::Transaction& transaction) {
   } catch (const commands::RequestInterruption&) {
     return;
   }
-  if (request.token == nullptr || has_replayed_token_) return;
-  const std::string name = make_token_key(request.token->name).name;
-  const std::string_view value = transaction.open_token(*shard_request_.slot, name).get_string();
-  if (value.size() <= kMaxRenewedTokenBytes) token_value_ = value;
 }
 
 void ForkedClientRequest::execute_nested_command(const CommandSpec& spec, Arguments arguments,
@@ -123,15 +118,13 @@ std::size_t ForkedClientRequest::get_available_bytes() const {
   return std::min(initial_available_bytes_, port_.get_available_data_bytes());
 }
 
-// A resend waits for the whole execution, so the token's lifetime starts again at its end.
 void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
-  if (token_value_.empty()) return;
-  const TokenRequest& token = *request_.get().token;
-  const std::string name = make_token_key(token.name).name;
+  const TokenRequest* const token = request_.get().token;
+  if (token == nullptr) return;
+  const std::string name = make_token_key(token->name).name;
   store::Key key = transaction.open_token(*shard_request_.slot, name);
-  transaction.set_string(
-      key, token_value_,
-      std::max(key.get_deadline(), transaction.get_now_ms() + 1000 * token.lifetime_seconds));
+  if (!key.exists() || key.get_deadline() != store::kNoDeadline) return;
+  transaction.set_deadline(key, transaction.get_now_ms() + (1000 * token->lifetime_seconds));
 }
 
 void ForkedClientRequest::report_execution() {

@@ -62,6 +62,11 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
                               store::Transaction* transaction) override;
   bool check_watches(store::Transaction& /*transaction*/) override { return true; }
   void record_token_replay() override { has_replayed_token_ = true; }
+  // extend_commit() sets the deadline, because logging the result can outlast the lifetime.
+  UnixMilliseconds compute_token_deadline(store::Transaction& /*transaction*/,
+                                          std::int64_t /*lifetime_ms*/) override {
+    return store::kNoDeadline;
+  }
 
   void report_execution();
 
@@ -82,7 +87,6 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
   std::vector<KeyspaceEvent> events_;
   std::size_t first_command_event_index_ = 0;
   std::vector<NestedCall> nested_calls_;
-  std::string token_value_;
   bool has_replayed_token_ = false;
 };
 

@@ -1,14 +1,17 @@
 #include "server/executor/idempotency_token.h"
 
+#include <absl/strings/ascii.h>
 #include <openssl/evp.h>
 
 #include <array>
 
-#include "base/bytes.h"
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/injection.h"
 #include "commands/argument_parsing.h"
+#include "commands/scripting/script_header.h"
+#include "commands/token_value.h"
+#include "server/executor/atomic_request.h"
 
 namespace keelkv::server {
 
@@ -18,14 +21,53 @@ namespace {
 
 constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
 constexpr std::size_t kMaxTokenBytes = 1024;
-constexpr char kUnhashedTokenFormatVersion = 1;
-constexpr char kTokenFormatVersion = 2;
 constexpr std::size_t kTokenHashBytes = 16;
+
+void visit_commands(const AtomicRequest& request, auto visit) {
+  if (!request.is_block()) visit(*request.spec, request.arguments);
+  for (const QueuedCommand& command : request.block) visit(*command.spec, command.arguments.get());
+}
+
+// Clients send a script's source or its SHA-1 as they see fit, so since kScopedVersion both count
+// as EVALSHA with the lowercase SHA-1.
+std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t version) {
+  std::uint64_t fingerprint = request.is_block() ? 1 : 0;
+  const auto add_bytes = [&](std::string_view bytes) {
+    fingerprint = compute_checksum(bytes, fingerprint);
+  };
+  visit_commands(request, [&](const CommandSpec& spec, Arguments arguments) {
+    fingerprint += arguments.size();
+    const bool is_normalized =
+        version >= TokenValue::kScopedVersion && spec.name.starts_with("eval");
+    if (is_normalized) {
+      add_bytes(spec.name.ends_with("_ro") ? "evalsha_ro" : "evalsha");
+      add_bytes(spec.name.starts_with("evalsha") ? absl::AsciiStrToLower(std::string(arguments[1]))
+                                                 : scripting::compute_sha1_hex(arguments[1]));
+    } else {
+      add_bytes(spec.name);
+    }
+    std::ranges::for_each(arguments.subspan(is_normalized ? 2 : 1), add_bytes);
+  });
+  return fingerprint;
+}
+
+TokenScope compute_scope(const AtomicRequest& request) {
+  TokenScope scope;
+  visit_commands(request, [&](const CommandSpec& spec, Arguments arguments) {
+    const KeyIndexes indexes = get_key_indexes(spec, arguments);
+    // The token's hash tag is the only indication of what a script without declared keys writes.
+    if (indexes.empty() && spec.may_write()) scope.add_key(request.token->name);
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      if (may_write_key(spec, position)) scope.add_key(arguments[indexes[position]]);
+    }
+  });
+  return scope;
+}
 
 }  // namespace
 
-TokenRequest parse_token_request(Arguments arguments) {
-  TokenRequest request{.name = arguments[1]};
+TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_version) {
+  TokenRequest request{.name = arguments[1], .cluster_version = cluster_version};
   if (request.name.size() > kMaxTokenBytes) {
     throw_error("ERR token of {} bytes exceeds {} bytes", request.name.size(), kMaxTokenBytes);
   }
@@ -35,15 +77,6 @@ TokenRequest parse_token_request(Arguments arguments) {
   }
   request.command = reader.get_remaining();
   return request;
-}
-
-std::uint64_t extend_fingerprint(std::uint64_t fingerprint, const CommandSpec& spec,
-                                 Arguments arguments) {
-  fingerprint = compute_checksum(spec.name, fingerprint + arguments.size());
-  for (const std::string_view argument : arguments.subspan(1)) {
-    fingerprint = compute_checksum(argument, fingerprint);
-  }
-  return fingerprint;
 }
 
 // The hash is cryptographic, so that no user can construct a collision with another's token.
@@ -57,36 +90,44 @@ store::KeyName make_token_key(std::string_view token) {
           std::string(hash.begin(), hash.begin() + kTokenHashBytes)};
 }
 
-IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const TokenRequest& request,
-                                   std::uint64_t fingerprint, resp::Protocol protocol)
-    : transaction_(transaction), request_(request), key_(make_token_key(request.name)) {
-  ByteWriter writer(header_);
-  writer.write_byte(kTokenFormatVersion);
-  writer.write_byte(std::to_underlying(protocol));
-  writer.write_fixed(fingerprint);
-}
+IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const AtomicRequest& request,
+                                   resp::Protocol protocol)
+    : transaction_(transaction),
+      request_(request),
+      key_(make_token_key(request.token->name)),
+      protocol_(std::to_underlying(protocol)) {}
 
 std::optional<std::string_view> IdempotencyToken::find_reply() const {
   store::Key key = open_key(key_.name);
   if (!key.exists()) {
-    key = open_key(request_.name);
-    if (!key.exists() || !key.get_string().starts_with(kUnhashedTokenFormatVersion)) {
+    key = open_key(request_.token->name);
+    if (!key.exists() || !key.get_string().starts_with(char{TokenValue::kUnhashedVersion})) {
       return std::nullopt;
     }
   }
-  if (!key.get_string().substr(1).starts_with(std::string_view(header_).substr(1))) {
+  const TokenValue value = TokenValue::decode(key.get_string());
+  if (value.protocol == TokenValue::kInvalidatedProtocol) {
+    throw_error(
+        "ERR a repair has undone this token's write to some of its keys; nothing was executed");
+  }
+  if (value.protocol != protocol_ ||
+      (value.fingerprint != compute_fingerprint(request_, TokenValue::kScopedVersion) &&
+       value.fingerprint != compute_fingerprint(request_, value.version))) {
     throw_error("ERR token was already used with a different request or RESP version");
   }
   reach_injection_point("server_token_replayed");
-  return key.get_string().substr(header_.size());
+  return value.reply;
 }
 
-void IdempotencyToken::store_reply(std::string_view reply) const {
+void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {
   if (reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
-  const std::int64_t lifetime_ms = 1000 * request_.lifetime_seconds;
-  transaction_.set_string(key, std::string(header_).append(reply),
-                          transaction_.get_lifetime_start(lifetime_ms) + lifetime_ms);
+  const std::uint8_t version = request_.token->cluster_version >= ClusterVersion::k2
+                                   ? TokenValue::kScopedVersion
+                                   : TokenValue::kUnscopedVersion;
+  const std::string scope = compute_scope(request_).encode();
+  const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
+  transaction_.set_string(key, value.encode(), deadline);
 }
 
 store::Key IdempotencyToken::open_key(std::string_view name) const {

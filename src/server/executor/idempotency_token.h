@@ -5,11 +5,14 @@
 #include <string>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "commands/command_spec.h"
 #include "store/key_name.h"
 #include "store/transaction.h"
 
 namespace keelkv::server {
+
+struct AtomicRequest;
 
 // The arguments of IDEMPOTENT.
 struct TokenRequest {
@@ -17,36 +20,33 @@ struct TokenRequest {
 
   std::string_view name;
   std::int64_t lifetime_seconds = kDefaultLifetimeSeconds;
-  commands::Arguments command;  // Empty inside MULTI.
+  ClusterVersion cluster_version = ClusterVersion::k1;  // This selects the stored format.
+  commands::Arguments command;                          // This is empty inside MULTI.
 };
 
 // Throws CommandError.
-TokenRequest parse_token_request(commands::Arguments arguments);
-
-std::uint64_t extend_fingerprint(std::uint64_t fingerprint, const commands::CommandSpec& spec,
-                                 commands::Arguments arguments);
+TokenRequest parse_token_request(commands::Arguments arguments, ClusterVersion cluster_version);
 
 // Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
 store::KeyName make_token_key(std::string_view token);
 
-// A token within one transaction. Its value is a version byte, the RESP version, the fingerprint of
-// the request, and the reply.
+// The token of `request` within one transaction.
 class IdempotencyToken {
  public:
-  IdempotencyToken(store::Transaction& transaction, const TokenRequest& request,
-                   std::uint64_t fingerprint, resp::Protocol protocol);
+  IdempotencyToken(store::Transaction& transaction, const AtomicRequest& request,
+                   resp::Protocol protocol);
 
   // Returns the reply of the first execution, if there was one. Throws if its request differed.
   std::optional<std::string_view> find_reply() const;
-  void store_reply(std::string_view reply) const;
+  void store_reply(std::string_view reply, UnixMilliseconds deadline) const;
 
  private:
   store::Key open_key(std::string_view name) const;
 
   store::Transaction& transaction_;
-  const TokenRequest& request_;
+  const AtomicRequest& request_;
   const store::KeyName key_;
-  std::string header_;
+  const std::uint8_t protocol_;
 };
 
 }  // namespace keelkv::server

@@ -18,7 +18,9 @@ class OwnedRequest {
     request_.arguments = arguments_.get();
     if (request.token == nullptr) return;
     token_name_ = request.token->name;
-    token_ = {.name = token_name_, .lifetime_seconds = request.token->lifetime_seconds};
+    token_ = {.name = token_name_,
+              .lifetime_seconds = request.token->lifetime_seconds,
+              .cluster_version = request.token->cluster_version};
     request_.token = &token_;
   }
   OwnedRequest(const OwnedRequest&) = delete;

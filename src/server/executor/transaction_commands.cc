@@ -30,8 +30,12 @@ const CommandSpec& resolve_wrapped_command(ClientExecutor& client, Arguments arg
   return *spec;
 }
 
+ClusterVersion get_cluster_version(const ClientExecutor& client) {
+  return client.get_port_executor().get_topology().cluster_version;
+}
+
 void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter& /*reply*/) {
-  const TokenRequest token = parse_token_request(arguments);
+  const TokenRequest token = parse_token_request(arguments, get_cluster_version(client));
   std::optional<Slot> slot = get_key_slot(token.name);
   const CommandSpec& spec = resolve_wrapped_command(client, token.command, slot);
   const shard::Request request = client.make_shard_request(kWrite, slot);
@@ -42,10 +46,11 @@ void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter
 bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHasToken); }
 
 // Removes the leading IDEMPOTENT from `block`, and returns its arguments.
-std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block) {
+std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block,
+                                               ClusterVersion cluster_version) {
   std::optional<TokenRequest> token;
   if (!block.empty() && is_token(block.front())) {
-    token = parse_token_request(block.front().arguments.get());
+    token = parse_token_request(block.front().arguments.get(), cluster_version);
     block = block.subspan(1);
   }
   if ((token && !token->command.empty()) || std::ranges::any_of(block, is_token)) {
@@ -69,7 +74,7 @@ void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWrite
   }
   if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
   std::span<const QueuedCommand> block = queue.commands;
-  const std::optional<TokenRequest> token = take_token_request(block);
+  const std::optional<TokenRequest> token = take_token_request(block, get_cluster_version(client));
   // The user's rules may have changed since the commands were queued.
   for (const QueuedCommand& command : block) {
     const auto error = client.check_permissions(*command.spec, command.arguments.get());

@@ -1,6 +1,8 @@
+#include <absl/strings/ascii.h>
 #include <gmock/gmock.h>
 
 #include "base/injection.h"
+#include "commands/scripting/script_header.h"
 #include "support/scripted_port.h"
 
 namespace keelkv::server {
@@ -259,6 +261,63 @@ TEST_F(LockedKeyTest, BlockedCommandIsRefusedWhenItsRetryMeetsTheLock) {
   EXPECT_THAT(client_.take_replies(), ElementsAre(HasSubstr(kRefusal)));
   finish_write();
   EXPECT_THAT(client_.execute({{"LLEN", "{k}list"}}), ElementsAre("1"));
+}
+
+TEST_F(LockedKeyTest, TokenOfALargeReplyLivesFromTheEndOfItsFork) {
+  finish_write();
+  for (int index = 0; index < 4; ++index) client_.execute({{"RPUSH", "k", std::string(kMiB, 'x')}});
+  const Command pop{"IDEMPOTENT", "{k}token", "EX", "2", "LPOP", "k", "2"};
+  node_.copy.held_tasks.emplace();
+  EXPECT_THAT(client_.execute({pop}), IsEmpty());
+  advance_time(10s);
+  for (auto tasks = *std::exchange(node_.copy.held_tasks, {}); auto& task : tasks) task();
+  std::vector<std::string> replies;
+  for (int step = 0; step < 200 && replies.empty(); ++step) {
+    advance_time(100ms);
+    replies = client_.take_replies();
+  }
+  advance_time(1s);
+  EXPECT_TRUE(other_.execute({pop}) == replies);
+  EXPECT_THAT(other_.execute({{"LLEN", "k"}}), ElementsAre("2"));
+  advance_time(3s);
+  EXPECT_THAT(other_.execute({{"IDEMPOTENT", "{k}token", "DEL", "k"}}), ElementsAre("1"));
+}
+
+TEST_F(ExecutorTest, TokenOfASlowScriptLivesFromItsEnd) {
+  Command command{"IDEMPOTENT", "{k}token", "EX", "1"};
+  command.insert(command.end(), kSlowIncrement.begin(), kSlowIncrement.end());
+  client_.send({command});
+  node_.copy.advance_time(900ms);
+  EXPECT_THAT(client_.execute({}), ElementsAre("1"));
+  node_.copy.advance_time(900ms);
+  EXPECT_THAT(client_.execute({command}), ElementsAre("1"));
+}
+
+TEST_F(ExecutorTest, TokenTreatsAScriptAndItsShaAlike) {
+  const std::string source = "return redis.call('INCR', KEYS[1])";
+  const std::string sha = commands::scripting::compute_sha1_hex(source);
+  const auto execute = [&](const char* token, const char* name, const std::string& script) {
+    return client_.execute({{"IDEMPOTENT", token, name, script, "1", "k"}}).at(0);
+  };
+  const auto execute_block = [&](const char* name, const std::string& script) {
+    return client_
+        .execute({{"MULTI"}, {"IDEMPOTENT", "{k}block"}, {name, script, "1", "k"}, {"EXEC"}})
+        .at(3);
+  };
+  EXPECT_THAT(execute_block("EVALSHA", sha), HasSubstr("NOSCRIPT"));
+  EXPECT_EQ(execute_block("EVAL", source), "[OK, 1]");
+  EXPECT_EQ(execute_block("EVALSHA", sha), "[DUPLICATE, 1]");
+  EXPECT_EQ(execute("{k}a", "EVAL", source), "2");
+  EXPECT_EQ(execute("{k}a", "EVALSHA", absl::AsciiStrToUpper(sha)), "2");
+  EXPECT_EQ(execute("{k}b", "EVALSHA", sha), "3");
+  EXPECT_EQ(execute("{k}b", "EVAL", source), "3");
+  EXPECT_THAT(execute("{k}b", "EVAL", source + " "), HasSubstr("different request"));
+
+  const auto newest =
+      std::exchange(node_.port.state.topology, std::make_shared<control::Topology>());
+  EXPECT_EQ(execute("{k}old", "EVAL", source), "4");
+  node_.port.state.topology = newest;
+  EXPECT_EQ(execute("{k}old", "EVAL", source), "4");
 }
 
 TEST_F(ExecutorTest, PauseAndBlockingOutlastTheWaitLimit) {
