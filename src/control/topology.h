@@ -80,7 +80,8 @@ struct Topology {
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
   std::vector<CopyAssignment> local_copies;
-  std::vector<log::NodeAddress> log_nodes;  // For LogClient::set_log_nodes().
+  std::vector<log::NodeAddress> log_nodes;   // For LogClient::set_log_nodes().
+  std::vector<log::NodeAddress> data_nodes;  // Gateways connect to their peer ports.
   Endpoint idle_endpoint;  // Port index 0 of this node, which listens even if it has no copy.
   SharedTable users;
   SharedTable settings;

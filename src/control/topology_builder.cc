@@ -106,6 +106,10 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
   topology.users = map.users;
   topology.settings = map.settings;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role != config::NodeRole::kData) continue;
+    topology.data_nodes.push_back({node.name, node.site, node.host, node.peer_port});
+  }
 
   const auto election_orders = compute_election_orders(map);
   for (const auto& [id, shard] : map.shards) {

@@ -17,6 +17,7 @@ ExecutorContext make_executor_context(const NodeContext& node, PortContext& cont
           .settings = context.settings,
           .data_bytes = node.data_bytes,
           .node_name = node.self.name,
+          .site = node.self.site,
           .reads_committed_version = node.configuration.server.read_committed_version,
           .offload_thread = &context.offload_thread};
 }
@@ -106,6 +107,7 @@ void ClientPort::record_confirmation(MonotonicTime time) {
 }
 
 void ClientPort::apply_users() {
+  get_primary_streams().apply_users();
   for (const auto& [id, session] : sessions_) {
     if (!session->apply_users()) session->close_after_replies();
   }
@@ -133,6 +135,22 @@ void ClientPort::close_subscribers() const {
   }
 }
 
+Link* ClientPort::find_link(const std::string& node_name) {
+  return get_worker().get_links().find_link(node_name, find_shard()->get_id());
+}
+
+std::unique_ptr<ClientExecutor> ClientPort::make_forwarded_executor() {
+  return std::make_unique<Session>(*this, get_node().next_client_id++);
+}
+
+// Connecting to every copy in advance keeps the handshakes out of a failover.
+void ClientPort::prepare_links() {
+  if (!copy_ || !get_gateway().has_clients()) return;
+  const control::ShardRoute* const route = get_topology().find_shard(find_shard()->get_id());
+  if (route == nullptr) return;
+  for (const control::Endpoint& copy : route->copies) find_link(copy.node_name);
+}
+
 void ClientPort::apply_settings() {
   for (const auto& [id, session] : sessions_) session->refresh_input_limits();
   update_key_observer();
@@ -149,6 +167,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
       std::exchange(period_start_command_count_, get_statistics().command_count);
   commands_per_second_ = command_count / to_seconds(now - std::exchange(period_start_, now));
   get_hot_keys().advance_time(now);
+  prepare_links();
   if (std::exchange(has_dropped_message_, false) || !get_context().users.has_lease(now)) {
     close_subscribers();
     schedule_retry_of_blocked_commands();
@@ -162,7 +181,8 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
 void ClientPort::close_idle_sessions(MonotonicTime now) {
   for (const auto& [id, session] : sessions_) {
     if (now - session->get_last_request_time() > get_settings().idle_timeout &&
-        session->can_execute() && !session->has_subscriptions() && !get_pause().is_active()) {
+        session->can_execute() && !session->has_forwarded_request() &&
+        !session->has_subscriptions() && !get_pause().is_active()) {
       session->close_after_input();
     }
   }

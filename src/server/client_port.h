@@ -107,10 +107,13 @@ class ClientPort final : public PortExecutor {
   }
   void handle_write() override { copy_->update_memory_accounting(); }
   void send_messages(std::vector<Message> messages) override;
+  Link* find_link(const std::string& node_name) override;
+  std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
 
   void apply_users();
   void apply_settings();
+  void prepare_links();
   void accept_connection(io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);

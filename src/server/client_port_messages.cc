@@ -57,7 +57,8 @@ void ClientPort::unsubscribe_from_moved_channels() {
 
 void ClientPort::send_messages(std::vector<Message> messages) {
   for (Message& message : messages) {
-    if (message.scope == MessageScope::kPort) {
+    if (message.scope == MessageScope::kPort) get_primary_streams().send_event(message);
+    if (message.scope == MessageScope::kPort || message.scope == MessageScope::kSitePorts) {
       deliver_message(message);
     } else {
       worker_->broadcast_message(std::move(message));

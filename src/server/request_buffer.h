@@ -41,6 +41,11 @@ class RequestBuffer {
     return result;
   }
 
+  // Returns the oldest parsed request, whose size is `byte_count`.
+  std::string_view peek(std::size_t byte_count) const {
+    return {bytes_.data() + consumed_bytes_, byte_count};
+  }
+
   // Drops the oldest parsed request, whose size is `byte_count`.
   void consume(std::size_t byte_count) {
     consumed_bytes_ += byte_count;

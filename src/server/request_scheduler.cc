@@ -150,7 +150,8 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   Turn turn{.session = &session, .first_request_index = requests_.size()};
   RequestBuffer& input = session.get_input();
   input.prefetch();
-  shard::Shard* const shard = session.get_port().find_shard();
+  shard::Shard* const shard =
+      session.find_gateway_client() == nullptr ? session.get_port().find_shard() : nullptr;
   // AUTH raises the size limits of the requests that follow it.
   std::size_t remaining_count = session.get_user() == nullptr ? 1 : kMaxTurnRequestCount;
   if (!session.can_execute()) remaining_count = 0;
@@ -201,7 +202,9 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     const store::KeyLocation* location = request.location ? &*request.location : nullptr;
     const bool is_marked = session.get_input().is_marked(request.byte_count);
     if (!is_marked) session.forget_earlier_waits();
-    if (!arguments.empty() && !session.execute_request(request.spec, arguments, location, now)) {
+    if (!arguments.empty() &&
+        !session.execute_request(request.spec, arguments, location, now,
+                                 session.get_input().peek(request.byte_count))) {
       // Clock samples that are requested from now on also serve the requests behind this one.
       if (!is_marked) session.get_input().mark_bytes();
       break;

@@ -8,9 +8,15 @@ namespace keelkv::server {
 Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
     : ClientExecutor(port, id),
       port_(port),
-      connection_(port.get_worker().get_exchange(), id, std::move(socket), *this,
-                  {.tls = port.get_node().client_tls}) {
+      connection_(std::in_place, port.get_worker().get_exchange(), id, std::move(socket),
+                  static_cast<io::StreamHandler&>(*this),
+                  io::StreamOptions{.tls = port.get_node().client_tls}) {
   reset();
+}
+
+// The gateway has applied the limits of the client's input.
+Session::Session(ClientPort& port, std::uint64_t id) : ClientExecutor(port, id), port_(port) {
+  input_.set_limits({.max_bulk_bytes = SIZE_MAX / 2, .max_request_bytes = SIZE_MAX / 2});
 }
 
 Session::~Session() {
@@ -53,7 +59,7 @@ void Session::resume_after_move() {
   is_moving_ = false;
   // Each worker numbers its own rounds.
   get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
-  connection_.attach_socket(port_.get_worker().get_exchange());
+  connection_->attach_socket(port_.get_worker().get_exchange());
   wake();
 }
 
@@ -91,7 +97,8 @@ void Session::finish_turn(bool is_input_exhausted) {
   input_.rewind();
   has_waiting_requests_ = !is_input_exhausted;
   // An element popped for a client that has left would be lost.
-  if (has_input_ended_ && ((is_input_exhausted && !expects_callback()) || is_blocked())) {
+  if (has_input_ended_ &&
+      ((is_input_exhausted && !expects_callback()) || is_blocked() || is_blocked_on_primary())) {
     stop_blocking();
     is_closing_ = true;
   }
@@ -104,19 +111,22 @@ void Session::finish_turn(bool is_input_exhausted) {
 
 void Session::release_replies() {
   if (is_aborted_) return;
+  if (ForwardedClient* client = find_forwarded_client()) return client->send_replies();
   shard::ReplyGate& gate = get_output().get_gate();
   if (!gate.is_empty()) {
     const std::size_t byte_count =
-        connection_.append_output([&gate](std::string& output) { gate.release_replies(output); });
+        connection_->append_output([&gate](std::string& output) { gate.release_replies(output); });
     port_.get_statistics().output_bytes += byte_count;
     if (trace) [[unlikely]] {
       port_.get_worker().get_scheduler().get_tracer().record_release(*this, byte_count);
     }
   }
-  socket_queued_bytes_ = connection_.get_queued_bytes();
+  socket_queued_bytes_ = connection_->get_queued_bytes();
+  if (GatewayClient* client = find_gateway_client()) client->flush(is_output_full());
   if (!gate.is_empty()) return;
   get_output().forget_released_replies();
-  if (is_closing_ && !expects_callback()) connection_.close_after_flush();
+  if (is_closing_ && !expects_callback() && (!has_forwarded_request() || is_blocked_on_primary()))
+    connection_->close_after_flush();
 }
 
 void Session::update_flow_control(bool is_input_exhausted) {
@@ -124,12 +134,13 @@ void Session::update_flow_control(bool is_input_exhausted) {
   const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
   const std::size_t max_input_bytes =
       is_output_stalled && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
-  connection_.set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
+  connection_->set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }
   const std::size_t buffer_bytes = input_.get_size() + get_unsent_bytes() +
                                    get_watches().get_memory_bytes() + get_subscription_bytes() +
+                                   get_forwarding_bytes() +
                                    (find_command_queue() ? find_command_queue()->memory_bytes : 0);
   if (buffer_bytes > kLargeBufferBytes || accounted_buffer_bytes_ > 0) [[unlikely]] {
     account_buffers(buffer_bytes > kLargeBufferBytes ? buffer_bytes : 0);
@@ -142,7 +153,7 @@ void Session::watch_output_stall() {
     abort_at_limit(fmt::format("its unsent replies exceed max_output_size {}", max_output_bytes));
     return;
   }
-  connection_.request_drain_notification();
+  connection_->request_drain_notification();
   if (output_stall_timer_ && output_stall_timer_->is_running()) return;
   const auto check_progress = [this, progress = measure_progress()] {
     if (measure_progress() != progress ||
@@ -159,7 +170,7 @@ void Session::watch_output_stall() {
 
 // Changes whenever the client reads or sends.
 std::pair<std::uint64_t, std::size_t> Session::measure_progress() const {
-  return {connection_.get_total_sent_bytes(), input_.get_size()};
+  return {connection_->get_total_sent_bytes(), input_.get_size()};
 }
 
 // At the node's limit, a session that grows is disconnected unless it is smaller than the mean.
@@ -177,7 +188,7 @@ void Session::account_buffers(std::size_t buffer_bytes) {
     abort_at_limit(fmt::format("it buffers {} bytes, and the node is at max_client_buffer_size {}",
                                new_bytes, max_bytes));
   } else if (new_bytes > 0 && socket_queued_bytes_ > 0) {
-    connection_.request_drain_notification();
+    connection_->request_drain_notification();
   }
 }
 
@@ -189,7 +200,9 @@ void Session::abort_at_limit(std::string_view cause) {
 }
 
 void Session::reject_input() {
+  const std::size_t reply_begin = get_reply().get_position();
   get_reply().write_error(input_.get_error());
+  if (GatewayClient* client = find_gateway_client()) client->hold_local_reply(reply_begin);
   port_.get_statistics().record_error(input_.get_error());
   close_after_replies();
 }
@@ -206,12 +219,16 @@ void Session::close_after_replies() {
 
 void Session::abort() {
   is_closing_ = is_aborted_ = true;
+  if (ForwardedClient* client = find_forwarded_client()) return client->abort();
   port_.schedule_session_destruction(get_id());
 }
 
 void Session::receive_message(const Message& message, const std::string* pattern) {
-  if (is_closing_) return;
-  if (get_output().get_gate().get_held_bytes() + connection_.get_queued_bytes() >
+  if (is_closing_ ||
+      (message.scope == MessageScope::kSitePorts && find_gateway_client() == nullptr)) {
+    return;
+  }
+  if (get_output().get_gate().get_held_bytes() + connection_->get_queued_bytes() >
       kMaxSubscriberBytes) {
     abort_at_limit(fmt::format("its unsent messages exceed {} bytes", kMaxSubscriberBytes));
     return;
@@ -224,15 +241,18 @@ std::string Session::describe(MonotonicTime now) const {
   const ClientInfo& info = get_info();
   const CommandQueue* const queue = find_command_queue();
   std::string flags;
-  const std::pair<bool, char> flag_letters[] = {
-      {has_subscriptions(), 'P'},        {queue != nullptr, 'x'}, {is_blocked(), 'b'},
-      {get_watches().is_invalid(), 'd'}, {is_closing_, 'c'},      {is_read_only(), 'r'}};
+  const std::pair<bool, char> flag_letters[] = {{has_subscriptions(), 'P'},
+                                                {queue != nullptr, 'x'},
+                                                {is_blocked() || is_blocked_on_primary(), 'b'},
+                                                {get_watches().is_invalid(), 'd'},
+                                                {is_closing_, 'c'},
+                                                {is_read_only(), 'r'}};
   for (const auto& [is_set, letter] : flag_letters) {
     if (is_set) flags += letter;
   }
   const std::size_t queued_bytes = queue ? queue->memory_bytes : 0;
   const std::size_t output_bytes =
-      get_output().get_gate().get_held_bytes() + connection_.get_queued_bytes();
+      get_output().get_gate().get_held_bytes() + connection_->get_queued_bytes();
   return fmt::format(
       "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} "
       "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir=-1 resp={} "

@@ -43,13 +43,16 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   static constexpr std::size_t kLargeBufferBytes = 256 * kKiB;
 
   Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket);
+  // Makes the executor of a forwarded client, which has no connection.
+  Session(ClientPort& port, std::uint64_t id);
   ~Session() override;
 
   // --- For RequestScheduler ---
 
   RequestBuffer& get_input() { return input_; }
   bool can_execute() const {
-    return !is_closing_ && !is_moving_ && !has_pending_request() && !is_output_full();
+    return !is_closing_ && !is_moving_ && !has_pending_request() && !is_output_full() &&
+           (find_forwarded_client() == nullptr || find_forwarded_client()->can_execute());
   }
 
   // Reports the input's parse error and closes the connection.
@@ -63,7 +66,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   // Returns nothing while another worker serves the socket.
   std::optional<MonotonicTime> find_last_send_time() const {
-    return connection_.find_last_send_time();
+    return connection_ ? connection_->find_last_send_time() : std::nullopt;
   }
 
   // --- For the port ---
@@ -75,7 +78,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Executes nothing further, sends the pending replies, then closes.
   void close_after_replies();
   // Discards the pending replies. The session is destroyed after the running callback.
-  void abort();
+  void abort() override;
+  void append_input(std::string_view bytes) override { handle_input(bytes); }
 
   // Follows a change of the user or of the port's settings.
   void refresh_input_limits();
@@ -86,9 +90,9 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Returns whether the kernel has taken every reply, and no callback is expected.
   bool is_idle() const {
     return !is_closing_ && !expects_callback() && get_output().get_gate().is_empty() &&
-           connection_.get_queued_bytes() == 0;
+           connection_->get_queued_bytes() == 0;
   }
-  bool detach_socket() { return connection_.detach_socket(); }
+  bool detach_socket() { return connection_->detach_socket(); }
   void leave_worker();
   void resume_after_move();
 
@@ -116,7 +120,10 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
  private:
   // ClientExecutor
-  bool is_leaving() const override { return is_closing_ || has_input_ended_ || is_moving_; }
+  bool is_leaving() const override {
+    return (find_forwarded_client() != nullptr && find_forwarded_client()->is_cancelled()) ||
+           is_closing_ || has_input_ended_ || is_moving_;
+  }
   void handle_user_change() override { refresh_input_limits(); }
 
   // io::StreamHandler
@@ -150,7 +157,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   std::size_t socket_queued_bytes_ = 0;  // As of the last release of replies.
   std::size_t accounted_buffer_bytes_ = 0;
   RequestBuffer input_;
-  Connection connection_;
+  std::optional<Connection> connection_;
   std::unique_ptr<io::Timer> output_stall_timer_;
 };
 

@@ -17,9 +17,10 @@ inline constexpr std::array kSubscriptionKinds{
     SubscriptionKind::kChannel, SubscriptionKind::kPattern, SubscriptionKind::kShardChannel};
 
 enum class MessageScope : std::uint8_t {
-  kCluster,  // PUBLISH: channel and pattern subscribers of every port.
-  kShard,    // SPUBLISH: shard channel subscribers of the shard's copies.
-  kPort,     // A keyspace event: channel and pattern subscribers of this port.
+  kCluster,    // PUBLISH: channel and pattern subscribers of every port.
+  kShard,      // SPUBLISH: shard channel subscribers of the shard's copies.
+  kPort,       // A keyspace event: channel and pattern subscribers of this port.
+  kSitePorts,  // A keyspace event of the primary: those subscribers that came through a site port.
 };
 
 struct Message {
@@ -65,6 +66,9 @@ class SubscriptionRegistry {
 
   bool is_empty() const { return subscriber_count_ == 0; }
   std::size_t get_subscriber_count() const { return subscriber_count_; }
+  // Gateways on other nodes receive keyspace events for their own subscribers.
+  void set_has_gateways(bool has_gateways) { has_gateways_ = has_gateways; }
+  bool has_event_receivers() const { return !is_empty() || has_gateways_; }
 
   void deliver_message(const Message& message) const;
   std::size_t count_receivers(MessageScope scope, std::string_view channel) const;
@@ -80,6 +84,7 @@ class SubscriptionRegistry {
 
   std::array<SubscribersByName, kSubscriptionKinds.size()> subscribers_;
   std::size_t subscriber_count_ = 0;
+  bool has_gateways_ = false;
 };
 
 // Writes the "message", "pmessage" or "smessage" push.

@@ -120,6 +120,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   state_ = std::move(state);
   get_log_client().set_log_nodes(state_.topology->log_nodes);
   user_directory_.set_users(state_.users);
+  links_.apply_topology();
   for (const std::uint16_t port_index : new_port_indexes) {
     if (const Status status = open_port(port_index); !status) {
       log_error("{}", status.error().message);
@@ -165,7 +166,8 @@ std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16
     mailbox->post([=, this, task = std::move(task)]() mutable {
       const auto entry = ports_.find(port_index);
       if (entry == ports_.end()) return;
-      if (Session* session = entry->second->find_session(session_id)) task(*session);
+      if (ClientExecutor* client = entry->second->find_client(session_id))
+        task(static_cast<Session&>(*client));
     });
   };
 }

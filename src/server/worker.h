@@ -12,6 +12,7 @@
 #include "log/client/network_log_client.h"
 #include "server/acl/user_directory.h"
 #include "server/connection/balancing_policy.h"
+#include "server/forwarding/worker_links.h"
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
@@ -71,6 +72,7 @@ class Worker {
   io::EventLoop& get_loop() { return loop_; }
   log::LogClient& get_log_client() { return log_client_.get_client(); }
   ConnectionExchange& get_exchange() { return exchange_; }
+  WorkerLinks& get_links() { return links_; }
   RequestScheduler& get_scheduler() { return scheduler_; }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
@@ -113,6 +115,7 @@ class Worker {
   std::atomic<std::uint64_t> dropped_message_count_ = 0;
 
   DefragmentationJob defragmentation_job_{*this};
+  WorkerLinks links_{*this};
   PortMap ports_;
   std::unique_ptr<Shutdown> shutdown_;
 };

@@ -113,7 +113,17 @@ bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t 
   gate.time_wait_.record_completed_attempt();
   if (role_ != Role::kPrimary) return true;
 
-  log_transaction(result, dependency);
+  // A request without a reply has blocked or is about to fork, so this is not its final record.
+  if (gate.receipt_source_ != nullptr && request.access == Access::kWrite &&
+      !result.effects.empty() && reply_begin < gate.get_buffer().size()) {
+    gate.receipt_source_->write_receipt(std::string_view(gate.get_buffer()).substr(reply_begin),
+                                        record_buffer_);
+    log_transaction({.effects = record_buffer_.append(result.effects)}, dependency);
+    record_buffer_.clear();
+    if (record_buffer_.capacity() > kMaxReceiptBytes) record_buffer_.shrink_to_fit();
+  } else {
+    log_transaction(result, dependency);
+  }
   dependency.was_undone = is_too_large;
   gate.hold_reply(tracker_, reply_begin, dependency, request.slot,
                   request.access == Access::kWrite);
@@ -130,6 +140,12 @@ void Shard::log_transaction(const store::TransactionResult& result, Dependency& 
   } else if (dependency.lsn != 0 && reach_injection_point("bug_skip_dirty_check")) {
     dependency.lsn = 0;
   }
+}
+
+Dependency Shard::try_log_fence(std::string_view gateway_node) {
+  if (!is_accepting_commands_ || is_offloaded()) return {};
+  std::string record(1, static_cast<char>(RecordType::kFence));
+  return {session_->append(record.append(gateway_node)), tracker_->get_active_term_id(), true};
 }
 
 void Shard::tick() {

@@ -27,6 +27,7 @@
 #include "shard/move_source.h"
 #include "shard/move_target.h"
 #include "shard/offload_state.h"
+#include "shard/receipt.h"
 #include "shard/reply_gate.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
@@ -211,6 +212,18 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // Gates the reply from `reply_begin` on, with the `dependency` of ForkedRequest::finish().
   void hold_forked_reply(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                          const Dependency& dependency);
+
+  // --- Forwarding ---
+
+  // `listener` may be null.
+  void set_receipt_listener(ReceiptListener* listener) { receipt_listener_ = listener; }
+  // Logs the record that starts a gateway's stream. The result has no term if this copy cannot
+  // append now.
+  Dependency try_log_fence(std::string_view gateway_node);
+  CommitTracker& get_commit_tracker() { return *tracker_; }
+  // Returns the last committed record that the database reflects. It is behind get_commit_lsn()
+  // while a slow read defers entries.
+  Lsn get_committed_state_lsn() const { return applied_lsn_; }
 
   // --- Maintenance ---
 
@@ -413,6 +426,8 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   std::optional<LatencySample> latency_sample_;
   Histogram commit_latency_;
   std::vector<std::string_view> record_batch_;
+  std::string record_buffer_;  // This joins a receipt and its effects.
+  ReceiptListener* receipt_listener_ = nullptr;
 
   std::unique_ptr<log::LogSession> session_;
 };

@@ -25,7 +25,8 @@ void Shard::prefetch_entries(std::string_view entries) {
     prefetched_lsn_ = entry->get_last_lsn();
     entries.remove_prefix(entry->bytes.size());
     entry->for_each_record([&](Lsn, std::string_view record) {
-      const std::optional<store::KeyLookup> lookup = store::peek_first_lookup(record);
+      const std::optional<store::KeyLookup> lookup =
+          store::peek_first_lookup(strip_forwarding_data(record));
       if (lookup) prefetcher.add_lookup(database_->get_state(), lookup->location) = *lookup;
     });
   }
@@ -63,11 +64,19 @@ Status Shard::apply_records(const log::EntryView& entry) {
     record_batch_.clear();
   };
   entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    if (has_receipt(record)) {
+      const Receipt receipt = take_receipt(record);
+      if (receipt_listener_ != nullptr && status) {
+        receipt_listener_->handle_receipt(receipt, {lsn, entry.header.timestamp, apply_batch});
+      }
+    }
     if (is_digest_record(record)) [[unlikely]] {
       apply_batch();
       if (status) {
         status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
       }
+    } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
+      if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
     } else if (is_group_record(record)) [[unlikely]] {
       apply_batch();
       if (status) status = apply_group_record(record);
@@ -183,6 +192,7 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
   applied_lsn_ = prefetched_lsn_ = position.lsn;
   rebuild_state_ = RebuildState::kNone;
   reload_slots();
+  if (receipt_listener_ != nullptr) receipt_listener_->handle_log_gap();
   session_->restart_from(position);
   session_->resume_feed();
   update_role();

@@ -48,6 +48,8 @@ class TestPort final : public TestContext, public PortExecutor {
   void schedule_deferred_work() override { schedule_deferred_work_at(read_clock()); }
   void schedule_deferred_work_at(MonotonicTime time) override;
   void handle_write() override {}
+  Link* find_link(const std::string& /*node_name*/) override { return nullptr; }
+  std::unique_ptr<ClientExecutor> make_forwarded_executor() override { return nullptr; }
   void send_messages(std::vector<Message> messages) override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
 
@@ -68,6 +70,8 @@ class TestConnection final : public ClientExecutor {
 
  private:
   void receive_message(const Message& /*message*/, const std::string* /*pattern*/) override {}
+  void append_input(std::string_view /*bytes*/) override {}
+  void abort() override {}
   void handle_wakeup();
   void deliver_replies();
 

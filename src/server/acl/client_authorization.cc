@@ -47,6 +47,12 @@ bool ClientAuthorization::authenticate(std::string_view name, std::string_view p
   return true;
 }
 
+void ClientAuthorization::adopt_user(std::string_view name, std::uint64_t id) {
+  const User* const user = directory_.find_user(name);
+  set_user(user != nullptr && user->get_id() == id ? user : nullptr);
+  unconfirmed_credential_.reset();
+}
+
 bool ClientAuthorization::refresh_user() {
   if (user_ == nullptr) return true;
   const User* const user = directory_.find_user(user_name_);

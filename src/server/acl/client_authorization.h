@@ -39,6 +39,9 @@ class ClientAuthorization {
   // Follows UserDirectory::set_users(). Returns false if the client's user was deleted. A client
   // whose credential turns out to have been revoked before it was used becomes unauthenticated.
   bool refresh_user();
+  // Makes the client the user that a gateway has authenticated, or unauthenticated if this node has
+  // no such user.
+  void adopt_user(std::string_view name, std::uint64_t id);
 
   // If true, decide_request() would return kProceed.
   bool may_proceed(std::uint32_t flags, MonotonicTime now) const {

@@ -152,7 +152,8 @@ void execute_unblock(Session& session, Arguments arguments, ReplyWriter& reply) 
   const bool sends_error = reader.accept_keyword("error");
   if (!sends_error) reader.accept_keyword("timeout");
   if (reader.has_next()) throw_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
-  const bool is_blocked = target != nullptr && target->is_blocked();
+  const bool is_blocked =
+      target != nullptr && (target->is_blocked() || target->is_blocked_on_primary());
   if (is_blocked)
     target->unblock(sends_error ? "UNBLOCKED client unblocked via CLIENT UNBLOCK" : "");
   reply.write_integer(is_blocked ? 1 : 0);

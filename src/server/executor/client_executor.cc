@@ -47,6 +47,10 @@ ClientExecutor::~ClientExecutor() {
   get_port_executor().clients_.erase(get_id());
 }
 
+void ClientExecutor::use_gateway() {
+  gateway_client_ = std::make_unique<GatewayClient>(get_port_executor().get_gateway(), *this);
+}
+
 bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments arguments) {
   using Decision = ClientAuthorization::Decision;
   std::optional<std::uint32_t> transaction_flags;
@@ -78,7 +82,8 @@ std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot)
 }
 
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
-                                     const store::KeyLocation* first_key, MonotonicTime& now) {
+                                     const store::KeyLocation* first_key, MonotonicTime& now,
+                                     std::string_view request_bytes) {
   if (slow_request_duration_) [[unlikely]] {
     get_port_executor().get_recorder().record_duration(
         *spec, arguments, *std::exchange(slow_request_duration_, {}), get_info());
@@ -91,7 +96,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   last_command_ = spec;
   const bool was_executed =
       spec == nullptr ? reject_request(nullptr, get_command_table().describe_rejection(arguments))
-                      : dispatch_request(*spec, arguments, first_key);
+                      : dispatch_request(*spec, arguments, first_key, request_bytes);
   now = read_clock();
   if (!state_.is_in(kExecuting) && !state_.is_in(kDelegated)) [[unlikely]] {
     return false;
@@ -110,7 +115,15 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
 }
 
 [[gnu::always_inline]] inline bool ClientExecutor::dispatch_request(
-    const CommandSpec& spec, Arguments arguments, const store::KeyLocation* first_key) {
+    const CommandSpec& spec, Arguments arguments, const store::KeyLocation* first_key,
+    std::string_view request_bytes) {
+  if (forwarded_client_ != nullptr && forwarded_client_->take_framing(spec, arguments))
+    return false;
+  if (gateway_client_ && gateway_client_->must_wait(spec)) {
+    // The forwarded requests have their own timeouts.
+    state_.enter_state(kWaiting);
+    return false;
+  }
   if (!get_authorization().may_proceed(spec.flags, get_last_request_time()) ||
       spec.has_flag(kExecutesQueue)) [[unlikely]] {
     if (!require_current_users(spec, arguments)) return false;
@@ -149,6 +162,9 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   }
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
+  if (gateway_client_ && gateway_client_->try_forward(spec, arguments, slot, request_bytes)) {
+    return false;
+  }
   if (spec.handler != nullptr) [[likely]] {
     return execute_data_command(spec, arguments, request);
   }
@@ -198,8 +214,12 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
                                              get_port_executor().get_settings().max_request_bytes));
   }
   // Clients expect the redirection in the reply to the first command with a key.
-  if (slot && !spec.has_flag(commands::kChannelKeys) &&
-      !admit(make_shard_request(spec.flags, slot))) {
+  if (gateway_client_) {
+    if (slot && !get_router().may_serve_slot(slot)) {
+      return reject_request(&spec, get_router().describe_refusal(slot));
+    }
+  } else if (slot && !spec.has_flag(commands::kChannelKeys) &&
+             !admit(make_shard_request(spec.flags, slot))) {
     if (state_.is_in(kExecuting)) queue.has_rejected_command = true;
     return false;
   }
@@ -331,7 +351,11 @@ void ClientExecutor::return_from_slow_request() {
 }
 
 void ClientExecutor::wait_or_refuse(shard::Admission admission, std::optional<Slot> slot) {
-  if (admission != shard::Admission::kWait) {
+  if (gateway_client_) {
+    gateway_client_->forbid_local_read();
+    state_.enter_state(kWaiting);
+    wake();
+  } else if (admission != shard::Admission::kWait) {
     get_reply().write_error(get_access_policy().describe_refusal(slot));
   } else if (check_wait_limit()) {
     state_.enter_state(kWaiting);
@@ -359,6 +383,7 @@ bool ClientExecutor::check_wait_limit() {
   get_output().add_dependency(dependency);
   get_port_executor().get_recorder().count_nested_calls();
   if (!get_port_executor().get_outbox().is_empty()) [[unlikely]] {
+    if (forwarded_client_ != nullptr) forwarded_client_->take_messages(dependency);
     get_output().add_message_bytes(get_port_executor().publish_messages(dependency));
   }
   return true;
@@ -371,11 +396,16 @@ inline void ClientExecutor::finish_request(std::size_t reply_begin) {
   if (state_.is_in(kExecuting)) [[likely]] {
     state_.enter_state(blocked_command_ ? kBlocked : kIdle);
   }
-  if (get_output().get_mode() == ReplyMode::kOn) [[likely]] {
-    return;
+  if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
+    discard_muted_reply(reply_begin);
+    if (state_.is_in(kIdle)) get_output().advance_mode();
   }
-  discard_muted_reply(reply_begin);
-  if (state_.is_in(kIdle)) get_output().advance_mode();
+  if (reply_begin == get_reply().get_position()) return;
+  if (forwarded_client_ != nullptr) {
+    forwarded_client_->finish_request(last_command_, get_reply().get_bytes_since(reply_begin));
+  } else if (gateway_client_) {
+    gateway_client_->hold_local_reply(reply_begin);
+  }
 }
 
 void ClientExecutor::discard_muted_reply(std::size_t reply_begin) {
@@ -454,6 +484,7 @@ void ClientExecutor::continue_blocked_command() {
 }
 
 void ClientExecutor::unblock(std::string_view error) {
+  if (gateway_client_) return gateway_client_->unblock(error);
   if (error.empty()) return blocked_command_->time_out();
   const std::size_t reply_begin = get_reply().get_position();
   get_reply().write_error(error);

@@ -14,6 +14,8 @@
 #include "server/executor/request_state.h"
 #include "server/executor/session_row.h"
 #include "server/executor/slow_request.h"
+#include "server/forwarding/forwarded_client.h"
+#include "server/forwarding/gateway_client.h"
 
 namespace keelkv::server {
 
@@ -31,9 +33,11 @@ class ClientExecutor : public ClientEnvironment {
   // Returns false if the request must be submitted again after wake(). If it has finished on
   // another thread by then, that call only consumes it. `spec` is null for a request that the
   // command table rejects. `first_key` is null or locates argument 1. Advances `now` to the end of
-  // the execution. Precondition: !has_pending_request().
+  // the execution. `request_bytes` is empty or the request's encoding. Precondition:
+  // !has_pending_request().
   bool execute_request(const commands::CommandSpec* spec, commands::Arguments arguments,
-                       const store::KeyLocation* first_key, MonotonicTime& now);
+                       const store::KeyLocation* first_key, MonotonicTime& now,
+                       std::string_view request_bytes = {});
 
   // Call this before the first request that was received after a wait began. The requests before it
   // share that wait's clock samples and its timeout.
@@ -50,6 +54,28 @@ class ClientExecutor : public ClientEnvironment {
   bool expects_callback() const {
     return has_pending_request() && !is_blocked() && !state_.is_in(RequestState::kExecuting);
   }
+
+  // --- Forwarding ---
+
+  // Makes the port's gateway send this client's data commands to the primary.
+  void use_gateway();
+  GatewayClient* find_gateway_client() const { return gateway_client_.get(); }
+  bool has_forwarded_request() const {
+    return gateway_client_ && gateway_client_->has_unanswered_request();
+  }
+  bool is_blocked_on_primary() const { return gateway_client_ && gateway_client_->is_blocked(); }
+
+  // Makes this the executor of a gateway's client. `client` owns it.
+  void set_forwarded_client(ForwardedClient& client) { forwarded_client_ = &client; }
+  ForwardedClient* find_forwarded_client() const { return forwarded_client_; }
+  std::size_t get_forwarding_bytes() const {
+    if (gateway_client_) return gateway_client_->get_buffered_bytes();
+    return forwarded_client_ == nullptr ? 0 : forwarded_client_->get_buffered_bytes();
+  }
+  // Takes RESP bytes as if they had been read from a socket.
+  virtual void append_input(std::string_view bytes) = 0;
+  // Disconnects the client, and discards its pending replies.
+  virtual void abort() = 0;
 
   // --- For handlers, in the state kExecuting ---
 
@@ -111,7 +137,7 @@ class ClientExecutor : public ClientEnvironment {
  private:
   // These four return false if the request was not executed.
   bool dispatch_request(const commands::CommandSpec& spec, commands::Arguments arguments,
-                        const store::KeyLocation* first_key);
+                        const store::KeyLocation* first_key, std::string_view request_bytes);
   bool reject_request(const commands::CommandSpec* spec, std::string_view error);
   bool queue_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                      std::optional<Slot> slot);
@@ -144,6 +170,9 @@ class ClientExecutor : public ClientEnvironment {
   bool has_used_key_ = false;
   bool is_request_slow_ = false;  // The waiting request needs no further attempt on the worker.
   const commands::CommandSpec* last_command_ = nullptr;
+  // At most one of these two is set.
+  std::unique_ptr<GatewayClient> gateway_client_;
+  ForwardedClient* forwarded_client_ = nullptr;
   WaitLimit wait_limit_;
   std::unique_ptr<BlockedCommand> blocked_command_;
   // The running handler sets this if it wants to block.

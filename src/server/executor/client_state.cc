@@ -46,6 +46,15 @@ void ClientState::write_refusal(std::string& output, std::optional<Slot> slot) {
   resp::ReplyWriter(output).write_error(error);
 }
 
+// A forwarded client's watches can be invalid without keys, if an earlier stream had those.
+bool ClientState::needs_keyspace(const CommandQueue& queue) const {
+  const auto has_handler = [](const QueuedCommand& command) {
+    return command.spec->handler != nullptr;
+  };
+  return (queue.flags & commands::kWrite) != 0 || !watches_.is_empty() || watches_.is_invalid() ||
+         std::ranges::any_of(queue.commands, has_handler);
+}
+
 std::string ClientState::describe_for_log() const {
   return fmt::format("client {} at {} (user {:?})", id_, info_.address, get_user_name());
 }

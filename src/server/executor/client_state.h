@@ -33,12 +33,21 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
   bool is_read_only() const { return access_policy_.is_read_only(); }
   void set_read_only(bool is_read_only) { access_policy_.set_read_only(is_read_only); }
 
+  // The view of the cluster through which the client came. It is 0 on a direct port, and has the
+  // same meaning on every node.
+  std::uint32_t get_view() const { return view_; }
+  void set_view(std::uint32_t view) { view_ = view; }
+  const Router& get_router() const { return port_.get_router(); }
+
   // The queue is null outside MULTI.
   const CommandQueue* find_command_queue() const { return command_queue_.get(); }
+  CommandQueue& get_command_queue() { return *command_queue_; }
   std::shared_ptr<CommandQueue> take_command_queue() { return std::move(command_queue_); }
   void set_command_queue(std::shared_ptr<CommandQueue> queue) { command_queue_ = std::move(queue); }
   WatchSet& get_watches() { return watches_; }
   const WatchSet& get_watches() const { return watches_; }
+  // Returns whether the EXEC of `queue` needs a transaction on the shard.
+  bool needs_keyspace(const CommandQueue& queue) const;
 
   // The user is null until the client has authenticated.
   const User* get_user() const { return authorization_.get_user(); }
@@ -48,6 +57,8 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
   // Follows a change of the users. Returns false if the connection must close, because its user
   // was deleted or may no longer have its subscriptions.
   bool apply_users();
+  // See ClientAuthorization::adopt_user().
+  void adopt_user(std::string_view name, std::uint64_t id) { authorization_.adopt_user(name, id); }
 
  protected:
   // Returns to the state of a new connection.
@@ -57,7 +68,6 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
   ClientAuthorization& get_authorization() { return authorization_; }
   AccessPolicy& get_access_policy() { return access_policy_; }
   const AccessPolicy& get_access_policy() const { return access_policy_; }
-  CommandQueue& get_command_queue() { return *command_queue_; }
   void set_last_request_time(MonotonicTime time) { last_request_time_ = time; }
 
  private:
@@ -69,6 +79,7 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
 
   PortExecutor& port_;
   const std::uint64_t id_;
+  std::uint32_t view_ = 0;
   ClientAuthorization authorization_;
   MonotonicTime last_request_time_;
   AccessPolicy access_policy_{port_, last_request_time_};

@@ -5,7 +5,7 @@
 namespace keelkv::server {
 
 void MessageOutbox::add_keyspace_event(std::string_view event, std::string_view key) {
-  if (subscriptions_.is_empty()) return;
+  if (!subscriptions_.has_event_receivers()) return;
   if (settings_.publishes_keyspace_channel) {
     add_message({MessageScope::kPort, fmt::format("__keyspace@0__:{}", key), std::string(event)});
   }

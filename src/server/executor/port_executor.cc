@@ -27,7 +27,13 @@ void PortExecutor::set_shard(shard::Shard* shard) {
 
 void PortExecutor::replace_shard(shard::Shard* shard) {
   offloader_.cancel_and_wait();
-  if (find_shard() != nullptr) find_shard()->set_key_observer(nullptr);
+  primary_streams_.close_streams();
+  gateway_.handle_copy_change();
+  if (find_shard() != nullptr) {
+    find_shard()->set_key_observer(nullptr);
+    find_shard()->set_receipt_listener(nullptr);
+  }
+  if (shard != nullptr) shard->set_receipt_listener(&gateway_);
   router_.set_shard(shard);
   is_primary_ = false;
   watches_.invalidate_all_keys();
@@ -74,15 +80,16 @@ void PortExecutor::schedule_retry_of_blocked_commands() {
 void PortExecutor::update_key_observer() {
   if (find_shard() == nullptr) return;
   const bool needs_expiry_events =
-      get_settings().commands.enabled_event_classes != 0 && !subscriptions_.is_empty();
+      get_settings().commands.enabled_event_classes != 0 && subscriptions_.has_event_receivers();
   const bool is_needed =
       needs_expiry_events || !watches_.is_empty() || !blocked_commands_.is_empty();
   find_shard()->set_key_observer(is_needed ? this : nullptr);
 }
 
 void PortExecutor::schedule_next_timeout() {
-  const MonotonicTime time = std::min({pause_.get_deadline(), blocked_commands_.get_next_deadline(),
-                                       offloader_.get_next_deadline()});
+  const MonotonicTime time =
+      std::min({pause_.get_deadline(), blocked_commands_.get_next_deadline(),
+                offloader_.get_next_deadline(), gateway_.get_next_deadline()});
   if (time != MonotonicTime::max()) schedule_deferred_work_at(time);
 }
 
@@ -91,6 +98,8 @@ void PortExecutor::run_deferred_work() {
   if (pause_.get_deadline() <= now) resume_clients();
   if (offloader_.get_next_deadline() <= now) offloader_.wake_waiting_clients();
   blocked_commands_.expire_commands(now);
+  primary_streams_.update_streams();
+  gateway_.update_stream();
   schedule_next_timeout();
   if (!ungated_messages_.empty()) send_messages(std::exchange(ungated_messages_, {}));
   if (std::exchange(must_serve_all_blocked_, false)) blocked_commands_.schedule_all_retries();

@@ -19,6 +19,8 @@
 #include "server/executor/request_offloader.h"
 #include "server/executor/router.h"
 #include "server/executor/watch_registry.h"
+#include "server/forwarding/gateway.h"
+#include "server/forwarding/primary_stream.h"
 #include "server/hot_keys.h"
 
 namespace keelkv::server {
@@ -33,6 +35,7 @@ struct ExecutorContext {
   const RuntimeSettings& settings;
   const std::atomic<std::int64_t>& data_bytes;  // The memory of all copies on the node.
   std::string_view node_name;
+  std::string_view site = {};
   bool reads_committed_version = true;
   // Without this thread, every request runs on the caller's, however long it takes.
   OffloadThread* offload_thread = nullptr;
@@ -113,6 +116,17 @@ class PortExecutor : private store::KeyObserver {
   // Schedules run_deferred_work() for the next timeout of a blocked command or of the pause.
   void schedule_next_timeout();
   void run_deferred_work();
+  // Asks for a call of run_deferred_work().
+  virtual void schedule_deferred_work() = 0;
+
+  // --- Forwarding ---
+
+  Gateway& get_gateway() { return gateway_; }
+  PrimaryStreams& get_primary_streams() { return primary_streams_; }
+  // Returns the link to this shard's copy on `node_name`, or null while there is none.
+  virtual Link* find_link(const std::string& node_name) = 0;
+  // Returns a new client that has no socket.
+  virtual std::unique_ptr<ClientExecutor> make_forwarded_executor() = 0;
 
   // --- Pub/Sub ---
 
@@ -139,8 +153,7 @@ class PortExecutor : private store::KeyObserver {
  private:
   friend class ClientExecutor;
 
-  // Both ask for a call of run_deferred_work(). The second replaces the time of its previous call.
-  virtual void schedule_deferred_work() = 0;
+  // Asks for a call of run_deferred_work() at `time`, which replaces that of the previous call.
   virtual void schedule_deferred_work_at(MonotonicTime time) = 0;
   // A request has appended a record, so the size of the database may have changed.
   virtual void handle_write() = 0;
@@ -180,6 +193,8 @@ class PortExecutor : private store::KeyObserver {
   bool must_serve_all_blocked_ = false;
   bool is_primary_ = false;
   MonotonicTime demotion_time_ = MonotonicTime::min();
+  Gateway gateway_{*this};
+  PrimaryStreams primary_streams_{*this};
 };
 
 }  // namespace keelkv::server

@@ -1,0 +1,220 @@
+#include "server/forwarding/forwarded_client.h"
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "resp/reply_parser.h"
+#include "server/executor/client_executor.h"
+#include "server/forwarding/primary_stream.h"
+
+namespace keelkv::server {
+
+static_assert(kMaxLoggedReplyBytes + ((kMaxForwardedRequestCount + 4) * (kMaxVarintBytes + 4)) <=
+              shard::kMaxReceiptBytes);
+
+ForwardedClient::ForwardedClient(PrimaryStream& stream, SessionIndex index)
+    : stream_(stream), index_(index), executor_(stream.get_port().make_forwarded_executor()) {
+  executor_->set_forwarded_client(*this);
+  executor_->get_output().get_gate().set_receipt_source(*this);
+}
+
+ForwardedClient::~ForwardedClient() = default;
+
+void ForwardedClient::wake() { executor_->wake(); }
+
+bool ForwardedClient::is_cancelled() const { return is_aborted_ || !stream_.is_serving(); }
+
+bool ForwardedClient::can_execute() const {
+  return total_reply_bytes_ - credited_reply_bytes_ + executor_->get_output().get_held_bytes() <
+             kReplyWindowBytes &&
+         !is_cancelled();
+}
+
+void ForwardedClient::abort() {
+  if (is_cancelled()) return;
+  is_aborted_ = true;
+  stream_.send_item({ItemType::kCloseSession, index_, next_reply_sequence_});
+  stream_.schedule_client_removal(index_);
+}
+
+// --- Requests ---
+
+bool ForwardedClient::handle_item(const Item& item) {
+  switch (item.type) {
+    case ItemType::kRequests:
+      if (item.value > total_reply_bytes_) return false;
+      credited_reply_bytes_ = item.value;
+      if (!unlogged_replies_.empty()) drop_acknowledged_replies(item.sequence);
+      item.payload.empty() ? wake() : executor_->append_input(item.payload);
+      return true;
+    case ItemType::kSessionState:
+      return apply_state(item);
+    case ItemType::kUnblock:
+      if (item.sequence == executing_sequence_ && executor_->is_blocked()) {
+        executor_->unblock(item.payload);
+      }
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool ForwardedClient::apply_state(const Item& item) {
+  Result<SessionState> state = decode<SessionState>(item.payload);
+  if (!state || executing_sequence_ != next_reply_sequence_) return false;
+  executing_sequence_ = next_reply_sequence_ = item.sequence;
+  user_name_ = std::move(state->user_name);
+  user_id_ = state->user_id;
+  apply_users();
+  executor_->get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3
+                                                      : resp::Protocol::kResp2);
+  executor_->set_view(state->view);
+  executor_->get_info().address = std::move(state->address);
+  if (state->has_lost_watch) executor_->get_watches().invalidate();
+  return true;
+}
+
+void ForwardedClient::apply_users() { executor_->adopt_user(user_name_, user_id_); }
+
+bool ForwardedClient::take_framing(const commands::CommandSpec& spec,
+                                   commands::Arguments arguments) {
+  if (executor_->find_command_queue() != nullptr) {
+    if (spec.has_flag(kExecutesQueue)) return false;
+    std::optional<Slot> slot;
+    merge_key_slots(spec, arguments, slot);
+    executor_->get_command_queue().add_command(spec, arguments, slot);
+  } else if (spec.handler != nullptr || spec.has_flag(kHasToken)) {
+    return false;
+  } else if (spec.name == "multi") {
+    executor_->set_command_queue(std::make_shared<CommandQueue>());
+  } else {
+    executor_->get_watches().clear();
+  }
+  return true;
+}
+
+void ForwardedClient::take_messages(const shard::Dependency& dependency) {
+  MessageOutbox& outbox = stream_.get_port().get_outbox();
+  for (Message& message : outbox.take_messages()) {
+    if (message.scope == MessageScope::kPort) {
+      outbox.add_message(std::move(message));
+    } else if (!dependency.was_undone) {
+      executor_->get_output().add_message_bytes(message.channel.size() + message.payload.size());
+      messages_[executing_sequence_].push_back(std::move(message));
+    }
+  }
+}
+
+// --- Receipts ---
+
+void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
+  if (!std::exchange(has_logged_request_, false) &&
+      (spec == nullptr || !is_repeatable_read(*spec) || reply.starts_with('-')) &&
+      !reach_injection_point("bug_omit_unlogged_replies")) {
+    const bool fits = unlogged_replies_.size() + reply.size() <= kMaxLoggedReplyBytes / 2;
+    ByteWriter writer(unlogged_replies_.get_tail());
+    writer.write_varint(executing_sequence_);
+    writer.write_string(fits ? reply : "");
+  }
+  ++executing_sequence_;
+}
+
+void ForwardedClient::drop_acknowledged_replies(SequenceNumber end_sequence) {
+  while (!unlogged_replies_.empty()) {
+    ByteReader reader({unlogged_replies_.data(), unlogged_replies_.size()});
+    if (reader.read_varint() >= end_sequence) return;
+    reader.read_string();
+    unlogged_replies_.remove_prefix(unlogged_replies_.size() - reader.get_remaining().size());
+  }
+}
+
+void ForwardedClient::write_receipt(std::string_view reply, std::string& output) {
+  has_logged_request_ = true;
+  ByteWriter writer(receipt_body_);
+  writer.write_varint(index_);
+  writer.write_varint(executing_sequence_);
+  writer.write_string(unlogged_replies_.size() + reply.size() <= kMaxLoggedReplyBytes ? reply : "");
+  if (!unlogged_replies_.empty()) {
+    writer.write_bytes({unlogged_replies_.data(), unlogged_replies_.size()});
+    unlogged_replies_.clear();
+  }
+  shard::append_receipt(output, {stream_.get_fence_lsn(), receipt_body_});
+  receipt_body_.clear();
+  if (receipt_body_.capacity() > 4 * kKiB) receipt_body_.shrink_to_fit();
+}
+
+// --- Replies ---
+
+void ForwardedClient::send_replies() {
+  if (is_cancelled()) return;
+  shard::ReplyGate& gate = executor_->get_output().get_gate();
+  if (!gate.is_empty()) gate.release_replies(*this, stream_.may_offer());
+  if (!backlog_.empty()) [[unlikely]] {
+    send_backlog(/*must_send_all=*/false);
+  }
+  if (!gate.is_empty()) return;
+  if (backlog_.empty()) executor_->get_output().forget_released_replies();
+  if (executor_->is_blocked() &&
+      std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
+    send_item({ItemType::kBlocked, index_, executing_sequence_});
+  }
+}
+
+void ForwardedClient::send_final_replies() {
+  if (is_aborted_) return;
+  executor_->get_output().get_gate().release_final_replies(*this);
+  send_backlog(/*must_send_all=*/true);
+}
+
+bool ForwardedClient::try_offer(Lsn lsn) { return stream_.try_offer(lsn); }
+
+void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn) {
+  const SequenceNumber sequence = next_reply_sequence_++;
+  stream_.report_commit();
+  if (!messages_.empty() && messages_.begin()->first == sequence) [[unlikely]] {
+    send_item({ItemType::kMessages, index_, sequence, 0, encode(messages_.begin()->second)});
+    messages_.erase(messages_.begin());
+  }
+  total_reply_bytes_ += reply.size();
+  send_item({ItemType::kReply, index_, sequence, uncommitted_lsn, reply});
+}
+
+// These are errors, so their requests publish nothing.
+void ForwardedClient::consume_ungated_replies(std::string_view replies) {
+  while (!replies.empty()) {
+    const resp::ParseResult result = resp::ReplyFramer().find_reply_end(replies);
+    KEELKV_CHECK(result.status == resp::ParseStatus::kComplete, "a reply is partly gated");
+    messages_.erase(next_reply_sequence_);
+    consume_reply(replies.substr(0, result.byte_count), 0);
+    replies.remove_prefix(result.byte_count);
+  }
+}
+
+void ForwardedClient::send_item(const Item& item) {
+  if (backlog_.empty() && item.payload.size() <= kMaxChunkBytes &&
+      stream_.has_room(index_, item.payload.size())) [[likely]] {
+    return stream_.send_item(item);
+  }
+  backlog_.push_back({item, std::string(item.payload)});
+  backlog_bytes_ += item.payload.size();
+}
+
+void ForwardedClient::send_backlog(bool must_send_all) {
+  while (!backlog_.empty()) {
+    QueuedItem& queued = backlog_.front();
+    Item item = queued.item;
+    item.payload = std::string_view(queued.payload).substr(queued.sent_bytes);
+    const bool is_part = item.type == ItemType::kReply && item.payload.size() > kMaxChunkBytes;
+    if (is_part) {
+      item.type = ItemType::kReplyPart;
+      item.payload = item.payload.substr(0, kMaxChunkBytes);
+    }
+    if (!must_send_all && !stream_.has_room(index_, item.payload.size())) return;
+    stream_.send_item(item);
+    queued.sent_bytes += item.payload.size();
+    if (is_part) continue;
+    backlog_bytes_ -= queued.payload.size();
+    backlog_.pop_front();
+  }
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,99 @@
+// The primary's side of one client of a gateway. It owns an executor without a socket, feeds it the
+// forwarded requests, returns their replies and writes their receipts.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/forwarding/fifo_buffer.h"
+#include "server/forwarding/protocol.h"
+#include "server/subscription_registry.h"
+#include "shard/receipt.h"
+#include "shard/reply_gate.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class PrimaryStream;
+
+class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyGate::Consumer {
+ public:
+  ForwardedClient(PrimaryStream& stream, SessionIndex index);
+  ForwardedClient(const ForwardedClient&) = delete;
+  ForwardedClient& operator=(const ForwardedClient&) = delete;
+  ~ForwardedClient() override;
+
+  // --- For the stream ---
+
+  // Returns false if the item violates the protocol.
+  bool handle_item(const Item& item);
+  void wake();
+  void apply_users();
+  // The term has ended. Sends every reply whose outcome is known, whatever the link has queued.
+  void send_final_replies();
+  bool is_aborted() const { return is_aborted_; }
+
+  // --- For the executor ---
+
+  // Once this is true, nothing more of this client may enter the log.
+  bool is_cancelled() const;
+  bool can_execute() const;
+  // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
+  // and answered those, and EXEC checks the permissions again.
+  bool take_framing(const commands::CommandSpec& spec, commands::Arguments arguments);
+  // Takes the published messages of the running request out of the port's outbox.
+  void take_messages(const shard::Dependency& dependency);
+  // The running request has written its `reply`.
+  void finish_request(const commands::CommandSpec* spec, std::string_view reply);
+  // Sends the replies that may leave. Call it after each turn and each wakeup.
+  void send_replies();
+  // Disconnects the client.
+  void abort();
+  std::size_t get_buffered_bytes() const { return backlog_bytes_ + unlogged_replies_.size(); }
+
+  // shard::ReceiptSource
+  void write_receipt(std::string_view reply, std::string& output) override;
+
+ private:
+  // This item waits for room on the link.
+  struct QueuedItem {
+    Item item;
+    std::string payload;
+    std::size_t sent_bytes = 0;
+  };
+
+  // shard::ReplyGate::Consumer
+  void consume_reply(std::string_view reply, Lsn uncommitted_lsn) override;
+  void consume_ungated_replies(std::string_view replies) override;
+  bool try_offer(Lsn lsn) override;
+
+  bool apply_state(const Item& item);
+  void drop_acknowledged_replies(SequenceNumber end_sequence);
+  void send_item(const Item& item);
+  void send_backlog(bool must_send_all);
+
+  PrimaryStream& stream_;
+  const SessionIndex index_;
+  bool has_logged_request_ = false;
+  bool is_aborted_ = false;
+  SequenceNumber executing_sequence_ = 0;
+  SequenceNumber next_reply_sequence_ = 0;
+  SequenceNumber blocked_sequence_ = 0;
+  std::uint64_t total_reply_bytes_ = 0;
+  std::uint64_t credited_reply_bytes_ = 0;
+  // This has the sequence number and the reply of each request that left no record and cannot be
+  // repeated, until the gateway acknowledges it or a receipt carries it.
+  FifoBuffer<std::string> unlogged_replies_;
+  std::string receipt_body_;
+  std::list<QueuedItem> backlog_;
+  std::size_t backlog_bytes_ = 0;
+  std::map<SequenceNumber, std::vector<Message>> messages_;
+  std::string user_name_;
+  std::uint64_t user_id_ = 0;
+  std::unique_ptr<ClientExecutor> executor_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,232 @@
+#include "server/forwarding/gateway.h"
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "server/executor/port_executor.h"
+#include "server/forwarding/gateway_client.h"
+
+namespace keelkv::server {
+namespace {
+
+// While no link leads to the primary, the gateway looks for one at these intervals.
+constexpr Duration kUrgentRetryInterval = 2ms;
+constexpr Duration kIdleRetryInterval = 50ms;
+
+}  // namespace
+
+Gateway::~Gateway() {
+  if (link_ != nullptr) link_->close_stream(stream_number_);
+}
+
+template <typename Visit>
+void Gateway::visit_clients(Visit visit) const {
+  for (const SessionEntry& session : sessions_) {
+    if (session.client != nullptr) std::invoke(visit, *session.client);
+  }
+}
+
+std::pair<SessionIndex, SequenceNumber> Gateway::add_client(GatewayClient& client) {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(sessions_.size());
+    sessions_.emplace_back();
+  }
+  const SessionIndex index = free_indexes_.back();
+  free_indexes_.pop_back();
+  sessions_[index].client = &client;
+  if (state_ == State::kClosed) port_.schedule_deferred_work();
+  return {index, sessions_[index].next_sequence};
+}
+
+void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
+  // The primary's last item about the session may name `next_sequence`.
+  sessions_[index] = {.next_sequence = next_sequence + 1};
+  free_indexes_.push_back(index);
+  if (!has_clients()) waiting_since_.reset();
+}
+
+void Gateway::update_stream() {
+  next_update_time_ = MonotonicTime::max();
+  if (state_ != State::kClosed && is_stream_outdated()) end_stream();
+  if (!has_clients() || (is_active() && durability_waiters_.empty())) return;
+  const MonotonicTime now = port_.read_clock();
+  if (state_ == State::kClosed && now >= next_open_time_) open_stream();
+  try_activate_stream();
+  apply_timeout(now);
+  const bool is_urgent =
+      state_ == State::kClosed && waiting_since_ && now < *waiting_since_ + get_timeout();
+  next_update_time_ = now + (is_urgent ? kUrgentRetryInterval : kIdleRetryInterval);
+}
+
+// This copy does not apply the records that it commits as the primary, so only the stream reports
+// their outcome. It therefore lasts until the primary's side closes it.
+bool Gateway::is_stream_outdated() const {
+  const std::string& node = port_.find_shard()->get_primary_node();
+  return !node.empty() && node != primary_node_ && primary_node_ != port_.get_context().node_name;
+}
+
+void Gateway::open_stream() {
+  const shard::Shard* const shard = port_.find_shard();
+  if (shard == nullptr || shard->get_primary_node().empty()) return;
+  primary_node_ = shard->get_primary_node();
+  link_ = port_.find_link(primary_node_);
+  if (link_ == nullptr) return;
+  const ExecutorContext& context = port_.get_context();
+  stream_number_ = link_->open_stream(
+      shard->get_id(), {std::string(context.node_name), std::string(context.site)}, *this);
+  state_ = State::kOpening;
+}
+
+void Gateway::try_activate_stream() {
+  if (state_ != State::kFenced) return;
+  const shard::Shard& shard = *port_.find_shard();
+  bool has_unknown_outcome = false;
+  visit_clients([&](GatewayClient& client) { has_unknown_outcome |= client.has_sent_request(); });
+  if (has_unknown_outcome && shard.get_committed_state_lsn() < opened_fence_lsn_ &&
+      !reach_injection_point("bug_resend_before_fence")) {
+    return;
+  }
+  state_ = State::kActive;
+  active_fence_lsn_ = durable_lsn_ = commit_lsn_ = opened_fence_lsn_;
+  waiting_since_.reset();
+  ++statistics_.stream_count;
+  visit_clients(&GatewayClient::handle_stream_start);
+}
+
+void Gateway::end_stream() {
+  if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(stream_number_);
+  state_ = State::kClosed;
+  room_waiters_.clear();
+  durability_waiters_.clear();
+  bool has_request = false;
+  visit_clients([&](GatewayClient& client) {
+    client.handle_stream_end();
+    has_request |= client.has_unanswered_request();
+  });
+  if (has_request && !waiting_since_) waiting_since_ = port_.read_clock();
+  port_.schedule_deferred_work();
+}
+
+void Gateway::handle_copy_change() {
+  handle_log_gap();
+  if (state_ != State::kClosed) end_stream();
+  visit_clients(&GatewayClient::fail_requests);
+  active_fence_lsn_ = 0;
+  waiting_since_.reset();
+}
+
+Duration Gateway::get_timeout() const {
+  const shard::Shard* const shard = port_.find_shard();
+  return shard == nullptr ? Duration::zero() : shard->get_options().reply_timeout;
+}
+
+// The timeout counts from the first request that had to wait, so that later ones are refused at
+// once instead of waiting one after another.
+bool Gateway::try_wait_for_stream() {
+  const MonotonicTime now = port_.read_clock();
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    port_.schedule_deferred_work();
+  }
+  return now < *waiting_since_ + get_timeout();
+}
+
+void Gateway::apply_timeout(MonotonicTime now) {
+  if (!durability_waiters_.empty() && !waiting_since_) waiting_since_ = now;
+  if (!waiting_since_ || now < *waiting_since_ + get_timeout()) return;
+  if (is_active()) end_stream();
+  visit_clients(&GatewayClient::fail_requests);
+}
+
+bool Gateway::has_room(SessionIndex index, std::size_t byte_count) {
+  if (link_->has_room(byte_count)) [[likely]] {
+    return true;
+  }
+  if (room_waiters_.empty() || room_waiters_.back() != index) room_waiters_.push_back(index);
+  return false;
+}
+
+void Gateway::handle_link_room() {
+  for (const SessionIndex index : std::exchange(room_waiters_, {})) {
+    if (GatewayClient* client = find_client(index)) client->wake();
+  }
+}
+
+void Gateway::handle_link_close() {
+  link_ = nullptr;
+  end_stream();
+}
+
+bool Gateway::handle_item(const Item& item) {
+  switch (item.type) {
+    case ItemType::kStreamOpened:
+      if (state_ != State::kOpening) return false;
+      state_ = State::kFenced;
+      opened_fence_lsn_ = item.value;
+      try_activate_stream();
+      return true;
+    case ItemType::kCloseStream:
+      if (state_ == State::kOpening) next_open_time_ = port_.read_clock() + kUrgentRetryInterval;
+      end_stream();
+      return true;
+    case ItemType::kCommit:
+      commit_lsn_ = item.value;
+      advance_durable_lsn(commit_lsn_);
+      return true;
+    case ItemType::kOffer:
+      return handle_offer(item.payload);
+    case ItemType::kEvent:
+      return handle_event(item.payload);
+    default:
+      GatewayClient* const client = find_client(item.session_index);
+      return is_active() && (client == nullptr || client->handle_item(item));
+  }
+}
+
+bool Gateway::handle_event(std::string_view payload) {
+  Result<Message> event = decode<Message>(payload);
+  if (!event) return false;
+  event->scope = MessageScope::kSitePorts;
+  port_.get_outbox().add_message(*std::move(event));
+  port_.publish_messages({});
+  return true;
+}
+
+bool Gateway::handle_offer(std::string_view /*payload*/) { return true; }
+
+void Gateway::handle_member_acknowledgement() {}
+
+void Gateway::wait_for_durability(SessionIndex index) {
+  durability_waiters_.push_back(index);
+  if (next_update_time_ == MonotonicTime::max()) port_.schedule_deferred_work();
+}
+
+void Gateway::advance_durable_lsn(Lsn lsn) {
+  if (lsn <= durable_lsn_ || !is_active()) return;
+  durable_lsn_ = lsn;
+  waiting_since_.reset();
+  released_waiters_.swap(durability_waiters_);
+  for (const SessionIndex index : released_waiters_) {
+    if (GatewayClient* client = find_client(index)) client->release_durable_replies();
+  }
+  released_waiters_.clear();
+}
+
+void Gateway::handle_receipt(const shard::Receipt& receipt, const Context& context) {
+  if (receipt.fence_lsn != active_fence_lsn_) return;
+  // All earlier records of the stream's term have committed too.
+  advance_durable_lsn(context.lsn);
+  ByteReader reader(receipt.body);
+  if (GatewayClient* client = find_client(reader.read_varint()))
+    client->handle_receipt(reader, context);
+}
+
+void Gateway::handle_fence() {
+  if (state_ == State::kFenced) port_.schedule_deferred_work();
+}
+
+void Gateway::handle_log_gap() {
+  if (!reach_injection_point("bug_ignore_log_gap")) visit_clients(&GatewayClient::handle_log_gap);
+  handle_fence();
+}
+
+}  // namespace keelkv::server

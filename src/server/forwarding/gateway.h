@@ -1,0 +1,132 @@
+// The gateway of one shard copy: it keeps one stream to the shard's primary open for the clients of
+// the copy's site ports, and replaces it after an interruption. If this copy is the primary, the
+// stream stays within the process. Performs no I/O. Not thread-safe.
+// See docs/contributors/forwarding.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/client/log_session.h"
+#include "server/forwarding/link.h"
+#include "shard/receipt.h"
+
+namespace keelkv::server {
+
+class GatewayClient;
+class PortExecutor;
+
+struct GatewayStatistics {
+  std::uint64_t request_count = 0;
+  std::uint64_t stream_count = 0;
+  std::uint64_t early_reply_count = 0;      // Released before the primary reported their commit.
+  std::uint64_t recovered_reply_count = 0;  // Taken from the log after an interruption.
+  std::uint64_t resent_request_count = 0;
+  std::uint64_t failed_request_count = 0;
+};
+
+class Gateway final : public shard::ReceiptListener, private Link::Receiver {
+ public:
+  explicit Gateway(PortExecutor& port) : port_(port) {}
+  Gateway(const Gateway&) = delete;
+  Gateway& operator=(const Gateway&) = delete;
+  ~Gateway() override;
+
+  // --- For the port ---
+
+  // Opens, replaces or activates the stream, and applies the timeouts. Call it after every change
+  // of the copy's state, and at get_next_deadline().
+  void update_stream();
+  MonotonicTime get_next_deadline() const { return next_update_time_; }
+  // The port has lost its copy or has a new one.
+  void handle_copy_change();
+
+  bool has_clients() const { return free_indexes_.size() < sessions_.size(); }
+  GatewayStatistics& get_statistics() { return statistics_; }
+
+  // --- For its clients ---
+
+  // Returns the client's index and its first sequence number.
+  std::pair<SessionIndex, SequenceNumber> add_client(GatewayClient& client);
+  void remove_client(SessionIndex index, SequenceNumber next_sequence);
+
+  // Only an active stream carries requests.
+  bool is_active() const { return state_ == State::kActive; }
+  // Returns whether a new request may wait for an active stream, and starts the timeout if so.
+  bool try_wait_for_stream();
+  // These two require is_active(). After has_room() has returned false, the client is woken.
+  void send_item(const Item& item) { link_->send_item(stream_number_, item); }
+  bool has_room(SessionIndex index, std::size_t byte_count);
+
+  // The stream's records up to this LSN are durable in two sites. No released reply has shown a
+  // later state.
+  Lsn get_durable_lsn() const { return durable_lsn_; }
+  Lsn get_commit_lsn() const { return commit_lsn_; }
+  // Calls release_durable_replies() of the client when get_durable_lsn() advances.
+  void wait_for_durability(SessionIndex index);
+
+  // shard::ReceiptListener
+  void handle_receipt(const shard::Receipt& receipt, const Context& context) override;
+  void handle_fence() override;
+  void handle_log_gap() override;
+  void handle_member_acknowledgement() override;
+
+ private:
+  enum class State : std::uint8_t {
+    kClosed,
+    kOpening,  // The primary has yet to commit the fence.
+    kFenced,   // This copy has yet to apply the fence, and so to learn what must be resent.
+    kActive,
+  };
+
+  struct SessionEntry {
+    GatewayClient* client = nullptr;
+    SequenceNumber next_sequence = 1;  // This is valid while `client` is null.
+  };
+
+  // Link::Receiver
+  bool handle_item(const Item& item) override;
+  void handle_link_room() override;
+  void handle_link_close() override;
+
+  template <typename Visit>
+  void visit_clients(Visit visit) const;
+  GatewayClient* find_client(std::uint64_t index) const {
+    return index < sessions_.size() ? sessions_[index].client : nullptr;
+  }
+  bool is_stream_outdated() const;
+  void open_stream();
+  void try_activate_stream();
+  void end_stream();
+  void apply_timeout(MonotonicTime now);
+  Duration get_timeout() const;
+  void advance_durable_lsn(Lsn lsn);
+  bool handle_offer(std::string_view payload);
+  bool handle_event(std::string_view payload);
+
+  PortExecutor& port_;
+  State state_ = State::kClosed;
+  Link* link_ = nullptr;
+  StreamNumber stream_number_ = 0;
+  std::string primary_node_;  // The stream leads to this node.
+  Lsn opened_fence_lsn_ = 0;
+  // Every request whose outcome is unknown was sent on the stream with this fence.
+  Lsn active_fence_lsn_ = 0;
+  Lsn durable_lsn_ = 0;
+  Lsn commit_lsn_ = 0;
+
+  std::vector<SessionEntry> sessions_;
+  std::vector<SessionIndex> free_indexes_;
+  std::vector<SessionIndex> room_waiters_;
+  std::vector<SessionIndex> durability_waiters_;
+  std::vector<SessionIndex> released_waiters_;
+
+  MonotonicTime next_update_time_ = MonotonicTime::max();
+  MonotonicTime next_open_time_ = MonotonicTime::min();
+  // This is when requests began to wait, for a stream or for durability.
+  std::optional<MonotonicTime> waiting_since_;
+  GatewayStatistics statistics_;
+};
+
+}  // namespace keelkv::server

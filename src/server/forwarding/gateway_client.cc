@@ -1,0 +1,401 @@
+#include "server/forwarding/gateway_client.h"
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "server/executor/client_executor.h"
+#include "server/forwarding/gateway.h"
+#include "server/forwarding/read_repeater.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+// ForwardedClient::take_framing() consumes these without a reply.
+constexpr std::string_view kMultiRequest = "*1\r\n$5\r\nMULTI\r\n";
+constexpr std::string_view kUnwatchRequest = "*1\r\n$7\r\nUNWATCH\r\n";
+constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
+
+// The gateway's own record of a WATCH only shows that one is in effect.
+constexpr std::size_t kMaxRecordedWatchCount = 1024;
+constexpr std::size_t kMaxRecoveredBytes = 16 * kMiB;
+
+bool is_forwarded(const CommandSpec& spec) {
+  return spec.handler != nullptr || spec.has_flag(kHasToken);
+}
+
+bool is_transaction_command(const CommandSpec& spec) {
+  return (spec.categories & commands::kTransactionCategory) != 0;
+}
+
+}  // namespace
+
+GatewayClient::GatewayClient(Gateway& gateway, ClientExecutor& client)
+    : gateway_(gateway), client_(client) {
+  std::tie(index_, first_sequence_) = gateway_.add_client(*this);
+}
+
+GatewayClient::~GatewayClient() {
+  if (is_known_to_primary_ && !reach_injection_point("bug_keep_disconnected_session")) {
+    gateway_.send_item({ItemType::kCloseSession, index_});
+  }
+  gateway_.remove_client(index_, get_next_sequence());
+}
+
+void GatewayClient::wake() { client_.wake(); }
+
+// --- Requests ---
+
+bool GatewayClient::must_wait(const CommandSpec& spec) {
+  const CommandQueue* const queue = client_.find_command_queue();
+  const bool keeps_order = spec.has_flag(kExecutesQueue) && queue != nullptr
+                               ? client_.needs_keyspace(*queue)
+                               : is_forwarded(spec) || is_transaction_command(spec) ||
+                                     (queue != nullptr && !spec.has_flag(kNotQueued)) ||
+                                     spec.name == "ping";
+  if (keeps_order) [[likely]] {
+    return requests_.size() >= kMaxForwardedRequestCount ||
+           request_bytes_.size() + local_replies_.size() >= kMaxForwardedRequestBytes;
+  }
+  if (has_unanswered_request()) return true;
+  // The command may be AUTH or HELLO. Waiting keeps the state equal for all unanswered requests.
+  state_.reset();
+  return false;
+}
+
+bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
+                                std::optional<Slot> slot, std::string_view request_bytes) {
+  if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && try_forward_block();
+  if (client_.is_read_only() && may_read_locally(spec)) [[unlikely]] {
+    return false;
+  }
+  Request* const request = add_request(spec.flags, slot);
+  if (request == nullptr) return true;
+  request->is_repeatable_read = is_repeatable_read(spec);
+  request_bytes.empty() ? append_command(*request, arguments)
+                        : append_request_bytes(*request, request_bytes);
+  if (spec.handler != nullptr && is_transaction_command(spec)) [[unlikely]] {
+    is_primary_watching_ = true;
+    for (const std::string_view key :
+         arguments.subspan(1, std::min(arguments.size() - 1, kMaxRecordedWatchCount))) {
+      client_.get_watches().add_key(key, /*key_exists=*/false);
+    }
+  }
+  return true;
+}
+
+// Stock clients take a gateway for a primary, so a read must see what any of its clients has seen.
+bool GatewayClient::may_read_locally(const CommandSpec& spec) {
+  const shard::Shard* const shard = client_.get_port_executor().find_shard();
+  return !std::exchange(is_local_read_forbidden_, false) && is_repeatable_read(spec) &&
+         !has_unanswered_request() && client_.get_watches().is_empty() && shard != nullptr &&
+         shard->get_role() == shard::Role::kReplica &&
+         (shard->get_committed_state_lsn() >= gateway_.get_durable_lsn() ||
+          reach_injection_point("bug_read_before_released_write"));
+}
+
+bool GatewayClient::try_forward_block() {
+  const CommandQueue* const queue = client_.find_command_queue();
+  if (queue == nullptr || queue->has_rejected_command || queue->has_several_slots ||
+      !client_.needs_keyspace(*queue)) {
+    return false;
+  }
+  if (!AtomicRequest{.block = queue->commands}.is_repeatable()) {
+    client_.get_reply().write_error(describe_discarded_block(
+        "on a site address, a transaction cannot combine data commands with commands that change "
+        "or administer a connection or a node"));
+  } else if (Request* request = add_request(queue->flags, queue->slot)) {
+    append_request_bytes(*request, kMultiRequest);
+    for (const QueuedCommand& command : queue->commands)
+      append_command(*request, command.arguments.get());
+    append_request_bytes(*request, kExecRequest);
+    is_primary_watching_ = false;
+  }
+  client_.set_command_queue(nullptr);
+  client_.get_watches().clear();
+  return true;
+}
+
+GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::optional<Slot> slot) {
+  const Router& router = client_.get_router();
+  if (!router.may_serve_slot(slot)) [[unlikely]] {
+    client_.get_reply().write_error(router.describe_refusal(slot));
+    return nullptr;
+  }
+  if (!gateway_.is_active() && !gateway_.try_wait_for_stream()) [[unlikely]] {
+    client_.get_reply().write_error(describe_failure());
+    return nullptr;
+  }
+  ++gateway_.get_statistics().request_count;
+  if (!state_) [[unlikely]] {
+    state_ = std::make_unique<SessionState>(client_.get_user_name(), client_.get_user()->get_id(),
+                                            client_.get_reply().is_resp3(), client_.get_view(),
+                                            client_.get_info().address);
+    must_send_state_ = true;
+  }
+  const std::uint64_t offset = requests_.empty() ? 0 : requests_[0].offset + request_bytes_.size();
+  Request& request = requests_.get_tail().emplace_back();
+  request.offset = offset;
+  if (is_primary_watching_ && client_.get_watches().is_empty()) [[unlikely]] {
+    is_primary_watching_ = false;
+    append_request_bytes(request, kUnwatchRequest);
+  }
+  request.may_write = (flags & kWriteFlags) != 0;
+  request.is_muted = client_.get_output().get_mode() != ReplyMode::kOn;
+  request.follows_watch = is_primary_watching_;
+  return &request;
+}
+
+void GatewayClient::append_request_bytes(Request& request, std::string_view bytes) {
+  request_bytes_.get_tail().append(bytes);
+  request.byte_count += bytes.size();
+}
+
+void GatewayClient::append_command(Request& request, Arguments arguments) {
+  const std::size_t previous_size = request_bytes_.size();
+  resp::ReplyWriter(request_bytes_.get_tail()).write_bulk_string_array(arguments);
+  request.byte_count += request_bytes_.size() - previous_size;
+}
+
+void GatewayClient::hold_local_reply(std::size_t reply_begin) {
+  const std::string_view reply = client_.get_reply().get_bytes_since(reply_begin);
+  if (reply.empty() || !has_unanswered_request()) return;
+  local_replies_.get_tail().append(reply);
+  requests_.get_tail().back().local_reply_bytes += reply.size();
+  client_.get_reply().truncate(reply_begin);
+}
+
+void GatewayClient::flush(bool is_output_full) {
+  if (!gateway_.is_active()) return;
+  if (!is_output_full) credited_reply_bytes_ = total_reply_bytes_ - received_bytes_.size();
+  while (sent_request_bytes_ < request_bytes_.size()) {
+    const std::size_t byte_count =
+        std::min(request_bytes_.size() - sent_request_bytes_, kMaxChunkBytes);
+    if (!gateway_.has_room(index_, byte_count)) break;
+    if (must_send_state_) [[unlikely]] {
+      send_state();
+    }
+    first_unsent_sequence_ = get_next_sequence();
+    send_requests(byte_count);
+  }
+  if (credited_reply_bytes_ - reported_reply_bytes_ >= kReplyWindowBytes / 4) send_requests(0);
+}
+
+// Precondition: no unanswered request has been sent on this stream.
+void GatewayClient::send_state() {
+  state_->has_lost_watch = !is_known_to_primary_ && requests_[0].follows_watch &&
+                           !reach_injection_point("bug_forget_lost_watch");
+  gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, 0, encode(*state_)});
+  is_known_to_primary_ = true;
+  must_send_state_ = false;
+}
+
+void GatewayClient::send_requests(std::size_t byte_count) {
+  reported_reply_bytes_ = credited_reply_bytes_;
+  gateway_.send_item({ItemType::kRequests,
+                      index_,
+                      first_sequence_,
+                      reported_reply_bytes_,
+                      {request_bytes_.data() + sent_request_bytes_, byte_count}});
+  sent_request_bytes_ += byte_count;
+}
+
+void GatewayClient::unblock(std::string_view error) {
+  gateway_.send_item({ItemType::kUnblock, index_, std::exchange(blocked_sequence_, 0), 0, error});
+}
+
+// --- Replies from the stream ---
+
+bool GatewayClient::handle_item(const Item& item) {
+  // The item is then for an earlier client with this index.
+  if (item.sequence < first_sequence_) return true;
+  if (item.type == ItemType::kCloseSession) [[unlikely]] {
+    client_.abort();
+    return true;
+  }
+  if (item.sequence != first_sequence_ + received_reply_count_ ||
+      item.sequence >= first_unsent_sequence_) {
+    return false;
+  }
+  switch (item.type) {
+    case ItemType::kReply:
+    case ItemType::kReplyPart:
+      handle_reply(item);
+      return true;
+    case ItemType::kBlocked:
+      blocked_sequence_ = item.sequence;
+      wake();
+      return true;
+    case ItemType::kMessages: {
+      Result<std::vector<Message>> messages = decode<std::vector<Message>>(item.payload);
+      if (messages) messages_[item.sequence] = std::move(*messages);
+      return messages.has_value();
+    }
+    default:
+      return false;
+  }
+}
+
+void GatewayClient::handle_reply(const Item& item) {
+  total_reply_bytes_ += item.payload.size();
+  const bool is_complete = item.type == ItemType::kReply;
+  if (is_complete && received_bytes_.empty() && item.value <= gateway_.get_durable_lsn()) {
+    if (item.value > gateway_.get_commit_lsn()) ++gateway_.get_statistics().early_reply_count;
+    return answer_first_request(item.payload);
+  }
+  received_bytes_.get_tail().append(item.payload);
+  partial_reply_bytes_ += item.payload.size();
+  if (!is_complete) return;
+  Request& request = requests_[received_reply_count_++];
+  request.reply_bytes = std::exchange(partial_reply_bytes_, 0);
+  request.reply_lsn = reach_injection_point("bug_release_early_reply_at_once") ? 0 : item.value;
+  if (received_reply_count_ == 1) release_durable_replies();
+}
+
+void GatewayClient::release_durable_replies() {
+  for (; received_reply_count_ > 0; --received_reply_count_) {
+    const Request request = requests_[0];
+    if (request.reply_lsn > gateway_.get_durable_lsn()) return gateway_.wait_for_durability(index_);
+    if (request.reply_lsn > gateway_.get_commit_lsn())
+      ++gateway_.get_statistics().early_reply_count;
+    answer_first_request({received_bytes_.data(), request.reply_bytes});
+    received_bytes_.remove_prefix(request.reply_bytes);
+  }
+}
+
+void GatewayClient::answer_first_request(std::string_view reply) {
+  const Request& request = requests_[0];
+  std::string& output = client_.get_output().get_gate().get_buffer();
+  if (!request.is_muted) output.append(reply);
+  if (request.local_reply_bytes > 0) {
+    output.append(local_replies_.data(), request.local_reply_bytes);
+    local_replies_.remove_prefix(request.local_reply_bytes);
+  }
+  if (!messages_.empty() && messages_.begin()->first == first_sequence_) [[unlikely]] {
+    PortExecutor& port = client_.get_port_executor();
+    for (Message& message : messages_.begin()->second)
+      port.get_outbox().add_message(std::move(message));
+    port.publish_messages({});
+    messages_.erase(messages_.begin());
+  }
+  if (!recovered_replies_.empty() && recovered_replies_.begin()->first == first_sequence_) {
+    recovered_bytes_ -= recovered_replies_.begin()->second.size();
+    recovered_replies_.erase(recovered_replies_.begin());
+  }
+  sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
+  request_bytes_.remove_prefix(request.byte_count);
+  requests_.remove_prefix(1);
+  ++first_sequence_;
+  wake();
+}
+
+// --- Outcomes from the log ---
+
+void GatewayClient::handle_receipt(ByteReader& reader,
+                                   const shard::ReceiptListener::Context& context) {
+  const SequenceNumber sequence = reader.read_varint();
+  if (sequence < first_sequence_ || sequence >= get_next_sequence()) [[likely]] {
+    return;
+  }
+  requests_[sequence - first_sequence_].has_record = true;
+  store_recovered_reply(sequence, reader.read_string());
+  while (!reader.is_at_end()) {
+    const SequenceNumber earlier_sequence = reader.read_varint();
+    store_recovered_reply(earlier_sequence, reader.read_string());
+  }
+  repeat_reads(sequence, context);
+  logged_end_sequence_ = sequence + 1;
+  if (!gateway_.is_active()) answer_logged_requests(logged_end_sequence_, skipped_end_sequence_);
+}
+
+// An empty reply stands for one that was too large to log.
+void GatewayClient::store_recovered_reply(SequenceNumber sequence, std::string_view reply) {
+  if (sequence < first_sequence_ || reply.empty()) return;
+  if (recovered_replies_.emplace(sequence, reply).second) recovered_bytes_ += reply.size();
+}
+
+// This is the last state in which a read can precede the write that its client sent after it.
+void GatewayClient::repeat_reads(SequenceNumber end_sequence,
+                                 const shard::ReceiptListener::Context& context) {
+  const SequenceNumber begin_sequence =
+      std::max({first_sequence_, logged_end_sequence_, skipped_end_sequence_});
+  std::optional<ReadRepeater> repeater;
+  for (SequenceNumber sequence = begin_sequence; sequence < end_sequence; ++sequence) {
+    const Request& request = requests_[sequence - first_sequence_];
+    if (!request.is_repeatable_read || recovered_bytes_ >= kMaxRecoveredBytes) continue;
+    if (!repeater) {
+      context.apply_earlier_records();
+      repeater.emplace(client_.get_port_executor(), client_.get_reply().get_protocol(),
+                       context.timestamp);
+    }
+    const std::string_view bytes(request_bytes_.data() + (request.offset - requests_[0].offset),
+                                 request.byte_count);
+    store_recovered_reply(sequence, repeater->execute_read(bytes));
+  }
+}
+
+void GatewayClient::handle_log_gap() {
+  skipped_end_sequence_ = first_unsent_sequence_;
+  if (!gateway_.is_active()) answer_logged_requests(skipped_end_sequence_, skipped_end_sequence_);
+}
+
+// A write before `uncertain_end_sequence` may be in the log although no receipt has said so.
+void GatewayClient::answer_logged_requests(SequenceNumber end_sequence,
+                                           SequenceNumber uncertain_end_sequence) {
+  while (first_sequence_ < end_sequence) {
+    if (const auto entry = recovered_replies_.find(first_sequence_);
+        entry != recovered_replies_.end()) {
+      reach_injection_point("gateway_reply_recovered");
+      ++gateway_.get_statistics().recovered_reply_count;
+      answer_first_request(entry->second);
+      continue;
+    }
+    const Request& request = requests_[0];
+    const bool is_uncertain =
+        request.has_record || (request.may_write && first_sequence_ < uncertain_end_sequence);
+    const std::string reply = is_uncertain ? std::string(shard::kUncertainReply)
+                                           : fmt::format("-{}\r\n", describe_failure());
+    ++gateway_.get_statistics().failed_request_count;
+    client_.get_port_executor().get_statistics().record_error(std::string_view(reply).substr(1));
+    messages_.erase(first_sequence_);
+    answer_first_request(reply);
+  }
+}
+
+void GatewayClient::handle_stream_end() {
+  is_known_to_primary_ = false;
+  must_send_state_ = true;
+  received_bytes_.clear();
+  received_reply_count_ = partial_reply_bytes_ = sent_request_bytes_ = blocked_sequence_ = 0;
+  total_reply_bytes_ = credited_reply_bytes_ = reported_reply_bytes_ = 0;
+  answer_logged_requests(std::max(logged_end_sequence_, skipped_end_sequence_),
+                         skipped_end_sequence_);
+}
+
+void GatewayClient::handle_stream_start() {
+  if (has_sent_request()) {
+    reach_injection_point("gateway_request_resent");
+    gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
+  }
+  first_unsent_sequence_ = first_sequence_;
+  messages_.clear();
+  if (has_unanswered_request()) wake();
+}
+
+void GatewayClient::fail_requests() {
+  answer_logged_requests(get_next_sequence(), reach_injection_point("bug_refuse_sent_write")
+                                                  ? first_sequence_
+                                                  : first_unsent_sequence_);
+}
+
+std::string GatewayClient::describe_failure() const {
+  const shard::Shard* const shard = client_.get_port_executor().find_shard();
+  if (shard == nullptr) return "CLUSTERDOWN This port has no shard; nothing was executed";
+  return fmt::format(
+      "CLUSTERDOWN This node has lost contact with the primary of shard {}; nothing was executed",
+      shard->get_id());
+}
+
+}  // namespace keelkv::server

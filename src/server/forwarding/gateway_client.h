@@ -1,0 +1,142 @@
+// The forwarding state of one client of a site port. It keeps each forwarded request until it is
+// answered, and puts the replies into the client's output in the order of the requests.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/executor/command_queue.h"
+#include "server/forwarding/fifo_buffer.h"
+#include "server/forwarding/protocol.h"
+#include "server/subscription_registry.h"
+#include "shard/receipt.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class Gateway;
+
+class GatewayClient {
+ public:
+  GatewayClient(Gateway& gateway, ClientExecutor& client);
+  GatewayClient(const GatewayClient&) = delete;
+  GatewayClient& operator=(const GatewayClient&) = delete;
+  ~GatewayClient();
+
+  // --- For the executor ---
+
+  // Returns whether the next request must wait for replies: because the session has no credit, or
+  // because it executes here and must not overtake the forwarded ones.
+  bool must_wait(const commands::CommandSpec& spec);
+  // Forwards or refuses a request outside MULTI, or an EXEC. Returns false if it must execute here
+  // instead. `request_bytes` is its encoding, or empty.
+  bool try_forward(const commands::CommandSpec& spec, commands::Arguments arguments,
+                   std::optional<Slot> slot, std::string_view request_bytes);
+  // Makes the primary answer the current read, which this copy cannot answer at once.
+  void forbid_local_read() { is_local_read_forbidden_ = true; }
+  // Moves the output from `reply_begin` on behind the replies that are outstanding.
+  void hold_local_reply(std::size_t reply_begin);
+
+  // --- For the connection ---
+
+  // Sends the new requests and grants credit. Call it after each turn and each wakeup.
+  void flush(bool is_output_full);
+  bool has_unanswered_request() const { return !requests_.empty(); }
+  // Returns whether the oldest request waits for a key on the primary.
+  bool is_blocked() const { return blocked_sequence_ == first_sequence_; }
+  // See ClientExecutor::unblock(). Precondition: is_blocked().
+  void unblock(std::string_view error);
+  std::size_t get_buffered_bytes() const {
+    return request_bytes_.size() + received_bytes_.size() + local_replies_.size() +
+           recovered_bytes_;
+  }
+
+  // --- For the gateway ---
+
+  void wake();
+  // Returns whether the primary may have an unanswered request.
+  bool has_sent_request() const { return first_sequence_ < first_unsent_sequence_; }
+  // Returns false if the item violates the protocol.
+  bool handle_item(const Item& item);
+  void release_durable_replies();
+  // `reader` is behind the session index of a receipt's body.
+  void handle_receipt(ByteReader& reader, const shard::ReceiptListener::Context& context);
+  void handle_log_gap();
+  void handle_stream_end();
+  // The log has shown that none of the remaining requests was applied, and none will be.
+  void handle_stream_start();
+  // Answers every request, with an error unless the log has its reply.
+  void fail_requests();
+
+ private:
+  struct Request {
+    std::uint64_t offset = 0;  // Only the differences between requests have a meaning.
+    std::size_t byte_count = 0;
+    // The replies of the local requests that follow it have this size.
+    std::size_t local_reply_bytes = 0;
+    // These two describe a reply that has arrived but may not leave yet.
+    std::size_t reply_bytes = 0;
+    Lsn reply_lsn = 0;
+    bool may_write = false;
+    bool is_repeatable_read = false;
+    bool is_muted = false;
+    bool follows_watch = false;
+    bool has_record = false;
+  };
+
+  SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
+  bool may_read_locally(const commands::CommandSpec& spec);
+  bool try_forward_block();
+  // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
+  Request* add_request(std::uint32_t flags, std::optional<Slot> slot);
+  void append_request_bytes(Request& request, std::string_view bytes);
+  void append_command(Request& request, commands::Arguments arguments);
+  void send_state();
+  void send_requests(std::size_t byte_count);
+  void handle_reply(const Item& item);
+  void answer_first_request(std::string_view reply);
+  void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
+  void repeat_reads(SequenceNumber end_sequence, const shard::ReceiptListener::Context& context);
+  void store_recovered_reply(SequenceNumber sequence, std::string_view reply);
+  std::string describe_failure() const;
+
+  Gateway& gateway_;
+  ClientExecutor& client_;
+  SessionIndex index_ = 0;
+  bool is_known_to_primary_ = false;
+  bool must_send_state_ = true;
+  bool is_primary_watching_ = false;
+  bool is_local_read_forbidden_ = false;
+  // This is the state in which the unanswered requests were authorized, or null if it is outdated.
+  std::unique_ptr<SessionState> state_;
+
+  FifoBuffer<std::vector<Request>> requests_;
+  FifoBuffer<std::string> request_bytes_;
+  std::size_t sent_request_bytes_ = 0;
+  SequenceNumber first_sequence_ = 0;  // This is the sequence number of requests_[0].
+  SequenceNumber first_unsent_sequence_ = 0;
+  SequenceNumber blocked_sequence_ = 0;
+
+  // These count the reply bytes of the current stream.
+  std::uint64_t total_reply_bytes_ = 0;
+  std::uint64_t credited_reply_bytes_ = 0;
+  std::uint64_t reported_reply_bytes_ = 0;
+  // The buffer has that many complete replies, and then the parts of the next.
+  std::size_t received_reply_count_ = 0;
+  std::size_t partial_reply_bytes_ = 0;
+  FifoBuffer<std::string> received_bytes_;
+  FifoBuffer<std::string> local_replies_;
+
+  // No request before the first may be resent, because a later one is in the log. Those before the
+  // second may be in a part of the log that this copy has skipped.
+  SequenceNumber logged_end_sequence_ = 0;
+  SequenceNumber skipped_end_sequence_ = 0;
+  // These replies come from the log, and are used only if the stream does not deliver them.
+  std::map<SequenceNumber, std::string> recovered_replies_;
+  std::size_t recovered_bytes_ = 0;
+  std::map<SequenceNumber, std::vector<Message>> messages_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,98 @@
+#include "server/forwarding/link.h"
+
+#include "base/codec.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr std::size_t kMaxSmallPayloadBytes = 16 * kKiB;
+constexpr std::size_t kMaxBytesBeforeLargePayload = 256 * kKiB;
+constexpr std::size_t kMaxBytesBeforeSmallPayload = 8 * kMiB;
+
+}  // namespace
+
+StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
+  const StreamNumber number = next_number_++;
+  attach_receiver(number, receiver);
+  send_item(number, {.type = ItemType::kOpenStream, .value = shard_id, .payload = encode(request)});
+  return number;
+}
+
+void Link::close_stream(StreamNumber number) {
+  receivers_.erase(number);
+  last_receiver_ = {};
+  send_item(number, {.type = ItemType::kCloseStream});
+}
+
+void Link::send_item(StreamNumber number, const Item& item) {
+  if (output_.empty()) schedule_flush();
+  char header[6 * kMaxVarintBytes];
+  char* end = store_varint(header, number);
+  end = store_varint(end, std::to_underlying(item.type));
+  end = store_varint(end, item.session_index);
+  end = store_varint(end, item.sequence);
+  end = store_varint(end, item.value);
+  end = store_varint(end, item.payload.size());
+  output_.append(header, static_cast<std::size_t>(end - header)).append(item.payload);
+}
+
+bool Link::has_room(std::size_t byte_count) {
+  const std::size_t max_bytes = byte_count > kMaxSmallPayloadBytes ? kMaxBytesBeforeLargePayload
+                                                                   : kMaxBytesBeforeSmallPayload;
+  if (queued_bytes_ + output_.size() < max_bytes) [[likely]] {
+    return true;
+  }
+  if (!std::exchange(needs_room_, true)) schedule_flush();
+  return false;
+}
+
+void Link::set_queued_bytes(std::size_t byte_count) {
+  queued_bytes_ = byte_count;
+  if (byte_count > 0 || !std::exchange(needs_room_, false)) return;
+  for (const auto& [number, receiver] : receivers_) receiver->handle_link_room();
+}
+
+Status Link::handle_frame(std::string_view frame) {
+  for (ByteReader reader(frame); !reader.is_at_end();) {
+    const StreamNumber number = reader.read_varint();
+    Item item;
+    item.type = static_cast<ItemType>(reader.read_varint());
+    item.session_index = static_cast<SessionIndex>(reader.read_varint());
+    item.sequence = reader.read_varint();
+    item.value = reader.read_varint();
+    item.payload = reader.read_string();
+    if (number != last_receiver_.first) {
+      const auto entry = receivers_.find(number);
+      last_receiver_ = {number, entry == receivers_.end() ? nullptr : entry->second};
+    }
+    // A stream that this end has closed may still have items in flight.
+    const bool is_valid = !reader.has_failed() &&
+                          (last_receiver_.second != nullptr
+                               ? last_receiver_.second->handle_item(item)
+                               : item.type != ItemType::kOpenStream || accept_stream(number, item));
+    if (!is_valid) {
+      return make_error(ErrorCode::kCorruption, "stream {} has an invalid item of type {}", number,
+                        std::to_underlying(item.type));
+    }
+  }
+  return {};
+}
+
+bool Link::accept_stream(StreamNumber number, const Item& item) {
+  const Result<StreamRequest> request = decode<StreamRequest>(item.payload);
+  if (!acceptor_ || !request) return false;
+  last_receiver_ = {};
+  if (!acceptor_(*this, number, static_cast<ShardId>(item.value), *request)) close_stream(number);
+  return true;
+}
+
+void Link::close_streams() {
+  last_receiver_ = {};
+  for (const auto& [number, receiver] : std::exchange(receivers_, {}))
+    receiver->handle_link_close();
+  output_.clear();
+  queued_bytes_ = 0;
+  needs_room_ = false;
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "server/forwarding/protocol.h"
+
+namespace keelkv::server {
+
+// One end of the connection between a gateway's worker and a primary's worker. It multiplexes the
+// streams of their shards, and batches their items into frames. It performs no I/O: a subclass
+// carries the frames, in order, and always reads. Not thread-safe.
+class Link {
+ public:
+  // One end of a stream.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+
+    // Returns false if the item violates the protocol.
+    virtual bool handle_item(const Item& item) = 0;
+    // Follows a has_room() that returned false.
+    virtual void handle_link_room() = 0;
+    // The receiver has been detached, and must not use the link again.
+    virtual void handle_link_close() = 0;
+  };
+
+  // Returns whether it has attached a receiver for a stream that the peer opens.
+  using Acceptor = std::function<bool(Link&, StreamNumber, ShardId, const StreamRequest&)>;
+
+  // A gateway's end has no acceptor.
+  explicit Link(Acceptor acceptor = {}) : acceptor_(std::move(acceptor)) {}
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  virtual ~Link() { close_streams(); }
+
+  // --- For the streams ---
+
+  StreamNumber open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver);
+  void attach_receiver(StreamNumber number, Receiver& receiver) { receivers_[number] = &receiver; }
+  // Detaches the receiver, and tells the peer.
+  void close_stream(StreamNumber number);
+
+  void send_item(StreamNumber number, const Item& item);
+  // Returns whether a payload of `byte_count` may be sent now. Large ones wait sooner, so that they
+  // do not delay the small ones.
+  bool has_room(std::size_t byte_count);
+
+  // --- For the transport ---
+
+  // After an error, the transport must close the connection.
+  Status handle_frame(std::string_view frame);
+  // Ends all streams, because the connection has closed.
+  void close_streams();
+
+ protected:
+  // Passes the items since the last call to `send_frame(std::string_view)`.
+  template <typename SendFrame>
+  void flush_items(SendFrame send_frame) {
+    if (output_.empty()) return;
+    // A transport within the process may call send_item() meanwhile.
+    output_.swap(sent_frame_);
+    send_frame(std::string_view(sent_frame_));
+    sent_frame_.clear();
+    if (sent_frame_.capacity() > kMiB) sent_frame_.shrink_to_fit();
+  }
+  // Reports how much the transport has yet to pass to the kernel. While needs_room() holds, it must
+  // report 0 as soon as that is so.
+  void set_queued_bytes(std::size_t byte_count);
+  bool needs_room() const { return needs_room_; }
+
+ private:
+  // Asks for a call of flush_items().
+  virtual void schedule_flush() = 0;
+
+  bool accept_stream(StreamNumber number, const Item& item);
+
+  const Acceptor acceptor_;
+  std::map<StreamNumber, Receiver*> receivers_;
+  StreamNumber next_number_ = 1;
+  // This caches the last lookup in `receivers_`. No stream has the number 0.
+  std::pair<StreamNumber, Receiver*> last_receiver_;
+  std::string output_;
+  std::string sent_frame_;
+  std::size_t queued_bytes_ = 0;
+  bool needs_room_ = false;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,169 @@
+#include "server/forwarding/primary_stream.h"
+
+#include "base/codec.h"
+#include "base/injection.h"
+#include "server/executor/port_executor.h"
+#include "server/forwarding/forwarded_client.h"
+
+namespace keelkv::server {
+
+PrimaryStream::PrimaryStream(PortExecutor& port, Link& link, StreamNumber number,
+                             StreamRequest request)
+    : port_(port),
+      tracker_(port.find_shard()->get_commit_tracker()),
+      link_(&link),
+      number_(number),
+      request_(std::move(request)) {
+  link.attach_receiver(number, *this);
+}
+
+PrimaryStream::~PrimaryStream() {
+  if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(number_);
+}
+
+bool PrimaryStream::is_remote() const {
+  return request_.node_name != port_.get_context().node_name;
+}
+
+bool PrimaryStream::is_in_term() const {
+  return fence_.term_id == tracker_.get_active_term_id() ||
+         (is_remote() && reach_injection_point("bug_keep_stream_across_terms"));
+}
+
+bool PrimaryStream::update() {
+  if (link_ == nullptr) return false;
+  if (fence_.term_id != 0 && !is_in_term()) {
+    if (reach_injection_point("bug_skip_final_replies")) return false;
+    for (const auto& client : clients_) {
+      if (client) client->send_final_replies();
+    }
+    return false;
+  }
+  if (!is_open_) {
+    advance_fence();
+    return true;
+  }
+  for (const SessionIndex index : std::exchange(aborted_indexes_, {})) {
+    if (find_client(index) == nullptr || !clients_[index]->is_aborted()) continue;
+    clients_[index].reset();
+  }
+  if (reported_commit_lsn_ < offered_lsn_) report_commit();
+  return true;
+}
+
+void PrimaryStream::advance_fence() {
+  if (fence_.term_id == 0) fence_ = port_.find_shard()->try_log_fence(request_.node_name);
+  if (fence_.term_id == 0) return tracker_.wait_for_state_change(*this);
+  if (!tracker_.is_committed(fence_)) return tracker_.wait_for_commit(*this, fence_.lsn);
+  is_open_ = true;
+  send_item({.type = ItemType::kStreamOpened, .value = fence_.lsn});
+}
+
+void PrimaryStream::wake() { port_.schedule_deferred_work(); }
+
+void PrimaryStream::report_commit() {
+  const Lsn commit_lsn = tracker_.get_commit_lsn(fence_.term_id);
+  if (commit_lsn <= reported_commit_lsn_) return;
+  reported_commit_lsn_ = commit_lsn;
+  send_item({.type = ItemType::kCommit, .value = commit_lsn});
+}
+
+bool PrimaryStream::try_offer(Lsn lsn) { return lsn <= offered_lsn_; }
+
+bool PrimaryStream::handle_item(const Item& item) {
+  if (item.type == ItemType::kCloseStream) {
+    link_->close_stream(number_);
+    handle_link_close();
+    return true;
+  }
+  if (!is_open_ || item.session_index > kMaxSessionIndex) return false;
+  if (item.type == ItemType::kSessionState && find_client(item.session_index) == nullptr) {
+    if (clients_.size() <= item.session_index) clients_.resize(item.session_index + 1);
+    clients_[item.session_index] = std::make_unique<ForwardedClient>(*this, item.session_index);
+  }
+  // The gateway may not know yet that this end has removed the client.
+  ForwardedClient* const client = find_client(item.session_index);
+  if (client == nullptr) return true;
+  if (item.type != ItemType::kCloseSession) return client->handle_item(item);
+  clients_[item.session_index].reset();
+  return true;
+}
+
+bool PrimaryStream::has_room(SessionIndex index, std::size_t byte_count) {
+  if (link_->has_room(byte_count)) [[likely]] {
+    return true;
+  }
+  if (room_waiters_.empty() || room_waiters_.back() != index) room_waiters_.push_back(index);
+  return false;
+}
+
+void PrimaryStream::handle_link_room() {
+  for (const SessionIndex index : std::exchange(room_waiters_, {})) {
+    if (ForwardedClient* client = find_client(index)) client->wake();
+  }
+}
+
+void PrimaryStream::handle_link_close() {
+  link_ = nullptr;
+  port_.schedule_deferred_work();
+}
+
+void PrimaryStream::schedule_client_removal(SessionIndex index) {
+  aborted_indexes_.push_back(index);
+  port_.schedule_deferred_work();
+}
+
+void PrimaryStream::apply_users() {
+  for (const auto& client : clients_) {
+    if (client) client->apply_users();
+  }
+}
+
+void PrimaryStream::send_event(const Message& event) {
+  if (link_ == nullptr || !is_open_ || !is_remote() || !link_->has_room(0)) return;
+  send_item({.type = ItemType::kEvent, .payload = encode(event)});
+}
+
+bool PrimaryStreams::accept_stream(Link& link, StreamNumber number, const StreamRequest& request) {
+  if (port_.find_shard() == nullptr) return false;
+  // Destroying the predecessor cancels its work, so that no record of it can follow the new fence.
+  std::unique_ptr<PrimaryStream>& stream = streams_[request.node_name];
+  if (stream && reach_injection_point("bug_keep_replaced_stream")) {
+    streams_[request.node_name + " replaced"] = std::move(stream);
+  }
+  stream.reset();
+  stream = std::make_unique<PrimaryStream>(port_, link, number, request);
+  handle_streams_change();
+  port_.schedule_deferred_work();
+  return true;
+}
+
+void PrimaryStreams::update_streams() {
+  const auto has_ended = [](const auto& entry) { return !entry.second->update(); };
+  if (std::erase_if(streams_, has_ended) > 0) handle_streams_change();
+}
+
+void PrimaryStreams::close_streams() {
+  if (streams_.empty()) return;
+  streams_.clear();
+  handle_streams_change();
+}
+
+void PrimaryStreams::handle_streams_change() {
+  std::vector<std::string> sites;
+  for (const auto& [node_name, stream] : streams_) {
+    if (stream->is_remote()) sites.push_back(stream->get_site());
+  }
+  port_.get_subscriptions().set_has_gateways(!sites.empty());
+  port_.update_key_observer();
+}
+
+void PrimaryStreams::apply_users() {
+  for (const auto& [node_name, stream] : streams_) stream->apply_users();
+}
+
+void PrimaryStreams::send_event(const Message& event) {
+  for (const auto& [node_name, stream] : streams_) stream->send_event(event);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,105 @@
+// The primary's end of the streams from gateways. Performs no I/O. Not thread-safe.
+// See docs/contributors/forwarding.md.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/forwarding/link.h"
+#include "server/subscription_registry.h"
+#include "shard/commit_tracker.h"
+
+namespace keelkv::server {
+
+class ForwardedClient;
+class PortExecutor;
+
+// One stream. It waits until the copy is the primary, logs its fence, and then serves requests for
+// as long as that term and its link last.
+class PrimaryStream final : private Link::Receiver, private shard::CommitTracker::Waiter {
+ public:
+  // The port's copy must outlive the stream.
+  PrimaryStream(PortExecutor& port, Link& link, StreamNumber number, StreamRequest request);
+  // Cancels all work of the stream that is not in the log yet.
+  ~PrimaryStream() override;
+
+  // --- For PrimaryStreams ---
+
+  // Returns false if the stream has ended.
+  bool update();
+  void apply_users();
+  void send_event(const Message& event);
+  const std::string& get_site() const { return request_.site; }
+  bool is_remote() const;
+
+  // --- For its clients ---
+
+  PortExecutor& get_port() const { return port_; }
+  Lsn get_fence_lsn() const { return fence_.lsn; }
+  // Once this is false, no request of the stream may execute.
+  bool is_serving() const { return link_ != nullptr && is_in_term(); }
+  void send_item(const Item& item) { link_->send_item(number_, item); }
+  // After this has returned false, the client is woken.
+  bool has_room(SessionIndex index, std::size_t byte_count);
+  // Precedes replies, so that the gateway knows which state they may show.
+  void report_commit();
+  bool may_offer() const { return may_offer_; }
+  // Returns whether a reply that depends on the uncommitted record `lsn` may be sent, because the
+  // gateway can tell when that is durable.
+  bool try_offer(Lsn lsn);
+  // Destroys the client after the running callback, and closes its connection to the gateway.
+  void schedule_client_removal(SessionIndex index);
+
+ private:
+  // Link::Receiver
+  bool handle_item(const Item& item) override;
+  void handle_link_room() override;
+  void handle_link_close() override;
+  // shard::CommitTracker::Waiter
+  void wake() override;
+
+  bool is_in_term() const;
+  void advance_fence();
+  ForwardedClient* find_client(SessionIndex index) const {
+    return index < clients_.size() ? clients_[index].get() : nullptr;
+  }
+
+  PortExecutor& port_;
+  shard::CommitTracker& tracker_;
+  Link* link_;
+  const StreamNumber number_;
+  const StreamRequest request_;
+  shard::Dependency fence_;
+  bool is_open_ = false;
+  bool may_offer_ = false;
+  Lsn reported_commit_lsn_ = 0;
+  Lsn offered_lsn_ = 0;
+  std::vector<std::unique_ptr<ForwardedClient>> clients_;  // By session index.
+  std::vector<SessionIndex> room_waiters_;
+  std::vector<SessionIndex> aborted_indexes_;
+};
+
+// The streams of one copy, at most one for each gateway.
+class PrimaryStreams {
+ public:
+  explicit PrimaryStreams(PortExecutor& port) : port_(port) {}
+
+  // Returns false if the port has no copy.
+  bool accept_stream(Link& link, StreamNumber number, const StreamRequest& request);
+  // Call this as deferred work, and after every change of the copy's state.
+  void update_streams();
+  void close_streams();
+  void apply_users();
+  // Passes a keyspace event to the gateways on other nodes.
+  void send_event(const Message& event);
+
+ private:
+  void handle_streams_change();
+
+  PortExecutor& port_;
+  std::map<std::string, std::unique_ptr<PrimaryStream>> streams_;  // By the gateway's node.
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,93 @@
+// The messages between a gateway and a primary. See docs/contributors/forwarding.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "commands/command_spec.h"
+
+namespace keelkv::server {
+
+// Identifies a stream on its link, and is never reused there.
+using StreamNumber = std::uint64_t;
+// Identifies a client on its gateway. A client that reuses an index continues the sequence numbers
+// of its predecessor, so the pair never repeats.
+using SessionIndex = std::uint32_t;
+using SequenceNumber = std::uint64_t;
+
+inline constexpr SessionIndex kMaxSessionIndex = 1U << 24;
+
+// A session forwards nothing further while it has this many unanswered requests or bytes.
+inline constexpr std::size_t kMaxForwardedRequestCount = 4096;
+inline constexpr std::size_t kMaxForwardedRequestBytes = 4 * kMiB;
+// The primary executes nothing for a session that has this many reply bytes without credit.
+inline constexpr std::size_t kReplyWindowBytes = 2 * kMiB;
+// Longer requests and replies are split, so that other sessions' items can pass between the parts.
+inline constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
+// A receipt carries replies up to this total size.
+inline constexpr std::size_t kMaxLoggedReplyBytes = kMiB;
+
+// Each comment names the fields of Item that the type uses.
+enum class ItemType : std::uint8_t {
+  // --- From the gateway ---
+  kOpenStream,    // `payload` is a StreamRequest.
+  kSessionState,  // `payload` is a SessionState, and `sequence` is that of the next request.
+  // `payload` continues the session's RESP input. The client has the replies before `sequence`, and
+  // `value` is the total size of the replies that no longer count toward the window.
+  kRequests,
+  kUnblock,  // Ends the blocked request `sequence`, with the error in `payload` if there is one.
+
+  // --- From either side ---
+  kCloseSession,
+  kCloseStream,
+
+  // --- From the primary ---
+  kStreamOpened,  // The fence record has committed at the LSN `value`.
+  kReplyPart,     // `payload` is a part of the reply to `sequence`, but not the last.
+  // `payload` ends the reply to `sequence`. It may leave once the LSN `value` is durable.
+  kReply,
+  kMessages,  // `payload` has the messages that the request `sequence` has published.
+  kBlocked,   // The request `sequence` waits for a key.
+  kCommit,    // The term's records up to the LSN `value` have committed.
+  kOffer,     // `payload` is a log::Offer.
+  kEvent,     // `payload` is the Message of a keyspace event.
+};
+
+// The unit that a link carries. Its encoding is the stream number and these fields, as varints.
+struct Item {
+  ItemType type = ItemType::kCloseStream;
+  SessionIndex session_index = 0;
+  SequenceNumber sequence = 0;
+  std::uint64_t value = 0;
+  std::string_view payload = {};
+};
+
+struct StreamRequest {
+  std::string node_name;
+  std::string site;
+};
+
+// What the primary needs to know about a connection to execute its requests.
+struct SessionState {
+  std::string user_name;
+  std::uint64_t user_id = 0;
+  bool is_resp3 = false;
+  std::uint32_t view = 0;
+  std::string address;
+  // The client's WATCH was executed on an earlier stream.
+  bool has_lost_watch = false;
+};
+
+// Returns whether a gateway's own copy can repeat the command, so that no receipt carries its
+// reply.
+inline bool is_repeatable_read(const commands::CommandSpec& spec) {
+  using namespace commands;
+  constexpr std::uint32_t kFlags =
+      kReadOnly | kWrite | kMayWrite | kBlocking | kNoFork | kReadsByPattern;
+  return (spec.flags & kFlags) == kReadOnly && spec.handler != nullptr && spec.has_keys() &&
+         (spec.categories & (kScriptingCategory | kTransactionCategory)) == 0;
+}
+
+}  // namespace keelkv::server

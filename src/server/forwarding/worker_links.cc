@@ -1,0 +1,227 @@
+#include "server/forwarding/worker_links.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "io/peer_link.h"
+#include "server/balancing/port_placement.h"
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+// No stream has the number 0, with which any other frame would start.
+constexpr std::string_view kPlacementPrefix{"\0", 1};
+
+std::string make_service_name(std::size_t worker_index) {
+  return fmt::format("forwarding/{}", worker_index);
+}
+
+}  // namespace
+
+class WorkerLinks::LocalLink final : public Link {
+ public:
+  LocalLink(io::EventLoop& loop, const std::unique_ptr<LocalLink>& other_end, Acceptor acceptor)
+      : Link(std::move(acceptor)), other_end_(other_end), hook_(loop, [this] { flush(); }) {}
+
+ private:
+  void schedule_flush() override { hook_.schedule(); }
+
+  void flush() {
+    flush_items([this](std::string_view frame) {
+      const Status status = other_end_->handle_frame(frame);
+      KEELKV_CHECK(status, "{}", status.error().message);
+    });
+    set_queued_bytes(0);
+  }
+
+  const std::unique_ptr<LocalLink>& other_end_;
+  io::IterationHook hook_;
+};
+
+class WorkerLinks::NetworkLink : public Link {
+ public:
+  NetworkLink(io::EventLoop& loop, Acceptor acceptor)
+      : Link(std::move(acceptor)), hook_(loop, [this] { flush(); }) {}
+
+  virtual io::PeerChannel* find_channel() = 0;
+
+ private:
+  void schedule_flush() override { hook_.schedule(); }
+
+  void flush() {
+    io::PeerChannel* const channel = find_channel();
+    if (channel == nullptr) return;
+    flush_items([channel](std::string_view frame) { channel->send_frame(frame); });
+    set_queued_bytes(channel->get_queued_bytes());
+    if (needs_room() || channel->get_queued_bytes() > kMaxChunkBytes) {
+      channel->request_drain_notification();
+    }
+  }
+
+  io::IterationHook hook_;
+};
+
+class WorkerLinks::IncomingLink final : public NetworkLink {
+ public:
+  IncomingLink(WorkerLinks& links, io::ReleasedStream connection)
+      : NetworkLink(links.worker_.get_loop(), links.make_acceptor()),
+        links_(links),
+        channel_(links.worker_.get_loop(), std::move(connection),
+                 {.handle_frame = std::bind_front(&IncomingLink::receive_frame, this),
+                  .handle_close = [this](const Error&) { links_.incoming_links_.erase(this); },
+                  .handle_output_drained = [this] { set_queued_bytes(0); }},
+                 kIdleTimeout) {
+    send_placement();
+  }
+
+  void send_placement() { channel_.send_frame(kPlacementPrefix, encode(links_.placement_)); }
+
+ private:
+  io::PeerChannel* find_channel() override { return &channel_; }
+
+  void receive_frame(std::string_view frame) {
+    if (const Status status = handle_frame(frame); !status) {
+      log_warning("closing the link from a gateway: {}", status.error().message);
+      links_.incoming_links_.erase(this);
+    }
+  }
+
+  WorkerLinks& links_;
+  io::PeerChannel channel_;
+};
+
+class WorkerLinks::OutgoingLink final : public NetworkLink {
+ public:
+  OutgoingLink(Worker& worker, Peer& peer, std::size_t worker_index)
+      : NetworkLink(worker.get_loop(), {}),
+        worker_(worker),
+        peer_(peer),
+        worker_index_(worker_index) {
+    connect();
+  }
+
+  io::PeerChannel* find_channel() override { return connection_->get_channel(); }
+
+ private:
+  void connect() {
+    connection_.emplace(
+        worker_.get_loop(), worker_.get_node().peer_context,
+        io::PeerAddress{
+            peer_.address.name, peer_.address.site, {peer_.address.host, peer_.address.port}},
+        make_service_name(worker_index_),
+        io::PeerChannel::Callbacks{
+            .handle_frame = std::bind_front(&OutgoingLink::receive_frame, this),
+            .handle_close = [this](const Error&) { close_streams(); },
+            .handle_output_drained = [this] { set_queued_bytes(0); }},
+        kIdleTimeout);
+  }
+
+  void receive_frame(std::string_view frame) {
+    const Status status = frame.starts_with(kPlacementPrefix)
+                              ? apply_placement(frame.substr(kPlacementPrefix.size()))
+                              : handle_frame(frame);
+    if (status) return;
+    log_warning("reopening the link to node {:?}: {}", peer_.address.name, status.error().message);
+    close_streams();
+    connect();
+  }
+
+  Status apply_placement(std::string_view bytes) {
+    KEELKV_ASSIGN_OR_RETURN(peer_.placement, decode<Placement>(bytes));
+    const std::size_t end_index = std::max(peer_.placement.worker_count, worker_index_ + 1);
+    peer_.links.erase(peer_.links.lower_bound(end_index), peer_.links.end());
+    return {};
+  }
+
+  Worker& worker_;
+  Peer& peer_;
+  const std::size_t worker_index_;
+  std::optional<io::PeerLink> connection_;
+};
+
+WorkerLinks::WorkerLinks(Worker& worker) : worker_(worker) {
+  local_gateway_end_ = std::make_unique<LocalLink>(worker.get_loop(), local_primary_end_, nullptr);
+  local_primary_end_ =
+      std::make_unique<LocalLink>(worker.get_loop(), local_gateway_end_, make_acceptor());
+}
+
+WorkerLinks::~WorkerLinks() = default;
+
+Link::Acceptor WorkerLinks::make_acceptor() {
+  return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {
+    ClientPort* const port = worker_.find_port(shard_id);
+    // Nodes of the previous release cannot read fences and receipts.
+    return port != nullptr && port->get_topology().cluster_version >= ClusterVersion::k2 &&
+           port->get_primary_streams().accept_stream(link, number, request);
+  };
+}
+
+Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
+  if (node_name == worker_.get_node().self.name) return local_gateway_end_.get();
+  auto entry = peers_.find(node_name);
+  if (entry == peers_.end()) {
+    const std::vector<log::NodeAddress>& addresses = worker_.get_state().topology->data_nodes;
+    const auto address = std::ranges::find(addresses, node_name, &log::NodeAddress::name);
+    if (address == addresses.end()) return nullptr;
+    entry = peers_.try_emplace(node_name, *address).first;
+  }
+  Peer& peer = entry->second;
+  // Every node has a worker 0, which reports the placement if the others have ceased to exist.
+  const auto get_link = [&](std::size_t worker_index) -> OutgoingLink& {
+    std::unique_ptr<OutgoingLink>& link = peer.links[worker_index];
+    if (!link) link = std::make_unique<OutgoingLink>(worker_, peer, worker_index);
+    return *link;
+  };
+  get_link(0);
+  const auto worker_index = peer.placement.worker_indexes.find(shard_id);
+  if (worker_index == peer.placement.worker_indexes.end()) return nullptr;
+  OutgoingLink& link = get_link(worker_index->second);
+  return link.find_channel() == nullptr ? nullptr : &link;
+}
+
+void WorkerLinks::accept_connection(io::ReleasedStream connection) {
+  auto link = std::make_unique<IncomingLink>(*this, std::move(connection));
+  const IncomingLink* const key = link.get();
+  incoming_links_.emplace(key, std::move(link));
+}
+
+void WorkerLinks::apply_topology() {
+  const control::Topology& topology = *worker_.get_state().topology;
+  std::erase_if(peers_, [&topology](const auto& entry) {
+    return std::ranges::count(topology.data_nodes, entry.second.address) == 0;
+  });
+  const NodeContext& node = worker_.get_node();
+  Placement placement{.worker_count = node.workers.size()};
+  for (const control::CopyAssignment& copy : topology.local_copies) {
+    if (const auto worker_index = node.placement->find_worker_index(copy.shard_id)) {
+      placement.worker_indexes[copy.shard_id] = *worker_index;
+    }
+  }
+  if (std::exchange(placement_, placement) == placement) return;
+  for (const auto& [key, link] : incoming_links_) link->send_placement();
+}
+
+std::map<std::string, io::PeerListener::Service> make_forwarding_services(NodeContext& node) {
+  using Channels = std::map<const io::PeerChannel*, std::unique_ptr<io::PeerChannel>>;
+  std::map<std::string, io::PeerListener::Service> services;
+  for (Worker* worker : node.workers) {
+    services[make_service_name(worker->get_index())] =
+        [worker, owned_channels = std::make_shared<Channels>()](
+            const io::PeerHello&, std::unique_ptr<io::PeerChannel> owned_channel) {
+          io::PeerChannel* const channel = owned_channel.get();
+          Channels* const channels = owned_channels.get();
+          channels->emplace(channel, std::move(owned_channel));
+          channel->set_callbacks({.handle_close = [=](const Error&) { channels->erase(channel); }});
+          channel->release([=](io::ReleasedStream connection) {
+            worker->post([worker, connection = std::move(connection)]() mutable {
+              worker->get_links().accept_connection(std::move(connection));
+            });
+            channels->erase(channel);
+          });
+        };
+  }
+  return services;
+}
+
+}  // namespace keelkv::server

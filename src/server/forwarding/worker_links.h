@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/peer_listener.h"
+#include "log/protocol/membership.h"
+#include "server/forwarding/link.h"
+
+namespace keelkv::server {
+
+class Worker;
+struct NodeContext;
+
+// Carries the links of one worker: one connection to each worker of another node that has a shard
+// for which this one is a gateway, those that such gateways open to it, and one link to itself.
+class WorkerLinks {
+ public:
+  explicit WorkerLinks(Worker& worker);
+  ~WorkerLinks();
+
+  // Returns the link to the worker that has the shard's copy on `node_name`. While there is none,
+  // it starts connecting and returns null.
+  Link* find_link(const std::string& node_name, ShardId shard_id);
+
+  void accept_connection(io::ReleasedStream connection);
+  // Follows a change of the worker's topology.
+  void apply_topology();
+
+ private:
+  class LocalLink;
+  class NetworkLink;
+  class IncomingLink;
+  class OutgoingLink;
+
+  // A node sends this on each link that it has accepted, and again after each change.
+  struct Placement {
+    std::size_t worker_count = 0;
+    std::map<ShardId, std::size_t> worker_indexes;
+
+    bool operator==(const Placement&) const = default;
+  };
+
+  struct Peer {
+    log::NodeAddress address;
+    Placement placement;
+    std::map<std::size_t, std::unique_ptr<OutgoingLink>> links;  // By the peer's worker index.
+  };
+
+  Link::Acceptor make_acceptor();
+
+  Worker& worker_;
+  Placement placement_;
+  std::unique_ptr<LocalLink> local_gateway_end_;
+  std::unique_ptr<LocalLink> local_primary_end_;
+  std::map<std::string, Peer> peers_;
+  std::map<const IncomingLink*, std::unique_ptr<IncomingLink>> incoming_links_;
+};
+
+// Returns one service of the peer port for each worker, which passes its connections to that
+// worker.
+std::map<std::string, io::PeerListener::Service> make_forwarding_services(NodeContext& node);
+
+}  // namespace keelkv::server

@@ -1,0 +1,112 @@
+#include "simulation/counter_client.h"
+
+#include "base/injection.h"
+#include "simulation/key_workload.h"
+
+namespace keelkv::simulation {
+namespace {
+
+constexpr std::size_t kMaxPipelineLength = 12;
+
+// The keys share their slots with the key workload, whose slots are moved.
+std::string get_counter_name(std::size_t index) {
+  return fmt::format("{{{}}}counter{}", get_key_name(index % kGroupCount), index);
+}
+
+}  // namespace
+
+CounterClient::CounterClient(CommandWorkload& workload, SimulatedDataNode& node,
+                             server::TestPort& port, std::uint64_t id)
+    : workload_(workload),
+      scheduler_(workload.scheduler),
+      node_(node),
+      counter_index_(workload.shown_counter_values.size()),
+      connection_(port, id, std::bind_front(&CounterClient::handle_reply, this)) {
+  workload.shown_counter_values.push_back(0);
+  connection_.use_gateway();
+  if (counter_index_ % 4 == 3) send_command({}, {"READONLY"});
+  schedule_batch();
+}
+
+void CounterClient::schedule_batch() {
+  node_.get_worker().schedule(scheduler_.draw_log_uniform_duration(300us, 100ms), [this] {
+    schedule_batch();
+    if (!workload_.is_running || requests_.size() >= kMaxPipelineLength) return;
+    for (std::size_t count = 1 + scheduler_.draw_index(4); count > 0; --count) send_request();
+  });
+}
+
+void CounterClient::send_request() {
+  const std::string name = get_counter_name(counter_index_);
+  switch (scheduler_.draw_index(8)) {
+    case 0:
+    case 1:
+      return send_command({Kind::kIncrement}, {"INCR", name});
+    case 2:
+    case 3:
+      return send_command({Kind::kRead}, {"GET", name});
+    case 4:
+      // This is a write that leaves no record.
+      return send_command({Kind::kRead}, {"GETEX", name});
+    case 5:
+      return send_command({}, {"PING"});
+    default:
+      return send_shared_read(workload_.last_shown_counter_index);
+  }
+}
+
+// A READONLY read need not see what the clients of other gateways have seen.
+void CounterClient::send_shared_read(std::size_t counter_index) {
+  if (counter_index_ % 4 == 3) return;
+  send_command({Kind::kSharedRead, counter_index, workload_.shown_counter_values[counter_index]},
+               {"GET", get_counter_name(counter_index)});
+}
+
+void CounterClient::send_command(const Request& request, server::TestConnection::Command command) {
+  requests_.push_back(request);
+  connection_.send_command(std::move(command));
+}
+
+void CounterClient::handle_reply(const resp::Reply& reply) {
+  if (requests_.empty()) return scheduler_.report_violation("a reply has no request");
+  const Request request = requests_.front();
+  requests_.pop_front();
+  if (reply.type == resp::ReplyType::kError) {
+    const bool is_uncertain =
+        request.kind != Kind::kSharedRead && reply.text.starts_with("UNCERTAIN");
+    if (is_uncertain && request.kind == Kind::kIncrement) ++uncertain_count_;
+    if (node_.get_site() == workload_.unaffected_site ||
+        !(is_uncertain || reply.text.starts_with("CLUSTERDOWN") ||
+          reply.text.contains("disks of the log nodes are full"))) {
+      scheduler_.report_violation("a client of {} got {:?}", node_.get_name(), reply.text);
+    }
+    return;
+  }
+  const bool is_status = reply.type == resp::ReplyType::kSimpleString;
+  const bool is_integer = reply.type == resp::ReplyType::kInteger;
+  if (is_status != (request.kind == Kind::kOther) ||
+      is_integer != (request.kind == Kind::kIncrement)) {
+    return scheduler_.report_violation("the replies of a pipeline are out of order");
+  }
+  if (is_status) return;
+  std::int64_t value = reply.integer;
+  if (!is_integer && !reply.text.empty()) value = std::stoll(reply.text);
+  if (request.kind == Kind::kSharedRead) {
+    if (value < request.min_value) {
+      scheduler_.report_violation("a read shows {} after a reply showed {}", value,
+                                  request.min_value);
+    }
+    return;
+  }
+  const std::int64_t expected_value = value_ + (is_integer ? 1 : 0);
+  if (value < expected_value || value > expected_value + uncertain_count_) {
+    return scheduler_.report_violation("counter {} is {} instead of {}, with {} uncertain",
+                                       counter_index_, value, expected_value, uncertain_count_);
+  }
+  reach_injection_point("simulation_counter_checked");
+  uncertain_count_ -= value - expected_value;
+  workload_.shown_counter_values[counter_index_] = value_ = value;
+  if (is_integer) workload_.last_shown_counter_index = counter_index_;
+}
+
+}  // namespace keelkv::simulation
