@@ -157,7 +157,11 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
 }
 
 Status ControlNode::listen(const io::PeerContext& context, const io::Endpoint& endpoint) {
-  return service_.listen(loop_, context, endpoint);
+  KEELKV_RETURN_IF_ERROR(service_.listen(loop_, context, endpoint));
+  for (auto& [name, service] : host_.make_peer_services()) {
+    service_.get_listener().add_service(name, std::move(service));
+  }
+  return {};
 }
 
 const ClusterMap& ControlNode::get_map() const {

@@ -15,7 +15,7 @@
 #include "control/memory_headroom.h"
 #include "control/shared_state_policy.h"
 #include "control/topology.h"
-#include "io/peer_channel.h"
+#include "io/peer_listener.h"
 
 namespace keelkv::log {
 class LeaseTable;
@@ -56,6 +56,9 @@ class DataNodeHost {
 
   // Starts a snapshot of the local copy, unless one is in progress.
   virtual void request_snapshot(ShardId shard_id) = 0;
+
+  // Returns the further services of the node's peer port, by name.
+  virtual std::map<std::string, io::PeerListener::Service> make_peer_services() = 0;
 
   // Receives a payload that another data node passed to ControlPlane::broadcast.
   virtual void deliver_broadcast(std::string payload) = 0;

@@ -24,6 +24,9 @@ class ControlService {
 
   Status listen(io::EventLoop& loop, const io::PeerContext& context, const io::Endpoint& endpoint);
 
+  // Precondition: listen() has succeeded.
+  io::PeerListener& get_listener() { return *listener_; }
+
   void send_status(const std::set<std::string>& subscribers, NodeStatus status);
 
  private:

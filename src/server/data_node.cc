@@ -201,6 +201,10 @@ class DataNode final : public control::DataNodeHost {
     run_on_workers(node_, &Worker::report_copies, callback);
   }
 
+  std::map<std::string, io::PeerListener::Service> make_peer_services() override {
+    return make_forwarding_services(node_);
+  }
+
   void deliver_broadcast(std::string payload) override {
     Result<std::vector<Message>> messages = decode<std::vector<Message>>(payload);
     if (!messages) {

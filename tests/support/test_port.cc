@@ -62,7 +62,7 @@ TestContext::TestContext(TestWorker& test_worker)
   users.record_confirmation(worker.read_clock() + 24h);
 }
 
-TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard)
+TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_view site)
     : TestContext(test_worker),
       PortExecutor({.commands = get_command_table(),
                     .state = state,
@@ -70,9 +70,20 @@ TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard)
                     .settings = settings,
                     .data_bytes = data_bytes,
                     .node_name = shard.get_options().node_name,
+                    .site = site,
                     .offload_thread = &offload_thread},
                    {}, test_worker.read_clock()) {
   set_shard(&shard);
+}
+
+std::unique_ptr<ClientExecutor> TestPort::make_forwarded_executor() {
+  forwarded_ids_.push_back(next_forwarded_id_++);
+  return std::make_unique<TestConnection>(*this, forwarded_ids_.back(), nullptr);
+}
+
+std::size_t TestPort::count_forwarded_clients() {
+  std::erase_if(forwarded_ids_, [this](std::uint64_t id) { return find_client(id) == nullptr; });
+  return forwarded_ids_.size();
 }
 
 void TestPort::schedule_deferred_work_at(MonotonicTime time) {
@@ -104,6 +115,17 @@ void TestConnection::send_command(Command command) {
   wake();
 }
 
+void TestConnection::append_input(std::string_view bytes) {
+  unparsed_input_ += bytes;
+  while (true) {
+    std::vector<std::string_view> arguments;
+    const resp::ParseResult result = resp::RequestParser().parse(unparsed_input_, arguments);
+    if (result.status != resp::ParseStatus::kComplete) return;
+    send_command({arguments.begin(), arguments.end()});
+    unparsed_input_.erase(0, result.byte_count);
+  }
+}
+
 void TestConnection::wake() {
   if (std::exchange(is_wakeup_scheduled_, true)) return;
   port_.worker.schedule_at(port_.read_clock(), [&port = port_, id = get_id()] {
@@ -120,6 +142,7 @@ void TestConnection::handle_wakeup() {
   port_.refresh_shard_time();
   MonotonicTime now = port_.read_clock();
   for (; !input_.empty() && !has_pending_request(); input_.pop_front()) {
+    if (find_forwarded_client() != nullptr && !find_forwarded_client()->can_execute()) break;
     const std::vector<std::string_view> arguments(input_.front().begin(), input_.front().end());
     const commands::CommandSpec* spec = get_command_table().resolve_command(arguments);
     if (!execute_request(spec, arguments, nullptr, now)) break;
@@ -130,6 +153,8 @@ void TestConnection::handle_wakeup() {
 }
 
 void TestConnection::deliver_replies() {
+  if (ForwardedClient* client = find_forwarded_client()) return client->send_replies();
+  if (GatewayClient* client = find_gateway_client()) client->flush(/*is_output_full=*/false);
   std::string output;
   get_output().get_gate().release_replies(output);
   if (get_output().get_gate().is_empty()) get_output().forget_released_replies();

@@ -22,6 +22,7 @@ class TestWorker {
   // `action` advances the offload thread by one step.
   virtual void schedule_offload_step(std::function<void()> action) = 0;
   virtual void handle_message(const Message& message) = 0;
+  virtual Link* find_link(const std::string& /*node_name*/) { return nullptr; }
 };
 
 // The objects to which an ExecutorContext refers.
@@ -39,21 +40,25 @@ struct TestContext {
 // It has the data commands, the transaction commands, PING, PUBLISH and READONLY.
 class TestPort final : public TestContext, public PortExecutor {
  public:
-  TestPort(TestWorker& test_worker, shard::Shard& shard);
+  // The bytes of `site` must outlive the port.
+  TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_view site = {});
   ~TestPort() override { set_shard(nullptr); }
 
   MonotonicTime read_clock() const override { return worker.read_clock(); }
+  Link* find_link(const std::string& node_name) override { return worker.find_link(node_name); }
+  std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
+  std::size_t count_forwarded_clients();
 
  private:
   void schedule_deferred_work() override { schedule_deferred_work_at(read_clock()); }
   void schedule_deferred_work_at(MonotonicTime time) override;
   void handle_write() override {}
-  Link* find_link(const std::string& /*node_name*/) override { return nullptr; }
-  std::unique_ptr<ClientExecutor> make_forwarded_executor() override { return nullptr; }
   void send_messages(std::vector<Message> messages) override;
   void confirm_users(std::uint64_t client_id, Duration timeout) override;
 
   std::set<MonotonicTime> scheduled_times_;
+  std::uint64_t next_forwarded_id_ = std::uint64_t{1} << 32;
+  std::vector<std::uint64_t> forwarded_ids_;
 };
 
 class TestConnection final : public ClientExecutor {
@@ -66,18 +71,21 @@ class TestConnection final : public ClientExecutor {
 
   void send_command(Command command);
   void wake() override;
-  bool is_leaving() const override { return false; }
+  bool is_leaving() const override {
+    return find_forwarded_client() != nullptr && find_forwarded_client()->is_cancelled();
+  }
+  void append_input(std::string_view bytes) override;
+  void abort() override {}
 
  private:
   void receive_message(const Message& /*message*/, const std::string* /*pattern*/) override {}
-  void append_input(std::string_view /*bytes*/) override {}
-  void abort() override {}
   void handle_wakeup();
   void deliver_replies();
 
   TestPort& port_;
   const ReplyHandler handle_reply_;
   std::deque<Command> input_;
+  std::string unparsed_input_;
   bool is_wakeup_scheduled_ = false;
 };
 

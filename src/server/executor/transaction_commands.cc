@@ -60,14 +60,6 @@ std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& b
   return token;
 }
 
-bool needs_keyspace(const ClientExecutor& client, const CommandQueue& queue) {
-  const auto has_handler = [](const QueuedCommand& command) {
-    return command.spec->handler != nullptr;
-  };
-  return (queue.flags & kWrite) != 0 || !client.get_watches().is_empty() ||
-         std::ranges::any_of(queue.commands, has_handler);
-}
-
 void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWriter& reply) {
   if (queue.has_rejected_command) {
     throw_error("EXECABORT Transaction discarded because of previous errors.");
@@ -80,7 +72,7 @@ void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWrite
     const auto error = client.check_permissions(*command.spec, command.arguments.get());
     if (error) throw_error("{}", describe_discarded_block(*error));
   }
-  if (!needs_keyspace(client, queue)) {
+  if (!client.needs_keyspace(queue)) {
     reply.write_array_header(block.size());
     for (const QueuedCommand& command : block) {
       client.execute_nested_command(*command.spec, command.arguments.get(), nullptr);
