@@ -94,7 +94,7 @@ struct ReplayBase {
   Lsn last_lsn = 0;
   TimeRange times;  // May be empty.
 
-  Lsn get_lsn() const { return snapshot ? snapshot->lsn : 0; }
+  Lsn get_lsn() const { return snapshot ? snapshot->lsn : Lsn(); }
 };
 
 // Returns the intact bases, oldest first.

@@ -45,7 +45,7 @@ void encode_value(ByteWriter& writer, const T& value) {
   const auto encode_field = [&writer](const auto& field) { encode_value(writer, field); };
   if constexpr (HasSchema<T>) {
     writer.write_string(encode_protobuf(value, T::kSchema));
-  } else if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+  } else if constexpr (UnsignedInteger<T> || std::is_enum_v<T>) {
     writer.write_varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {
     writer.write_signed_varint(value);
@@ -122,7 +122,7 @@ void decode_value(ByteReader& reader, T& value) {
     if (!decode_protobuf(reader.read_string(), T::kSchema, value)) reader.mark_failed();
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(narrow_integer<std::underlying_type_t<T>>(reader, reader.read_varint()));
-  } else if constexpr (std::is_unsigned_v<T>) {
+  } else if constexpr (UnsignedInteger<T>) {
     value = narrow_integer<T>(reader, reader.read_varint());
   } else if constexpr (std::is_integral_v<T>) {
     value = narrow_integer<T>(reader, reader.read_signed_varint());

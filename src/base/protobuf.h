@@ -106,7 +106,7 @@ void write_message(Message& message, const T& value);
 
 template <typename T>
 void write_field(ProtobufField field, const T& value) {
-  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+  if constexpr (AnyInteger<T> || std::is_enum_v<T>) {
     field.add_integer(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_floating_point_v<T>) {
     field.add_double(value);
@@ -175,7 +175,7 @@ class Reader {
   void read_field(ProtobufField field, int value_index, T& value) {
     if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(read_new_value<std::underlying_type_t<T>>(field, value_index));
-    } else if constexpr (std::is_integral_v<T>) {
+    } else if constexpr (AnyInteger<T>) {
       const std::uint64_t wide_value = field.get_integer(value_index);
       value = static_cast<T>(wide_value);
       is_valid_ &= static_cast<std::uint64_t>(value) == wide_value;

@@ -4,12 +4,19 @@
 #include <tuple>
 #include <utility>
 
+#include "base/tagged_integer.h"
+
 namespace keelkv {
 
 template <typename T, template <typename...> typename Template>
 inline constexpr bool kIsInstance = false;
 template <template <typename...> typename Template, typename... Arguments>
 inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept UnsignedInteger = std::is_unsigned_v<T> || kIsInstance<T, TaggedInteger>;
+template <typename T>
+concept AnyInteger = std::is_integral_v<T> || UnsignedInteger<T>;
 
 template <typename T>
 concept TupleLike = requires { std::tuple_size<T>::value; };

@@ -3,13 +3,15 @@
 
 #include <cstdint>
 
+#include "base/tagged_integer.h"
+
 namespace keelkv {
 
 // Log sequence number: the 1-based index of a record in one shard's log. 0 precedes all records.
-using Lsn = std::uint64_t;
+using Lsn = TaggedInteger<struct LsnTag>;
 
 // Term of one primary of a shard. 0 precedes the first election.
-using Epoch = std::uint64_t;
+using Epoch = TaggedInteger<struct EpochTag>;
 
 using ShardId = std::uint32_t;
 

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/type_traits.h"
+
 namespace keelkv::resp {
 
 enum class Protocol : std::uint8_t { kResp2 = 2, kResp3 = 3 };
@@ -34,7 +36,7 @@ class ReplyWriter {
   // `message` starts with the error code, as in "ERR syntax error". Replaces CR and LF with spaces.
   void write_error(std::string_view message) { write_line('-', message); }
 
-  template <std::integral Integer>
+  template <AnyInteger Integer>
   void write_integer(Integer value) {
     write_header(':', static_cast<std::int64_t>(value));
   }

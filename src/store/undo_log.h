@@ -86,7 +86,7 @@ class UndoLog {
   }
 
   // Returns the LSN of the newest uncommitted kClearTables record, or 0.
-  Lsn get_clear_lsn() const { return clear_lsns_.empty() ? 0 : clear_lsns_.back(); }
+  Lsn get_clear_lsn() const { return clear_lsns_.empty() ? Lsn() : clear_lsns_.back(); }
 
   // What is written here before push() becomes the inverse of the pushed record.
   EffectWriter& get_inverse_writer() { return inverses_; }

@@ -12,7 +12,7 @@
 namespace keelkv::log {
 
 // An election that cannot know the epochs of a missing member skips at least this many.
-inline constexpr Epoch kMinEpochGap = 1000;
+inline constexpr std::uint64_t kMinEpochGap = 1000;
 
 // By member index. Null for a member that has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
@@ -55,7 +55,7 @@ struct ElectionInput {
   Position missing_commit;  // An earlier election was lost for lack of it.
   // These members have to promise even if the others form a quorum.
   std::array<bool, kMemberCount> is_required{};
-  Epoch epoch_gap = 0;                 // The number of epochs to skip.
+  std::uint64_t epoch_gap = 0;         // The number of epochs to skip.
   std::optional<Exclusion> exclusion;  // Of the new epoch.
   std::string_view node_name;          // The proposer's data node.
   Epoch last_bypass_epoch = 0;         // The last one that the proposer has won with is_bypass().

@@ -31,13 +31,13 @@ class Acceptor {
 
   // The epoch whose appends are accepted, or 0.
   Epoch get_accepted_epoch() const {
-    return leader_epoch_ == state_.promised_epoch ? leader_epoch_ : 0;
+    return leader_epoch_ == state_.promised_epoch ? leader_epoch_ : Epoch();
   }
   Lsn get_commit_lsn() const { return commit_lsn_; }
   // The log is known to equal that of the accepted epoch's leader up to here.
   Lsn get_matched_lsn() const { return matched_lsn_; }
   // The leader cannot send the entries up to here, so they have to come from a peer.
-  Lsn get_catch_up_lsn() const { return get_accepted_epoch() == 0 ? 0 : catch_up_lsn_; }
+  Lsn get_catch_up_lsn() const { return get_accepted_epoch() == 0 ? Lsn() : catch_up_lsn_; }
   const LeaseGrant& get_lease() const { return lease_; }
 
   void create_log(const Membership& membership);

@@ -13,7 +13,7 @@ namespace keelkv::control {
 class ModelCluster {
  public:
   static constexpr std::uint64_t kCapacityBytes = 100 * kGiB;
-  static constexpr Lsn kRecordsPerStep = 1000;
+  static constexpr std::uint64_t kRecordsPerStep = 1000;
 
   // Initializes a cluster with that many data nodes and log nodes in each of sites a, b and c.
   ModelCluster(std::uint32_t shard_count, int nodes_per_site);

@@ -31,7 +31,7 @@ class SampleGenerator {
   void fill_value(T& value) {
     if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(1);
-    } else if constexpr (std::is_arithmetic_v<T>) {
+    } else if constexpr (AnyInteger<T> || std::is_floating_point_v<T>) {
       value = static_cast<T>(++counter_ % 100 + 1);
     } else if constexpr (std::is_same_v<T, std::string>) {
       value = "\xff\0"s + std::to_string(++counter_);
