@@ -1,7 +1,9 @@
 #include "simulation/command_workload.h"
 
 #include "base/injection.h"
+#include "simulation/counter_client.h"
 #include "simulation/key_workload.h"
+#include "simulation/simulated_links.h"
 
 namespace keelkv::simulation {
 namespace {
@@ -103,7 +105,7 @@ class CommandPort::Client {
   }
 
   bool is_idle() const {
-    if (operations_.empty()) return true;
+    if (operations_.empty() || connection_->is_blocked_on_primary()) return true;
     shard::Shard& shard = *port_.port_.find_shard();
     if (!connection_->is_blocked() || shard.get_role() != shard::Role::kPrimary) return false;
     store::Transaction& transaction =
@@ -263,8 +265,9 @@ CommandWorkload::CommandWorkload(Scheduler& run_scheduler)
   if (scheduler.draw_chance(0.5)) settings.script_timeout = 10ms;
 }
 
-CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard)
-    : workload_(workload), node_(node), port_(*this, shard) {
+CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard,
+                         SimulatedLinks* links)
+    : workload_(workload), node_(node), links_(links), port_(*this, shard, node.get_site()) {
   port_.settings.commands = workload.settings;
   if (workload.slot_workload) {
     for (const GroupKeys& keys : {GroupKeys(0), GroupKeys(1)}) {
@@ -275,6 +278,10 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
     }
     return;
   }
+  for (int count = 0; workload.uses_gateways && count < 2; ++count) {
+    counter_clients_.push_back(
+        std::make_unique<CounterClient>(workload, node, port_, ++connection_count_));
+  }
   using enum Client::Kind;
   for (const auto kind :
        {kWriter, kWriter, kWatcher, kWatcher, kConsumer, kConsumer, kReplicaReader}) {
@@ -284,8 +291,17 @@ CommandPort::CommandPort(CommandWorkload& workload, SimulatedDataNode& node, sha
 
 CommandPort::~CommandPort() = default;
 
+server::Link* CommandPort::find_link(const std::string& node_name) {
+  return links_->find_link(node_name);
+}
+
+bool CommandPort::should_use_gateway() {
+  return workload_.uses_gateways && workload_.scheduler.draw_chance(0.75);
+}
+
 bool CommandPort::is_idle() const {
   return !port_.offload_thread.has_task() && std::ranges::all_of(clients_, &Client::is_idle) &&
+         std::ranges::all_of(counter_clients_, &CounterClient::is_idle) &&
          std::ranges::all_of(slot_connections_, &SlotConnection::is_idle);
 }
 

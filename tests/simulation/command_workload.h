@@ -12,6 +12,9 @@
 
 namespace keelkv::simulation {
 
+class CounterClient;
+class SimulatedLinks;
+
 // What the clients of all copies share. It lives for a whole run.
 struct CommandWorkload {
   explicit CommandWorkload(Scheduler& run_scheduler);
@@ -25,14 +28,25 @@ struct CommandWorkload {
   bool is_running = true;
   // If this exists, its clients replace those of `checker`.
   std::optional<slot_check::SlotWorkload> slot_workload;
+
+  // If this is set, most clients use their node's gateway, and each port has counter clients.
+  bool uses_gateways = false;
+  bool has_link_faults = false;
+  // The counter clients of this site must get no error.
+  std::string unaffected_site;
+  std::vector<std::int64_t> shown_counter_values;
+  std::size_t last_shown_counter_index = 0;
 };
 
 // The port and the clients of one shard copy.
 class CommandPort final : private server::TestWorker {
  public:
-  CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard);
+  // `links` is null unless the workload uses gateways.
+  CommandPort(CommandWorkload& workload, SimulatedDataNode& node, shard::Shard& shard,
+              SimulatedLinks* links);
   ~CommandPort() override;
 
+  server::TestPort& get_port() { return port_; }
   void handle_shard_state_change() { port_.handle_shard_state_change(); }
   // Returns whether every request was answered, except those that wait for an empty queue.
   bool is_idle() const;
@@ -44,13 +58,17 @@ class CommandPort final : private server::TestWorker {
   void schedule_at(MonotonicTime time, std::function<void()> action) override;
   void schedule_offload_step(std::function<void()> action) override;
   void handle_message(const server::Message& message) override;
+  server::Link* find_link(const std::string& node_name) override;
+  bool should_use_gateway() override;
 
   CommandWorkload& workload_;
   SimulatedDataNode& node_;
+  SimulatedLinks* const links_;
   server::TestPort port_;
   std::uint64_t connection_count_ = 0;
   std::vector<std::unique_ptr<Client>> clients_;
   std::deque<SlotConnection> slot_connections_;
+  std::vector<std::unique_ptr<CounterClient>> counter_clients_;
 };
 
 }  // namespace keelkv::simulation

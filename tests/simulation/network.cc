@@ -29,6 +29,7 @@ struct Network::Socket {
 
   std::array<Side, 2> sides;
   int silent_check_count = 0;
+  bool has_message_faults = true;
 };
 
 void Network::cut_path(const std::string& source_node, const std::string& destination_node) {
@@ -54,11 +55,11 @@ void Network::send(const std::shared_ptr<Socket>& socket, int side, std::string 
   const auto draw_late_delay = [&] {
     return draw_delay(*socket) + scheduler_.draw_log_uniform_duration(100us, kMaxReorderingDelay);
   };
-  if (scheduler_.draw_chance(conditions.loss_probability)) return;
-  if (scheduler_.draw_chance(conditions.duplication_probability)) {
+  if (socket->has_message_faults && scheduler_.draw_chance(conditions.loss_probability)) return;
+  if (socket->has_message_faults && scheduler_.draw_chance(conditions.duplication_probability)) {
     deliver_after(draw_late_delay(), bytes);
   }
-  if (scheduler_.draw_chance(conditions.reordering_probability)) {
+  if (socket->has_message_faults && scheduler_.draw_chance(conditions.reordering_probability)) {
     return deliver_after(draw_late_delay(), std::move(bytes));
   }
   Duration& arrival_time = socket->sides[side].last_arrival_time;
@@ -166,6 +167,17 @@ void SimulatedEnvironment::reset_local_connections() {
   }
 }
 
+void SimulatedEnvironment::abandon_connection(log::ConnectionId connection,
+                                              std::vector<std::string> messages, Duration delay) {
+  const auto socket = connections_.extract(connection).mapped().socket;
+  network_.close_side(socket, kClientSide, false);
+  network_.scheduler_.schedule(delay,
+                               [&network = network_, socket, messages = std::move(messages)] {
+                                 for (const std::string& message : messages)
+                                   network.send(socket, kServerSide, message);
+                               });
+}
+
 log::ConnectionId SimulatedEnvironment::connect(const log::NodeAddress& node) {
   for (const auto& [id, connection] : connections_) {
     if (connection.destination == node) return id;
@@ -215,6 +227,7 @@ void SimulatedEnvironment::attempt_connection(log::ConnectionId connection) {
   }
   SimulatedEnvironment& server = *listener->second;
   const auto socket = std::make_shared<Network::Socket>();
+  socket->has_message_faults = has_message_faults_;
   socket->sides[kClientSide] = {node_, this, connection};
   socket->sides[kServerSide] = {server.node_, &server, server.next_id_++};
   iterator->second.socket = socket;

@@ -82,6 +82,11 @@ class SimulatedEnvironment final : public log::Environment {
   void reset_random_connection();
   // Resets the outgoing connections that stay inside the site.
   void reset_local_connections();
+  // Its outgoing connections then lose, duplicate and reorder nothing, like TCP.
+  void disable_message_faults() { has_message_faults_ = false; }
+  // Closes an outgoing connection without telling the peer, which gets `messages` after `delay`.
+  void abandon_connection(log::ConnectionId connection, std::vector<std::string> messages,
+                          Duration delay);
 
   MonotonicTime get_time() const override { return thread_.get_clock().get_time(); }
   UnixMilliseconds get_unix_time() const override { return thread_.get_clock().get_unix_time(); }
@@ -113,6 +118,7 @@ class SimulatedEnvironment final : public log::Environment {
   std::map<log::ConnectionId, Connection> connections_;
   log::ConnectionId next_id_ = 1;
   bool is_poll_scheduled_ = false;
+  bool has_message_faults_ = true;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
 };
 

@@ -55,6 +55,8 @@ class ReshardingCluster::Copy final : public server::PortExecutor {
   void schedule_deferred_work_at(MonotonicTime /*time*/) override {}
   void confirm_users(std::uint64_t /*client_id*/, Duration /*timeout*/) override {}
   void handle_write() override {}
+  server::Link* find_link(const std::string& /*node_name*/) override { return nullptr; }
+  std::unique_ptr<server::ClientExecutor> make_forwarded_executor() override { return nullptr; }
   void send_messages(std::vector<server::Message> /*messages*/) override {}
 };
 
@@ -63,6 +65,8 @@ class ReshardingCluster::Client final : public server::ClientExecutor {
   explicit Client(Copy& copy) : ClientExecutor(copy, 1) { reset_execution_state(); }
 
   void wake() override {}
+  void append_input(std::string_view /*bytes*/) override {}
+  void abort() override {}
   bool is_leaving() const override { return false; }
   void receive_message(const server::Message& /*message*/,
                        const std::string* /*pattern*/) override {}

@@ -7,6 +7,7 @@
 #include "base/threshold.h"
 #include "shard/shard.h"
 #include "simulation/forked_operation.h"
+#include "simulation/simulated_links.h"
 #include "store/defragmenter.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -161,7 +162,8 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
 
 class ShardApplication::Copy final : private shard::ShardHost {
  public:
-  Copy(ShardApplication& application, SimulatedDataNode& node, ShardId shard_id)
+  Copy(ShardApplication& application, SimulatedDataNode& node, ShardId shard_id,
+       SimulatedLinks* links)
       : application_(application),
         cluster_(application.cluster_),
         scheduler_(cluster_.get_scheduler()),
@@ -170,13 +172,14 @@ class ShardApplication::Copy final : private shard::ShardHost {
     connections_.emplace_back(application, node, shard_, shard::Access::kRead);
     connections_.emplace_back(application, node, shard_, shard::Access::kReplicaRead);
     if (application.command_workload_)
-      command_port_.emplace(*application.command_workload_, node, shard_);
+      command_port_.emplace(*application.command_workload_, node, shard_, links);
     node.get_worker().schedule_periodically(shard::Shard::kTickInterval, [this] { tick(); });
   }
 
   ~Copy() override { shard_.end_forked_requests(); }
 
   shard::Shard& get_shard() { return shard_; }
+  server::TestPort& get_port() { return command_port_->get_port(); }
   bool is_idle() const {
     return std::ranges::all_of(connections_, &Connection::is_idle) &&
            (!command_port_ || command_port_->is_idle());
@@ -323,8 +326,9 @@ class ShardApplication::Copy final : private shard::ShardHost {
 class ShardApplication::Node final : public NodeApplication {
  public:
   Node(ShardApplication& application, SimulatedDataNode& node) {
+    if (application.uses_gateways()) open_links(application, node);
     for (ShardId id = 0; id < application.cluster_.get_options().shard_count; ++id) {
-      copies.emplace_back(application, node, id);
+      copies.emplace_back(application, node, id, links.get());
     }
   }
 
@@ -335,7 +339,25 @@ class ShardApplication::Node final : public NodeApplication {
     copies[shard_id].get_shard().hand_over(successor_name);
   }
 
+  std::unique_ptr<SimulatedLinks> links;
   std::deque<Copy> copies;
+
+ private:
+  void open_links(ShardApplication& application, SimulatedDataNode& node) {
+    links = std::make_unique<SimulatedLinks>(
+        application.cluster_, node,
+        [this](server::Link& link, server::StreamNumber number, ShardId shard_id,
+               const server::StreamRequest& request) {
+          return copies[shard_id].get_port().get_primary_streams().accept_stream(link, number,
+                                                                                 request);
+        });
+    node.get_worker().schedule_periodically(
+        200ms, [this, &workload = *application.command_workload_] {
+          if (!workload.has_link_faults || !workload.scheduler.draw_chance(0.3)) return;
+          workload.scheduler.draw_chance(0.5) ? links->reset_random_connection()
+                                              : links->abandon_random_connection();
+        });
+  }
 };
 
 ShardApplication::ShardApplication(Cluster& cluster, double fork_probability)
@@ -401,6 +423,7 @@ bool ShardApplication::has_converged() {
     shard::Shard& primary = get_copy(*leader, shard_id).get_shard();
     if (primary.is_offloaded()) return false;
     owned_slot_count += primary.get_slot_ownership().get_served_slots().count();
+    std::size_t gateway_client_count = 0;
     for (const auto& node : cluster_.get_data_nodes()) {
       if (!node->is_running()) continue;
       Copy& copy = get_copy(*node, shard_id);
@@ -410,6 +433,12 @@ bool ShardApplication::has_converged() {
           shard.get_database().get_digest() != primary.get_database().get_digest()) {
         return false;
       }
+      if (uses_gateways()) gateway_client_count += copy.get_port().get_gateway().get_client_count();
+    }
+    // A session that has outlived its client could consume elements.
+    if (uses_gateways() &&
+        get_copy(*leader, shard_id).get_port().count_forwarded_clients() > gateway_client_count) {
+      return false;
     }
   }
   return owned_slot_count == kSlotCount && (!has_slot_workload() || check_slot_histories());

@@ -25,6 +25,11 @@ class ShardApplication final : public Application {
   void enable_command_workload() { command_workload_.emplace(cluster_.get_scheduler()); }
   // Adds the clients of support/slot_check. No clock is faulty then.
   void enable_slot_workload();
+  // Makes most clients of the enabled workload use their node's gateway.
+  CommandWorkload& enable_gateways() {
+    command_workload_->uses_gateways = true;
+    return *command_workload_;
+  }
   bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
@@ -32,6 +37,7 @@ class ShardApplication final : public Application {
   void handle_faults_ended() override {
     faults_end_time_ = cluster_.get_scheduler().get_time();
     if (clock_faults_) clock_faults_->stop();
+    if (command_workload_) command_workload_->has_link_faults = false;
   }
   bool is_available() override;
   void stop_workload() override {
@@ -49,6 +55,7 @@ class ShardApplication final : public Application {
   static Copy& get_copy(SimulatedDataNode& node, ShardId shard_id);
   bool has_slot_workload() const { return command_workload_ && command_workload_->slot_workload; }
   bool check_slot_histories();
+  bool uses_gateways() const { return command_workload_ && command_workload_->uses_gateways; }
   void report(const SimulatedDataNode& node, const std::string& violation);
   void deliver_move_message(ShardId shard_id, const std::string& message);
 

@@ -107,6 +107,7 @@ void TestPort::confirm_users(std::uint64_t client_id, Duration /*timeout*/) {
 TestConnection::TestConnection(TestPort& port, std::uint64_t id, ReplyHandler handle_reply)
     : ClientExecutor(port, id), port_(port), handle_reply_(std::move(handle_reply)) {
   reset_execution_state();
+  if (handle_reply_ && port.worker.should_use_gateway()) use_gateway();
 }
 
 void TestConnection::send_command(Command command) {

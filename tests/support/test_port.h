@@ -23,6 +23,8 @@ class TestWorker {
   virtual void schedule_offload_step(std::function<void()> action) = 0;
   virtual void handle_message(const Message& message) = 0;
   virtual Link* find_link(const std::string& /*node_name*/) { return nullptr; }
+  // Decides for each new connection.
+  virtual bool should_use_gateway() { return false; }
 };
 
 // The objects to which an ExecutorContext refers.

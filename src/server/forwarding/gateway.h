@@ -42,7 +42,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   // The port has lost its copy or has a new one.
   void handle_copy_change();
 
-  bool has_clients() const { return free_indexes_.size() < sessions_.size(); }
+  std::size_t get_client_count() const { return sessions_.size() - free_indexes_.size(); }
+  bool has_clients() const { return get_client_count() > 0; }
   GatewayStatistics& get_statistics() { return statistics_; }
 
   // --- For its clients ---
