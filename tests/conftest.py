@@ -1,5 +1,6 @@
 """Fixtures shared by all Python tests."""
 
+import itertools
 import os
 import shutil
 from collections import Counter
@@ -11,6 +12,7 @@ from typing import Any
 import pytest
 
 from harness import LocalCluster, ValkeyCluster, find_tool
+from harness.migration import Migration, StandaloneServer
 from history.checked_load import CheckedLoad
 
 
@@ -89,6 +91,38 @@ def valkey(tmp_path: Path, require_conda_tools: None) -> Iterator[ValkeyCluster]
     """A new one-shard Valkey cluster."""
     with ValkeyCluster(tmp_path / "valkey") as running_cluster:
         yield running_cluster
+
+
+@pytest.fixture
+def start_standalone(
+    tmp_path: Path, require_conda_tools: None
+) -> Iterator[Callable[..., StandaloneServer]]:
+    """A function that starts a standalone Valkey, or the server whose executable it gets."""
+    directories = (tmp_path / f"standalone{index}" for index in itertools.count())
+    with ExitStack() as cleanup:
+        yield lambda *arguments: cleanup.enter_context(
+            StandaloneServer(next(directories), *arguments)
+        )
+
+
+@pytest.fixture
+def standalone(start_standalone: Callable[..., StandaloneServer]) -> StandaloneServer:
+    """A new standalone Valkey."""
+    return start_standalone()
+
+
+@pytest.fixture
+def start_migration(tmp_path: Path) -> Iterator[Callable[..., Migration]]:
+    """A function that starts an import, with the arguments of Migration after its directory."""
+    directories = (tmp_path / f"migration{index}" for index in itertools.count())
+    with ExitStack() as cleanup:
+
+        def start(*arguments: Any) -> Migration:
+            migration = Migration(next(directories), *arguments)
+            cleanup.callback(migration.kill_import)
+            return migration
+
+        yield start
 
 
 def pytest_terminal_summary(terminalreporter: Any) -> None:

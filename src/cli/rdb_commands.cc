@@ -108,6 +108,7 @@ Status run_import(const ImportArguments& arguments) {
   if (arguments.follows_source) {
     KEELKV_ASSIGN_OR_RETURN(migration::Options options, arguments.migration.load());
     options.spool_directory = arguments.spool_directory;
+    options.may_replace_copy = arguments.may_replace;
     return migration::run_live_import(options);
   }
   if (arguments.paths.empty()) {
@@ -159,10 +160,10 @@ void add_import_command(CLI::App& application) {
       ->needs(follow);
   command.add_option("files", arguments->paths, "RDB files, such as one per source shard")
       ->excludes(follow);
-  command
-      .add_flag("--replace", arguments->may_replace,
-                "Accept a cluster that has keys, and overwrite those with the same names")
-      ->excludes(follow);
+  command.add_flag(
+      "--replace", arguments->may_replace,
+      "Accept a cluster that has keys, and overwrite those with the same names. With "
+      "--follow, delete an unfinished migration's copy if the source lacks its history");
   command.add_flag("--check", arguments->only_checks, "Only verify the files")->excludes(follow);
   set_action(command, [arguments] { return run_import(*arguments); });
 }

@@ -137,6 +137,16 @@ std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Req
   return replies;
 }
 
+std::vector<Result<resp::Reply>> ClusterClient::execute_on_nodes(
+    std::span<const io::Endpoint> endpoints, const Command& command) {
+  std::vector<Result<resp::Reply>> replies(endpoints.size());
+  for (std::size_t index = 0; index < endpoints.size(); ++index) {
+    get_connection(endpoints[index]).send_command(command, replies[index]);
+  }
+  wait_for_replies(std::min(kReplyTimeout, options_.timeout));
+  return replies;
+}
+
 Result<std::vector<resp::Reply>> ClusterClient::execute_all(std::span<const Request> requests) {
   std::vector<resp::Reply> replies;
   for (Result<resp::Reply>& reply : execute_once(requests)) {

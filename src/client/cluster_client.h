@@ -48,12 +48,16 @@ class ClusterClient {
   Status refresh_topology();
   // The primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
+  const std::vector<io::Endpoint>& get_known_endpoints() const { return known_endpoints_; }
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 
   // Sends each request once. The requests for one primary execute in order. Precondition:
   // refresh_topology() has succeeded.
   std::vector<Result<resp::Reply>> execute_once(std::span<const Request> requests);
+  // Sends `command` once to each of `endpoints`, which may be any nodes.
+  std::vector<Result<resp::Reply>> execute_on_nodes(std::span<const io::Endpoint> endpoints,
+                                                    const Command& command);
   // Like execute_once(), but returns only the first error if there is one.
   Result<std::vector<resp::Reply>> execute_all(std::span<const Request> requests);
   // Repeats requests through failovers and slot moves, so they may execute twice or out of order.

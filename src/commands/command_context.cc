@@ -20,6 +20,11 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     });
     return;
   }
+  // The only administrative writes are those of MIGRATION.
+  if (context.transaction.is_migrating() && (spec.flags & (kWrite | kAdmin)) == kWrite &&
+      !context.is_replicated) [[unlikely]] {
+    return reply.write_error(kMigratingError);
+  }
   context.add_work(kWorkPerArgument * context.arguments.size());
   const CommandSettings& settings = context.environment.get_settings();
   const std::size_t max_reply_bytes =

@@ -13,6 +13,9 @@ class Transaction;
 
 namespace keelkv::commands {
 
+inline constexpr std::string_view kMigratingError =
+    "MIGRATING The cluster accepts no writes until its live migration has ended";
+
 // Everything that a command handler can reach. Handlers know nothing about logs or sockets.
 struct CommandContext {
   store::Transaction& transaction;
@@ -21,6 +24,8 @@ struct CommandContext {
   resp::ReplyWriter& reply;
   Environment& environment;
   bool is_script_call = false;
+  // The source of a live migration has executed the command, and it must have the same result here.
+  bool is_replicated = false;
 
   void notify_event(EventClass event_class, std::string_view event, std::string_view key) const {
     if ((environment.get_settings().enabled_event_classes & event_class) != 0) [[unlikely]] {

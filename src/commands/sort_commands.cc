@@ -135,6 +135,15 @@ double parse_weight(std::string_view text) {
                      "ERR One or more scores can't be converted into double");
 }
 
+// Redis and Valkey leave the order of equal alphabetic weights to their hash tables and C library.
+void refuse_ties(std::span<const SortItem> sorted_items) {
+  const auto is_tie = [](const SortItem& left, const SortItem& right) {
+    return left.text == right.text && left.element != right.element;
+  };
+  if (std::ranges::adjacent_find(sorted_items, is_tie) == sorted_items.end()) return;
+  throw_error("AMBIGUOUS only the source knows the order of equal weights");
+}
+
 // Sorts at least the first `sorted_count` items.
 void sort_items(CommandContext& context, const SortOptions& options, std::vector<SortItem>& items,
                 std::size_t sorted_count) {
@@ -152,6 +161,10 @@ void sort_items(CommandContext& context, const SortOptions& options, std::vector
                        std::tie(right.score, right.text, right.element);
     return options.is_descending ? order > 0 : order < 0;
   };
+  if (context.is_replicated && options.is_alphabetic && options.weight_pattern) {
+    std::ranges::sort(items, is_ordered);
+    return refuse_ties(items);
+  }
   const auto sorted_end = items.begin() + static_cast<std::ptrdiff_t>(sorted_count);
   std::nth_element(items.begin(), sorted_end, items.end(), is_ordered);
   std::sort(items.begin(), sorted_end, is_ordered);

@@ -2,107 +2,133 @@
 
 #include <thread>
 
-#include "base/random.h"
-#include "migration/deadlines.h"
-#include "migration/progress.h"
-#include "migration/source.h"
+#include "base/injection.h"
+#include "migration/operations.h"
+#include "migration/source_fence.h"
 
 namespace keelkv::migration {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-// Deadlines that are at most this far beyond the expected end are restored during the pause.
-constexpr Duration kHorizonMargin = 30s;
-// A pass over the deadlines is assumed to take at most this long for each key of the largest shard.
-constexpr Duration kMaxTimePerKey = 20us;
+// The lock outlasts the pause by this much, so that a failed cutover can still resume the source.
+constexpr Duration kLockMargin = 3s;
 
 class Cutover {
  public:
-  Cutover(const Options& options, Duration timeout)
-      : options_(options), timeout_(timeout), source_(options.source), target_(options.target) {}
+  Cutover(const Options& options, const CutoverOptions& cutover_options,
+          const std::atomic<bool>& is_interrupted)
+      : database_(options.source.database),
+        options_(cutover_options),
+        is_interrupted_(is_interrupted),
+        source_(limit_timeout(options.source, options_.timeout)),
+        target_(limit_timeout(options.target, options_.timeout)) {}
 
-  Result<Duration> run_steps() {
-    KEELKV_RETURN_IF_ERROR(prepare_target());
-    const MonotonicTime pause_time = MonotonicClock::now();
-    if (const Status status = finish_target(pause_time + timeout_); !status) {
-      const Status resumed = send_to_primaries({"CLIENT", "UNPAUSE"});
-      // If this fails, a restart of the import resets the state.
-      std::ignore = target_.execute_on_key(
-          {"SET", make_state_key(), kFollowingState, "IFEQ", finishing_state_});
-      return make_error(status.error().code, "{}; {}", status.error().message,
-                        resumed ? "the source accepts writes again"
-                                : "CLIENT UNPAUSE failed: " + resumed.error().message);
+  Result<CutoverResult> run_steps() {
+    KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
+    KEELKV_ASSIGN_OR_RETURN(Control control, read_control(target_));
+    if (control.phase == Phase::kNone || is_aborted(control.phase)) {
+      return make_error(ErrorCode::kInvalidArgument, "{}", describe_phase(control.phase));
     }
-    return MonotonicClock::now() - pause_time;
+    KEELKV_RETURN_IF_ERROR(find_source_nodes());
+    // An earlier cutover may have been interrupted after its commit.
+    const bool is_committed = control.phase == Phase::kFinishing;
+    if (!is_committed) KEELKV_RETURN_IF_ERROR(wait_for_short_lag());
+
+    const MonotonicTime start_time = MonotonicClock::now();
+    if (options_.is_dry_run) {
+      KEELKV_RETURN_IF_ERROR(simulate_pause());
+    } else {
+      if (!is_committed) {
+        KEELKV_RETURN_IF_ERROR(lock_.acquire());
+        const MonotonicTime deadline = start_time + options_.timeout;
+        if (const Status status = pause_and_commit(deadline); !status) {
+          return roll_back(status.error(), deadline);
+        }
+        control = lock_.get_control();
+      }
+      reach_injection_point("cutover_committed");
+      fence_.disable_writes();
+      if (const Status status = end_migration(target_, control); !status) {
+        return make_error(status.error().code, "{}; {}", status.error().message, kRepeatAdvice);
+      }
+    }
+    return CutoverResult{MonotonicClock::now() - start_time, fence_.get_warnings()};
   }
 
  private:
-  // Does all the work that needs no pause.
-  Status prepare_target() {
-    KEELKV_RETURN_IF_ERROR(source_.refresh_topology());
-    KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
-    KEELKV_ASSIGN_OR_RETURN(const std::string state, read_state(target_));
-    if (state != kFollowingState) {
-      return make_error(
-          ErrorCode::kInvalidArgument, "{}",
-          state.empty()
-              ? "no migration is in progress"
-              : "another cutover has not finished; if it was interrupted, restart the import");
+  static constexpr std::string_view kRepeatAdvice =
+      "the source stays paused; check `keelkv migration status`, and run the cutover again";
+
+  Status find_source_nodes() {
+    if (const Status status = source_.refresh_topology(); !status) {
+      return make_error(status.error().code,
+                        "{}; if the source is lost, `keelkv migration detach` keeps the copy",
+                        status.error().message);
     }
     shards_ = list_shards(source_);
+    return fence_.find_nodes(shards_, options_.may_skip_replicas);
+  }
+
+  // The writes that arrive during one wait are the backlog of the next.
+  Status wait_for_short_lag() {
+    constexpr Duration kShortLag = 50ms;
     KEELKV_RETURN_IF_ERROR(check_topology());
-    KEELKV_RETURN_IF_ERROR(wait_for_import(MonotonicClock::now() + timeout_));
-    KEELKV_RETURN_IF_ERROR(copy_libraries(source_, target_));
-    KEELKV_ASSIGN_OR_RETURN(const UnixMilliseconds horizon, choose_horizon());
-    // Each pass handles the keys that were written during the one before.
-    for (std::uint64_t previous_count = UINT64_MAX;;) {
-      KEELKV_ASSIGN_OR_RETURN(const std::uint64_t count,
-                              restore_distant_deadlines(target_, horizon));
-      KEELKV_RETURN_IF_ERROR(wait_for_import(MonotonicClock::now() + timeout_));
-      if (count < kSlotCount || count > previous_count / 2) return {};
-      previous_count = count;
+    for (Duration previous_lag = Duration::max();;) {
+      const MonotonicTime start_time = MonotonicClock::now();
+      KEELKV_RETURN_IF_ERROR(wait_for_import(start_time + options_.timeout));
+      const Duration lag = MonotonicClock::now() - start_time;
+      if (lag < kShortLag || lag >= std::exchange(previous_lag, lag)) return {};
     }
   }
 
-  Result<UnixMilliseconds> choose_horizon() {
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes,
-                            target_.execute_on_all_shards({"DBSIZE"}));
-    const std::int64_t key_count = std::ranges::max(sizes, {}, &resp::Reply::integer).integer;
-    return get_unix_milliseconds() + (key_count * kMaxTimePerKey + timeout_ + kHorizonMargin) / 1ms;
-  }
-
-  // The first pause ends by itself at `deadline`, in case this process is killed.
-  Status finish_target(MonotonicTime deadline) {
-    KEELKV_RETURN_IF_ERROR(pause_source(timeout_));
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<Checkpoint> checkpoints, wait_for_import(deadline));
+  // Sends reads in place of the requests of a pause, which visits every slot twice.
+  Status simulate_pause() {
+    KEELKV_RETURN_IF_ERROR(wait_for_import(MonotonicClock::now() + options_.timeout));
+    KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     KEELKV_RETURN_IF_ERROR(check_topology());
-    KEELKV_RETURN_IF_ERROR(copy_libraries(source_, target_));
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> generations, check_markers(checkpoints));
-
-    KEELKV_RETURN_IF_ERROR(
-        target_.execute_on_key({"SET", make_state_key(), finishing_state_, "XX"}));
-    KEELKV_RETURN_IF_ERROR(finish_slots(target_, generations));
-    KEELKV_RETURN_IF_ERROR(pause_source(kFinalPause));
-    if (MonotonicClock::now() >= deadline) {
-      return make_error(ErrorCode::kTimeout, "the cutover took more than {} s",
-                        to_seconds(timeout_));
-    }
-    KEELKV_RETURN_IF_ERROR(check_topology());
-    KEELKV_RETURN_IF_ERROR(target_.execute_on_key({"DELIFEQ", make_state_key(), finishing_state_}));
-    KEELKV_ASSIGN_OR_RETURN(const std::string state, read_state(target_));
-    if (state.empty()) return {};
-    return make_error(ErrorCode::kCancelled, "an import or another cutover started meanwhile");
-  }
-
-  Status send_to_primaries(const client::Command& command) {
-    std::vector<client::Request> requests;
-    for (const Slot slot : source_.list_first_slots()) requests.push_back({slot, command});
-    KEELKV_RETURN_IF_ERROR(source_.execute_all(requests));
+    KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     return {};
   }
 
-  Status pause_source(Duration duration) {
-    return send_to_primaries({"CLIENT", "PAUSE", std::to_string(duration / 1ms), "WRITE"});
+  // The first pause ends by itself after `deadline`, in case this process is killed.
+  Status pause_and_commit(MonotonicTime deadline) {
+    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(options_.timeout));
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<ReplicationInfo> infos, wait_for_import(deadline));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause, infos));
+    // These offsets are final even if the first pause has ended early.
+    KEELKV_ASSIGN_OR_RETURN(const auto final_infos, wait_for_import(deadline));
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<SlotProgress> slots, lock_.seal_slots());
+    reach_injection_point("cutover_sealed");
+    while (reach_injection_point("cutover_waits_for_signal") && !is_interrupted_) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    KEELKV_RETURN_IF_ERROR(check_slots(slots, final_infos));
+    KEELKV_RETURN_IF_ERROR(copy_libraries(source_, target_, lock_.get_control()));
+    KEELKV_RETURN_IF_ERROR(check_topology());
+    KEELKV_RETURN_IF_ERROR(check_interruption());
+    has_requested_commit_ = true;
+    return lock_.commit();
+  }
+
+  // Only the holder of the lock may resume the source, because another cutover relies on its pause.
+  std::unexpected<Error> roll_back(const Error& error, MonotonicTime deadline) {
+    const bool has_lock =
+        !has_requested_commit_ && MonotonicClock::now() < deadline + kLockMargin / 2;
+    if (!has_lock && !lock_.acquire()) {
+      return make_error(error.code, "{}; {}", error.message, kRepeatAdvice);
+    }
+    const Status resumed = fence_.resume_writes();
+    // If this fails, the lock expires.
+    std::ignore = lock_.release();
+    return make_error(error.code, "{}; {}", error.message,
+                      resumed ? "the source accepts writes again"
+                              : "CLIENT UNPAUSE failed: " + resumed.error().message);
+  }
+
+  Status check_interruption() const {
+    if (is_interrupted_) return make_error(ErrorCode::kCancelled, "the cutover was interrupted");
+    return {};
   }
 
   // The keys that an unfinished slot move has transferred are missing on the target.
@@ -124,66 +150,65 @@ class Cutover {
     return {};
   }
 
-  // Returns each shard's checkpoint, once it includes all writes that the source has executed now.
-  Result<std::vector<Checkpoint>> wait_for_import(MonotonicTime deadline) {
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<ReplicationInfo> infos,
-                            read_replication_info(source_, shards_));
-    std::vector<Checkpoint> checkpoints;
-    while (checkpoints.size() < shards_.size()) {
-      const SourceShard& shard = shards_[checkpoints.size()];
-      const ReplicationInfo& info = infos[checkpoints.size()];
-      KEELKV_ASSIGN_OR_RETURN(
-          const std::optional<Checkpoint> checkpoint,
-          CheckpointKey(shard.slots, options_.source.database).read_checkpoint(target_));
-      const bool is_following = checkpoint && checkpoint->replication_id == info.id;
-      if (is_following && checkpoint->offset >= info.offset) {
-        checkpoints.push_back(*checkpoint);
-      } else if (MonotonicClock::now() < deadline) {
-        std::this_thread::sleep_for(kPollInterval);
-      } else {
-        return make_error(ErrorCode::kTimeout, "`keelkv import --follow` {} source {}",
-                          is_following
-                              ? fmt::format("is {} bytes behind", info.offset - checkpoint->offset)
-                              : "has not loaded",
-                          io::format_endpoint(shard.primary));
-      }
-    }
-    return checkpoints;
+  // Returns the offset that all of `slots` have reached in the history of `info`.
+  std::optional<std::int64_t> find_applied_offset(const SourceShard& shard,
+                                                  const ReplicationInfo& info,
+                                                  std::span<const SlotProgress> slots) const {
+    const auto checkpoint = find_checkpoint(slots, compute_scope(shard.slots, database_));
+    if (!checkpoint || checkpoint->replication_id != info.id) return std::nullopt;
+    return checkpoint->offset;
   }
 
-  // Returns the generation of each slot.
-  Result<std::vector<std::string>> check_markers(std::span<const Checkpoint> checkpoints) {
-    std::vector<Slot> slots;
-    for (const SourceShard& shard : shards_)
-      slots.insert(slots.end(), shard.slots.begin(), shard.slots.end());
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> markers, read_markers(target_, slots));
-    std::span<const resp::Reply> remaining = markers;
-    std::vector<std::string> generations(kSlotCount);
+  // Returns the present position of each shard, once the import has reached it.
+  Result<std::vector<ReplicationInfo>> wait_for_import(MonotonicTime deadline) {
+    KEELKV_ASSIGN_OR_RETURN(auto infos, read_replication_info(source_, shards_));
+    std::vector<Slot> first_slots;
+    for (const SourceShard& shard : shards_) first_slots.push_back(shard.slots.front());
+    for (std::size_t index = 0;; std::this_thread::sleep_for(kPollInterval)) {
+      KEELKV_RETURN_IF_ERROR(check_interruption());
+      KEELKV_ASSIGN_OR_RETURN(const auto slots, read_slots(target_, first_slots));
+      std::optional<std::int64_t> offset;
+      for (; index < shards_.size(); ++index) {
+        offset = find_applied_offset(shards_[index], infos[index], {&slots[index], 1});
+        if (offset < infos[index].offset) break;
+      }
+      if (index == shards_.size()) return infos;
+      if (MonotonicClock::now() < deadline) continue;
+      return make_error(ErrorCode::kTimeout, "`keelkv import --follow` {} source {}",
+                        offset ? fmt::format("is {} bytes behind", infos[index].offset - *offset)
+                               : "has not loaded",
+                        io::format_endpoint(shards_[index].primary));
+    }
+  }
+
+  Status check_slots(std::span<const SlotProgress> all_slots,
+                     std::span<const ReplicationInfo> infos) const {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
-      const SourceShard& shard = shards_[index];
-      if (!find_highest_offset(checkpoints[index], remaining.first(shard.slots.size()))) {
-        return make_error(ErrorCode::kUnavailable,
-                          "the copy of source {} must be reloaded; restart the import",
-                          io::format_endpoint(shard.primary));
-      }
-      remaining = remaining.subspan(shard.slots.size());
-      for (const Slot slot : shard.slots) generations[slot] = checkpoints[index].generation;
+      std::vector<SlotProgress> slots;
+      for (const Slot slot : shards_[index].slots) slots.push_back(all_slots[slot]);
+      if (find_applied_offset(shards_[index], infos[index], slots) >= infos[index].offset) continue;
+      return make_error(ErrorCode::kUnavailable, "the import has begun to reload source {}",
+                        io::format_endpoint(shards_[index].primary));
     }
-    return generations;
+    return {};
   }
 
-  const Options& options_;
-  const Duration timeout_;
-  const std::string finishing_state_ = "finishing " + generate_random_hex(16);
+  const std::uint64_t database_;
+  const CutoverOptions options_;
+  const std::atomic<bool>& is_interrupted_;
   client::ClusterClient source_;
   client::ClusterClient target_;
+  SourceFence fence_{source_};
+  CutoverLock lock_{target_, options_.timeout + kLockMargin};
   std::vector<SourceShard> shards_;
+  bool has_requested_commit_ = false;
 };
 
 }  // namespace
 
-Result<Duration> run_cutover(const Options& options, Duration timeout) {
-  return Cutover(options, timeout).run_steps();
+Result<CutoverResult> run_cutover(const Options& options, const CutoverOptions& cutover_options,
+                                  const std::atomic<bool>& is_interrupted) {
+  return Cutover(options, cutover_options, is_interrupted).run_steps();
 }
 
 }  // namespace keelkv::migration

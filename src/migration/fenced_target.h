@@ -5,9 +5,10 @@
 
 namespace keelkv::migration {
 
-// Returns a target whose writes execute only while their slot has the marker that `writer` wrote
-// last. `writer` must outlive the result, and must not flush while that is in use.
+// Returns a target whose writes execute only until `writer`, or a later one, commits another block
+// to their slot. `writer` must outlive the result, and must queue nothing while that is in use.
 std::unique_ptr<transfer::ImportTarget> make_fenced_target(client::ClusterOptions options,
-                                                           const SlotWriter& writer);
+                                                           const SlotWriter& writer,
+                                                           std::stop_token stop_token);
 
 }  // namespace keelkv::migration

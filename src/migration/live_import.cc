@@ -4,6 +4,7 @@
 #include <list>
 #include <thread>
 
+#include "migration/operations.h"
 #include "migration/shard_follower.h"
 #include "transfer/cluster_contents.h"
 
@@ -12,31 +13,114 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kProgressInterval = 1s;
+// The loop that polls the source must also notice the end of the migration.
+constexpr Duration kSourceTimeout = 3s;
 constexpr std::size_t kTotalLoadThreadCount = 12;
 
 // Runs one follower for each shard of the source's current topology.
 class LiveImport {
  public:
   explicit LiveImport(const Options& options)
-      : options_(options), source_(options.source), target_(options.target) {}
-  ~LiveImport() {
-    for (ShardFollower& follower : followers_) follower.request_stop();
-  }
+      : options_(options),
+        source_(limit_timeout(options.source, kSourceTimeout)),
+        target_(options.target) {}
+  ~LiveImport() { stop_followers(); }
 
   Status run_until_cutover() {
     KEELKV_RETURN_IF_ERROR(source_.refresh_topology());
     KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
-    KEELKV_RETURN_IF_ERROR(begin_migration());
-    KEELKV_RETURN_IF_ERROR(copy_libraries(source_, target_));
     shards_ = list_shards(source_);
+    KEELKV_ASSIGN_OR_RETURN(const Control control, take_ownership());
+    const Status status = follow_source(control);
+    if (status) return {};
+    stop_followers();
+    return make_error(status.error().code, "{}{}", status.error().message, abort_if_unused());
+  }
+
+ private:
+  void stop_followers() {
+    for (ShardFollower& follower : followers_) follower.request_stop();
+    followers_.clear();
+  }
+
+  Status check_target_is_empty() {
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes,
+                            target_.execute_on_all_shards({"DBSIZE"}));
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries,
+                            transfer::read_libraries(target_));
+    std::int64_t key_count = 0;
+    for (const resp::Reply& size : sizes) key_count += size.integer;
+    if (key_count == 0 && libraries.empty()) return {};
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "--follow needs an empty cluster, but this one has {} keys and {} function libraries",
+        key_count, libraries.size());
+  }
+
+  Status check_source_of_copy() {
+    KEELKV_ASSIGN_OR_RETURN(const auto infos, read_replication_info(source_, shards_));
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      KEELKV_ASSIGN_OR_RETURN(const auto slots, read_slots(target_, shards_[index].slots));
+      KEELKV_RETURN_IF_ERROR(check_history(source_, shards_[index], infos[index], slots));
+    }
+    return {};
+  }
+
+  // An import of another source must fail before it displaces the owner. Each follower repeats the
+  // check, so a source shard that is unavailable does not prevent the start.
+  Result<Control> take_ownership() {
+    if (const Status status = check_source_of_copy();
+        !status && status.error().code != ErrorCode::kUnavailable) {
+      if (status.error().code != ErrorCode::kAlreadyExists || !options_.may_replace_copy) {
+        return std::unexpected(status.error());
+      }
+      KEELKV_RETURN_IF_ERROR(abort_migration(target_));
+    }
+    return update_control(target_, [&](Control& control) -> Status {
+      if (control.phase == Phase::kFinishing || is_aborted(control.phase)) {
+        return make_error(ErrorCode::kAlreadyExists, "{}", describe_phase(control.phase));
+      }
+      if (control.phase == Phase::kNone) {
+        KEELKV_RETURN_IF_ERROR(check_target_is_empty());
+        control = {.phase = Phase::kStarting, .migration_id = generate_id()};
+      }
+      control.owner_id = owner_id_;
+      return {};
+    });
+  }
+
+  Status check_owner(const Control& control) const {
+    if (control.owner_id == owner_id_) return {};
+    return make_error(ErrorCode::kAlreadyExists, "another import has taken over the migration");
+  }
+
+  Status start_migration(const Control& control) {
+    KEELKV_RETURN_IF_ERROR(begin_slots(target_, control));
+    // A client may have loaded a library since the first check.
+    KEELKV_RETURN_IF_ERROR(check_target_is_empty());
+    KEELKV_RETURN_IF_ERROR(update_control(target_, [&](Control& current) {
+      if (current.phase == Phase::kStarting) current.phase = Phase::kFollowing;
+      return check_owner(current);
+    }));
+    return {};
+  }
+
+  Status follow_source(const Control& initial_control) {
+    if (initial_control.phase == Phase::kStarting) {
+      KEELKV_RETURN_IF_ERROR(start_migration(initial_control));
+    }
     update_followers();
     for (MonotonicTime progress_time = MonotonicClock::now();;) {
       std::this_thread::sleep_for(kPollInterval);
-      const Result<std::string> state = read_state(target_);
-      if (state && state->empty()) break;
-      if (!state) fmt::print(stderr, "KeelKV is unavailable: {}\n", state.error().message);
+      const Result<Control> control = read_control(target_);
+      if (control && control->phase == Phase::kNone) break;
+      if (control) KEELKV_RETURN_IF_ERROR(check_owner(*control));
+      if (!control) fmt::print(stderr, "KeelKV is unavailable: {}\n", control.error().message);
       for (ShardFollower& follower : followers_) KEELKV_RETURN_IF_ERROR(follower.poll_status());
-      poll_topology();
+      if (source_.refresh_topology()) {
+        follow_topology();
+        if (control) KEELKV_RETURN_IF_ERROR(update_libraries(*control));
+      }
       if (MonotonicClock::now() < progress_time) continue;
       print_progress();
       progress_time = MonotonicClock::now() + kProgressInterval;
@@ -45,33 +129,35 @@ class LiveImport {
     return {};
   }
 
- private:
-  // Resetting the state also makes an unfinished cutover fail.
-  Status begin_migration() {
-    KEELKV_ASSIGN_OR_RETURN(
-        const resp::Reply reset,
-        target_.execute_on_key({"SET", make_state_key(), kFollowingState, "XX"}));
-    if (!reset.is_null()) return {};
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> sizes,
-                            target_.execute_on_all_shards({"DBSIZE"}));
-    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries,
-                            transfer::read_libraries(target_));
-    std::int64_t key_count = 0;
-    for (const resp::Reply& size : sizes) key_count += size.integer;
-    if (key_count > 0 || !libraries.empty()) {
-      return make_error(
-          ErrorCode::kAlreadyExists,
-          "--follow needs an empty cluster, but this one has {} keys and {} function libraries",
-          key_count, libraries.size());
+  // A migration that has no complete slot must not keep the cluster from other uses. Returns the
+  // text that follows the import's error.
+  std::string_view abort_if_unused() {
+    const Result<Control> control = read_control(target_);
+    if (!control || control->owner_id != owner_id_) return "";
+    const auto slots = read_slots(target_, list_all_slots());
+    if (slots && std::ranges::none_of(*slots, &SlotProgress::is_complete) &&
+        abort_migration(target_, owner_id_)) {
+      return "";
     }
-    KEELKV_RETURN_IF_ERROR(target_.execute_on_key({"SET", make_state_key(), kFollowingState}));
-    return {};
+    return "\nKeelKV refuses writes until the migration ends. Run the import again to continue it, "
+           "or `keelkv migration abort` to delete the copy";
+  }
+
+  Status update_libraries(const Control& control) {
+    const std::uint64_t change_count = counters_.library_change_count;
+    if (control.phase != Phase::kFollowing || change_count == copied_library_change_count_)
+      return {};
+    Status status = copy_libraries(source_, target_, control);
+    if (status) copied_library_change_count_ = change_count;
+    if (status || status.error().code == ErrorCode::kUnavailable || is_fenced(status.error())) {
+      return {};
+    }
+    return status;
   }
 
   // Nodes disagree during a change, so a topology counts once two successive nodes have reported
   // it.
-  void poll_topology() {
-    if (!source_.refresh_topology()) return;
+  void follow_topology() {
     const std::vector<SourceShard> previous = std::exchange(shards_, list_shards(source_));
     if (previous == shards_) update_followers();
   }
@@ -85,7 +171,7 @@ class LiveImport {
         std::max<std::size_t>(kTotalLoadThreadCount / shards_.size(), 1);
     for (const SourceShard& shard : shards_) {
       if (std::ranges::count(followers_, shard, &ShardFollower::get_shard) > 0) continue;
-      followers_.emplace_back(options_, shard, thread_count, counters_);
+      followers_.emplace_back(options_, owner_id_, shard, thread_count, counters_);
     }
   }
 
@@ -111,10 +197,12 @@ class LiveImport {
   }
 
   const Options& options_;
+  const std::uint64_t owner_id_ = generate_id();
   client::ClusterClient source_;
   client::ClusterClient target_;
   std::vector<SourceShard> shards_;
   Counters counters_;
+  std::uint64_t copied_library_change_count_ = 0;
   std::list<ShardFollower> followers_;
 };
 

@@ -14,6 +14,13 @@ struct Options {
   // Without a selection, a key outside database 0 is an error.
   std::optional<std::uint64_t> database;
   std::string spool_directory;
+  // The copy may be replaced with the data of a source that does not continue its history.
+  bool may_replace_copy = false;
 };
+
+inline client::ClusterOptions limit_timeout(client::ClusterOptions options, Duration timeout) {
+  options.timeout = std::min(options.timeout, timeout);
+  return options;
+}
 
 }  // namespace keelkv::migration

@@ -1,9 +1,10 @@
 #include "migration/shard_follower.h"
 
-#include "base/random.h"
+#include "base/injection.h"
 #include "migration/replication_link.h"
 #include "migration/slot_writer.h"
 #include "migration/snapshot_loader.h"
+#include "migration/stream_reader.h"
 #include "migration/translator.h"
 
 namespace keelkv::migration {
@@ -12,27 +13,27 @@ namespace {
 constexpr Duration kReconnectDelay = 200ms;
 // Each snapshot makes the source fork, so one that keeps failing must not be requested forever.
 constexpr int kMaxUnfinishedSnapshotCount = 5;
-constexpr std::size_t kGenerationDigitCount = 12;
 
 // A failover of the source can lose writes that some slots have applied beyond the checkpoint. The
 // primary cannot detect that, because PSYNC names only the checkpoint.
-bool can_resume(const Checkpoint& checkpoint, std::span<const resp::Reply> markers,
+bool can_resume(const Origin& checkpoint, std::span<const SlotProgress> slots,
                 const ReplicationInfo& info) {
-  const std::optional<std::int64_t> highest_offset = find_highest_offset(checkpoint, markers);
-  if (!highest_offset) return false;
+  const std::int64_t highest_offset = std::max(
+      checkpoint.offset, std::ranges::max_element(slots, {}, &SlotProgress::offset)->offset);
   return checkpoint.replication_id == info.id ||
-         (checkpoint.replication_id == info.previous_id && *highest_offset < info.branch_offset);
+         (checkpoint.replication_id == info.previous_id && highest_offset < info.branch_offset);
 }
 
 }  // namespace
 
-ShardFollower::ShardFollower(const Options& options, SourceShard shard,
+ShardFollower::ShardFollower(const Options& options, std::uint64_t owner_id, SourceShard shard,
                              std::size_t load_thread_count, Counters& counters)
     : options_(options),
+      owner_id_(owner_id),
       shard_(std::move(shard)),
       load_thread_count_(load_thread_count),
-      checkpoint_key_(shard_.slots, options.source.database),
       counters_(counters),
+      source_(options.source),
       target_(options.target),
       result_(std::async(std::launch::async, [this] { return run_sessions(); })) {}
 
@@ -56,7 +57,7 @@ Status ShardFollower::run_sessions() {
     if (applied_offset_.exchange(-1) >= 0) last_message.clear();
     if (status) continue;
     const auto& [code, message] = status.error();
-    if (code != ErrorCode::kUnavailable ||
+    if ((code != ErrorCode::kUnavailable && !is_fenced(status.error())) ||
         unfinished_snapshot_count_ == kMaxUnfinishedSnapshotCount) {
       return make_error(code, "source {}: {}", io::format_endpoint(shard_.primary), message);
     }
@@ -66,62 +67,90 @@ Status ShardFollower::run_sessions() {
   return {};
 }
 
-Status ShardFollower::check_state() {
-  KEELKV_ASSIGN_OR_RETURN(const std::string state, read_state(target_));
-  if (state == kFollowingState) return {};
-  return make_error(ErrorCode::kUnavailable, "a cutover has begun");
+Result<Control> ShardFollower::allocate_epoch() {
+  return update_control(target_, [&](Control& control) -> Status {
+    if (control.phase != Phase::kFollowing && control.phase != Phase::kSealed) {
+      return make_error(ErrorCode::kUnavailable, "the migration is ending");
+    }
+    if (control.owner_id != owner_id_) {
+      return make_error(ErrorCode::kUnavailable, "this import no longer owns the migration");
+    }
+    if (control.phase == Phase::kSealed) {
+      KEELKV_ASSIGN_OR_RETURN(const bool is_running, is_cutover_running(target_, control));
+      if (is_running) return make_error(ErrorCode::kUnavailable, "a cutover has begun");
+      control.phase = Phase::kFollowing;
+      control.cutover_id = 0;
+    }
+    ++control.epoch;
+    return {};
+  });
 }
 
 Status ShardFollower::run_session() {
   ReplicationLink link(options_, shard_.primary, stop_source_.get_token());
   KEELKV_ASSIGN_OR_RETURN(const ReplicationInfo info, link.connect());
   KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
-  KEELKV_ASSIGN_OR_RETURN(const std::optional<Checkpoint> stored,
-                          checkpoint_key_.read_checkpoint(target_));
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> markers,
-                          read_markers(target_, shard_.slots));
-  // A cutover changes the state and then deletes the markers, so either this or acquire_slots()
-  // fails.
-  KEELKV_RETURN_IF_ERROR(check_state());
+  KEELKV_ASSIGN_OR_RETURN(const Control control, allocate_epoch());
+  SlotWriter writer(target_, control, stop_source_.get_token());
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<SlotProgress> slots, writer.acquire(shard_.slots));
+  KEELKV_RETURN_IF_ERROR(check_history(source_, shard_, info, slots));
 
-  Checkpoint checkpoint = stored.value_or(Checkpoint());
-  const bool is_resumable = stored && can_resume(checkpoint, markers, info);
+  const std::uint64_t scope = compute_scope(shard_.slots, options_.source.database);
+  const std::optional<Origin> checkpoint = find_checkpoint(slots, scope);
+  const bool is_resumable = checkpoint && can_resume(*checkpoint, slots, info);
+  Origin origin = checkpoint.value_or(Origin());
   KEELKV_ASSIGN_OR_RETURN(const ReplicationLink::StreamStart start,
-                          link.start_stream(is_resumable ? info.id : "", checkpoint.offset));
-  if (start.has_snapshot) {
-    ++unfinished_snapshot_count_;
-    checkpoint = {.generation = generate_random_hex(kGenerationDigitCount), .offset = start.offset};
-  }
-  checkpoint.replication_id = start.replication_id;
+                          link.start_stream(is_resumable ? info.id : "", origin.offset));
   print_event(fmt::format("{} at offset {}",
                           start.has_snapshot ? "receiving a snapshot" : "resuming", start.offset));
-
-  SlotWriter writer(target_, checkpoint.generation);
-  KEELKV_RETURN_IF_ERROR(writer.acquire_slots(shard_.slots, markers));
-  if (start.has_snapshot) KEELKV_RETURN_IF_ERROR(reload_slots(link, writer));
-  // The checkpoint must name the history before any marker has an offset of it.
-  writer.add_request(checkpoint_key_.make_write_request(checkpoint));
+  if (start.has_snapshot) {
+    origin = {
+        .generation = control.epoch, .is_complete = true, .scope = scope, .offset = start.offset};
+  }
+  origin.address = io::format_endpoint(shard_.primary);
+  origin.run_id = info.run_id;
+  origin.replication_id = start.replication_id;
+  if (start.has_snapshot) KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, origin));
+  // These blocks fence late duplicates of the load. They also name the history before any slot has
+  // an offset of it.
+  for (const Slot slot : shard_.slots) writer.add_origin(slot, origin);
   KEELKV_RETURN_IF_ERROR(writer.flush());
   unfinished_snapshot_count_ = 0;
+  ++counters_.library_change_count;
 
-  Status status = apply_stream(link, writer, std::move(checkpoint));
-  if (status || status.error().code == ErrorCode::kInvalidArgument) {
-    // Resuming would reach the same command again.
-    KEELKV_RETURN_IF_ERROR(target_.execute_idempotent({checkpoint_key_.make_delete_request()}));
+  Status status = apply_stream(link, writer, std::move(origin));
+  if (!status && status.error().message.contains(": AMBIGUOUS ")) {
+    print_event("reloading: " + status.error().message);
+    status = {};
+  }
+  if (status ||
+      (status.error().code == ErrorCode::kInvalidArgument && !is_fenced(status.error()))) {
+    KEELKV_RETURN_IF_ERROR(mark_for_reload());
   }
   return status;
 }
 
-Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer) {
-  // Any cutover that changes the state after this finds the new generation, and fails.
-  KEELKV_RETURN_IF_ERROR(check_state());
-  KEELKV_RETURN_IF_ERROR(clear_slots(target_, writer, shard_.slots));
+// Resuming would reach the same command again.
+Status ShardFollower::mark_for_reload() {
+  KEELKV_ASSIGN_OR_RETURN(const Control control, allocate_epoch());
+  SlotWriter writer(target_, control, stop_source_.get_token());
+  KEELKV_ASSIGN_OR_RETURN(const auto slots, writer.acquire(std::span(shard_.slots).first(1)));
+  Origin checkpoint = slots.front().origin.value_or(Origin());
+  checkpoint.needs_reload = true;
+  writer.add_origin(shard_.slots.front(), checkpoint);
+  return writer.flush();
+}
+
+// The old copy stays until the whole snapshot has arrived, because the source may be lost earlier.
+Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer, Origin origin) {
+  ++unfinished_snapshot_count_;
+  origin.is_complete = false;
   return link.receive_snapshot([&](std::string_view snapshot) -> Status {
     const MonotonicTime start_time = MonotonicClock::now();
+    for (const Slot slot : shard_.slots) writer.add_reset(slot, origin);
+    KEELKV_RETURN_IF_ERROR(writer.flush());
     KEELKV_RETURN_IF_ERROR(load_snapshot(options_, snapshot, writer, load_thread_count_,
                                          stop_source_.get_token(), counters_.loaded_key_count));
-    // A late duplicate of a loaded key would undo a later write or a restored deadline.
-    KEELKV_RETURN_IF_ERROR(writer.renew_markers());
     print_event(fmt::format("loaded {} bytes in {:.2f} s", snapshot.size(),
                             to_seconds(MonotonicClock::now() - start_time)));
     return {};
@@ -129,43 +158,41 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer) {
 }
 
 // The checkpoint of each batch commits with the next batch, or alone if no input is waiting.
-Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer,
-                                   Checkpoint checkpoint) {
-  resp::RequestParser parser;
-  std::string buffer;
-  std::vector<std::string_view> arguments;
+Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint) {
+  StreamReader reader;
   for (bool has_queued_checkpoint = false;;) {
     applied_offset_ = checkpoint.offset;
     link.acknowledge_offset(checkpoint.offset);
-    KEELKV_RETURN_IF_ERROR(link.read_stream(buffer, /*should_wait=*/!has_queued_checkpoint));
-    std::size_t parsed_bytes = 0;
+    KEELKV_RETURN_IF_ERROR(
+        link.read_stream(reader.get_buffer(), /*should_wait=*/!has_queued_checkpoint));
+    const std::int64_t batch_offset = checkpoint.offset;
     std::uint64_t write_count = 0;
-    while (parsed_bytes < buffer.size()) {
-      arguments.clear();
-      const resp::ParseResult parsed =
-          parser.parse(std::string_view(buffer).substr(parsed_bytes), arguments);
-      if (parsed.status == resp::ParseStatus::kIncomplete) break;
-      if (parsed.status == resp::ParseStatus::kError) {
-        return make_error(ErrorCode::kInvalidArgument, "cannot parse the command at offset {}: {}",
-                          checkpoint.offset, parser.get_error());
-      }
-      parsed_bytes += parsed.byte_count;
-      checkpoint.offset += parsed.byte_count;
-      if (arguments.empty()) continue;
-      KEELKV_ASSIGN_OR_RETURN(
-          Translation translation,
-          translate_command(arguments, options_.database, checkpoint.selected_database));
-      if (translation.needs_reload) return {};
-      write_count += translation.requests.empty() ? 0 : 1;
-      for (client::Request& request : translation.requests) {
-        writer.add_write(std::move(request), checkpoint.offset);
+    Result<Translation> translation;
+    while (translation && translation->reload_cause.empty()) {
+      KEELKV_ASSIGN_OR_RETURN(const std::optional<StreamReader::Command> command,
+                              reader.read_command());
+      if (!command) break;
+      checkpoint.offset += command->size_bytes;
+      if (command->arguments.empty()) continue;
+      translation =
+          translate_command(command->arguments, options_.database, checkpoint.selected_database);
+      if (!translation) break;
+      if (translation->changes_libraries) ++counters_.library_change_count;
+      write_count += translation->requests.empty() ? 0 : 1;
+      for (client::Request& request : translation->requests) {
+        writer.add_write(std::move(request), checkpoint.offset, translation->has_large_result);
       }
     }
-    buffer.erase(0, parsed_bytes);
     KEELKV_RETURN_IF_ERROR(writer.flush());
+    if (write_count > 0) reach_injection_point("migration_writes_applied");
     counters_.write_count += write_count;
-    has_queued_checkpoint = parsed_bytes > 0;
-    if (has_queued_checkpoint) writer.add_request(checkpoint_key_.make_write_request(checkpoint));
+    if (!translation) return std::unexpected(translation.error());
+    if (!translation->reload_cause.empty()) {
+      print_event("reloading: " + translation->reload_cause);
+      return {};
+    }
+    has_queued_checkpoint = checkpoint.offset > batch_offset;
+    if (has_queued_checkpoint) writer.add_origin(shard_.slots.front(), checkpoint);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <stop_token>
 
 #include "migration/options.h"
-#include "migration/progress.h"
 #include "migration/source.h"
 
 namespace keelkv::migration {
@@ -18,12 +17,15 @@ class SlotWriter;
 struct Counters {
   std::atomic<std::uint64_t> loaded_key_count = 0;
   std::atomic<std::uint64_t> write_count = 0;
+  // This increases whenever the source's function libraries may have changed.
+  std::atomic<std::uint64_t> library_change_count = 1;
 };
 
 class ShardFollower {
  public:
-  ShardFollower(const Options& options, SourceShard shard, std::size_t load_thread_count,
-                Counters& counters);
+  // `owner_id` is the Control::owner_id of this process.
+  ShardFollower(const Options& options, std::uint64_t owner_id, SourceShard shard,
+                std::size_t load_thread_count, Counters& counters);
   // Waits for the thread.
   ~ShardFollower() { request_stop(); }
 
@@ -38,16 +40,18 @@ class ShardFollower {
   Status run_sessions();
   // A session lasts for one replication connection. It succeeds if the shard must be reloaded.
   Status run_session();
-  Status reload_slots(ReplicationLink& link, SlotWriter& writer);
-  Status apply_stream(ReplicationLink& link, SlotWriter& writer, Checkpoint checkpoint);
-  Status check_state();
+  Result<Control> allocate_epoch();
+  Status reload_slots(ReplicationLink& link, SlotWriter& writer, Origin origin);
+  Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint);
+  Status mark_for_reload();
   void print_event(std::string_view text) const;
 
   const Options& options_;
+  const std::uint64_t owner_id_;
   const SourceShard shard_;
   const std::size_t load_thread_count_;
-  const CheckpointKey checkpoint_key_;
   Counters& counters_;
+  client::ClusterClient source_;
   client::ClusterClient target_;
   std::atomic<std::int64_t> applied_offset_ = -1;
   int unfinished_snapshot_count_ = 0;

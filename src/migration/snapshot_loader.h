@@ -9,11 +9,8 @@
 
 namespace keelkv::migration {
 
-// Deletes all keys of `slots`, except the markers and the state key.
-Status clear_slots(client::ClusterClient& target, SlotWriter& writer, std::vector<Slot> slots);
-
-// Writes the keys of `snapshot` that are in the slots of `writer`, with postponed deadlines, and
-// adds the number of keys to `key_count` as it proceeds.
+// Writes the keys of `snapshot` that are in the slots of `writer`, and adds the number of keys to
+// `key_count` as it proceeds.
 Status load_snapshot(const Options& options, std::string_view snapshot, const SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
                      std::atomic<std::uint64_t>& key_count);

@@ -1,10 +1,22 @@
 #include "migration/source.h"
 
-#include "rdb/dump_payload.h"
 #include "resp/numbers.h"
 #include "transfer/cluster_contents.h"
 
 namespace keelkv::migration {
+namespace {
+
+// A failover may lose the last writes. A restart from an old snapshot also branches the history,
+// but may lose any number of them, so it counts only if it has everything that `slot` has.
+bool continues_history(const io::Endpoint& primary, const ReplicationInfo& info,
+                       const SlotProgress& slot) {
+  const Origin& origin = *slot.origin;
+  if (origin.run_id == info.run_id || origin.replication_id == info.id) return true;
+  return origin.replication_id == info.previous_id &&
+         (origin.address != io::format_endpoint(primary) || slot.offset < info.branch_offset);
+}
+
+}  // namespace
 
 std::vector<SourceShard> list_shards(const client::ClusterClient& source) {
   std::vector<SourceShard> shards;
@@ -37,14 +49,15 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
       .id = std::string(find_info_field(info, "master_replid")),
       .offset = *offset,
       .previous_id = std::string(find_info_field(info, "master_replid2")),
-      .branch_offset = resp::parse_int64(find_info_field(info, "second_repl_offset")).value_or(0)};
+      .branch_offset = resp::parse_int64(find_info_field(info, "second_repl_offset")).value_or(0),
+      .run_id = std::string(find_info_field(info, "run_id"))};
 }
 
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,
                                                            std::span<const SourceShard> shards) {
   std::vector<client::Request> requests;
   for (const SourceShard& shard : shards) {
-    requests.push_back({shard.slots.front(), {"INFO", "replication"}});
+    requests.push_back({shard.slots.front(), {"INFO", "server", "replication"}});
   }
   KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, source.execute_all(requests));
   std::vector<ReplicationInfo> infos;
@@ -55,13 +68,43 @@ Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient
   return infos;
 }
 
-Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target) {
+Status check_history(client::ClusterClient& source, const SourceShard& shard,
+                     const ReplicationInfo& info, std::span<const SlotProgress> slots) {
+  std::vector<SourceShard> shards;
+  std::vector<ReplicationInfo> infos;
+  for (const SlotProgress& slot : slots) {
+    if (!slot.is_complete() || continues_history(shard.primary, info, slot)) continue;
+    // The slot may have moved here from another shard of the source, which may no longer exist.
+    const auto is_own_slot = [&](const SlotProgress& other) {
+      return other.origin && other.origin->replication_id != slot.origin->replication_id &&
+             continues_history(shard.primary, info, other);
+    };
+    if (shards.empty()) {
+      if (std::ranges::any_of(slots, is_own_slot)) return {};
+      KEELKV_RETURN_IF_ERROR(source.refresh_topology());
+      shards = list_shards(source);
+      KEELKV_ASSIGN_OR_RETURN(infos, read_replication_info(source, shards));
+    }
+    std::size_t index = 0;
+    while (index < shards.size() && !continues_history(shards[index].primary, infos[index], slot)) {
+      ++index;
+    }
+    if (index < shards.size()) continue;
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "{} lacks the history that KeelKV has copied from {}: it has restarted, or is another "
+        "source. The copy is unchanged. Use it with `keelkv migration detach`, or replace it with "
+        "`keelkv import --follow --replace`",
+        io::format_endpoint(shard.primary), slot.origin->address);
+  }
+  return {};
+}
+
+Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target,
+                      const Control& control) {
   KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries,
                           transfer::read_libraries(source));
-  const std::vector<std::string_view> views(libraries.begin(), libraries.end());
-  KEELKV_RETURN_IF_ERROR(
-      target.execute_on_all_shards({"FUNCTION", "RESTORE", rdb::dump_libraries(views), "FLUSH"}));
-  return {};
+  return replace_libraries(target, control, libraries);
 }
 
 }  // namespace keelkv::migration

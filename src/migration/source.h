@@ -1,7 +1,7 @@
 // Queries of the Redis or Valkey that is being migrated.
 #pragma once
 
-#include "client/cluster_client.h"
+#include "migration/target_state.h"
 
 namespace keelkv::migration {
 
@@ -23,6 +23,8 @@ struct ReplicationInfo {
   // After a failover, the offsets below `branch_offset` are shared with the history `previous_id`.
   std::string previous_id;
   std::int64_t branch_offset = 0;
+  // This identifies the process.
+  std::string run_id;
 };
 
 // Returns the value of a field in the reply of INFO, or an empty string.
@@ -33,7 +35,13 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info, const io::
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,
                                                            std::span<const SourceShard> shards);
 
-// Replaces the function libraries of `target`.
-Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target);
+// Fails with ErrorCode::kAlreadyExists if loading `shard`, whose primary has `info`, would replace
+// a copy that the source has lost or never had. `slots` is the progress of the shard's slots.
+Status check_history(client::ClusterClient& source, const SourceShard& shard,
+                     const ReplicationInfo& info, std::span<const SlotProgress> slots);
+
+// Replaces the function libraries of `target`, unless an epoch after `control.epoch` has begun.
+Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target,
+                      const Control& control);
 
 }  // namespace keelkv::migration

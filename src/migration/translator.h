@@ -9,10 +9,13 @@
 namespace keelkv::migration {
 
 struct Translation {
-  // Each request uses one slot, and its deadlines are postponed.
+  // Each request uses one slot.
   std::vector<client::Request> requests;
-  // The command replaces a whole database or slot, as FLUSHALL does.
-  bool needs_reload = false;
+  // The command can store much more than its arguments, as ZUNIONSTORE does.
+  bool has_large_result = false;
+  bool changes_libraries = false;
+  // Unless this is empty, only a new snapshot can reproduce the command, as for FLUSHALL.
+  std::string reload_cause;
 };
 
 // `database` is Options::database, and SELECT updates `selected_database`. An error names the

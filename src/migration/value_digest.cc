@@ -2,7 +2,6 @@
 
 #include "commands/command_error.h"
 #include "commands/hyperloglog.h"
-#include "migration/deadlines.h"
 #include "rdb/dump_payload.h"
 #include "store/digest.h"
 
@@ -52,10 +51,11 @@ struct DigestBuilder {
   }
 
   void add_value(const store::Hash* hash) {
+    has_expired = true;
     hash->for_each([&](const store::HashField& field) {
-      digest += store::compute_field_digest(
-          field.name, field.value,
-          has_postponed_deadlines ? restore_deadline(field.deadline_ms) : field.deadline_ms);
+      if (field.deadline_ms != 0 && field.deadline_ms < now_ms) return;
+      has_expired = false;
+      digest += store::compute_field_digest(field.name, field.value, field.deadline_ms);
     });
   }
 
@@ -78,20 +78,21 @@ struct DigestBuilder {
     }
   }
 
-  bool has_postponed_deadlines = false;
+  UnixMilliseconds now_ms = 0;
+  bool has_expired = false;
   std::uint64_t digest = 0;
 };
 
 }  // namespace
 
-Result<std::uint64_t> compute_payload_digest(std::string_view payload,
-                                             bool has_postponed_deadlines) {
+Result<std::optional<std::uint64_t>> compute_payload_digest(std::string_view payload,
+                                                            UnixMilliseconds now_ms) {
   KEELKV_ASSIGN_OR_RETURN(const rdb::PayloadContents contents, rdb::open_payload(payload));
   KEELKV_ASSIGN_OR_RETURN(const rdb::Value value, rdb::restore_value(contents, SIZE_MAX));
-  DigestBuilder builder{.has_postponed_deadlines = has_postponed_deadlines};
+  DigestBuilder builder{.now_ms = now_ms};
   builder.add_number(value.index());
   std::visit([&](const auto& contents) { builder.add_value(contents); }, rdb::make_view(value));
-  return builder.digest;
+  return builder.has_expired ? std::nullopt : std::optional(builder.digest);
 }
 
 }  // namespace keelkv::migration

@@ -4,8 +4,7 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "migration/deadlines.h"
-#include "migration/progress.h"
+#include "migration/target_state.h"
 #include "migration/value_digest.h"
 #include "transfer/cluster_contents.h"
 
@@ -18,6 +17,31 @@ constexpr std::size_t kMaxDifferenceCount = 100;
 constexpr int kAttemptCount = 4;
 constexpr Duration kAttemptInterval = 100ms;
 
+// `replies` are those of DUMP and PEXPIRETIME. The result is empty for a missing or expired key.
+Result<std::optional<std::uint64_t>> compute_key_digest(std::span<const resp::Reply> replies,
+                                                        UnixMilliseconds now_ms) {
+  const UnixMilliseconds deadline = replies[1].integer;
+  if (replies[0].is_null() || (deadline >= 0 && deadline < now_ms)) return std::nullopt;
+  return compute_payload_digest(replies[0].text, now_ms);
+}
+
+// Returns an empty string for equal keys.
+std::string describe_difference(std::span<const resp::Reply> expected,
+                                std::span<const resp::Reply> actual, UnixMilliseconds now_ms) {
+  const auto expected_digest = compute_key_digest(expected, now_ms);
+  const auto actual_digest = compute_key_digest(actual, now_ms);
+  if (!expected_digest || !actual_digest) {
+    return "cannot be decoded: " +
+           (expected_digest ? actual_digest : expected_digest).error().message;
+  }
+  if (!*expected_digest) return *actual_digest ? "exists only on KeelKV" : "";
+  if (!*actual_digest) return "is missing on KeelKV";
+  if (*expected_digest != *actual_digest) return "has another value on KeelKV";
+  if (actual[1].integer == expected[1].integer) return "";
+  return fmt::format("has the deadline {} on KeelKV, and {} on the source", actual[1].integer,
+                     expected[1].integer);
+}
+
 // Compares keys through its own connections.
 class KeyComparer {
  public:
@@ -25,16 +49,12 @@ class KeyComparer {
 
   Status connect() {
     KEELKV_RETURN_IF_ERROR(source_.refresh_topology());
-    KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
-    KEELKV_ASSIGN_OR_RETURN(const std::string state, read_state(target_));
-    is_migrating_ = !state.empty();
-    return {};
+    return target_.refresh_topology();
   }
 
   client::ClusterClient& get_client(bool is_source) { return is_source ? source_ : target_; }
 
   Result<bool> has_equal_libraries() {
-    if (is_migrating_) return true;
     KEELKV_ASSIGN_OR_RETURN(const auto expected, transfer::read_libraries(source_));
     KEELKV_ASSIGN_OR_RETURN(const auto actual, transfer::read_libraries(target_));
     return std::ranges::is_permutation(expected, actual);
@@ -43,9 +63,7 @@ class KeyComparer {
   // Returns the differences among the keys that a scan of one side has returned.
   Result<std::vector<std::string>> compare_page(std::span<const resp::Reply> page, bool is_source) {
     std::vector<std::string> names;
-    for (const resp::Reply& name : page) {
-      if (is_source || !is_migrating_ || !is_migration_key(name.text)) names.push_back(name.text);
-    }
+    for (const resp::Reply& name : page) names.push_back(name.text);
     if (!is_source) KEELKV_RETURN_IF_ERROR(remove_source_keys(names));
     for (int attempt = 1;; ++attempt) {
       KEELKV_ASSIGN_OR_RETURN(std::vector<std::string> differences, remove_equal_keys(names));
@@ -81,11 +99,13 @@ class KeyComparer {
                             execute_for_keys(source_, {"DUMP", "PEXPIRETIME"}, names));
     KEELKV_ASSIGN_OR_RETURN(const auto actual,
                             execute_for_keys(target_, {"DUMP", "PEXPIRETIME"}, names));
+    // A paused source deletes nothing, and neither does a target before its cutover.
+    KEELKV_ASSIGN_OR_RETURN(const UnixMilliseconds now_ms, read_target_time(target_));
     std::vector<std::string> differences;
     std::size_t index = 0;
     for (std::string& name : std::exchange(names, {})) {
-      const std::string difference = describe_difference(std::span(expected).subspan(index, 2),
-                                                         std::span(actual).subspan(index, 2));
+      const std::string difference = describe_difference(
+          std::span(expected).subspan(index, 2), std::span(actual).subspan(index, 2), now_ms);
       index += 2;
       if (difference.empty()) continue;
       differences.push_back(fmt::format("Key {:?} {}", name.substr(0, 200), difference));
@@ -94,30 +114,8 @@ class KeyComparer {
     return differences;
   }
 
-  // Each argument holds the replies of DUMP and PEXPIRETIME. Returns an empty string for equal
-  // keys.
-  std::string describe_difference(std::span<const resp::Reply> expected,
-                                  std::span<const resp::Reply> actual) const {
-    if (expected[0].is_null()) return actual[0].is_null() ? "" : "exists only on KeelKV";
-    if (actual[0].is_null()) return "is missing on KeelKV";
-    const Result<std::uint64_t> expected_digest = compute_payload_digest(expected[0].text, false);
-    const Result<std::uint64_t> actual_digest =
-        compute_payload_digest(actual[0].text, is_migrating_);
-    if (!expected_digest || !actual_digest) {
-      return "cannot be decoded: " +
-             (expected_digest ? actual_digest : expected_digest).error().message;
-    }
-    if (*expected_digest != *actual_digest) return "has another value on KeelKV";
-    const std::int64_t deadline =
-        is_migrating_ ? restore_deadline(actual[1].integer) : actual[1].integer;
-    if (deadline == expected[1].integer) return "";
-    return fmt::format("has the deadline {} on KeelKV, and {} on the source", deadline,
-                       expected[1].integer);
-  }
-
   client::ClusterClient source_;
   client::ClusterClient target_;
-  bool is_migrating_ = false;
 };
 
 }  // namespace

@@ -10,7 +10,7 @@ struct Comparison {
   std::vector<std::string> differences;
 };
 
-// Compares every key of the source and the target, and after the cutover the function libraries. It
+// Compares every key of the source and the target, and their function libraries. It
 // writes nothing. A key that is written continuously may be reported as different.
 Result<Comparison> compare_sides(const Options& options);
 

@@ -90,7 +90,10 @@ bool Database::may_have_expired_keys(UnixMilliseconds now_ms) const {
 
 UnixMilliseconds Database::get_expiry_watermark() const { return state_->expiry_watermark; }
 
-void Database::set_served_slots(const SlotSet& slots) { state_->keyspace.set_served_slots(slots); }
+void Database::set_served_slots(const SlotSet& slots) {
+  state_->keyspace.set_served_slots(slots);
+  state_->migrating_slots.update(slots);
+}
 
 void Database::set_locked_keys(std::vector<KeyName> keys) {
   state_->key_locks.assign(std::move(keys));

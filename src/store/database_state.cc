@@ -20,6 +20,14 @@ void apply_inverse(DatabaseState& state, const KeyLocation& location, const Undo
   KEELKV_CHECK(reader.get_status().has_value());
 }
 
+std::vector<TableId> list_token_tables(const DetachedTables& tables) {
+  std::vector<TableId> ids;
+  for (const auto& [id, table] : tables) {
+    if (id >= kFirstTokenTable && id < kMetadataTable) ids.push_back(id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 void DatabaseState::detach_listeners() {
@@ -37,14 +45,32 @@ DetachedTables DatabaseState::detach_tables(TableId first, TableId last) {
   DetachedTables tables = keyspace.detach(first, last);
   for (MutationListener* listener : listeners) listener->before_tables_change(tables);
   allocator.count_tables(tables, 1);
+  load_migrating_slots(list_token_tables(tables));
   return tables;
 }
 
 void DatabaseState::attach_tables(DetachedTables tables) {
   for (MutationListener* listener : listeners) listener->before_tables_change(tables);
   allocator.count_tables(tables, -1);
+  const std::vector<TableId> token_tables = list_token_tables(tables);
   keyspace.attach(std::move(tables));
   load_expiry_watermark();
+  load_migrating_slots(token_tables);
+}
+
+void DatabaseState::handle_hidden_key_change(const KeyLocation& location, bool exists) {
+  if (location.table == kMetadataTable) return load_expiry_watermark();
+  if (location.name != kMigrationEntryName) return;
+  migrating_slots.set_migrating(location.table - kFirstTokenTable, exists);
+  migrating_slots.update(keyspace.get_served_slots());
+}
+
+void DatabaseState::load_migrating_slots(std::span<const TableId> token_tables) {
+  for (const TableId table : token_tables) {
+    migrating_slots.set_migrating(table - kFirstTokenTable,
+                                  keyspace.find(locate_key(table, kMigrationEntryName)) != nullptr);
+  }
+  migrating_slots.update(keyspace.get_served_slots());
 }
 
 void DatabaseState::load_expiry_watermark() {

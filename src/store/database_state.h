@@ -10,6 +10,7 @@
 #include "store/key_locks.h"
 #include "store/keyspace.h"
 #include "store/layer_merger.h"
+#include "store/migrating_slots.h"
 #include "store/provisional_deadlines.h"
 #include "store/undo_log.h"
 #include "store/value.h"
@@ -57,8 +58,8 @@ struct DatabaseState {
   void replace_entry(const KeyLocation& location, Entry* old_entry, Entry* new_entry) {
     announce_key_change(location, old_entry);
     keyspace.exchange(location, old_entry, new_entry);
-    if (location.table == kMetadataTable) [[unlikely]] {
-      load_expiry_watermark();
+    if (location.table >= kFirstTokenTable) [[unlikely]] {
+      handle_hidden_key_change(location, new_entry != nullptr);
     }
   }
 
@@ -76,6 +77,8 @@ struct DatabaseState {
 
   void detach_listeners();
   void load_expiry_watermark();
+  void handle_hidden_key_change(const KeyLocation& location, bool exists);
+  void load_migrating_slots(std::span<const TableId> token_tables);
 
   void commit_oldest();
   void undo_newest();
@@ -96,6 +99,7 @@ struct DatabaseState {
 
   // This caches the metadata key kExpiryWatermarkName.
   UnixMilliseconds expiry_watermark = 0;
+  MigratingSlots migrating_slots;
   ProvisionalDeadlines provisional_deadlines;
   // The background deletion has yet to finish these hashes.
   std::vector<std::string> partly_expired_hash_names;

@@ -98,6 +98,9 @@ class Transaction {
 
   bool is_read_only() const { return options_.mode == TransactionMode::kReplica; }
   bool has_served_slots() const;
+  // Returns whether a served slot was in a live migration when the transaction began. No deadline
+  // has passed then.
+  bool is_migrating() const { return is_migrating_; }
 
   // --- Time ---
 
@@ -326,6 +329,7 @@ class Transaction {
   std::uint64_t first_undo_sequence_ = 0;
   // Applying committed records, which need neither effects nor undo records.
   bool is_replaying_ = false;
+  bool is_migrating_ = false;
   bool has_read_old_version_ = false;
   bool has_provisional_lifetime_ = false;
   bool must_retry_ = false;

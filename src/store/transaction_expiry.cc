@@ -37,6 +37,10 @@ void Transaction::reset_time(UnixMilliseconds now_ms, const TimeBounds* bounds) 
   // Only the log tells a replica that the primary has not extended a deadline.
   time_.passed_before_ms = is_read_only() ? watermark : std::max(time_.passed_before_ms, watermark);
   time_.future_from_ms = std::max(time_.future_from_ms, time_.passed_before_ms);
+  is_migrating_ = state_.migrating_slots.has_served_slot();
+  if (is_migrating_ && !reach_injection_point("bug_expire_during_migration")) [[unlikely]] {
+    time_ = {};
+  }
   inline_deletion_count_ = 0;
   has_provisional_lifetime_ = false;
   wait_reason_ = WaitReason::kNone;

@@ -2,7 +2,7 @@
 
 import re
 import shutil
-import subprocess
+import signal
 import threading
 import time
 from contextlib import ExitStack, contextmanager
@@ -10,17 +10,16 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from harness import (
-    KEELKV,
     BenchProcess,
     ClusterClient,
     Connection,
     ValkeyCluster,
     compute_slot,
-    find_tool,
     run_bench,
     run_keelkv,
     wait_until,
 )
+from harness.migration import execute_all
 from harness.recording_proxy import RecordingProxy
 from test_import_export import (
     DEADLINE_MS,
@@ -29,81 +28,9 @@ from test_import_export import (
     fill_server,
     make_stream_commands,
     read_dataset,
-    start_server,
 )
 
 pytestmark = pytest.mark.usefixtures("require_conda_tools")
-
-
-class Migration:
-    """Runs the import in the background, and the other commands with the same addresses."""
-
-    def __init__(self, directory, cluster, source_addresses, *options):
-        self._directory = directory
-        self.arguments = ["--address", ",".join(cluster.seed_addresses)]
-        self.arguments += ["--source", ",".join(source_addresses), *map(str, options)]
-        self.start_import()
-
-    def start_import(self):
-        command = [KEELKV, "import", "--follow", "--spool-directory", self._directory]
-        with open(self._directory / "import.log", "w") as log:
-            self.process = subprocess.Popen([*command, *self.arguments], stdout=log, stderr=log)
-
-    def kill_import(self):
-        self.process.kill()
-        self.process.wait()
-        print(self.read_log())
-
-    def read_log(self):
-        return (self._directory / "import.log").read_text()
-
-    def wait_for_output(self, pattern):
-        def has_output():
-            assert self.process.poll() is None, self.read_log()
-            return re.search(pattern, self.read_log())
-
-        wait_until(has_output, f"the import prints {pattern}")
-
-    def wait_until_following(self):
-        self.wait_for_output(r"Following (\d+) of \1 shards")
-
-    def wait_for_writes(self):
-        self.wait_for_output(r"Following (\d+) of \1 shards.* [1-9]\d* writes applied")
-
-    def wait_until_equal(self):
-        wait_until(lambda: self.run_command("verify", check=False).returncode == 0, "verify passes")
-
-    def run_command(self, name, *options, check=True):
-        return run_keelkv("migration", name, *self.arguments, *options, check=check)
-
-    def cut_over(self):
-        print(self.run_command("cutover", "--timeout", 60).stdout)
-        assert self.process.wait(60) == 0
-        assert "keys are equal" in self.run_command("verify").stdout
-
-
-@pytest.fixture
-def start_migration(tmp_path):
-    with ExitStack() as cleanup:
-
-        def start(*arguments):
-            migration = Migration(tmp_path, *arguments)
-            cleanup.callback(migration.kill_import)
-            return migration
-
-        yield start
-
-
-@pytest.fixture
-def standalone(tmp_path):
-    with start_server(find_tool("valkey-server"), tmp_path / "source") as source:
-        source.execute("CONFIG", "SET", "repl-diskless-sync-delay", 0)
-        yield source
-
-
-def execute_all(connection, commands):
-    replies = connection.execute_pipeline(commands)
-    assert not [reply for reply in replies if isinstance(reply, Exception)]
 
 
 def remove_seen_times(value):
@@ -126,7 +53,7 @@ def assert_target_equals_source(cluster, source):
 
 @contextmanager
 def increment_counters(address):
-    """Sends writes whose loss or repetition stays visible, some too large for a script."""
+    """Sends writes whose loss or repetition stays visible, some with thousands of arguments."""
     commands = [("INCR", f"counter:{index}") for index in range(300)]
     commands.append(("BITFIELD", "wide", *("INCRBY", "u32", 0, 1) * 1100))
     is_stopped = threading.Event()
@@ -253,9 +180,7 @@ def test_late_duplicates_of_a_load_change_nothing(
     assert_target_equals_source(cluster, standalone)
 
 
-def test_field_deadlines_of_a_large_hash_fit_the_script_timeout(
-    cluster, standalone, start_migration
-):
+def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_migration):
     def write_fields(key, indexes, deadline_ms):
         pairs = [item for index in indexes for item in (f"field {index}", index)]
         standalone.execute("HSETEX", key, "PXAT", deadline_ms, "FIELDS", len(indexes), *pairs)
@@ -265,33 +190,45 @@ def test_field_deadlines_of_a_large_hash_fit_the_script_timeout(
         write_fields(key, range(first_index, first_index + 1000), DEADLINE_MS + first_index)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
-    # These fields have only their own index entries, because the load did not include their hash.
     write_fields("expiring{large}new", range(1000), DEADLINE_MS)
     standalone.execute("HSET", "expiring{large}new", "a", 1, "fields", 2, "c", 3)
     standalone.execute("HPEXPIREAT", "expiring{large}new", DEADLINE_MS, "FIELDS", 2, "a", "fields")
     standalone.execute("HGETEX", "expiring{large}new", "PXAT", DEADLINE_MS, "FIELDS", 1, "c")
-    # These deadlines are near enough to be restored during the pause.
     near_deadline_ms = int(time.time() * 1000) + 85_000
     write_fields(key, range(5000), near_deadline_ms)
     write_fields("expiring{large}new", range(900, 1100), near_deadline_ms)
-    with cluster.connect_to_primary() as primary:
-        primary.execute("CONFIG", "SET", "script-timeout", 100)
+    fields = [f"field {index}" for index in range(4000, 8100)]
+    standalone.execute("HPEXPIREAT", key, DEADLINE_MS, "LT", "FIELDS", len(fields), *fields)
     migration.cut_over()
     assert_target_equals_source(cluster, standalone)
 
 
-def test_redis_is_migrated(cluster, start_migration, tmp_path):
+def test_sort_with_equal_weights_has_the_result_of_the_source(cluster, standalone, start_migration):
+    elements = ["c", "a", "d", "b", *(f"element {index}" for index in range(200))]
+    execute_all(standalone, [("RPUSH", "{s}list", *elements), ("SADD", "{s}set", *elements)])
+    execute_all(standalone, [("SET", f"{{s}}unique:{name}", name[::-1]) for name in elements])
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    standalone.execute("SORT", "{s}set", "BY", "{s}unique:*", "ALPHA", "STORE", "{s}unique")
+    migration.wait_until_equal()
+    assert "reloading" not in migration.read_log()
+    for key in ("{s}list", "{s}set"):
+        standalone.execute("SORT", key, "BY", "{s}missing:*", "ALPHA", "STORE", f"{key}:sorted")
+    migration.cut_over()
+    assert_target_equals_source(cluster, standalone)
+
+
+def test_redis_is_migrated(cluster, start_standalone, start_migration, tmp_path):
     # Debian's redis-tools has the server under another name, which selects its mode.
     executable = shutil.copy("/usr/bin/redis-check-rdb", tmp_path / "redis-server")
-    with start_server(executable, tmp_path / "source") as source:
-        source.execute("CONFIG", "SET", "repl-diskless-sync-delay", 0)
-        migration = start_migration(cluster, [source.address])
-        migration.wait_until_following()
-        fill_server(source, [5, 300], has_field_expiry=False)
-        source.execute("SETEX", "session", 5000, "value")
-        migration.cut_over()
-        with cluster.connect_to_primary() as primary:
-            assert primary.execute("DBSIZE") == source.execute("DBSIZE")
+    source = start_standalone(executable)
+    migration = start_migration(cluster, [source.address])
+    migration.wait_until_following()
+    fill_server(source, [5, 300], has_field_expiry=False)
+    source.execute("SETEX", "session", 5000, "value")
+    migration.cut_over()
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("DBSIZE") == source.execute("DBSIZE")
 
 
 def test_crash_of_a_source_primary_is_followed(cluster, start_migration, tmp_path):
@@ -323,7 +260,6 @@ def test_only_the_source_expires_keys(cluster, standalone, start_migration):
     assert standalone.execute("HPEXPIREAT", "expiring", DEADLINE_MS, "FIELDS", 1, "field") == [1]
     execute_all(standalone, [("INCR", "expired"), ("PERSIST", "persisted")])
     wait_until(lambda: not standalone.execute("EXISTS", "expired"), "the deadline has passed")
-    # This deadline is near enough to be restored during the pause.
     standalone.execute("SET", "near", 1, "EX", 85)
     migration.start_import()
     migration.cut_over()
@@ -354,29 +290,28 @@ def test_flush_and_lost_backlog_cause_a_reload(cluster, standalone, start_migrat
 
 
 def test_writes_that_a_source_failover_loses_are_removed(
-    cluster, standalone, start_migration, tmp_path
+    cluster, standalone, start_standalone, start_migration
 ):
-    with start_server(find_tool("valkey-server"), tmp_path / "replica") as replica:
-        replica.execute("CONFIG", "SET", "repl-diskless-sync-delay", 0)
-        replica.execute("REPLICAOF", *standalone.address.split(":"))
-        migration = start_migration(cluster, [replica.address, standalone.address])
-        migration.wait_until_following()
-        with cluster.connect_to_primary() as primary:
-            (checkpoint_key,) = primary.execute("KEYS", "*:checkpoint")
-            checkpoint = primary.execute("GET", checkpoint_key)
-            standalone.execute("SET", "kept", 1)
-            wait_until(lambda: replica.execute_pipeline([("EXISTS", "kept")]) == [1], "replicated")
-            replica.execute("REPLICAOF", "NO", "ONE")
-            standalone.execute("SET", "lost", 1)
-            wait_until(lambda: primary.execute("EXISTS", "lost"), "the key is copied")
-            # This is the state after a crash between a write and its checkpoint.
-            migration.kill_import()
-            primary.execute("SET", checkpoint_key, checkpoint)
-            standalone.execute("REPLICAOF", *replica.address.split(":"))
-            replica.execute("SET", "new", 1)
-            migration.start_import()
-            migration.cut_over()
-            assert sorted(primary.execute("KEYS", "*")) == ["kept", "new"]
+    standalone.execute("CONFIG", "SET", "repl-ping-replica-period", 3600)
+    standalone.execute("SET", "kept", 1)
+    replica = start_standalone()
+    replica.follow_primary(standalone)
+    migration = start_migration(cluster, [replica.address, standalone.address])
+    migration.wait_until_following()
+    # The import crashes between a write and its checkpoint, from which PSYNC would succeed.
+    migration.kill_import()
+    migration.start_import(crash_point="migration_writes_applied")
+    migration.wait_until_following()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    standalone.execute("SET", "lost", 1)
+    assert migration.process.wait(60) == -signal.SIGKILL
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute("EXISTS", "lost")
+        standalone.execute("REPLICAOF", *replica.address.split(":"))
+        replica.execute("SET", "new", 1)
+        migration.start_import()
+        migration.cut_over()
+        assert sorted(primary.execute("KEYS", "*")) == ["kept", "new"]
 
 
 def test_slot_move_on_the_source_is_followed(cluster, start_migration, tmp_path):
@@ -404,8 +339,7 @@ def test_unreproducible_write_stops_the_import(cluster, standalone, start_migrat
 
     def assert_import_stops(commands, message):
         execute_all(standalone, commands)
-        assert migration.process.wait(60) == 1
-        assert message in migration.read_log()
+        migration.assert_import_fails(message)
 
     migration.wait_until_following()
     assert_import_stops(
@@ -416,9 +350,10 @@ def test_unreproducible_write_stops_the_import(cluster, standalone, start_migrat
 
     migration.start_import()
     migration.wait_until_following()
-    with cluster.connect_to_primary() as primary:
-        primary.execute("SET", "b", "text")
-    assert_import_stops([("INCR", "b")], "INCR of key b: ERR value is not an integer")
+    assert_import_stops(
+        [("RPUSH", "list", 1), ("SORT", "list", "BY", "weight:*", "STORE", "list")],
+        'in different slots. (in SORT of key "list")',
+    )
 
     migration.start_import()
     migration.wait_until_following()
@@ -431,15 +366,16 @@ def test_only_a_successful_cutover_leaves_the_source_paused(cluster, standalone,
     standalone.execute("HSETEX", "expiring", "PXAT", DEADLINE_MS, "FIELDS", 1, "field", 1)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
-    with cluster.connect_to_primary() as primary:
-        markers = {compute_slot(key): key for key in primary.execute("KEYS", "*:marker")}
-        primary.execute("DEL", markers[100])
-        result = migration.run_command("cutover", check=False)
-        assert result.returncode == 1 and "the source accepts writes again" in result.stderr
-        assert primary.execute("PEXPIRETIME", markers[compute_slot("key")]) == DEADLINE_MS - 1
+    # The cutover fails at its last step, after it has fenced the import.
+    migration.wait_until_equal()
+    migration.kill_import()
+    standalone.execute("ACL", "SETUSER", "default", "-function")
+    result = migration.run_command("cutover", check=False)
+    assert "NOPERM" in result.stderr and "the source accepts writes again" in result.stderr
+    standalone.execute("ACL", "SETUSER", "default", "+function")
+    migration.start_import()
     assert standalone.execute("INCR", "key") == 2
 
-    # These conditions compare with deadlines that the failed cutover has restored.
     standalone.execute("PEXPIREAT", "key", DEADLINE_MS - 5, "LT")
     standalone.execute("HPEXPIREAT", "expiring", DEADLINE_MS - 5, "LT", "FIELDS", 1, "field")
     migration.wait_until_equal()

@@ -1,5 +1,7 @@
 #include "server/commands/session_commands.h"
 
+#include "server/executor/migration_commands.h"
+
 namespace keelkv::server {
 
 std::vector<CommandSpec> collect_session_commands() {
@@ -7,7 +9,7 @@ std::vector<CommandSpec> collect_session_commands() {
   for (const std::span<const CommandSpec> family :
        {get_acl_commands(), get_administration_commands(), get_client_commands(),
         get_cluster_commands(), get_connection_commands(), get_info_commands(),
-        get_pubsub_commands(), get_transaction_commands()}) {
+        get_migration_commands(), get_pubsub_commands(), get_transaction_commands()}) {
     commands.insert(commands.end(), family.begin(), family.end());
   }
   return commands;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "commands/command_context.h"
 #include "commands/command_error.h"
 #include "commands/log_space.h"
 #include "server/executor/access_policy.h"
@@ -18,6 +19,15 @@ using commands::throw_error;
 struct RequestRun {
   void run_command() const {
     environment.execute_nested_command(*request.spec, request.arguments, &transaction);
+  }
+
+  // A block must fail as a whole, and a token must not store the refusal of its command.
+  void refuse_writes() const {
+    if (request.token == nullptr &&
+        (!request.is_block() || (request.queue->flags & commands::kWrite) == 0))
+      return;
+    throw_error("{}", request.is_block() ? describe_discarded_block(commands::kMigratingError)
+                                         : std::string(commands::kMigratingError));
   }
 
   void run_command_with_token() const {
@@ -153,6 +163,7 @@ void run_atomic_request(const AtomicRequest& request, store::Transaction& transa
                         resp::ReplyWriter& reply, RequestEnvironment& environment) {
   const RequestRun run{request, transaction, reply, environment};
   try {
+    if (transaction.is_migrating()) run.refuse_writes();
     if (request.is_block()) {
       request.token == nullptr ? run.run_block() : run.run_block_with_token();
     } else {

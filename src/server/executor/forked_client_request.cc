@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "commands/interruption.h"
 #include "server/executor/client_executor.h"
+#include "server/executor/migration_commands.h"
 #include "store/record_limit.h"
 
 namespace keelkv::server {
@@ -43,8 +44,16 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
     }
     return true;
   };
-  if (!request.is_block() && (request.spec->has_flag(commands::kBlocking) ||
-                              !add_command(*request.spec, request.arguments))) {
+  const auto replicated_commands = request.is_block()
+                                       ? std::nullopt
+                                       : find_replicated_commands(*request.spec, request.arguments);
+  if (replicated_commands) {
+    for (const ReplicatedCommand& command : *replicated_commands) {
+      if (!add_command(*command.spec, command.arguments)) return std::nullopt;
+    }
+    locked.insert(*shared.insert(make_migration_entry_key(request.arguments)).first);
+  } else if (!request.is_block() && (request.spec->has_flag(commands::kBlocking) ||
+                                     !add_command(*request.spec, request.arguments))) {
     return std::nullopt;
   }
   for (const QueuedCommand& command : request.block) {

@@ -1,0 +1,126 @@
+#include "migration/source_fence.h"
+
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "resp/numbers.h"
+
+namespace keelkv::migration {
+namespace {
+
+// The import itself is listed too, with port 0.
+std::vector<io::Endpoint> list_connected_replicas(std::string_view info) {
+  std::vector<io::Endpoint> replicas;
+  for (std::size_t index = 0;; ++index) {
+    const std::string line(find_info_field(info, fmt::format("slave{}", index)));
+    if (line.empty()) return replicas;
+    std::map<std::string, std::string> fields = absl::StrSplit(line, absl::ByAnyChar(",="));
+    const std::int64_t port = resp::parse_int64(fields["port"]).value_or(0);
+    if (port > 0) replicas.push_back({fields["ip"], static_cast<std::uint16_t>(port)});
+  }
+}
+
+client::Command make_pause_command(Duration duration) {
+  return {"CLIENT", "PAUSE", std::to_string(duration / 1ms), "WRITE"};
+}
+
+}  // namespace
+
+Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_skip_replicas) {
+  for (const SourceShard& shard : shards) primaries_.push_back(shard.primary);
+  std::map<io::Endpoint, Status> visited;
+  std::set<io::Endpoint> connected;
+  std::set<io::Endpoint> pending(source_.get_known_endpoints().begin(),
+                                 source_.get_known_endpoints().end());
+  while (!pending.empty()) {
+    const std::vector<io::Endpoint> nodes(pending.begin(), pending.end());
+    const auto infos = source_.execute_on_nodes(nodes, {"INFO", "replication"});
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      visited[nodes[index]] = infos[index] ? Status() : std::unexpected(infos[index].error());
+      if (!infos[index]) continue;
+      for (const io::Endpoint& replica : list_connected_replicas(infos[index]->text)) {
+        connected.insert(replica);
+      }
+    }
+    pending = connected;
+    std::erase_if(pending, [&](const io::Endpoint& node) { return visited.contains(node); });
+  }
+  for (const auto& [node, status] : visited) {
+    if (std::ranges::count(primaries_, node) > 0) continue;
+    if (status) {
+      replicas_.push_back(node);
+    } else if (connected.contains(node) && !may_skip_replicas) {
+      return make_error(status.error().code,
+                        "cannot pause a replica of the source: {}; stop it, or accept that it may "
+                        "be promoted with --skip-unreachable-replicas",
+                        status.error().message);
+    } else {
+      warnings_.push_back(
+          fmt::format("this node was not paused, so keep it stopped: {}", status.error().message));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<resp::Reply>> SourceFence::execute_on_all(std::span<const io::Endpoint> nodes,
+                                                             const client::Command& command) {
+  std::vector<resp::Reply> replies;
+  for (Result<resp::Reply>& reply : source_.execute_on_nodes(nodes, command)) {
+    KEELKV_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
+  }
+  return replies;
+}
+
+std::vector<io::Endpoint> SourceFence::list_nodes() const {
+  std::vector<io::Endpoint> nodes = primaries_;
+  nodes.insert(nodes.end(), replicas_.begin(), replicas_.end());
+  return nodes;
+}
+
+Status SourceFence::pause_primaries(Duration duration) {
+  KEELKV_RETURN_IF_ERROR(execute_on_all(primaries_, make_pause_command(duration)));
+  return {};
+}
+
+Status SourceFence::pause_replicas(Duration duration, std::span<const ReplicationInfo> infos) {
+  KEELKV_RETURN_IF_ERROR(execute_on_all(replicas_, make_pause_command(duration)));
+  KEELKV_ASSIGN_OR_RETURN(const auto replies, execute_on_all(replicas_, {"INFO", "replication"}));
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const auto promoted = parse_replication_info(replies[index].text, replicas_[index]);
+    if (promoted && std::ranges::count(infos, promoted->previous_id, &ReplicationInfo::id) > 0) {
+      return make_error(ErrorCode::kUnavailable,
+                        "replica {} has become a primary, and may have writes that KeelKV lacks",
+                        io::format_endpoint(replicas_[index]));
+    }
+  }
+  return {};
+}
+
+Status SourceFence::resume_writes() {
+  KEELKV_RETURN_IF_ERROR(execute_on_all(list_nodes(), {"CLIENT", "UNPAUSE"}));
+  return {};
+}
+
+void SourceFence::disable_writes() {
+  std::vector<io::Endpoint> nodes = list_nodes();
+  const auto run_step = [&](const client::Command& command, std::string_view consequence) {
+    const std::vector<io::Endpoint> asked = std::exchange(nodes, {});
+    const auto replies = source_.execute_on_nodes(asked, command);
+    for (std::size_t index = 0; index < asked.size(); ++index) {
+      if (replies[index]) {
+        nodes.push_back(asked[index]);
+      } else {
+        warnings_.push_back(fmt::format("this node will accept writes {}: {}", consequence,
+                                        replies[index].error().message));
+      }
+    }
+  };
+  // A maximum lag of 0 would disable the first setting.
+  run_step({"CONFIG", "SET", "min-replicas-to-write", std::string(kUnreachableReplicaCount),
+            "min-replicas-max-lag", "10"},
+           "after its pause or a restart");
+  run_step({"CONFIG", "REWRITE"}, "after a restart");
+}
+
+}  // namespace keelkv::migration

@@ -1,0 +1,42 @@
+// Stops all nodes of the source from acknowledging writes.
+#pragma once
+
+#include "migration/source.h"
+
+namespace keelkv::migration {
+
+// No server has this many replicas, so as min-replicas-to-write it refuses every write.
+inline constexpr std::string_view kUnreachableReplicaCount = "1000000";
+
+class SourceFence {
+ public:
+  explicit SourceFence(client::ClusterClient& source) : source_(source) {}
+
+  // Finds the primaries of `shards`, the other known nodes, and the replicas of all of them. Unless
+  // `may_skip_replicas`, it fails if a replica that is connected to one of them does not answer.
+  Status find_nodes(std::span<const SourceShard> shards, bool may_skip_replicas);
+
+  Status pause_primaries(Duration duration);
+  // A paused replica also stops applying its primary's writes. Fails if a replica has replaced one
+  // of the primaries, which have `infos`.
+  Status pause_replicas(Duration duration, std::span<const ReplicationInfo> infos);
+  Status resume_writes();
+
+  // Makes the nodes refuse writes also after the pause and after a restart, as far as they permit.
+  void disable_writes();
+
+  // Each warning names a node that may accept writes again.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
+
+ private:
+  Result<std::vector<resp::Reply>> execute_on_all(std::span<const io::Endpoint> nodes,
+                                                  const client::Command& command);
+  std::vector<io::Endpoint> list_nodes() const;
+
+  client::ClusterClient& source_;
+  std::vector<io::Endpoint> primaries_;
+  std::vector<io::Endpoint> replicas_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace keelkv::migration

@@ -1,0 +1,28 @@
+// MIGRATION, with which `keelkv import --follow` applies the writes of a Redis or Valkey.
+// docs/contributors/formats/migration.md describes the subcommands and their stored state.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "commands/command_spec.h"
+#include "store/key_name.h"
+
+namespace keelkv::server {
+
+std::span<const commands::CommandSpec> get_migration_commands();
+
+struct ReplicatedCommand {
+  // This row belongs to a table without session commands, so its index is not the server's.
+  const commands::CommandSpec* spec = nullptr;
+  commands::Arguments arguments;
+};
+
+// Returns the commands inside a well-formed MIGRATION APPLY or LOAD, and nullopt for any other
+// request. Besides their keys, the request uses only the key of make_migration_entry_key().
+std::optional<std::vector<ReplicatedCommand>> find_replicated_commands(
+    const commands::CommandSpec& spec, commands::Arguments arguments);
+store::KeyName make_migration_entry_key(commands::Arguments arguments);
+
+}  // namespace keelkv::server
