@@ -10,6 +10,11 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     server        the path of a keelkv executable, or "valkey"
     generator     the executable whose `bench` applies the load
     relay         the executable whose `relay` delays the traffic between sites
+    clients       puts a third of the clients in each site, behind the relay, and gives them
+                  "direct" or "site" addresses; adds the traffic between sites to the row
+    sites         the sites that have clients, such as "ac"
+    delay         the delay between sites in each direction, in milliseconds
+    delay.SITE    a further delay of that site's nodes, in milliseconds
     shards        the number of shards
     workers       the workers of each data node; the default is that of `keelkv local up`
     fault         what happens halfway: crash, silence (of a site), handover, delay or none; adds
@@ -35,8 +40,10 @@ from typing import Any
 from comparison.faults import FAULT_HEADER, format_fault, inject_fault
 from comparison.measuring import CpuSampler, measure_floor, start_bench, sum_cpu_seconds
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
+from comparison.site_traffic import measure_site_traffic
 from comparison.stages import STAGE_HEADER, format_stages, scrape_data_nodes
 from harness import KEELKV, LocalCluster, wait_until
+from harness.client_sites import make_bench_site_options
 from harness.processes import is_process_running
 
 STRINGS = "bench.workload=strings,bench.skew=0"
@@ -64,9 +71,16 @@ SCENARIOS = {
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
 }
+# For example, peak-direct and peak-site.
+SCENARIOS |= {
+    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind}"
+    for name in ("single", "density", "peak", "hot")
+    for kind in ("direct", "site")
+}
 HEADER = (
-    "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99 | lag p99, floor p50 p99"
-    " | cores: data log relay generator steal | errors"
+    "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99, hot p99"
+    " | lag p99, floor p50 p99"
+    " | cores: data log relay generator steal | errors | MB/s between sites"
 )
 FLOOR_SECONDS = 1
 
@@ -117,14 +131,18 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
         server = cleanup.enter_context(start_valkey(shard_count, server_arguments=arguments))
         return server, [server.pids, [], []]
     relay = values.pop("relay", None)
+    extra_delays = variant.take_group("delay.")
+    delay_ms = float(values.pop("delay", 1))
     options = {"executable": Path(executable).resolve(), "environment": variant.take_group("env.")}
     server = cleanup.enter_context(
-        start_keelkv(shard_count, worker_count, settings=values, **options)
+        start_keelkv(shard_count, worker_count, site_delay_ms=delay_ms, settings=values, **options)
     )
     status = server.cluster.get_status()
     relay_pid = status["relay"]["pid"]
     if relay:
         relay_pid = cleanup.enter_context(replace_relay(server.cluster, relay))
+    for site, extra_delay_ms in extra_delays.items():
+        server.cluster.run_local("delay", site, "--delay-ms", extra_delay_ms)
     pids = [
         [node["pid"] for node in status["nodes"] if node["role"] == role]
         for role in ("data", "log")
@@ -136,7 +154,11 @@ def format_row(run: Any, floor: dict[str, float], core_counts: list[float]) -> s
     *process_cores, steal_cores = core_counts
     latency_groups = [
         [run["write"][field] for field in ("p50_ms", "p99_ms", "p999_ms", "max_ms")],
-        [run["read"]["p50_ms"], run["read"]["p99_ms"], run["clean_read"]["p99_ms"]],
+        [
+            run["read"]["p50_ms"],
+            run["read"]["p99_ms"],
+            *(run[kind]["p99_ms"] for kind in ("clean_read", "hot_read")),
+        ],
         [run["generator_lag"]["p99_ms"], *floor.values()],
     ]
     cores = [*process_cores, run["generator_cpu_seconds"] / run["seconds"], steal_cores]
@@ -163,8 +185,14 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     options["executable"] = Path(variant.values.pop("generator", KEELKV))
     side_options = variant.take_group("side.")
     fault_kind = variant.values.pop("fault", None)
+    client_kind = variant.values.pop("clients", None)
+    client_sites = variant.values.pop("sites", "abc")
+    if client_kind not in (None, "direct", "site"):
+        raise RuntimeError(f"clients={client_kind} is not direct or site")
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup)
+        if client_kind:
+            options |= make_bench_site_options(server.cluster, client_kind == "site", client_sites)
         is_keelkv = isinstance(server.cluster, LocalCluster)
         floor = measure_floor(server, FLOOR_SECONDS) if is_keelkv else {}
         if side_options:
@@ -177,6 +205,9 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         bench = cleanup.enter_context(start_bench(server, **options))
         has_stages = should_print_stages and is_keelkv and not fault_kind
         details = measure_stages(server.cluster, bench, seconds) if has_stages else ""
+        if client_kind and not has_stages and not fault_kind:
+            bench.wait_until_measuring()
+            details = f"|{measure_site_traffic(server.cluster, max(seconds - 2, 0.1)):.0f}"
         if fault_kind:
             bench.wait_until_measuring()
             time.sleep(max(seconds / 2 - 1, 0))

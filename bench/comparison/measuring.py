@@ -4,7 +4,6 @@ import json
 import subprocess
 import threading
 import time
-import tomllib
 from bisect import bisect
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,6 +11,7 @@ from typing import Any
 
 from comparison.servers import GENERATOR_CORES, TOOL_DIRECTORY, Server, make_taskset_prefix
 from harness import BenchProcess
+from harness.client_sites import get_relay_address
 from harness.processes import read_cpu_seconds
 
 SAMPLE_INTERVAL_S = 0.1
@@ -95,10 +95,8 @@ def load_data(server: Server, **options: Any) -> dict[str, Any]:
 
 def measure_floor(server: Server, seconds: int) -> dict[str, float]:
     """Returns p50_ms and p99_ms of one round trip through the cluster's relay and one sync."""
-    (configuration_path,) = server.cluster.directory.glob("*.toml")
-    relay_address = tomllib.loads(configuration_path.read_text())["cluster"]["relay_address"]
     command = [*make_taskset_prefix(GENERATOR_CORES), TOOL_DIRECTORY / "latency_floor"]
-    command += ["--relay", relay_address]
+    command += ["--relay", get_relay_address(server.cluster)]
     command += ["--file", server.directory / "floor", "--seconds", str(seconds)]
     floor: dict[str, float] = json.loads(subprocess.check_output(command))
     return floor

@@ -33,14 +33,14 @@ bool wait_for_all(const std::vector<std::future<void>>& futures, MonotonicTime d
 
 class PhaseRunner {
  public:
-  PhaseRunner(const Options& options, Ledger& ledger, const Topology& topology,
+  PhaseRunner(const Options& options, Ledger& ledger, const std::vector<ClientGroup>& groups,
               const std::atomic<bool>& is_interrupted)
       : options_(options),
         dataset_(options.dataset),
-        gap_meter_(topology),
+        gap_meter_(groups.front().topology),
         is_interrupted_(is_interrupted) {
     for (std::uint32_t index = 0; index < options.thread_count; ++index) {
-      workers_.push_back(std::make_unique<Worker>(options, dataset_, ledger, topology, gap_meter_,
+      workers_.push_back(std::make_unique<Worker>(options, dataset_, ledger, groups, gap_meter_,
                                                   get_thread_items(options, index)));
     }
   }
@@ -136,9 +136,9 @@ Result<BenchmarkResult> run_benchmark(const Options& options,
   std::error_code ignored_error;
   const bool is_loaded = std::filesystem::exists(options.state_file, ignored_error);
   if (is_loaded) KEELKV_RETURN_IF_ERROR(ledger.load(options.state_file));
-  KEELKV_ASSIGN_OR_RETURN(const Topology topology, fetch_topology(options));
+  KEELKV_ASSIGN_OR_RETURN(const auto groups, make_client_groups(options));
 
-  PhaseRunner runner(options, ledger, topology, is_interrupted);
+  PhaseRunner runner(options, ledger, groups, is_interrupted);
   BenchmarkResult result;
   if (!is_loaded) result.load = runner.run_scan(PhaseKind::kLoad);
   if (!check_result(result)) return result;

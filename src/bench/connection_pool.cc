@@ -64,7 +64,7 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   void open() {
     progress_ = {};
     expects_authentication_reply_ =
-        open_stream(stream_, pool_.loop_, pool_.endpoint_, *this, pool_.options_.connection);
+        open_stream(stream_, pool_.loop_, pool_.endpoint_, *this, pool_.options_);
   }
 
   std::size_t handle_input(std::string_view input) override {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,6 +36,13 @@ struct DatasetOptions {
 
 struct Options {
   std::vector<io::Endpoint> seed_endpoints;
+  // The seeds of each site that has clients. If this is not empty, it replaces `seed_endpoints`.
+  std::map<std::string, std::vector<io::Endpoint>> seeds_by_site;
+  // Maps the first client port of each data node to its site.
+  std::map<io::Endpoint, std::string> server_sites;
+  // Carries the connections from `client_site` to the servers of other sites.
+  std::optional<io::Endpoint> relay;
+  std::string client_site;  // This is set only in the options of a ClientGroup.
   DatasetOptions dataset;
   io::Credentials connection;
   io::EventLoopOptions event_loop;

@@ -147,7 +147,7 @@ void Router::check_pools() {
 void Router::query_topology() {
   const io::Endpoint& endpoint = known_endpoints_[random_.generate_below(known_endpoints_.size())];
   queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
-      loop_, endpoint, options_.connection, [this](const Result<Topology>& topology) {
+      loop_, endpoint, options_, [this](const Result<Topology>& topology) {
         if (topology) replace_unresponsive_primaries(*topology);
       });
 }

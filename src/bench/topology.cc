@@ -1,5 +1,6 @@
 #include "bench/topology.h"
 
+#include "io/peer_handshake.h"
 #include "resp/reply_parser.h"
 #include "resp/reply_writer.h"
 
@@ -32,21 +33,35 @@ Result<Topology> parse_topology(const resp::Reply& reply, const io::Endpoint& se
   return topology;
 }
 
+// Returns the site of the node whose port range holds `endpoint`, or the client's if none does.
+const std::string& find_server_site(const io::Endpoint& endpoint, const Options& options) {
+  auto node = options.server_sites.upper_bound(endpoint);
+  const bool is_known =
+      node != options.server_sites.begin() && (--node)->first.host == endpoint.host;
+  return is_known ? node->second : options.client_site;
+}
+
 }  // namespace
 
 bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                 const io::Endpoint& endpoint, io::StreamHandler& handler,
-                 const io::Credentials& options) {
-  stream.emplace(loop, endpoint, handler, io::StreamOptions{.tls = options.tls});
-  if (options.password.empty()) return false;
+                 const io::Endpoint& endpoint, io::StreamHandler& handler, const Options& options) {
+  const io::Credentials& credentials = options.connection;
+  io::StreamOptions stream_options{.tls = credentials.tls};
+  const std::string& server_site = find_server_site(endpoint, options);
+  const bool is_relayed = options.relay && server_site != options.client_site;
+  if (is_relayed) {
+    stream_options.preamble = io::encode_relay_frame({options.client_site, server_site, endpoint});
+  }
+  stream.emplace(loop, is_relayed ? *options.relay : endpoint, handler, std::move(stream_options));
+  if (credentials.password.empty()) return false;
   resp::ReplyWriter(stream->get_output())
       .write_bulk_string_array(
-          std::array<std::string_view, 3>{"AUTH", options.user, options.password});
+          std::array<std::string_view, 3>{"AUTH", credentials.user, credentials.password});
   return true;
 }
 
 TopologyQuery::TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint,
-                             const io::Credentials& options, Callback callback)
+                             const Options& options, Callback callback)
     : endpoint_(endpoint),
       callback_(std::move(callback)),
       expects_authentication_reply_(open_stream(stream_, loop, endpoint, *this, options)) {
@@ -78,12 +93,14 @@ void TopologyQuery::finish_query(const Result<Topology>& topology) {
   callback_(topology);
 }
 
+namespace {
+
 Result<Topology> fetch_topology(const Options& options) {
   io::EventLoop loop;
   std::vector<std::string> failures;
   for (const io::Endpoint& endpoint : options.seed_endpoints) {
     std::optional<Result<Topology>> answer;
-    const TopologyQuery query(loop, endpoint, options.connection,
+    const TopologyQuery query(loop, endpoint, options,
                               [&answer](const Result<Topology>& topology) { answer = topology; });
     loop.run_until([&answer] { return answer.has_value(); },
                    MonotonicClock::now() + options.request_timeout);
@@ -93,6 +110,22 @@ Result<Topology> fetch_topology(const Options& options) {
   }
   return make_error(ErrorCode::kUnavailable, "CLUSTER SLOTS failed on {}",
                     fmt::join(failures, "; "));
+}
+
+}  // namespace
+
+Result<std::vector<ClientGroup>> make_client_groups(const Options& options) {
+  std::vector<ClientGroup> groups;
+  for (const auto& [site, seeds] : options.seeds_by_site) {
+    Options& group_options = groups.emplace_back(options).options;
+    group_options.client_site = site;
+    group_options.seed_endpoints = seeds;
+  }
+  if (groups.empty()) groups.emplace_back(options);
+  for (ClientGroup& group : groups) {
+    KEELKV_ASSIGN_OR_RETURN(group.topology, fetch_topology(group.options));
+  }
+  return groups;
 }
 
 }  // namespace keelkv::bench

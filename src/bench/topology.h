@@ -18,10 +18,15 @@ struct SlotOwners {
 
 using Topology = std::vector<SlotOwners>;
 
+// The clients in one site, or all clients if they have no sites.
+struct ClientGroup {
+  Options options;
+  Topology topology;
+};
+
 // Opens a connection and sends AUTH if `options` has a password. Returns whether it did.
 bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                 const io::Endpoint& endpoint, io::StreamHandler& handler,
-                 const io::Credentials& options);
+                 const io::Endpoint& endpoint, io::StreamHandler& handler, const Options& options);
 
 // Asks one server for CLUSTER SLOTS. A server without cluster support owns every slot.
 class TopologyQuery final : private io::StreamHandler {
@@ -29,7 +34,7 @@ class TopologyQuery final : private io::StreamHandler {
   using Callback = std::function<void(const Result<Topology>& topology)>;
 
   // Calls `callback` at most once. It has no timeout: destroy the query to give up.
-  TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint, const io::Credentials& options,
+  TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint, const Options& options,
                 Callback callback);
 
  private:
@@ -43,7 +48,7 @@ class TopologyQuery final : private io::StreamHandler {
   bool expects_authentication_reply_;
 };
 
-// Returns the first answer of options.seed_endpoints, asked in order.
-Result<Topology> fetch_topology(const Options& options);
+// Each group gets the first answer of its seeds, which are asked in order.
+Result<std::vector<ClientGroup>> make_client_groups(const Options& options);
 
 }  // namespace keelkv::bench

@@ -20,7 +20,7 @@ constexpr Duration kPinnedPollDuration = 5ms;
 }  // namespace
 
 Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
-               const Topology& topology, WriteGapMeter& gap_meter, ItemRange items)
+               const std::vector<ClientGroup>& groups, WriteGapMeter& gap_meter, ItemRange items)
     : options_(options),
       dataset_(dataset),
       ledger_(ledger),
@@ -31,7 +31,7 @@ Worker::Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
   std::promise<void> started;
   std::future<void> future = started.get_future();
   thread_ = std::jthread(
-      [this, &topology, started = std::move(started)]() mutable { run_thread(topology, started); });
+      [this, &groups, started = std::move(started)]() mutable { run_thread(groups, started); });
   future.wait();
 }
 
@@ -65,17 +65,20 @@ std::future<std::unique_ptr<Statistics>> Worker::take_statistics() {
 }
 
 // An io_uring instance must be created by the thread that uses it.
-void Worker::run_thread(const Topology& topology, std::promise<void>& started) {
+void Worker::run_thread(const std::vector<ClientGroup>& groups, std::promise<void>& started) {
   io::EventLoopOptions loop_options = options_.event_loop;
   loop_options.should_pin_thread = true;
   loop_options.shared_core_fraction = 0;
   loop_options.pinned_poll_duration = kPinnedPollDuration;
   io::EventLoop loop(loop_options);
-  Router router(loop, options_, dataset_, topology, *this);
+  std::deque<Router> routers;
+  RouterListener& listener = *this;
+  for (const auto& [options, topology] : groups) {
+    routers_.push_back(&routers.emplace_back(loop, options, dataset_, topology, listener));
+  }
   io::IterationHook generate_hook(loop, [this] { generate_requests(); });
   io::Timer arrival_timer(loop, [&generate_hook] { generate_hook.schedule(); });
   loop_ = &loop;
-  router_ = &router;
   generate_hook_ = &generate_hook;
   arrival_timer_ = &arrival_timer;
   started.set_value();
@@ -88,18 +91,26 @@ void Worker::begin_phase(const Phase& phase) {
     limits.connection_count = std::max<std::uint32_t>(
         1, options_.connection_count / options_.thread_count / own_shard_count_);
     limits.pipeline_depth = options_.pipeline_depth;
-    router_->configure(limits, {.timeout = options_.request_timeout});
+    configure_routers(limits, {.timeout = options_.request_timeout});
   } else {
     const Workload workload = get_workload(options_.dataset.workload);
     generator_.start_scan(phase.kind == PhaseKind::kLoad ? workload.load_operations
                                                          : workload.audit_operations);
-    router_->configure(limits, {.timeout = kScanTimeout, .are_writes_idempotent = true});
+    configure_routers(limits, {.timeout = kScanTimeout, .are_writes_idempotent = true});
   }
   phase_ = phase;
   closed_loop_pending_count_ = own_shard_count_ * limits.connection_count * limits.pipeline_depth;
   is_generating_ = true;
   next_arrival_time_ = MonotonicClock::now();
   generate_hook_->schedule();
+}
+
+// The groups share the connections to each shard, but each has at least one.
+void Worker::configure_routers(PoolLimits limits, RetryPolicy policy) {
+  for (std::size_t index = 0; index < routers_.size(); ++index) {
+    const std::uint32_t connection_count = (limits.connection_count + index) / routers_.size();
+    routers_[index]->configure({std::max(1U, connection_count), limits.pipeline_depth}, policy);
+  }
 }
 
 void Worker::generate_requests() {
@@ -148,7 +159,12 @@ void Worker::submit_request(MonotonicTime intended_time, MonotonicTime now) {
   }
   request->intended_time = intended_time;
   ++pending_count_;
-  router_->submit_request(*request, now);
+  // The groups take turns with whole batches, which are thus as large as those of a single group.
+  if (std::exchange(batch_time_, now) != now ||
+      (phase_.kind == PhaseKind::kMeasurement && options_.pipeline_depth == 1)) {
+    router_index_ = (router_index_ + 1) % routers_.size();
+  }
+  routers_[router_index_]->submit_request(*request, now);
 }
 
 MonotonicTime Worker::get_next_intended_time() const {

@@ -27,8 +27,8 @@ struct Phase {
 // A thread that sends the requests for a range of items. The main thread calls the public methods.
 class Worker final : private RouterListener {
  public:
-  Worker(const Options& options, const Dataset& dataset, Ledger& ledger, const Topology& topology,
-         WriteGapMeter& gap_meter, ItemRange items);
+  Worker(const Options& options, const Dataset& dataset, Ledger& ledger,
+         const std::vector<ClientGroup>& groups, WriteGapMeter& gap_meter, ItemRange items);
   ~Worker() override;
 
   // The future becomes ready once the phase has ended and each of its requests has an outcome.
@@ -43,8 +43,9 @@ class Worker final : private RouterListener {
   void handle_failure(const Request& request, Outcome outcome, std::string_view code) override;
   void handle_retry() override { ++statistics_->retry_count; }
 
-  void run_thread(const Topology& topology, std::promise<void>& started);
+  void run_thread(const std::vector<ClientGroup>& groups, std::promise<void>& started);
   void begin_phase(const Phase& phase);
+  void configure_routers(PoolLimits limits, RetryPolicy policy);
   void generate_requests();
   void generate_closed_loop_requests(MonotonicTime now);
   void generate_open_loop_requests(MonotonicTime now);
@@ -70,10 +71,12 @@ class Worker final : private RouterListener {
   std::uint64_t pending_count_ = 0;
   std::uint64_t closed_loop_pending_count_ = 0;
   MonotonicTime next_arrival_time_;
+  MonotonicTime batch_time_;
 
   // These exist while the thread runs, and belong to it.
   io::EventLoop* loop_ = nullptr;
-  Router* router_ = nullptr;
+  std::vector<Router*> routers_;  // There is one for each ClientGroup.
+  std::size_t router_index_ = 0;
   io::Timer* arrival_timer_ = nullptr;
   io::IterationHook* generate_hook_ = nullptr;
   std::jthread thread_;

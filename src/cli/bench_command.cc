@@ -22,6 +22,9 @@ std::atomic<bool> is_interrupted = false;
 struct BenchArguments {
   bench::Options options;
   std::vector<std::string> addresses;
+  std::vector<std::string> client_sites;
+  std::vector<std::string> server_sites;
+  std::string relay_address;
   std::optional<std::uint32_t> seed;
   std::optional<std::uint32_t> leaderboard_count;
   std::pair<Slot, Slot> slots{0, kSlotCount - 1};
@@ -36,8 +39,34 @@ void handle_interrupt(int signal_number) {
   std::signal(signal_number, SIG_DFL);
 }
 
+Result<std::pair<io::Endpoint, std::string>> parse_site_address(const std::string& text) {
+  const std::size_t separator = text.find('=');
+  if (separator == 0 || separator == std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "{:?} is not SITE=HOST:PORT", text);
+  }
+  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint,
+                          io::parse_endpoint(text.substr(separator + 1)));
+  return std::pair(endpoint, text.substr(0, separator));
+}
+
+Status add_sites(const BenchArguments& arguments, bench::Options& options) {
+  for (const std::string& text : arguments.client_sites) {
+    KEELKV_ASSIGN_OR_RETURN(const auto seed, parse_site_address(text));
+    options.seeds_by_site[seed.second].push_back(seed.first);
+  }
+  for (const std::string& text : arguments.server_sites) {
+    KEELKV_ASSIGN_OR_RETURN(const auto node, parse_site_address(text));
+    options.server_sites.insert(node);
+  }
+  if (!arguments.relay_address.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(options.relay, io::parse_endpoint(arguments.relay_address));
+  }
+  return {};
+}
+
 Result<bench::Options> make_options(const BenchArguments& arguments) {
   bench::Options options = arguments.options;
+  KEELKV_RETURN_IF_ERROR(add_sites(arguments, options));
   for (const std::string& address : arguments.addresses) {
     KEELKV_ASSIGN_OR_RETURN(options.seed_endpoints.emplace_back(), io::parse_endpoint(address));
   }
@@ -184,6 +213,24 @@ void add_client_options(CLI::App& group, BenchArguments& arguments) {
                  "Follow each write with WAITAOF 1 1 0, to measure a durable Valkey");
 }
 
+void add_site_options(CLI::App& group, BenchArguments& arguments) {
+  CLI::Option* client_sites =
+      group
+          .add_option("--client-site", arguments.client_sites,
+                      "Divide the clients among these sites, whose seeds replace --address")
+          ->type_name("SITE=HOST:PORT");
+  CLI::Option* server_sites =
+      group
+          .add_option("--server-site", arguments.server_sites,
+                      "The site and the first client port of each data node")
+          ->type_name("SITE=HOST:PORT");
+  group
+      .add_option("--relay", arguments.relay_address,
+                  "A local cluster's relay, through which clients reach the other sites")
+      ->type_name("HOST:PORT")
+      ->needs(client_sites, server_sites);
+}
+
 void add_output_options(CLI::App& group, BenchArguments& arguments) {
   group.add_flag("--json", arguments.prints_json, "Print the result as JSON");
   group.add_flag("!--quiet", arguments.options.prints_progress,
@@ -204,6 +251,7 @@ void add_bench_command(CLI::App& application) {
   add_data_options(*command.add_option_group("Data"), *arguments);
   add_load_options(*command.add_option_group("Load"), arguments->options);
   add_client_options(*command.add_option_group("Clients"), *arguments);
+  add_site_options(*command.add_option_group("Sites"), *arguments);
   arguments->credentials.add_to(command)
       .add_option("--password", arguments->password, "Overrides --password-file")
       ->envname("KEELKV_PASSWORD");

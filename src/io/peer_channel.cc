@@ -20,11 +20,8 @@ bool is_relayed(const PeerContext& context, const PeerAddress& peer) {
 StreamOptions make_stream_options(const PeerContext& context, const PeerAddress& peer) {
   StreamOptions options{.tls = context.tls, .is_urgent = true};
   if (is_relayed(context, peer)) {
-    const std::string request = encode(RelayRequest{context.site, peer.site, peer.endpoint}) +
-                                encode(RelayedNodes{context.node, peer.node});
-    ByteWriter writer(options.preamble);
-    writer.write_fixed(static_cast<FrameSize>(request.size()));
-    writer.write_bytes(request);
+    options.preamble =
+        encode_relay_frame({context.site, peer.site, peer.endpoint}, {context.node, peer.node});
   }
   return options;
 }

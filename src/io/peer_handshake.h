@@ -40,6 +40,8 @@ struct RelayedNodes {
   std::string destination_node;
 };
 
+std::string encode_relay_frame(const RelayRequest& request, const RelayedNodes& nodes = {});
+
 // The layouts of PeerHello and PeerHelloReply never change.
 struct PeerHello {
   std::uint32_t magic = kPeerMagic;

@@ -30,7 +30,8 @@ class BenchProcess:
         command = [*command_prefix, str(executable), "bench", "--json", "--address", *addresses]
         for name, value in options.items():
             flag = "--" + name.replace("_", "-")
-            command += [flag] if value is True else [flag, str(value)]
+            values = value if isinstance(value, list) else [value]
+            command += [flag] if value is True else [flag, *map(str, values)]
         self._progress = tempfile.NamedTemporaryFile("a")
         self._process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=self._progress

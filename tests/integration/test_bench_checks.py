@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Connection, PortRange, ValkeyCluster, run_bench, run_keelkv
+from harness.client_sites import make_bench_site_options
 
 SMALL_RUN = {"players": 200, "requests": 20_000, "connections": 8, "pipeline": 4}
 
@@ -72,3 +73,20 @@ def test_unreachable_server_is_named():
         result = run_keelkv("bench", "--address", address, check=False)
     assert result.returncode == 1
     assert address in result.stderr
+
+
+def test_clients_in_another_site_are_delayed_and_isolated(start_cluster):
+    cluster = start_cluster(site_delay_ms=5)
+    client_site = cluster.get_site(cluster.get_shard()["replicas"][0]["node"])
+    options = {
+        **SMALL_RUN,
+        "requests": 200,
+        **make_bench_site_options(cluster, False, [client_site]),
+    }
+    (measurement,) = run_bench([cluster.address], **options)["measurements"]
+    assert measurement["clean_read"]["p50_ms"] >= 10
+
+    options["client_site"] = f"{client_site}={cluster.wait_for_primary()['address']}"
+    cluster.isolate_site(client_site)
+    with pytest.raises(RuntimeError, match="timed out"):
+        run_bench([cluster.address], timeout=0.3, **options)
