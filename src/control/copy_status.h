@@ -54,6 +54,8 @@ struct CopyStatus {
   log::CommitLoss commit_loss;                 // From log::SessionStatus.
   std::vector<log::ClockOffset> wrong_clocks;  // These are off by kMinReportedClockOffset or more.
   Lsn last_change_lsn = 0;                     // No later record has changed a key.
+  // Bit v is set if the copy has clients of site view v, and is or has just been their gateway.
+  std::uint32_t used_view_mask = 0;
 
   bool operator==(const CopyStatus&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/planning/resharding.h"
+#include "control/site_views.h"
 #include "io/endpoint.h"
 
 namespace keelkv::control {
@@ -147,6 +148,7 @@ Json describe_cluster(const ClusterState& state) {
 
 std::string make_status_report(const ClusterState& state) {
   Json report = {{"cluster", describe_cluster(state)},
+                 {"sites", describe_sites(state.map, state.map.get_version())},
                  {"nodes", Json::array()},
                  {"shards", Json::array()},
                  {"problems", Json::array()}};

@@ -15,6 +15,11 @@ bool ShardRoute::has_reachable_copy_besides(std::string_view node_name) const {
   });
 }
 
+const Endpoint* SiteView::find_gateway(ShardId shard_id) const {
+  const auto shard = std::ranges::lower_bound(shards, shard_id, {}, &ShardRoute::id);
+  return shard != shards.end() && shard->id == shard_id ? &shard->get_primary() : nullptr;
+}
+
 const ShardRoute* Topology::find_shard(ShardId id) const {
   const auto shard = std::ranges::lower_bound(shards, id, {}, &ShardRoute::id);
   return shard != shards.end() && shard->id == id ? &*shard : nullptr;

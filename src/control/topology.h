@@ -14,6 +14,7 @@
 #include "base/slot.h"
 #include "base/types.h"
 #include "control/cluster_map.h"
+#include "control/site_ports.h"
 
 namespace keelkv::control {
 
@@ -53,6 +54,20 @@ struct ShardRoute {
   bool operator==(const ShardRoute&) const = default;
 };
 
+// The cluster as the clients of one site see it: each shard's only copy is their gateway.
+struct SiteView {
+  ViewId id = 0;
+  std::string site;
+  // This node's ports for the view are this far above its direct ports. 0 means that it has none.
+  std::uint16_t local_port_offset = 0;
+  // Sorted by id. A shard's first entry is its gateway, and any others are being drained.
+  std::vector<ShardRoute> shards;
+
+  const Endpoint* find_gateway(ShardId shard_id) const;
+
+  bool operator==(const SiteView&) const = default;
+};
+
 // A copy that this data node must run. A copy that is no longer listed must stop.
 struct CopyAssignment {
   ShardId shard_id = 0;
@@ -79,6 +94,7 @@ struct Topology {
   std::vector<ShardRoute> shards;  // Sorted by id.
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
+  std::vector<SiteView> site_views;  // This is empty below cluster version 2.
   std::vector<CopyAssignment> local_copies;
   std::vector<log::NodeAddress> log_nodes;   // For LogClient::set_log_nodes().
   std::vector<log::NodeAddress> data_nodes;  // Gateways connect to their peer ports.
@@ -91,6 +107,9 @@ struct Topology {
     return index == kNoShard ? nullptr : &shards[index];
   }
   const ShardRoute* find_shard(ShardId id) const;
+  const SiteView* find_site_view(ViewId id) const {
+    return id == kDirectView || id > site_views.size() ? nullptr : &site_views[id - 1];
+  }
 
   bool operator==(const Topology&) const = default;
 };

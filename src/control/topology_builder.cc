@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "control/election_order.h"
+#include "control/site_views.h"
 
 namespace keelkv::control {
 namespace {
@@ -130,6 +131,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
                                      shard.initial_slots});
   }
   list_new_shards(map, view, topology);
+  topology.site_views = build_site_views(map, view, topology, election_orders, self.name);
   return topology;
 }
 

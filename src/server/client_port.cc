@@ -39,6 +39,8 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
       worker_(&worker),
       index_(port_index),
       context_(std::move(context)),
+      listeners_(worker.get_loop(), worker.get_node().self.bind_host,
+                 std::bind_front(&ClientPort::accept_connection, this)),
       deferred_work_(std::in_place, *this),
       period_start_(MonotonicClock::now()) {}
 
@@ -54,16 +56,26 @@ ClientPort::~ClientPort() {
 }
 
 Status ClientPort::open_listener() {
-  auto listener =
-      io::Listener::open(worker_->get_loop(), {get_node().self.bind_host, get_self().port},
-                         std::bind_front(&ClientPort::accept_connection, this));
-  if (!listener) {
-    listener_problem_ = listener.error().message;
-    return std::unexpected(listener.error());
+  return listeners_.set_port(control::kDirectView, get_self().port);
+}
+
+void ClientPort::update_listeners() {
+  const bool is_in_first_block =
+      index_ < control::get_port_block_size(get_node().self.client_port_count);
+  std::array<std::uint16_t, control::kViewCount> ports{get_self().port};
+  for (const control::SiteView& view : get_topology().site_views) {
+    if (view.local_port_offset == 0) continue;
+    if (is_in_first_block) {
+      ports.at(view.id) = get_self().port + view.local_port_offset;
+    } else {
+      ports[control::kDirectView] = 0;  // This port has no copy, and another copy needs its number.
+    }
   }
-  listener_ = *std::move(listener);
-  listener_problem_.clear();
-  return {};
+  for (control::ViewId view = 0; view < control::kViewCount; ++view) {
+    if (const Status status = listeners_.set_port(view, ports[view]); !status) {
+      log_error("{}", status.error().message);
+    }
+  }
 }
 
 void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
@@ -91,6 +103,7 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   const control::ShardRoute* route = get_router().find_route(std::nullopt);
   const control::Endpoint* own_endpoint = route ? route->find_copy(get_node().self.name) : nullptr;
   if (own_endpoint != nullptr) get_router().set_self(*own_endpoint);
+  get_router().update_gateways();
 }
 
 void ClientPort::apply_state() {
@@ -100,6 +113,7 @@ void ClientPort::apply_state() {
   context_->users.set_users(context_->state.users);
   if (context_->state.users != previous.users) apply_users();
   if (have_settings_changed) apply_settings();
+  if (!is_moving_) update_listeners();
 }
 
 void ClientPort::record_confirmation(MonotonicTime time) {
@@ -158,6 +172,9 @@ void ClientPort::apply_settings() {
 
 void ClientPort::tick(MonotonicTime now) {
   if (copy_) copy_->tick(now);
+  for (const control::SiteView& view : get_topology().site_views) {
+    if (get_router().is_gateway(view.id)) view_usage_.record_service(view.id, now);
+  }
   if (now - period_start_ >= kPeriodicWorkInterval) run_periodic_work(now);
 }
 
@@ -174,8 +191,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   }
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
-  if (!listener_ && !is_closing_ && !is_moving_ && open_listener())
-    log_info("listening on port {}", get_self().port);
+  if (!is_moving_) listeners_.retry_failed_ports();
 }
 
 void ClientPort::close_idle_sessions(MonotonicTime now) {
@@ -189,8 +205,7 @@ void ClientPort::close_idle_sessions(MonotonicTime now) {
 }
 
 void ClientPort::close_sessions() {
-  is_closing_ = true;
-  listener_.reset();
+  listeners_.close_all();
   resume_clients();
   for (const auto& [id, session] : sessions_) session->close_after_input();
 }
@@ -200,7 +215,7 @@ void ClientPort::handle_shard_change() {
   schedule_retry_of_blocked_commands();
 }
 
-void ClientPort::accept_connection(io::FileDescriptor socket) {
+void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor socket) {
   NodeContext& node = get_node();
   if (node.client_count++ >= node.configuration.server.max_clients) {
     --node.client_count;
@@ -214,6 +229,9 @@ void ClientPort::accept_connection(io::FileDescriptor socket) {
   std::string address = io::format_endpoint(io::get_remote_endpoint(socket.get()));
   auto session = std::make_unique<Session>(*this, id, std::move(socket));
   session->get_info().address = std::move(address);
+  session->set_view(view);
+  if (view != control::kDirectView) session->use_gateway();
+  view_usage_.add_client(view);
   // Until a confirmation, a password that is set later could not be told from one that was missed.
   if (session->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
   sessions_.emplace_hint(sessions_.end(), id, std::move(session));
@@ -225,6 +243,7 @@ Session* ClientPort::find_session(std::uint64_t id) const {
 }
 
 void ClientPort::destroy_session(std::uint64_t id) {
+  if (const Session* session = find_session(id)) view_usage_.remove_client(session->get_view());
   get_node().client_count -= sessions_.erase(id);
 }
 

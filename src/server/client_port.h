@@ -8,10 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "io/listener.h"
 #include "server/executor/port_executor.h"
+#include "server/port_listeners.h"
 #include "server/session.h"
 #include "server/shard_copy.h"
+#include "server/view_usage.h"
 #include "server/worker.h"
 
 namespace keelkv::server {
@@ -56,7 +57,8 @@ class ClientPort final : public PortExecutor {
   NodeContext& get_node() const { return worker_->get_node(); }
   std::uint16_t get_index() const { return index_; }
   // Empty while the port listens.
-  const std::string& get_listener_problem() const { return listener_problem_; }
+  std::string get_listener_problem() const { return listeners_.describe_problem(); }
+  const ViewUsage& get_view_usage() const { return view_usage_; }
 
   // --- The copy ---
 
@@ -114,7 +116,8 @@ class ClientPort final : public PortExecutor {
   void apply_users();
   void apply_settings();
   void prepare_links();
-  void accept_connection(io::FileDescriptor socket);
+  void update_listeners();
+  void accept_connection(control::ViewId view, io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
@@ -127,12 +130,10 @@ class ClientPort final : public PortExecutor {
   Duration busy_duration_{};
   std::unique_ptr<ShardCopy> copy_;
   bool has_had_copy_ = false;
-  bool is_closing_ = false;
   bool is_moving_ = false;
   bool has_dropped_message_ = false;
-  std::unique_ptr<io::Listener> listener_;
-  io::FileDescriptor listening_socket_;  // This replaces `listener_` during a move.
-  std::string listener_problem_;
+  PortListeners listeners_;
+  ViewUsage view_usage_;
   std::optional<DeferredWork> deferred_work_;  // This is empty between two workers.
   std::vector<std::uint64_t> aborted_session_ids_;
   MonotonicTime period_start_;

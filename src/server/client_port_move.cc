@@ -6,7 +6,7 @@ namespace keelkv::server {
 
 void ClientPort::pause_sessions() {
   is_moving_ = true;
-  if (listener_) listening_socket_ = std::exchange(listener_, nullptr)->take_socket();
+  listeners_.detach_sockets();
   for (const auto& [id, session] : sessions_) session->pause_for_move();
 }
 
@@ -38,11 +38,8 @@ void ClientPort::join_worker(Worker& worker, MovedCopy moved_copy) {
 
 void ClientPort::resume_sessions() {
   is_moving_ = false;
-  if (listening_socket_.is_valid()) {
-    listener_ =
-        std::make_unique<io::Listener>(worker_->get_loop(), std::move(listening_socket_),
-                                       std::bind_front(&ClientPort::accept_connection, this));
-  }
+  listeners_.attach_sockets(worker_->get_loop());
+  update_listeners();
   for (const auto& [id, session] : sessions_) session->resume_after_move();
   if (copy_) copy_->finish_move();
   schedule_retry_of_blocked_commands();

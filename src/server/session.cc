@@ -257,7 +257,7 @@ std::string Session::describe(MonotonicTime now) const {
       "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} "
       "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir=-1 resp={} "
       "lib-name={} lib-ver={}",
-      get_id(), info.address, port_.get_self().host, port_.get_self().port, info.name,
+      get_id(), info.address, port_.get_self().host, get_endpoint().port, info.name,
       (now - info.created_at) / 1s, (now - get_last_request_time()) / 1s,
       flags.empty() ? "N" : flags, get_subscriptions(SubscriptionKind::kChannel).size(),
       get_subscriptions(SubscriptionKind::kPattern).size(),

@@ -150,6 +150,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.wrong_clocks = log::measure_clock_offsets(
       shard_.get_log_session(), shard_.get_options().node_name, control::kMinReportedClockOffset);
   status.commit_loss = log_status.commit_loss;
+  status.used_view_mask = port_.get_view_usage().get_used_view_mask(MonotonicClock::now());
   status.owned_slots = slots.owned_slots;
   status.finished_move_id = slots.finished.attempt.move_id;
   status.latest_import_move_id = slots.latest_import.move_id;

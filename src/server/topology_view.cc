@@ -21,7 +21,7 @@ std::size_t count_slots(const ShardRoute& shard) {
 std::vector<std::reference_wrapper<const ShardRoute>> list_shards(const TopologyView& view) {
   const ShardRoute* const own_shard = view.find_own_shard();
   std::vector<std::reference_wrapper<const ShardRoute>> shards;
-  for (const ShardRoute& shard : view.topology.shards) {
+  for (const ShardRoute& shard : view.shards) {
     if (!shard.slots.empty() || &shard == own_shard) shards.emplace_back(shard);
   }
   return shards;
@@ -73,7 +73,7 @@ void write_shard_node(resp::ReplyWriter& reply, const Endpoint& node, bool is_pr
 }  // namespace
 
 const ShardRoute* TopologyView::find_own_shard() const {
-  for (const ShardRoute& shard : topology.shards) {
+  for (const ShardRoute& shard : shards) {
     if (std::ranges::count(shard.copies, self.cluster_node_id, &Endpoint::cluster_node_id) > 0) {
       return &shard;
     }
@@ -83,7 +83,7 @@ const ShardRoute* TopologyView::find_own_shard() const {
 
 void TopologyView::write_slots(resp::ReplyWriter& reply) const {
   std::vector<std::pair<SlotRange, const ShardRoute*>> ranges;
-  for (const ShardRoute& shard : topology.shards) {
+  for (const ShardRoute& shard : shards) {
     for (const SlotRange range : shard.slots) ranges.emplace_back(range, &shard);
   }
   std::ranges::sort(ranges, {}, [](const auto& entry) { return entry.first.first; });
@@ -92,9 +92,9 @@ void TopologyView::write_slots(resp::ReplyWriter& reply) const {
 }
 
 void TopologyView::write_shards(resp::ReplyWriter& reply) const {
-  const auto shards = list_shards(*this);
-  reply.write_array_header(shards.size());
-  for (const ShardRoute& shard : shards) {
+  const auto listed_shards = list_shards(*this);
+  reply.write_array_header(listed_shards.size());
+  for (const ShardRoute& shard : listed_shards) {
     reply.write_map_header(2);
     reply.write_bulk_string("slots");
     reply.write_array_header(2 * shard.slots.size());
@@ -143,8 +143,8 @@ std::string TopologyView::describe_state() const {
   std::size_t served_slot_count = 0;
   std::size_t node_count = own_shard == nullptr ? 1 : 0;
   Epoch highest_epoch = 0;
-  const auto shards = list_shards(*this);
-  for (const ShardRoute& shard : shards) {
+  const auto listed_shards = list_shards(*this);
+  for (const ShardRoute& shard : listed_shards) {
     assigned_slot_count += count_slots(shard);
     if (shard.has_live_primary) served_slot_count += count_slots(shard);
     node_count += shard.copies.size();
@@ -156,7 +156,7 @@ std::string TopologyView::describe_state() const {
       "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
       "cluster_size:{}\r\ncluster_current_epoch:{}\r\ncluster_my_epoch:{}\r\n",
       served_slot_count > 0 ? "ok" : "fail", assigned_slot_count, served_slot_count,
-      assigned_slot_count - served_slot_count, node_count, shards.size(), highest_epoch,
+      assigned_slot_count - served_slot_count, node_count, listed_shards.size(), highest_epoch,
       own_shard == nullptr ? Epoch() : own_shard->epoch);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "control/topology.h"
@@ -10,8 +11,8 @@ namespace keelkv::server {
 // Describes a Topology in Redis Cluster's terms, from the viewpoint of one endpoint. Each shard
 // copy is a cluster node, and so is an endpoint without a copy: a primary with no slots.
 struct TopologyView {
-  const control::Topology& topology;
-  const control::Endpoint& self;
+  std::span<const control::ShardRoute> shards;  // Topology::shards or SiteView::shards.
+  control::Endpoint self;
   Lsn applied_lsn = 0;  // The replication offset of `self`. Those of other nodes are shown as 0.
 
   // Returns the shard that `self` is a copy of, or nullptr.

@@ -124,6 +124,16 @@ std::string format_table(const std::vector<TableRow>& rows) {
   return text;
 }
 
+std::string format_site_table(const Json& status) {
+  std::vector<TableRow> rows = {{"CLIENTS IN SITE", "CONNECT TO"}};
+  for (const Json& site : status.value("sites", Json::array())) {
+    if (!site.at("client_address").is_null()) {
+      rows.push_back({format_value(site.at("name")), format_value(site.at("client_address"))});
+    }
+  }
+  return rows.size() == 1 ? "" : format_table(rows) + "\n";
+}
+
 std::string format_shard_table(const Json& status) {
   std::vector<TableRow> rows = {{"SHARD", "SLOTS", "PRIMARY", "ADDRESS", "EPOCH", "COMMIT LSN",
                                  "KEYS", "MEMORY", "OPS/S", "COMMIT P99", "LOG", "VOTERS",
@@ -143,8 +153,9 @@ std::string format_problems(const Json& status) {
 }
 
 std::string format_cluster_status(const Json& status) {
-  return fmt::format("{}{}\n{}\n{}", format_summary(status), format_problems(status),
-                     format_node_table(status), format_shard_table(status));
+  return fmt::format("{}{}\n{}{}\n{}", format_summary(status), format_problems(status),
+                     format_site_table(status), format_node_table(status),
+                     format_shard_table(status));
 }
 
 }  // namespace keelkv::cli

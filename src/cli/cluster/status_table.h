@@ -13,10 +13,12 @@ using TableRow = std::vector<std::string>;
 // Left-aligns the columns. The first row is the heading.
 std::string format_table(const std::vector<TableRow>& rows);
 
+// Ends with an empty line. Returns an empty string if no site has an address.
+std::string format_site_table(const Json& status);
 std::string format_shard_table(const Json& status);
 std::string format_problems(const Json& status);
 
-// A summary line, then problems, nodes and shards.
+// A summary line, then problems, sites, nodes and shards.
 std::string format_cluster_status(const Json& status);
 
 }  // namespace keelkv::cli

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "config/configuration.h"
+#include "control/site_ports.h"
 
 namespace keelkv::cli {
 namespace {
@@ -25,11 +26,17 @@ std::string format_toml(const toml::table& table) {
   return text.str();
 }
 
+// Returns whether a third of the client ports gives each copy of a site its site ports too.
+bool fits_one_address(const LocalLayout& layout) {
+  const unsigned node_count = layout.data_nodes_per_site;
+  return layout.shard_count <= node_count * control::get_port_block_size(
+                                                kClientPortCount / config::kSiteCount / node_count);
+}
+
 class NodeListBuilder {
  public:
   explicit NodeListBuilder(const LocalLayout& layout)
-      : layout_(layout),
-        shares_address_(layout.shard_count <= kClientPortCount / config::kSiteCount) {}
+      : layout_(layout), shares_address_(fits_one_address(layout)) {}
 
   toml::array build() {
     for (unsigned site = 0; site < config::kSiteCount; ++site) {

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "cli/cluster/status_table.h"
+#include "control/site_views.h"
 
 namespace keelkv::cli {
 namespace {
@@ -25,6 +26,15 @@ Json describe_process(const ProcessStatus& process) {
     json["address"] = io::format_endpoint({node.client_host, node.client_port});
   }
   return json;
+}
+
+// Returns the addresses that the sites have once their nodes answer.
+Json describe_configured_sites(const std::vector<ProcessStatus>& processes) {
+  control::ClusterMap map;
+  for (const ProcessStatus& process : processes) {
+    map.apply_change(control::make_node_record(process.node));
+  }
+  return control::describe_sites(map, kNewestClusterVersion);
 }
 
 Json make_unknown_shard(ShardId id) {
@@ -85,7 +95,10 @@ Json merge_shards(const Json& best_report, const std::vector<Json>& reports,
 
 Json merge_local_status(const std::vector<ProcessStatus>& processes,
                         const std::vector<Json>& reports, std::uint32_t fallback_shard_count) {
-  Json status = {{"nodes", Json::array()}, {"shards", Json::array()}, {"cluster", nullptr}};
+  Json status = {{"sites", describe_configured_sites(processes)},
+                 {"nodes", Json::array()},
+                 {"shards", Json::array()},
+                 {"cluster", nullptr}};
   std::set<std::string> inactive_nodes;
   for (const ProcessStatus& process : processes) {
     status["nodes"].push_back(describe_process(process));
@@ -100,6 +113,7 @@ Json merge_local_status(const std::vector<ProcessStatus>& processes,
     status["shards"] = merge_shards(best_report, reports, inactive_nodes);
     status["cluster"] = best_report.at("cluster");
     status["problems"] = best_report.at("problems");
+    if (!best_report.value("sites", Json()).empty()) status["sites"] = best_report.at("sites");
   }
   if (status["shards"].empty()) {
     for (ShardId id = 0; id < fallback_shard_count; ++id) {
@@ -120,8 +134,8 @@ std::string format_local_status(const Json& status) {
   }
   const Json& cluster = status.at("cluster");
   const bool has_shards = !cluster.is_null() && cluster.at("is_initialized");
-  return fmt::format("{}\n{}{}", format_problems(status), format_table(rows),
-                     has_shards ? "\n" + format_shard_table(status) : "");
+  return fmt::format("{}\n{}{}{}", format_problems(status), format_site_table(status),
+                     format_table(rows), has_shards ? "\n" + format_shard_table(status) : "");
 }
 
 }  // namespace keelkv::cli

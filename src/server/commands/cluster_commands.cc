@@ -9,7 +9,9 @@ using namespace commands;
 TopologyView make_view(const Session& session) {
   const ClientPort& port = session.get_port();
   const shard::Shard* const shard = port.find_shard();
-  return {port.get_topology(), port.get_self(), shard == nullptr ? Lsn() : shard->get_commit_lsn()};
+  const control::SiteView* const site_view = port.get_topology().find_site_view(session.get_view());
+  return {site_view == nullptr ? port.get_topology().shards : site_view->shards,
+          session.get_endpoint(), shard == nullptr ? Lsn() : shard->get_commit_lsn()};
 }
 
 // An error makes a client ask another node, whereas it would accept an empty map.
@@ -55,7 +57,7 @@ void execute_keyslot(Session& /*session*/, Arguments arguments, ReplyWriter& rep
 
 void execute_replicas(Session& session, Arguments arguments, ReplyWriter& reply) {
   const TopologyView view = make_initialized_view(session);
-  for (const control::ShardRoute& shard : view.topology.shards) {
+  for (const control::ShardRoute& shard : view.shards) {
     if (shard.get_primary().cluster_node_id != arguments[2]) continue;
     reply.write_array_header(shard.copies.size() - 1);
     for (const control::Endpoint& copy : shard.copies) {

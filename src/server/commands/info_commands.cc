@@ -42,6 +42,12 @@ const control::Endpoint& get_primary(const ClientPort& port) {
   return primary == nullptr ? route->get_primary() : *primary;
 }
 
+// A site's view has no replicas.
+std::vector<const control::Endpoint*> list_shown_replicas(const Session& session) {
+  if (session.get_view() != control::kDirectView) return {};
+  return list_replicas(session.get_port());
+}
+
 ShardCopy::DataStatistics get_data_statistics(const ClientPort& port) {
   return port.find_copy() == nullptr ? ShardCopy::DataStatistics()
                                      : port.get_copy().get_committed_statistics();
@@ -51,7 +57,8 @@ std::string format_size(std::size_t bytes) {
   return fmt::format("{:.2f}M", static_cast<double>(bytes) / kMiB);
 }
 
-void add_server_fields(ClientPort& port, InfoText& info) {
+void add_server_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   const NodeContext& node = port.get_node();
   const Duration uptime = MonotonicClock::now() - node.start_time;
   info.add_field("redis_version", kRedisVersion);
@@ -65,7 +72,7 @@ void add_server_fields(ClientPort& port, InfoText& info) {
                  node.loop_options.backend == io::BackendKind::kEpoll ? "epoll" : "io_uring");
   info.add_field("process_id", getpid());
   info.add_field("run_id", node.run_id);
-  info.add_field("tcp_port", port.get_self().port);
+  info.add_field("tcp_port", session.get_endpoint().port);
   info.add_field("server_time_usec", std::chrono::system_clock::now().time_since_epoch() / 1us);
   info.add_field("uptime_in_seconds", uptime / 1s);
   info.add_field("uptime_in_days", uptime / 24h);
@@ -74,7 +81,8 @@ void add_server_fields(ClientPort& port, InfoText& info) {
   info.add_field("worker_index", port.get_worker().get_index());
 }
 
-void add_client_fields(ClientPort& port, InfoText& info) {
+void add_client_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   info.add_field("connected_clients", port.get_sessions().size());
   info.add_field("maxclients", port.get_node().configuration.server.max_clients);
   info.add_field("blocked_clients",
@@ -87,7 +95,8 @@ void add_client_fields(ClientPort& port, InfoText& info) {
   info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
 }
 
-void add_memory_fields(ClientPort& port, InfoText& info) {
+void add_memory_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   const ShardCopy::DataStatistics statistics = get_data_statistics(port);
   info.add_field("used_memory", statistics.memory_bytes);
   info.add_field("used_memory_human", format_size(statistics.memory_bytes));
@@ -105,7 +114,8 @@ void add_memory_fields(ClientPort& port, InfoText& info) {
   info.add_field("lazyfree_pending_objects", statistics.database.pending_free_count);
 }
 
-void add_persistence_fields(ClientPort& port, InfoText& info) {
+void add_persistence_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   // ioredis would withhold all commands from a port that is loading, although it redirects them.
   info.add_field("loading", 0);
   info.add_field("aof_enabled", 1);
@@ -120,7 +130,8 @@ void add_persistence_fields(ClientPort& port, InfoText& info) {
   }
 }
 
-void add_statistics_fields(ClientPort& port, InfoText& info) {
+void add_statistics_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   const PortStatistics& statistics = port.get_statistics();
   const store::DatabaseStatistics database = get_data_statistics(port).database;
   const auto count_names = [&port](SubscriptionKind kind) {
@@ -151,8 +162,9 @@ void add_statistics_fields(ClientPort& port, InfoText& info) {
   info.add_field("stopped_requests", statistics.stopped_request_count);
 }
 
-void add_replication_fields(ClientPort& port, InfoText& info) {
-  const bool is_replica = is_shown_as_replica(port);
+void add_replication_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
+  const bool is_replica = is_shown_as_replica(session);
   info.add_field("role", is_replica ? "slave" : "master");
   if (is_replica) {
     info.add_field("master_host", get_primary(port).host);
@@ -163,11 +175,11 @@ void add_replication_fields(ClientPort& port, InfoText& info) {
     info.add_field("slave_repl_offset", get_commit_lsn(port));
     info.add_field("slave_read_only", 1);
   }
-  info.add_field("connected_slaves", is_replica ? 0 : list_replicas(port).size());
+  info.add_field("connected_slaves", is_replica ? 0 : list_shown_replicas(session).size());
   info.add_field("master_repl_offset", get_commit_lsn(port));
 }
 
-void add_cpu_fields(ClientPort& /*port*/, InfoText& info) {
+void add_cpu_fields(const Session& /*session*/, InfoText& info) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   const auto format_time = [](timeval time) {
@@ -177,7 +189,8 @@ void add_cpu_fields(ClientPort& /*port*/, InfoText& info) {
   info.add_field("used_cpu_user", format_time(usage.ru_utime));
 }
 
-void add_command_fields(ClientPort& port, InfoText& info) {
+void add_command_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   for (const CommandSpec& spec : port.get_node().commands.get_commands()) {
     const CommandStatistics& command = port.get_statistics().commands[spec.index];
     if (command.call_count == 0 && command.rejected_count == 0) continue;
@@ -191,13 +204,15 @@ void add_command_fields(ClientPort& port, InfoText& info) {
   }
 }
 
-void add_error_fields(ClientPort& port, InfoText& info) {
+void add_error_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   for (const auto& [code, count] : port.get_statistics().error_counts) {
     info.add_field("errorstat_" + code, fmt::format("count={}", count));
   }
 }
 
-void add_cluster_fields(ClientPort& port, InfoText& info) {
+void add_cluster_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   info.add_field("cluster_enabled", 1);
   if (const shard::Shard* shard = port.find_shard()) {
     info.add_field("shard_id", shard->get_id());
@@ -205,7 +220,8 @@ void add_cluster_fields(ClientPort& port, InfoText& info) {
   }
 }
 
-void add_keyspace_fields(ClientPort& port, InfoText& info) {
+void add_keyspace_fields(const Session& session, InfoText& info) {
+  ClientPort& port = session.get_port();
   const store::DatabaseStatistics database = get_data_statistics(port).database;
   if (database.key_count == 0) return;
   info.add_field("db0", fmt::format("keys={},expires={},avg_ttl=0,keys_with_volatile_items={}",
@@ -216,7 +232,7 @@ void add_keyspace_fields(ClientPort& port, InfoText& info) {
 struct Section {
   std::string_view keyword;
   std::string_view title;
-  void (*add_fields)(ClientPort&, InfoText&);
+  void (*add_fields)(const Session&, InfoText&);
   bool is_default = true;
 };
 
@@ -245,7 +261,7 @@ void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
     if (arguments.size() == 1 ? section.is_default
                               : std::ranges::any_of(arguments.subspan(1), selects_section)) {
       info.add_section(section.title);
-      section.add_fields(session.get_port(), info);
+      section.add_fields(session, info);
     }
   }
   reply.write_verbatim_string(info.get_text());
@@ -253,7 +269,7 @@ void execute_info(Session& session, Arguments arguments, ReplyWriter& reply) {
 
 void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   const ClientPort& port = session.get_port();
-  if (is_shown_as_replica(port)) {
+  if (is_shown_as_replica(session)) {
     reply.write_array_header(5);
     reply.write_bulk_string("slave");
     reply.write_bulk_string(get_primary(port).host);
@@ -265,7 +281,7 @@ void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply)
   reply.write_array_header(3);
   reply.write_bulk_string("master");
   reply.write_integer(get_commit_lsn(port));
-  const std::vector<const control::Endpoint*> replicas = list_replicas(port);
+  const std::vector<const control::Endpoint*> replicas = list_shown_replicas(session);
   reply.write_array_header(replicas.size());
   for (const control::Endpoint* replica : replicas) {
     reply.write_bulk_string_array(
@@ -280,8 +296,10 @@ constexpr std::array kCommands{
 
 }  // namespace
 
-bool is_shown_as_replica(const ClientPort& port) {
-  return port.find_copy() != nullptr && port.get_role() != shard::Role::kPrimary;
+bool is_shown_as_replica(const Session& session) {
+  const ClientPort& port = session.get_port();
+  return session.get_view() == control::kDirectView && port.find_copy() != nullptr &&
+         port.get_role() != shard::Role::kPrimary;
 }
 
 std::vector<const control::Endpoint*> list_replicas(const ClientPort& port) {

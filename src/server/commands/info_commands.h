@@ -10,8 +10,8 @@ namespace keelkv::server {
 // Clients select features by this version. Valkey reports the same.
 inline constexpr std::string_view kRedisVersion = "7.2.4";
 
-// A port without a copy appears as a primary without slots.
-bool is_shown_as_replica(const ClientPort& port);
+// A port without a copy appears as a primary without slots, and a gateway as a primary.
+bool is_shown_as_replica(const Session& session);
 
 // Returns the other copies of the port's shard that are serving.
 std::vector<const control::Endpoint*> list_replicas(const ClientPort& port);

@@ -28,7 +28,7 @@ std::string AccessPolicy::describe_refusal(std::optional<Slot> slot) {
   if (error != kReadOnlyError) return error;
   role_refusal_time_ = port_.read_clock();
   if (is_read_only_ && port_.get_demotion_time() == MonotonicTime::min()) return error;
-  return "CLUSTERDOWN This node is not the primary of its shard; nothing was executed";
+  return std::string(kNotPrimaryError);
 }
 
 }  // namespace keelkv::server

@@ -76,8 +76,8 @@ void ClientExecutor::handle_confirmation(bool is_confirmed) {
 }
 
 std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot) const {
-  std::string redirection = get_port_executor().get_router().describe_refusal(slot);
-  if (redirection.starts_with("MOVED")) return redirection;
+  std::string redirection = get_router().describe_refusal(slot, get_view());
+  if (forwarded_client_ == nullptr && redirection.starts_with("MOVED")) return redirection;
   return "CLUSTERDOWN This node cannot confirm that its users are current; nothing was executed";
 }
 
@@ -153,7 +153,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   has_used_key_ |= slot.has_value();
   if (spec.has_flag(commands::kChannelKeys) && slot && !get_port_executor().owns_slot(*slot))
       [[unlikely]] {
-    return reject_request(&spec, get_port_executor().get_router().describe_refusal(slot));
+    return reject_request(&spec, get_router().describe_refusal(slot, get_view()));
   }
   if (spec.handler == nullptr && arguments.size() > get_max_argument_count(spec)) [[unlikely]] {
     return reject_request(&spec,
@@ -215,8 +215,8 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
   }
   // Clients expect the redirection in the reply to the first command with a key.
   if (gateway_client_) {
-    if (slot && !get_router().may_serve_slot(slot)) {
-      return reject_request(&spec, get_router().describe_refusal(slot));
+    if (slot && !get_router().may_forward(slot, get_view())) {
+      return reject_request(&spec, get_router().describe_refusal(slot, get_view()));
     }
   } else if (slot && !spec.has_flag(commands::kChannelKeys) &&
              !admit(make_shard_request(spec.flags, slot))) {
@@ -356,7 +356,7 @@ void ClientExecutor::wait_or_refuse(shard::Admission admission, std::optional<Sl
     state_.enter_state(kWaiting);
     wake();
   } else if (admission != shard::Admission::kWait) {
-    get_reply().write_error(get_access_policy().describe_refusal(slot));
+    get_reply().write_error(describe_refusal(slot));
   } else if (check_wait_limit()) {
     state_.enter_state(kWaiting);
   }

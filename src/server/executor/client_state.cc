@@ -40,8 +40,16 @@ bool ClientState::apply_users() {
   return user_exists && std::ranges::all_of(kSubscriptionKinds, may_stay_subscribed);
 }
 
+// A site's client has come through the gateway of this shard, so only another shard's slot moves
+// it.
+std::string ClientState::describe_refusal(std::optional<Slot> slot) {
+  if (view_ == control::kDirectView) return access_policy_.describe_refusal(slot);
+  return get_router().may_serve_slot(slot) ? get_router().describe_unavailability(slot)
+                                           : get_router().describe_refusal(slot, view_);
+}
+
 void ClientState::write_refusal(std::string& output, std::optional<Slot> slot) {
-  const std::string error = access_policy_.describe_refusal(slot);
+  const std::string error = describe_refusal(slot);
   port_.get_statistics().record_error(error);
   resp::ReplyWriter(output).write_error(error);
 }

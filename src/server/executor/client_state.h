@@ -38,6 +38,7 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
   std::uint32_t get_view() const { return view_; }
   void set_view(std::uint32_t view) { view_ = view; }
   const Router& get_router() const { return port_.get_router(); }
+  control::Endpoint get_endpoint() const { return get_router().get_self(view_); }
 
   // The queue is null outside MULTI.
   const CommandQueue* find_command_queue() const { return command_queue_.get(); }
@@ -63,6 +64,9 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
  protected:
   // Returns to the state of a new connection.
   void reset_execution_state();
+
+  // Returns the error for a request that this copy has not admitted or has undone.
+  std::string describe_refusal(std::optional<Slot> slot);
 
   shard::Shard& get_shard() const { return *port_.find_shard(); }
   ClientAuthorization& get_authorization() { return authorization_; }

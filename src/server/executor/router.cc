@@ -38,21 +38,55 @@ const control::Endpoint* Router::find_redirection_target(std::optional<Slot> slo
   return target != nullptr && target->cluster_node_id != self_.cluster_node_id ? target : nullptr;
 }
 
-std::string Router::describe_refusal(std::optional<Slot> slot) const {
-  if (const control::Endpoint* target = find_redirection_target(slot)) {
-    return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
-                : std::string(kReadOnlyError);
+const control::Endpoint* Router::find_other_gateway(ShardId shard_id, control::ViewId view) const {
+  const control::SiteView* const site_view = get_topology().find_site_view(view);
+  const control::Endpoint* const gateway =
+      site_view == nullptr ? nullptr : site_view->find_gateway(shard_id);
+  return gateway != nullptr && gateway->cluster_node_id != self_.cluster_node_id ? gateway
+                                                                                 : nullptr;
+}
+
+control::Endpoint Router::get_self(control::ViewId view) const {
+  control::Endpoint self = self_;
+  if (const auto* site_view = get_topology().find_site_view(view)) {
+    self.port += site_view->local_port_offset;
   }
+  return self;
+}
+
+void Router::update_gateways() {
+  redirected_view_mask_ = 0;
+  for (const control::SiteView& view : get_topology().site_views) {
+    if (shard_ != nullptr && find_other_gateway(shard_->get_id(), view.id) != nullptr) {
+      redirected_view_mask_ |= 1U << view.id;
+    }
+  }
+}
+
+std::string Router::describe_refusal(std::optional<Slot> slot, control::ViewId view) const {
+  const control::ShardRoute* const route = find_route(slot);
+  const control::Endpoint* const target = view == control::kDirectView || route == nullptr
+                                              ? find_redirection_target(slot)
+                                              : find_other_gateway(route->id, view);
+  if (target != nullptr) {
+    return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
+                : std::string(view == control::kDirectView ? kReadOnlyError : kNotPrimaryError);
+  }
+  return describe_unavailability(slot);
+}
+
+std::string Router::describe_unavailability(std::optional<Slot> slot) const {
+  const control::ShardRoute* const route = find_route(slot);
   if (shard_ != nullptr && shard_->is_offloaded() && may_serve_slot(slot)) {
     return fmt::format("CLUSTERDOWN Shard {} is busy with a slow request; nothing was executed",
                        shard_->get_id());
   }
   if (!get_topology().is_initialized) return std::string(kUninitializedError);
-  if (find_route(slot) == nullptr) {
+  if (route == nullptr) {
     return slot ? "CLUSTERDOWN Hash slot not served" : "CLUSTERDOWN This port has no shard";
   }
   return fmt::format("CLUSTERDOWN Shard {} has no primary that can commit; nothing was executed",
-                     find_route(slot)->id);
+                     route->id);
 }
 
 }  // namespace keelkv::server

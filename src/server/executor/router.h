@@ -12,6 +12,9 @@ namespace keelkv::server {
 inline constexpr std::string_view kReadOnlyError =
     "READONLY You can't write against a read only replica.";
 
+inline constexpr std::string_view kNotPrimaryError =
+    "CLUSTERDOWN This node is not the primary of its shard; nothing was executed";
+
 inline constexpr std::string_view kUninitializedError =
     "CLUSTERDOWN This node has not read the cluster map";
 
@@ -38,14 +41,31 @@ class Router {
   }
   // Returns the shard that owns `slot`, or this port's own shard for no slot. May return null.
   const control::ShardRoute* find_route(std::optional<Slot> slot) const;
+  // Returns this port as the clients of `view` know it.
+  control::Endpoint get_self(control::ViewId view) const;
+  // Returns whether this port is the gateway of site view `view` for the request.
+  bool may_forward(const std::optional<Slot>& slot, control::ViewId view) const {
+    return is_gateway(view) && may_serve_slot(slot);
+  }
+  bool is_gateway(control::ViewId view) const {
+    return (redirected_view_mask_ & (1U << view)) == 0;
+  }
+  // Call this after the topology, the shard or the port's endpoint has changed.
+  void update_gateways();
   // Returns the error for a request that was not executed: MOVED, READONLY or CLUSTERDOWN.
-  std::string describe_refusal(std::optional<Slot> slot) const;
+  std::string describe_refusal(std::optional<Slot> slot,
+                               control::ViewId view = control::kDirectView) const;
+  // Works like describe_refusal(), but always returns CLUSTERDOWN.
+  std::string describe_unavailability(std::optional<Slot> slot) const;
 
  private:
   const control::Topology& get_topology() const { return *state_.topology; }
   const control::Endpoint* find_redirection_target(std::optional<Slot> slot) const;
+  // Returns null if the gateway is unknown or is this port.
+  const control::Endpoint* find_other_gateway(ShardId shard_id, control::ViewId view) const;
 
   shard::Shard* shard_ = nullptr;
+  std::uint32_t redirected_view_mask_ = 0;  // Bit v is set if view v names another gateway.
   const SharedState& state_;
   const std::string_view node_name_;
   control::Endpoint self_;

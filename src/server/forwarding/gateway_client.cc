@@ -92,6 +92,7 @@ bool GatewayClient::may_read_locally(const CommandSpec& spec) {
   return !std::exchange(is_local_read_forbidden_, false) && is_repeatable_read(spec) &&
          !has_unanswered_request() && client_.get_watches().is_empty() && shard != nullptr &&
          shard->get_role() == shard::Role::kReplica &&
+         client_.get_router().is_gateway(client_.get_view()) &&
          (shard->get_committed_state_lsn() >= gateway_.get_durable_lsn() ||
           reach_injection_point("bug_read_before_released_write"));
 }
@@ -120,8 +121,8 @@ bool GatewayClient::try_forward_block() {
 
 GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::optional<Slot> slot) {
   const Router& router = client_.get_router();
-  if (!router.may_serve_slot(slot)) [[unlikely]] {
-    client_.get_reply().write_error(router.describe_refusal(slot));
+  if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {
+    client_.get_reply().write_error(router.describe_refusal(slot, client_.get_view()));
     return nullptr;
   }
   if (!gateway_.is_active() && !gateway_.try_wait_for_stream()) [[unlikely]] {

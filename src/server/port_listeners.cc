@@ -1,0 +1,62 @@
+#include "server/port_listeners.h"
+
+#include "base/logging.h"
+
+namespace keelkv::server {
+
+Status PortListeners::set_port(control::ViewId view, std::uint16_t port) {
+  if (is_closed_ || entries_[view].port == port) return {};
+  entries_[view] = {.port = port};
+  return port == 0 ? Status() : open_listener(view);
+}
+
+void PortListeners::retry_failed_ports() {
+  for (control::ViewId view = 0; view < control::kViewCount; ++view) {
+    if (!entries_[view].problem.empty() && open_listener(view)) {
+      log_info("listening on port {}", entries_[view].port);
+    }
+  }
+}
+
+void PortListeners::close_all() {
+  is_closed_ = true;
+  entries_ = {};
+}
+
+void PortListeners::detach_sockets() {
+  for (Entry& entry : entries_) {
+    if (entry.listener) entry.detached_socket = std::exchange(entry.listener, {})->take_socket();
+  }
+}
+
+void PortListeners::attach_sockets(io::EventLoop& loop) {
+  loop_ = &loop;
+  for (control::ViewId view = 0; view < control::kViewCount; ++view) {
+    Entry& entry = entries_[view];
+    if (!entry.detached_socket.is_valid()) continue;
+    entry.listener = std::make_unique<io::Listener>(loop, std::move(entry.detached_socket),
+                                                    std::bind_front(callback_, view));
+  }
+}
+
+std::string PortListeners::describe_problem() const {
+  for (const Entry& entry : entries_) {
+    if (!entry.problem.empty()) return entry.problem;
+  }
+  return {};
+}
+
+Status PortListeners::open_listener(control::ViewId view) {
+  Entry& entry = entries_[view];
+  auto listener =
+      io::Listener::open(*loop_, {bind_host_, entry.port}, std::bind_front(callback_, view));
+  if (!listener) {
+    entry.problem = listener.error().message;
+    return std::unexpected(listener.error());
+  }
+  entry.listener = *std::move(listener);
+  entry.problem.clear();
+  return {};
+}
+
+}  // namespace keelkv::server
