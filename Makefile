@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: all configure run package portable build-tests test soak verify lint format sanitize sanitize-threads fuzz clean
+.PHONY: all configure run package portable build-tests test test-bugs soak verify lint format sanitize sanitize-threads fuzz clean
 
 all: configure
 	cmake --build build -j $(JOBS) --target keelkv
@@ -36,10 +36,13 @@ test: build-tests
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
 
-verify: build-tests
+# Each run enables a deliberate bug on real processes, and passes only if a checker reports it.
+test-bugs: build-tests
+	$(PYTEST) -m soak -k catches tests/fault
+
+verify: test-bugs
 	$(PYTEST) -m "not soak" tests/history tests/fault tests/clients/test_stock_clients.py \
 	  tests/integration/test_bench_checks.py tests/integration/test_backup*.py tests/integration/server
-	$(PYTEST) -m soak -k catches tests/fault
 
 lint: configure
 	scripts/lint
