@@ -25,6 +25,7 @@ struct Scrape {
   std::vector<CommandStatistics> commands;
   std::map<std::string, std::uint64_t> error_counts;
   PortStatistics totals;
+  GatewayStatistics gateway_totals;
   std::uint64_t dropped_message_count = 0;
 };
 
@@ -75,10 +76,32 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
                       labels);
 }
 
-struct PortCounter {
+template <typename Statistics>
+struct Counter {
   std::string_view name;
   std::string_view help;
-  std::uint64_t PortStatistics::* member;
+  std::uint64_t Statistics::* member;
+};
+using PortCounter = Counter<PortStatistics>;
+using GatewayCounter = Counter<GatewayStatistics>;
+
+constexpr std::array kGatewayCounters{
+    GatewayCounter{"keelkv_gateway_requests_total", "Requests forwarded for clients of site ports.",
+                   &GatewayStatistics::request_count},
+    GatewayCounter{"keelkv_gateway_streams_total", "Streams opened to primaries.",
+                   &GatewayStatistics::stream_count},
+    GatewayCounter{"keelkv_gateway_early_replies_total",
+                   "Replies released before the primary reported their commit.",
+                   &GatewayStatistics::early_reply_count},
+    GatewayCounter{"keelkv_gateway_recovered_replies_total",
+                   "Replies taken from the log after an interruption.",
+                   &GatewayStatistics::recovered_reply_count},
+    GatewayCounter{"keelkv_gateway_resent_requests_total",
+                   "Requests sent again after an interruption.",
+                   &GatewayStatistics::resent_request_count},
+    GatewayCounter{"keelkv_gateway_failed_requests_total",
+                   "Forwarded requests that an interruption ended with an error.",
+                   &GatewayStatistics::failed_request_count},
 };
 
 constexpr std::array kPortCounters{
@@ -141,6 +164,9 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
   scrape.dropped_message_count += worker.get_dropped_message_count();
   for (const auto& [index, port] : worker.get_ports()) {
     add_port_totals(port->get_statistics(), scrape);
+    for (const GatewayCounter& counter : kGatewayCounters) {
+      scrape.gateway_totals.*counter.member += port->get_gateway().get_statistics().*counter.member;
+    }
   }
   if (worker.get_index() == 0) {
     scrape.metrics.add_gauge("keelkv_memory_limit_bytes", "Writes are refused at this size.",
@@ -179,6 +205,9 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
   metrics.add_counter("keelkv_dropped_messages_total",
                       "Pub/Sub messages dropped by a lagging worker.",
                       scrape.dropped_message_count);
+  for (const GatewayCounter& counter : kGatewayCounters) {
+    metrics.add_counter(counter.name, counter.help, scrape.gateway_totals.*counter.member);
+  }
   for (const PortCounter& counter : kPortCounters) {
     metrics.add_counter(counter.name, counter.help, scrape.totals.*counter.member);
   }

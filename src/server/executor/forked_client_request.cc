@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/injection.h"
 #include "commands/interruption.h"
 #include "server/executor/client_executor.h"
 #include "server/executor/migration_commands.h"
@@ -78,6 +79,7 @@ ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
     : RequestEnvironment(settings_),
       port_(client.get_port_executor()),
       client_id_(client.get_id()),
+      is_forwarded_(client.find_forwarded_client() != nullptr),
       shard_request_{.access = shard_request.access, .slot = shard_request.slot},
       request_(request),
       settings_(client.get_settings()),
@@ -134,6 +136,19 @@ void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
   store::Key key = transaction.open_token(*shard_request_.slot, name);
   if (!key.exists() || key.get_deadline() != store::kNoDeadline) return;
   transaction.set_deadline(key, transaction.get_now_ms() + (1000 * token->lifetime_seconds));
+}
+
+// A gateway resends a request that is not in the log before its next fence.
+bool ForkedClientRequest::is_cancelled() const {
+  return is_forwarded_ && port_.find_client(client_id_) == nullptr &&
+         !reach_injection_point("bug_commit_fork_after_fence");
+}
+
+void ForkedClientRequest::write_receipt(std::string& output) {
+  const ClientExecutor* const client = port_.find_client(client_id_);
+  if (is_forwarded_ && client != nullptr) {
+    client->find_forwarded_client()->write_receipt(reply_buffer_, output);
+  }
 }
 
 void ForkedClientRequest::report_execution() {

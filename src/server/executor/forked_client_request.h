@@ -16,7 +16,7 @@ class PortExecutor;
 std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request);
 
 // A client's slow request while it executes on a fork. Its permissions and watches have been
-// checked. A write completes even if the client disconnects.
+// checked. A write completes even if the client disconnects, unless it was forwarded.
 class ForkedClientRequest final : public shard::ForkedRequest, private RequestEnvironment {
  public:
   ForkedClientRequest(ClientExecutor& client, const shard::Request& shard_request,
@@ -37,6 +37,8 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
   void execute(store::Transaction& transaction) override;
   std::size_t get_available_bytes() const override;
   void extend_commit(store::Transaction& transaction) override;
+  bool is_cancelled() const override;
+  void write_receipt(std::string& output) override;
   void finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) override;
 
   // RequestEnvironment
@@ -73,6 +75,7 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
   // Only the worker uses the port.
   PortExecutor& port_;
   const std::uint64_t client_id_;
+  const bool is_forwarded_;
   const shard::Request shard_request_;
   const OwnedRequest request_;
   const commands::CommandSettings settings_;
