@@ -129,7 +129,8 @@ std::size_t PeerChannel::handle_input(std::string_view input) {
 }
 
 void PeerChannel::handle_frame(std::string_view frame) {
-  if (version_ < versions_->get_required_version()) [[unlikely]] {
+  // A channel that another loop has released has no `versions_`. Its service checks the version.
+  if (versions_ && version_ < versions_->get_required_version()) [[unlikely]] {
     return handle_close({ErrorCode::kPermissionDenied,
                          "the upgrade is finalized, and the peer runs an older release"});
   }

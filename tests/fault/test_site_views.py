@@ -3,7 +3,7 @@
 from harness import Connection, ReplyError, wait_until
 from harness.client_sites import get_site_addresses
 from harness.local_cluster import SITES
-from harness.info import parse_info
+from harness.info import read_info
 
 
 def list_gateways(address):
@@ -16,7 +16,7 @@ def list_gateways(address):
 
 def get_node_name(address):
     with Connection(address) as connection:
-        return parse_info(connection.execute("INFO", "server"))["node_name"]
+        return read_info(connection, "server")["node_name"]
 
 
 def try_execute(connection, *command):
@@ -24,7 +24,7 @@ def try_execute(connection, *command):
 
 
 def test_every_address_of_a_site_shows_that_sites_copies(start_cluster):
-    cluster = start_cluster(shard_count=4, up_arguments=("--data-nodes-per-site", 2))
+    cluster = start_cluster(shard_count=4, up_arguments=("--data-nodes", 2))
     for site in SITES:
         seeds = get_site_addresses(cluster, site)
         assert len(seeds) == 6 and seeds[0] in cluster.run_cluster("status", check=False).stdout
