@@ -56,6 +56,24 @@ Starting its timer at the earliest possible moment covers those cases, with 1.8 
 - A test of forced recovery failed twice in 13 runs, and the simulator reproduced a cause: the preferred
   copy took the promises again after each of its timeouts. A forced copy now skips its rank delay.
 
+## Containers with their own boot ID
+
+A confirmer counts only if it runs on another machine, and a machine was identified by its kernel's boot ID. LXC and systemd-nspawn
+mount a random ID over that file in each container. A data node and its confirmer on one suspended host then counted as two clocks,
+and a read was stale. The same ID decides the votes for the shard's time, who may time a lapsed lease, and whether a copy can vouch
+for a rebooted member. No test used the default: a local cluster names each node's machine.
+
+| Option | Outcome |
+|---|---|
+| The boot time in `/proc/stat` | Rejected. Time namespaces and lxcfs change it, and so does a step of the wall clock. |
+| The creation time of the kernel's anonymous inode | Rejected. It is not documented, and during an upgrade an old and a new node on one machine would compute different IDs. |
+| Require `machine` | Rejected. Working configurations would stop working. |
+| Trust the ID only if `fstatfs` shows that procfs supplies it | Chosen |
+
+A node whose ID is hidden gets a *site-wide* ID, and assumes that it shares its clocks with every node of its site. Its reads are then
+confirmed across sites, and it logs that setting `machine` avoids this. Guests of one hypervisor have kernels of their own, and nothing
+inside them shows that they can be suspended together. Only `machine` or quorum reads cover that case.
+
 ## Measurements
 
 `bench/variants.py --seconds 5` on an idle 32-vCPU guest, three alternating runs, 1 ms each way between

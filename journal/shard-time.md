@@ -71,6 +71,32 @@ which keys expire every millisecond would never find every deadline decided.
 That change made a test hang: a replica whose elapsed-time clock stands still waited for remote samples, and
 for a timeout that could not come. A wait now counts attempts while no time passes, and gives up after eight.
 
+## A stopped clock on a running primary
+
+A primary whose elapsed-time clock stopped while it kept running served a key 12 s after its deadline, and set `EX 100` 13 s short.
+None of its timers fired, so it took no more samples, and the old ones never aged: extrapolated by a clock that stood still, they
+outvoted its correct wall clock. The design assumed that such a primary loses its lease within a second. But each write's
+confirmation found the lease expired on the confirmer's clock, and the quorum round that followed renewed it.
+
+Earlier tests stopped the elapsed-time clock only together with a pause or a partition, and so did the simulator's `ClockFaults`.
+
+| Option | Outcome |
+|---|---|
+| Compare the elapsed-time clock with the local wall clock | Rejected. Both derive from one clock source, and usually stop together. |
+| Advance the process's elapsed-time clock by what peers report | Rejected. Timers would run again, but one peer's jump would become a second wrong clock, which leases do not tolerate. |
+| Step down when the members' clocks have advanced further | Rejected. A brief suspension looks the same, and the provisional deadlines would be lost with the role. |
+| Make every renewal a clock sample, and stop renewing while the clock stands still | Chosen |
+
+- A quorum round's answers already carry wall clocks. They now count as samples, so a primary's time is never further behind than
+  its lease, even if its clock only crawls.
+- A sample that returns at the local time at which it was requested shows a stopped clock. Requests that use the time are then
+  refused, and the worker sends no claims until the clock advances, so the lease ends and a replica takes over. A coarse clock that
+  triggers this by accident delays one renewal until its next step.
+- Such a sample also runs the check of provisional deadlines, in place of the tick that will not come.
+
+The search for siblings found that the margin of 1 s was a constant, although `log.lease_duration` can be longer. With a lease of 4 s,
+a key was visible after its deadline for the same reason. The margin is now the members' lease plus 700 ms, and at least 1 s.
+
 ## Replicas
 
 A replica reports a key absent only if its deadline is below the [logged watermark](expiry.md). At that

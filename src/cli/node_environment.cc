@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "base/machine_id.h"
 #include "io/endpoint.h"
 #include "io/file_descriptor.h"
 #include "io/host_resolver.h"
@@ -51,6 +52,12 @@ Status prepare_node_environment(config::Configuration& configuration,
                                 config::NodeConfiguration& node) {
   if (node.role == config::NodeRole::kData) {
     fit_clients_into_file_limit(configuration.server.max_clients);
+  }
+  if (is_site_wide(config::get_machine_id(node))) {
+    log_warning(
+        "the kernel's boot ID is hidden, so this node may share its clocks with any node of site "
+        "{:?}, and reads are confirmed across sites; set `machine` for every node",
+        node.site);
   }
   // A node may first need a peer during a failure, when the name service may have failed too.
   for (const config::NodeConfiguration& peer : configuration.nodes) {

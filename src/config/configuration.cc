@@ -1,15 +1,39 @@
 #include "config/configuration.h"
 
 #include <fmt/ranges.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <fstream>
+#include <memory>
 
 #include "base/checksum.h"
+#include "base/machine_id.h"
 #include "io/process_memory.h"
 
 namespace keelkv::config {
+namespace {
+
+// Returns an empty string unless the kernel itself supplies the ID. LXC and systemd-nspawn mount a
+// file with a random ID over it in each container, although all containers share the clocks.
+std::string read_kernel_boot_id() {
+  constexpr std::size_t kUuidLength = 36;
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      std::fopen("/proc/sys/kernel/random/boot_id", "re"), std::fclose);
+  struct statfs file_system{};
+  if (!file || fstatfs(fileno(file.get()), &file_system) != 0 ||
+      file_system.f_type != PROC_SUPER_MAGIC) {
+    return {};
+  }
+  std::string boot_id(kUuidLength, '\0');
+  boot_id.resize(std::fread(boot_id.data(), 1, boot_id.size(), file.get()));
+  return boot_id;
+}
+
+}  // namespace
 
 Result<std::string> read_small_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -56,11 +80,9 @@ std::uint64_t resolve_max_memory_bytes(const NodeConfiguration& node) {
 }
 
 MachineId get_machine_id(const NodeConfiguration& node) {
-  // Containers of one kernel share its boot ID and its clocks. Nodes that cannot read the ID all
-  // count as one machine, which is the safe assumption.
-  std::string machine = node.machine;
-  if (machine.empty()) std::ifstream("/proc/sys/kernel/random/boot_id") >> machine;
-  return compute_checksum(machine) | 1;
+  const std::string machine = node.machine.empty() ? read_kernel_boot_id() : node.machine;
+  return machine.empty() ? make_site_wide_machine_id(compute_checksum(node.site))
+                         : make_machine_id(compute_checksum(machine));
 }
 
 Result<std::string> read_password_file(const std::filesystem::path& path) {

@@ -79,6 +79,12 @@ Admission Shard::wait_for_time(ReplyGate& gate, store::WaitReason reason) {
 }
 
 void Shard::handle_clock_sample() {
+  // A primary whose clock has stopped gets no further tick that would extend its short deadlines.
+  if (is_accepting_commands_ && host_.read_monotonic_clock() == now_ &&
+      read_unix_time() > time_.now_ms) {
+    is_expiry_due_ = true;
+    host_.schedule_background_work();
+  }
   if (std::exchange(is_waiting_for_clock_sample_, false)) tracker_->wake_state_waiters();
 }
 
@@ -88,7 +94,7 @@ void Shard::schedule_expiry() {
     // Reading the elapsed time last keeps a preemption from looking like a suspension.
     const std::int64_t offset_ms = compute_clock_offset(time_.now_ms, host_.read_monotonic_clock());
     extensions = transaction.get_provisional_deadlines().take_extensions(
-        {now_, time_.sample_request_time, offset_ms});
+        {now_, time_.sample_request_time, offset_ms, time_.max_primary_lag_ms});
   };
   execute_internal(find_short_deadlines, nullptr);
   for (const store::DeadlineExtension& extension : extensions) {
@@ -118,6 +124,10 @@ void Shard::schedule_expiry() {
 // Returns whether to call it again at once. Otherwise a commit or a tick continues the expiry.
 bool Shard::expire_keys() {
   is_expiry_due_ &= is_accepting_commands_;
+  if (is_expiry_due_ && host_.read_monotonic_clock() == now_ && !session_->is_backlog_full()) {
+    refresh_time();
+    if (time_.is_local_clock_stopped) schedule_expiry();
+  }
   return is_expiry_due_ && !session_->is_backlog_full() &&
          session_->get_backlog_bytes() < kMaxExpiryBacklogBytes && run_expiry_step();
 }

@@ -22,15 +22,17 @@ constexpr Duration kSampleRequestInterval = 10ms;
 }  // namespace
 
 store::TimeBounds compute_time_bounds(const log::ShardTime& time, bool is_primary) {
-  if (!time.is_known) return {time.confirmed_ms, kEndOfTime, 0, false};
+  if (!time.is_known || time.is_local_clock_stopped) {
+    return {time.confirmed_ms, kEndOfTime, 0, false};
+  }
   if (!is_primary && reach_injection_point("bug_replica_ignores_deadlines")) return {};
   if (time.sample_request_time == MonotonicTime::max() ||
       reach_injection_point("bug_skip_fresh_clock_sample")) {
     return {time.confirmed_ms, time.now_ms};
   }
   // Nothing limits how long a replica may have been suspended.
-  return {time.confirmed_ms, is_primary ? time.now_ms + store::kMaxPrimarySuspensionMs : kEndOfTime,
-          kMinUnsampledLifetimeMs};
+  return {time.confirmed_ms, is_primary ? time.now_ms + time.max_primary_lag_ms : kEndOfTime,
+          std::max(kMinUnsampledLifetimeMs, 2 * time.max_primary_lag_ms)};
 }
 
 store::TimeBounds TimeWait::tighten_bounds(store::TimeBounds bounds, const log::ShardTime& time) {

@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "base/injection.h"
 #include "base/types.h"
-#include "store/time_bounds.h"
 
 namespace keelkv::store {
 namespace {
@@ -46,14 +45,14 @@ std::vector<DeadlineExtension> ProvisionalDeadlines::take_extensions(const Clock
   if (check.clock_offset_ms - kToleranceMs >
           std::min(previous_batch_.min_clock_offset_ms, current_batch_.min_clock_offset_ms) &&
       !reach_injection_point("bug_keep_short_deadlines")) {
-    extensions = list_extensions(check.clock_offset_ms);
+    extensions = list_extensions(check);
   }
   if (check.sampled_until >= current_batch_start_) start_batch(check.now);
   return extensions;
 }
 
 std::vector<DeadlineExtension> ProvisionalDeadlines::list_extensions(
-    std::int64_t clock_offset_ms) const {
+    const ClockCheck& check) const {
   std::vector<DeadlineExtension> extensions;
   std::map<UnixMilliseconds, std::int64_t> missed_ms_by_deadline;
   for (const Batch* batch : {&previous_batch_, &current_batch_}) {
@@ -66,7 +65,8 @@ std::vector<DeadlineExtension> ProvisionalDeadlines::list_extensions(
       if (header.field_bytes != kNoField) extension.field = reader.read_bytes(header.field_bytes);
       std::int64_t& missed_ms = missed_ms_by_deadline[header.deadline];
       if (header.clock_offset_ms != kInherited) {
-        missed_ms = std::min(clock_offset_ms - header.clock_offset_ms, kMaxPrimarySuspensionMs);
+        missed_ms =
+            std::min(check.clock_offset_ms - header.clock_offset_ms, check.max_extension_ms);
       }
       if (missed_ms > kToleranceMs &&
           !__builtin_add_overflow(header.deadline, missed_ms, &extension.new_deadline)) {

@@ -30,6 +30,7 @@ struct ClockCheck {
   // Samples have confirmed the shard's time for everything that executed before this.
   MonotonicTime sampled_until;
   std::int64_t clock_offset_ms = 0;
+  std::int64_t max_extension_ms = 1000;
 };
 
 class ProvisionalDeadlines {
@@ -49,7 +50,7 @@ class ProvisionalDeadlines {
     std::int64_t min_clock_offset_ms = kInherited;
   };
 
-  std::vector<DeadlineExtension> list_extensions(std::int64_t clock_offset_ms) const;
+  std::vector<DeadlineExtension> list_extensions(const ClockCheck& check) const;
   void start_batch(MonotonicTime now);
 
   Batch previous_batch_;

@@ -11,10 +11,6 @@ namespace keelkv::store {
 // has expired, on every copy, whether or not it has been deleted yet.
 inline constexpr std::string_view kExpiryWatermarkName = "expiry:1";
 
-// A machine that was suspended with its clocks stopped believes in an earlier time, until its next
-// sample. A primary that was suspended for longer than this has been replaced, and cannot reply.
-inline constexpr std::int64_t kMaxPrimarySuspensionMs = 1000;
-
 // How far a transaction may rely on TransactionOptions::now_ms. If it needs more, it has to wait.
 struct TimeBounds {
   // A deadline before `passed_before_ms` has passed, and one from `future_from_ms` on has not.

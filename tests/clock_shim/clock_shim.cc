@@ -5,6 +5,8 @@
 // CLOCK_BOOTTIME. If bit 0 of a setting is set, the clock is stopped and the other bits are its
 // reading in nanoseconds. Otherwise they are its offset from the real clock.
 //
+// If the file NAME.boot_id exists beside it, it replaces the kernel's boot ID, as in a container.
+//
 // CLOCK_MONOTONIC stays real. KeelKV decides nothing by it, and the standard library passes its
 // readings to the kernel as absolute timeouts.
 #include <dlfcn.h>
@@ -13,12 +15,15 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <climits>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
 #include <string_view>
+#include <tuple>
 
 namespace {
 
@@ -36,6 +41,7 @@ int read_clock_from_kernel(clockid_t clock_id, timespec* time) {
 
 int (*read_real_clock)(clockid_t, timespec*) = read_clock_from_kernel;
 const ClockSettings* settings = nullptr;
+std::array<char, PATH_MAX> boot_id_path{};
 
 const ClockSettings* map_settings(const char* directory_path, const char* node_name) {
   const int directory = open(directory_path, O_PATH | O_CLOEXEC);
@@ -60,10 +66,25 @@ const ClockSettings* map_settings(const char* directory_path, const char* node_n
   for (int index = 1; index + 1 < argument_count; ++index) {
     if (std::string_view(arguments[index]) == "--name") name = arguments[index + 1];
   }
-  if (directory_path != nullptr && name != nullptr) settings = map_settings(directory_path, name);
+  if (directory_path == nullptr || name == nullptr) return;
+  settings = map_settings(directory_path, name);
+  std::ignore = std::snprintf(boot_id_path.data(), boot_id_path.size(), "%s/%s.boot_id",
+                              directory_path, name);
+}
+
+std::FILE* open_file(const char* path, const char* mode) {
+  const auto open_real_file = reinterpret_cast<decltype(&open_file)>(dlsym(RTLD_NEXT, "fopen"));
+  const bool is_replaced = std::string_view(path) == "/proc/sys/kernel/random/boot_id" &&
+                           access(boot_id_path.data(), R_OK) == 0;
+  return open_real_file(is_replaced ? boot_id_path.data() : path, mode);
 }
 
 }  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" std::FILE* fopen(const char* path, const char* mode) { return open_file(path, mode); }
+extern "C" std::FILE* fopen64(const char* path, const char* mode) { return open_file(path, mode); }
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int clock_gettime(clockid_t clock_id, timespec* time) noexcept {

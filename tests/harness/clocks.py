@@ -45,6 +45,11 @@ class NodeClocks:
             settings = mmap.mmap(file.fileno(), 2 * SETTING_BYTES)
         self.wall = Clock(settings, 0, time.CLOCK_REALTIME)
         self.elapsed = Clock(settings, 1, time.CLOCK_BOOTTIME)
+        self._boot_id_path = path.with_suffix(".boot_id")
+
+    def replace_boot_id(self, boot_id: str) -> None:
+        """Hides the kernel's boot ID from the node's next process, as LXC does."""
+        self._boot_id_path.write_text(boot_id + "\n")
 
 
 def create_shim_environment(clock_directory: Path) -> dict[str, str]:

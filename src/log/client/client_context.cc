@@ -30,7 +30,9 @@ Duration ClientContext::generate_delay(Duration max_delay) {
 
 ConnectionId ClientContext::acquire_connection(const NodeAddress& node) {
   const ConnectionId connection = environment_.connect(node);
-  ++connections_[connection].user_count;
+  Connection& state = connections_[connection];
+  ++state.user_count;
+  state.is_in_local_site = node.site == options_.site;
   return connection;
 }
 
@@ -44,6 +46,11 @@ void ClientContext::release_connection(ConnectionId connection) {
 bool ClientContext::is_connected(ConnectionId connection) const {
   const auto iterator = connections_.find(connection);
   return iterator != connections_.end() && iterator->second.is_connected;
+}
+
+bool ClientContext::is_in_local_site(ConnectionId connection) const {
+  const auto iterator = connections_.find(connection);
+  return iterator != connections_.end() && iterator->second.is_in_local_site;
 }
 
 void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
@@ -94,6 +101,7 @@ void ClientContext::send_lease_claims() {
   const ReadRound round = close_read_round();
   for (auto& [id, connection] : connections_) {
     if (std::exchange(connection.needs_clock_sample, false)) send(id, 0, LeaseRequest{send_time});
+    if (send_time == stopped_time_) connection.unsent_claims.clear();
     if (connection.unsent_claims.empty()) continue;
     send(id, 0, LeaseRequest{send_time, std::exchange(connection.unsent_claims, {}), round});
   }

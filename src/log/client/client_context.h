@@ -38,6 +38,7 @@ class ClientContext {
   void release_connection(ConnectionId connection);
   bool is_connected(ConnectionId connection) const;
   void set_connected(ConnectionId connection, bool is_connected);
+  bool is_in_local_site(ConnectionId connection) const;
 
   // Returns `now` if min_append_interval lets the caller seal an entry in the pass that began at
   // `now`, and otherwise the time when it will.
@@ -56,6 +57,9 @@ class ClientContext {
   // Adds one request without claims for all sessions. Its result has the node's wall clock.
   void request_clock_sample(ConnectionId connection);
   void send_lease_claims();
+  // Reports a round trip during which the local clock stayed at `time`. A leader without a running
+  // clock has no timeouts and no expiry, so no claims are sent until it advances, and leases end.
+  void record_stopped_clock(MonotonicTime time) { stopped_time_ = time; }
 
   // Returns the round of a read that has arrived by now.
   ReadRound get_read_round() const { return read_round_; }
@@ -78,6 +82,7 @@ class ClientContext {
  private:
   struct Connection {
     std::size_t user_count = 0;
+    bool is_in_local_site = false;
     bool is_connected = false;
     bool needs_clock_sample = false;
     std::vector<LeaseClaim> unsent_claims;
@@ -93,6 +98,7 @@ class ClientContext {
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;
+  MonotonicTime stopped_time_ = MonotonicTime::min();
   MonotonicTime last_append_time_;
   MonotonicTime last_confirmation_time_;
   std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;

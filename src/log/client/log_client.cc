@@ -66,11 +66,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (const auto* confirmation = std::get_if<ConfirmationResult>(&message->body)) {
       handle_confirmation(connection, *confirmation);
     } else if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
-      if (leases->claims.empty()) distribute_clock_sample(connection, *leases);
-      context_.get_lease_table().record_grants(*leases);
-      for (const LeaseClaim& claim : leases->claims) {
-        if (Session* session = find_session(claim.shard_id)) session->request_poll();
-      }
+      handle_lease_result(connection, *leases);
     } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {
       for (AdministrationTask& task : tasks_) task.handle_status_result(connection, *result);
       for (LogEndQuery& query : queries_) query.handle_status_result(connection, *result);
@@ -128,13 +124,31 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     for (const auto& [shard_id, slot] : slots_) slot.session->handle_connection_change(connection);
   }
 
-  void distribute_clock_sample(ConnectionId connection, const LeaseResult& result) {
-    const Environment& environment = context_.get_environment();
-    const WallClockSample sample{result.machine_id, result.unix_time, result.send_time,
-                                 environment.get_time()};
+  // A renewal is a clock sample too, so a leader's time is never further behind than its lease.
+  void handle_lease_result(ConnectionId connection, const LeaseResult& result) {
+    const WallClockSample sample = make_clock_sample(connection, result);
+    if (sample.request_time == sample.response_time) {
+      context_.record_stopped_clock(sample.response_time);
+    }
+    context_.get_lease_table().record_grants(result);
+    for (const LeaseClaim& claim : result.claims) {
+      if (Session* session = find_session(claim.shard_id)) {
+        session->handle_clock_sample(connection, sample);
+        session->request_poll();
+      }
+    }
+    if (!result.claims.empty()) return;
     for (const auto& [shard_id, slot] : slots_) {
       slot.session->handle_clock_sample(connection, sample);
     }
+  }
+
+  WallClockSample make_clock_sample(ConnectionId connection, const LeaseResult& result) const {
+    const MachineId local_id = context_.get_options().machine_id;
+    const bool may_share_clocks = context_.is_in_local_site(connection) &&
+                                  !are_different_machines(result.machine_id, local_id);
+    return {may_share_clocks ? local_id : result.machine_id, result.unix_time, result.send_time,
+            context_.get_environment().get_time(), result.lease_duration};
   }
 
   // A session that is scheduled meanwhile is polled in the same call.

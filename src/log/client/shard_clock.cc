@@ -14,6 +14,8 @@ using std::chrono::milliseconds;
 
 // Differences up to this come from rounding to milliseconds.
 constexpr std::int64_t kToleranceMs = 2;
+// A primary has been replaced this long after its lease has ended.
+constexpr Duration kMaxElectionDuration = 700ms;
 
 // Finds the second of the added times in the order `Compare`, or the only one.
 template <typename Compare, typename Time = UnixMilliseconds>
@@ -123,6 +125,9 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
   SecondEarliest upper_bound;
   reported.add_time(wall_time);
   for (const WallClockSample* vote : votes) {
+    time.is_local_clock_stopped |= vote->request_time == now;
+    time.max_primary_lag_ms =
+        std::max(time.max_primary_lag_ms, (vote->lease_duration + kMaxElectionDuration) / 1ms);
     reported.add_time(vote->unix_time);
     lower_bound.add_time(vote->get_lower_bound(now));
     late_upper_bound.add_time(vote->get_upper_bound(now));

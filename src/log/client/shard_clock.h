@@ -18,6 +18,7 @@ struct WallClockSample {
   UnixMilliseconds unix_time = 0;
   MonotonicTime request_time;
   MonotonicTime response_time;
+  Duration lease_duration{};  // The member grants no longer lease than this.
 
   // These bound what that member's clock shows at `now`.
   UnixMilliseconds get_lower_bound(MonotonicTime now) const;
@@ -36,6 +37,12 @@ struct ShardTime {
   MonotonicTime sample_request_time = MonotonicTime::min();
   // False while the samples are too old, or too few to settle a disagreement.
   bool is_known = false;
+  // The local elapsed-time clock has not advanced since a sample was requested, so neither does
+  // `now_ms`.
+  bool is_local_clock_stopped = false;
+  // A machine whose clocks stop believes in an earlier time until its next sample. A primary that
+  // is further behind than this has lost its lease and been replaced, and cannot reply.
+  std::int64_t max_primary_lag_ms = 1000;
 };
 
 class ShardClock {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/machine_id.h"
 #include "base/types.h"
 
 namespace keelkv::log {
@@ -16,11 +17,6 @@ inline constexpr int kRenewalsPerLease = 6;
 // second machine times that part again, so confirmed reads may rely on a lease for only this long.
 inline Duration get_observed_duration(Duration lease_duration) {
   return lease_duration - 2 * lease_duration / kRenewalsPerLease;
-}
-
-// Returns true only if the two machines are known to have different clocks.
-inline bool are_different_machines(MachineId machine_id, MachineId other_id) {
-  return machine_id != 0 && other_id != 0 && machine_id != other_id;
 }
 
 // Identifies one connection to one run of a log node. The node answers under this ID only on that

@@ -113,6 +113,19 @@ TEST_F(ShardClockTest, RequestAfterASuspensionIsCoveredOnlyByTwoNewSamples) {
   expect_true_time();
 }
 
+TEST_F(ShardClockTest, RoundTripThatTakesNoTimeRevealsAStoppedClock) {
+  sample_members();
+  EXPECT_FALSE(get_time().is_local_clock_stopped);
+  true_ms_ += 5000;
+  for (const std::size_t index : {1, 2}) {
+    clock_.record_sample(index, {machine_ids_[index], true_ms_, now_, now_});
+  }
+  EXPECT_TRUE(get_time().is_local_clock_stopped);
+  expect_true_time();
+  advance_time(1);
+  EXPECT_FALSE(get_time().is_local_clock_stopped);
+}
+
 TEST_F(ShardClockTest, SingleMachineUsesItsOwnClock) {
   machine_ids_.fill(kLocalMachine);
   sample_members();
