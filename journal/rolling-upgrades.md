@@ -32,8 +32,8 @@ A new cluster gets both entries in its first record, since it has no older node 
 ## Finding an old backup process
 
 The backup process is in no map, and 0.2 sends no version in its requests. It does send its range of protocol versions in the
-handshake, like every peer. Each listener therefore lists the peers whose open connections use an older protocol, log nodes report that list, and
-finalization names them. A backup that is not running at that moment is refused later, with a message that says to upgrade it.
+handshake, like every peer. Log nodes therefore report the peers whose latest handshake, within a minute, had an older protocol, and
+finalization names them. The first version listed only open connections. Its test passed twice and then failed, because the backup connects anew for each round. A backup that is not running at that moment is refused later, with a message that says to upgrade it.
 
 ## What was checked
 

@@ -118,8 +118,7 @@ class PeerChannel final : private StreamHandler {
   Timer idle_timer_;
   Duration idle_timeout_{};
   std::shared_ptr<const PeerVersions> versions_;
-  std::shared_ptr<const std::string> outdated_peer_;  // See PeerVersions::add_outdated_peer().
-  std::uint32_t version_ = kNewestProtocolVersion;    // The handshake may lower it.
+  std::uint32_t version_ = kNewestProtocolVersion;  // The handshake may lower it.
   std::size_t max_frame_bytes_ = kMaxHandshakeBytes;
   std::uint64_t sent_bytes_at_last_tick_ = 0;
   int idle_tick_count_ = 0;

@@ -58,9 +58,7 @@ void PeerListener::finish_handshake(HandshakeIterator handshake, std::string_vie
   handshakes_.erase(handshake);
   channel->max_frame_bytes_ = kMaxFrameBytes;
   channel->version_ = std::min(hello->newest_version, kNewestProtocolVersion);
-  if (channel->version_ < kNewestProtocolVersion) {
-    channel->outdated_peer_ = context_.versions->add_outdated_peer(hello->source_node);
-  }
+  context_.versions->record_handshake(*hello, MonotonicClock::now());
   channel->send_message(PeerHelloReply{.version = channel->version_});
   services_.at(hello->service)(*hello, std::move(channel));
 }

@@ -1,6 +1,7 @@
 #include "io/peer_versions.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace keelkv::io {
 
@@ -9,21 +10,21 @@ void PeerVersions::require_cluster_version(ClusterVersion version) {
   required_version_ = std::max(get_required_version(), get_protocol_version(version));
 }
 
-std::shared_ptr<const std::string> PeerVersions::add_outdated_peer(const std::string& node) {
-  auto registration = std::make_shared<const std::string>(node);
+void PeerVersions::record_handshake(const PeerHello& hello, MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(outdated_peers_, [](const auto& peer) { return peer.expired(); });
-  outdated_peers_.push_back(registration);
-  return registration;
+  if (hello.newest_version < kNewestProtocolVersion) {
+    outdated_handshake_times_[hello.source_node] = now;
+  } else {
+    outdated_handshake_times_.erase(hello.source_node);
+  }
 }
 
-std::set<std::string> PeerVersions::list_outdated_peers() const {
-  std::set<std::string> nodes;
+std::set<std::string> PeerVersions::list_outdated_peers(MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& peer : outdated_peers_) {
-    if (const auto node = peer.lock()) nodes.insert(*node);
-  }
-  return nodes;
+  std::erase_if(outdated_handshake_times_,
+                [now](const auto& entry) { return now - entry.second > 1min; });
+  const auto nodes = std::views::keys(outdated_handshake_times_);
+  return {nodes.begin(), nodes.end()};
 }
 
 }  // namespace keelkv::io

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
-#include <vector>
 
+#include "base/clock.h"
 #include "io/peer_handshake.h"
 
 namespace keelkv::io {
@@ -23,14 +23,15 @@ class PeerVersions {
   // requirement.
   void require_cluster_version(ClusterVersion version);
 
-  // Lists `node` as outdated for as long as the result exists.
-  [[nodiscard]] std::shared_ptr<const std::string> add_outdated_peer(const std::string& node);
-  std::set<std::string> list_outdated_peers() const;
+  void record_handshake(const PeerHello& hello, MonotonicTime now);
+  // Returns the peers whose latest handshake lacked the newest version and is under a minute old.
+  // The backup process connects anew for each round, which is at least every 30 s.
+  std::set<std::string> list_outdated_peers(MonotonicTime now);
 
  private:
   std::atomic<std::uint32_t> required_version_ = kOldestProtocolVersion;
-  mutable std::mutex mutex_;
-  std::vector<std::weak_ptr<const std::string>> outdated_peers_;
+  std::mutex mutex_;
+  std::map<std::string, MonotonicTime> outdated_handshake_times_;
 };
 
 }  // namespace keelkv::io

@@ -69,6 +69,7 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     with backup.run_backup(cluster, archive, executable=PREVIOUS_KEELKV):
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
+    backup.run_backup_once(cluster, archive)
     cluster.run_cluster("finalize-upgrade")
 
     # The log nodes remember the version without any data node of this release.

@@ -25,7 +25,10 @@ Status begin_finalization(MapEditor& editor, const ClusterView& view) {
                         "node {} is unreachable; start or remove it before finalizing", name);
     }
     if (node.supported_version < kNewestClusterVersion) outdated_names.insert(name);
-    outdated_names.insert(node.outdated_peers.begin(), node.outdated_peers.end());
+    // A node's own report is more recent than its handshakes.
+    for (const std::string& peer : node.outdated_peers) {
+      if (!editor.get_map().nodes.contains(peer)) outdated_names.insert(peer);
+    }
   }
   if (!outdated_names.empty()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -259,7 +259,7 @@ class LogNode final : private Endpoint {
     status.stored_bytes = count_stored_bytes();
     status.release = KEELKV_VERSION;
     status.stored_version = storage_->get_cluster_version();
-    status.outdated_peers = context_.versions->list_outdated_peers();
+    status.outdated_peers = context_.versions->list_outdated_peers(MonotonicClock::now());
     status.damaged_file_count += std::ranges::count_if(status.shards, [this](ShardId shard) {
       const DiskLog& log = *storage_->find_log(shard);
       return log.get_contents().get_snapshot() && !log.has_intact_snapshot();
