@@ -134,7 +134,9 @@ void Session::update_flow_control(bool is_input_exhausted) {
   const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
   const std::size_t max_input_bytes =
       is_output_stalled && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
-  connection_->set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
+  // A gateway's credits bound the input of a forwarded client.
+  if (connection_)
+    connection_->set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
   if (is_output_stalled) [[unlikely]] {
     watch_output_stall();
   }

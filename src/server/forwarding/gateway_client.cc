@@ -327,7 +327,7 @@ void GatewayClient::repeat_reads(SequenceNumber end_sequence,
     const Request& request = requests_[sequence - first_sequence_];
     if (!request.is_repeatable_read || recovered_bytes_ >= kMaxRecoveredBytes) continue;
     if (!repeater) {
-      context.apply_earlier_records();
+      if (!reach_injection_point("bug_repeat_read_too_early")) context.apply_earlier_records();
       repeater.emplace(client_.get_port_executor(), client_.get_reply().get_protocol(),
                        context.timestamp);
     }
