@@ -1,6 +1,6 @@
 """Seeded random commands, invalid ones included, get the same replies from KeelKV and Valkey."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -9,6 +9,7 @@ from differential.comparison import Comparison, connect_to_server, start_checked
 from differential.generator import CommandGenerator
 from differential.templates import TEMPLATES_BY_FAMILY
 from harness import LocalCluster, ValkeyCluster
+from harness.thresholds import make_threshold_options
 
 # Data commands that no template generates.
 UNTESTED_COMMANDS = {
@@ -58,10 +59,8 @@ def test_many_seeds(reference: ValkeyCluster, seed: int) -> None:
     compare_checked_executor(reference, seed, 25_000)
 
 
-def test_cluster_agrees_after_replication_replay_and_snapshot(
-    cluster: LocalCluster, reference: ValkeyCluster
-) -> None:
-    generator = CommandGenerator(seed=10)
+def compare_cluster(cluster: LocalCluster, reference: ValkeyCluster, seed: int) -> None:
+    generator = CommandGenerator(seed)
 
     def compare_primary(command_count: int) -> None:
         with connect_to_server(cluster.wait_for_primary()["address"], 3) as primary:
@@ -84,6 +83,21 @@ def test_cluster_agrees_after_replication_replay_and_snapshot(
         cluster.run_cluster("snapshot")
         restart_cluster()
         compare_primary(500)
+
+
+def test_cluster_agrees_after_replication_replay_and_snapshot(
+    cluster: LocalCluster, reference: ValkeyCluster
+) -> None:
+    compare_cluster(cluster, reference, seed=10)
+
+
+@pytest.mark.parametrize(
+    "seed", [1, *(pytest.param(seed, marks=pytest.mark.soak) for seed in range(2, 21))]
+)
+def test_cluster_agrees_with_random_thresholds(
+    start_cluster: Callable[..., LocalCluster], reference: ValkeyCluster, seed: int
+) -> None:
+    compare_cluster(start_cluster(**make_threshold_options(seed)), reference, seed)
 
 
 def test_templates_cover_every_data_command(cluster: LocalCluster) -> None:

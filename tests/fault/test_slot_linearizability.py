@@ -1,0 +1,42 @@
+"""The keys of a slot are linearizable together, with random thresholds and under faults."""
+
+import time
+
+import pytest
+from test_random_faults import SETTINGS, FaultInjector
+
+from harness.thresholds import make_threshold_options
+from history.slot_checker import SlotChecker
+
+# Clients run for this long between two rounds of faults.
+HEALTHY_DURATION_S = 1
+
+
+@pytest.mark.parametrize(
+    "seed, round_count",
+    [(1, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in range(2, 14))],
+)
+def test_random_faults(start_cluster, record_property, seed, round_count):
+    cluster = start_cluster(shard_count=3, settings=SETTINGS, **make_threshold_options(seed))
+    injector = FaultInjector(cluster, seed)
+    with SlotChecker(cluster, seed) as checker:
+        for _ in range(round_count):
+            time.sleep(HEALTHY_DURATION_S)
+            injector.inject_faults()
+            injector.repair_faults()
+            cluster.wait_until_replicated()
+        answered_count = checker.finish()["answered"]
+    record_property("checked_operations", answered_count)
+    assert answered_count > 100
+    assert all(node["pid"] for node in cluster.get_status()["nodes"])
+    assert "rebuilding this copy" not in cluster.read_process_logs(100_000)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("bug", ["bug_read_version_before_group", "bug_keep_expired_data_in_fork"])
+def test_deliberate_bug_is_found(start_cluster, bug):
+    cluster = start_cluster(shard_count=3, site_delay_ms=3, **make_threshold_options(1, bug))
+    with SlotChecker(cluster, seed=1) as checker:
+        time.sleep(30)
+        with pytest.raises(AssertionError, match="no order of the operations"):
+            checker.finish()
