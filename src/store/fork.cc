@@ -3,18 +3,11 @@
 #include <set>
 
 #include "base/check.h"
-#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/snapshot/value_capture.h"
 #include "store/value_stream.h"
 
 namespace keelkv::store {
-namespace {
-
-// Sharing a layered value clones its changes. This many take about a millisecond.
-constexpr Threshold kMaxClonedChangeBytes{"cloned_change_bytes", 512 * kKiB, 0, 4 * kKiB};
-
-}  // namespace
 
 class Fork::Implementation final : public MutationListener {
  public:
@@ -178,14 +171,11 @@ Fork::Fork(Database& origin, std::span<const KeyName> keys, std::size_t fragment
 Fork::~Fork() = default;
 
 bool Fork::is_cheap(Database& origin, std::span<const KeyName> keys) {
-  std::size_t change_bytes = 0;
-  for (const KeyName& key : keys) {
+  return std::ranges::all_of(keys, [&](const KeyName& key) {
     const Entry* entry = origin.get_state().keyspace.find(key.locate());
-    if (entry != nullptr && !entry->is_inline()) {
-      change_bytes += entry->get_value()->get_change_bytes();
-    }
-  }
-  return change_bytes <= kMaxClonedChangeBytes.get();
+    return entry == nullptr || entry->is_inline() ||
+           entry->get_value()->get_excess_change_bytes() == 0;
+  });
 }
 
 Transaction& Fork::begin_transaction() { return implementation_->begin_transaction(); }

@@ -37,4 +37,13 @@ std::size_t Key::get_memory_bytes() const {
   return sizeof(void*) + get_size_class(entry_->get_size_bytes()) + value_bytes;
 }
 
+std::size_t Key::get_bytes_cloned_by_copy() const {
+  return !exists() || entry_->is_inline() ? 0 : entry_->get_value()->get_excess_change_bytes();
+}
+
+std::size_t Key::get_bytes_cloned_by_write(std::size_t end_offset) const {
+  if (get_type() != ValueType::kString || entry_->is_inline()) return 0;
+  return entry_->get_value()->get_reallocated_bytes(end_offset);
+}
+
 }  // namespace keelkv::store

@@ -70,8 +70,13 @@ class Key {
 
   // Returns the bytes allocated for the key and its value, or 0 for a missing key.
   std::size_t get_memory_bytes() const;
+  // These return how many bytes a primitive has to duplicate, which is usually 0. The first is for
+  // the source of copy_key(), and the second for a write_string_range() that ends at `end_offset`.
+  std::size_t get_bytes_cloned_by_copy() const;
+  std::size_t get_bytes_cloned_by_write(std::size_t end_offset) const;
 
  private:
+  friend class EffectApplier;
   friend class Transaction;
 
   KeyLocation location_;

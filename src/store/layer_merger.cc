@@ -70,7 +70,7 @@ void LayerMerger::start_clone(Value& value) {
 void LayerMerger::finish_clone() {
   if (clone_target_ != nullptr) {
     const std::size_t old_bytes = clone_target_->get_memory_bytes();
-    clone_target_->replace_base(*clone_job_->clone);
+    clone_target_->replace_base(*clone_job_->base, *clone_job_->clone);
     allocator_.count_resize(old_bytes, clone_target_->get_memory_bytes());
   }
   for (std::unique_ptr<Value>* unused : {&clone_job_->base, &clone_job_->clone}) {

@@ -103,20 +103,29 @@ class Value : public DataAllocated {
   std::unique_ptr<Value> clone() const;
   void prefetch_container() const;
 
-  // Like clone(), but a large container becomes layered (types/README.md), and only its changes
-  // are cloned. The result may be used on another thread.
+  // Like clone(), but a large container becomes layered (types/README.md). The result may be used
+  // on another thread. Each of the two that is the value of a key belongs in the LayerMerger.
   std::unique_ptr<Value> share(SharingPurpose purpose);
+  // Returns 0 if share() is cheap. Otherwise the value has too many layers to get another one, and
+  // this returns the size of the changes in its top layer.
+  std::size_t get_excess_change_bytes() const;
+  // Returns how many bytes of this string a write up to `end_offset` has to copy first.
+  std::size_t get_reallocated_bytes(std::size_t end_offset) const {
+    return get_buffer().use_count() > 1 || end_offset > get_buffer().capacity()
+               ? get_buffer().size()
+               : 0;
+  }
   // Moves the contents to a new value, and leaves this one fit only for destruction.
   std::unique_ptr<Value> take_contents();
 
   // These are for the LayerMerger.
   bool is_layered() const { return is_layered_; }
-  std::size_t get_change_bytes() const;
   MergeState merge_changes(std::size_t max_change_count);
   // Returns a value that holds the base of this layered one, and is good only for clone().
   std::unique_ptr<Value> share_base();
-  // Takes the contents of `clone`, a clone of share_base(), as this value's exclusive base.
-  void replace_base(Value& clone);
+  // Takes the contents of `clone`, a clone of `base`, as this value's exclusive base. `base` is a
+  // result of share_base(). Does nothing if this value has got another layer since.
+  void replace_base(const Value& base, Value& clone);
   bool is_queued_for_merge() const { return is_queued_for_merge_; }
   void set_queued_for_merge(bool is_queued) { is_queued_for_merge_ = is_queued; }
 

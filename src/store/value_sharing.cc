@@ -15,6 +15,20 @@ namespace {
 // A smaller container is cloned in well under a millisecond.
 constexpr Threshold kMinSharedBytes{"shared_value_bytes", 64 * kKiB, 0, 2 * kKiB};
 
+// Sharing clones this many changes in about a millisecond. More of them become a base instead.
+constexpr Threshold kMaxClonedChangeBytes{"cloned_change_bytes", 512 * kKiB, 0, 4 * kKiB};
+// Each layer makes a lookup by rank about three times slower, so requests avoid having more. A copy
+// whose merging lags behind that of the primary may add one more before it clones the changes.
+constexpr Threshold kMaxLayerCount{"value_layers", 3, 2, 3};
+
+template <typename Container>
+bool has_many_changes(const Container& container) {
+  const auto* layers = Sharing<Container>::find_layers(container);
+  // Containers that writes have emptied again may keep memory, which is not cloned.
+  return layers != nullptr && layers->has_changes() &&
+         layers->get_change_bytes() > kMaxClonedChangeBytes.get();
+}
+
 // Calls `function(container, layers)` if `variant` holds a layered container.
 template <typename Variant, typename Function>
 void visit_layers(Variant& variant, Function function) {
@@ -43,21 +57,26 @@ std::unique_ptr<Value> Value::share(SharingPurpose purpose) {
                             copy->container_ = container.clone();
                             return;
                           }
+                          if (has_many_changes(container) &&
+                              Sharing<Container>::count_layers(container) <= kMaxLayerCount.get()) {
+                            Sharing<Container>::add_layer(container);
+                          }
                           copy->container_ = Sharing<Container>::share(container);
+                          if (purpose == SharingPurpose::kCopy)
+                            Sharing<Container>::mark_copied(container);
                           is_layered_ = copy->is_layered_ = true;
                         }},
                         container_);
-  if (copy->is_layered_ && purpose == SharingPurpose::kCopy) {
-    visit_layers(container_, [](auto&, auto& layers) { layers.get_base().mark_copied(); });
-  }
   return copy;
 }
 
-std::size_t Value::get_change_bytes() const {
+std::size_t Value::get_excess_change_bytes() const {
   std::size_t change_bytes = 0;
-  // Containers that writes have emptied again may keep memory, which no merge would release.
-  visit_layers(container_, [&](auto&, auto& layers) {
-    if (layers.has_changes()) change_bytes = layers.get_change_bytes();
+  visit_layers(container_, [&]<typename Container>(const Container& container, auto& layers) {
+    if (has_many_changes(container) &&
+        Sharing<Container>::count_layers(container) >= kMaxLayerCount.get()) {
+      change_bytes = layers.get_change_bytes();
+    }
   });
   return change_bytes;
 }
@@ -70,7 +89,7 @@ Value::MergeState Value::merge_changes(std::size_t max_change_count) {
       if (is_layered_) state = MergeState::kIncomplete;
     } else if (!layers.get_base().is_copied()) {
       state = MergeState::kBaseFrozen;
-    } else if (layers.has_changes()) {
+    } else if (layers.has_changes() || Sharing<Container>::count_layers(container) > 1) {
       state = MergeState::kBaseCopied;
     }
   });
@@ -85,8 +104,10 @@ std::unique_ptr<Value> Value::share_base() {
   return base;
 }
 
-void Value::replace_base(Value& clone) {
+void Value::replace_base(const Value& base, Value& clone) {
   visit_layers(container_, [&]<typename Container>(Container&, auto& layers) {
+    if (layers.get_base() != Sharing<Container>::find_layers(*base.get_if<Container>())->get_base())
+      return;
     SharedBase(std::move(std::get<Container>(clone.container_))).swap(layers.get_base());
   });
 }

@@ -202,17 +202,19 @@ def test_read_after_a_later_write_to_the_source_sees_the_result(start_cluster):
     admin, player = cluster.connect_to_primary(), cluster.connect_to_primary()
     fill_sorted_set(admin, BOARD, MEMBER_COUNT)
     admin.execute("ZADD", BOARD, 0, "player")
-    overlap_count = 0
-    while overlap_count < 3:
+    later_counts = []
+    while len(later_counts) < 10:
         admin.execute("DEL", NEXT)
         admin.send_command("ZUNIONSTORE", NEXT, 1, BOARD)
-        score = player.execute("ZINCRBY", BOARD, 1, "player")
-        observed_count = player.execute("ZCARD", NEXT)
+        observations = []
+        while not has_reply(admin):
+            score = int(player.execute("ZINCRBY", BOARD, 1, "player"))
+            observations.append((score, player.execute("ZCARD", NEXT)))
         assert admin.read_reply() == MEMBER_COUNT + 1
-        # A result without the increment precedes it, and so also precedes the read.
-        if admin.execute("ZSCORE", NEXT, "player") != score:
-            overlap_count += 1
-            assert observed_count == MEMBER_COUNT + 1
+        # The result precedes each increment that it lacks, and so also the read after that.
+        copied_score = int(admin.execute("ZSCORE", NEXT, "player"))
+        later_counts += [count for score, count in observations if score > copied_score]
+    assert set(later_counts) == {MEMBER_COUNT + 1}
 
 
 def test_copy_made_right_after_a_large_removal_can_be_read(cluster):
@@ -247,3 +249,14 @@ def test_large_transaction_does_not_show_an_expired_field_that_it_restores(clust
     cluster.wait_until_replicated()
     with cluster.connect_to_replica() as replica:
         assert replica.execute("HGET", key, "field") == "1"
+
+
+def test_large_transaction_that_first_changes_a_copy_completes(cluster):
+    """Its attempt on the worker is undone, which itself leaves many changes in the copy."""
+    original, copy = "{season}hash", "{season}copy"
+    with cluster.connect_to_primary() as admin:
+        fill_sorted_set(admin, BOARD, MEMBER_COUNT)
+        admin.execute("HSET", original, "field", "x" * 2**20)
+        admin.execute("COPY", original, copy)
+        block = [["HSET", copy, "field", "new"], ["ZUNIONSTORE", NEXT, 1, BOARD]]
+        assert admin.execute_pipeline([["MULTI"], *block, ["EXEC"]])[-1] == [0, MEMBER_COUNT]

@@ -179,12 +179,12 @@ void Hash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,
 }
 
 std::int64_t Hash::find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const {
+  if (const auto* layers = storage_.find_layered()) return layers->find_latest_deadline(matches);
   return is_packed() ? 0 : storage_.get_large().find_latest_deadline(matches);
 }
 
 std::optional<std::int64_t> Hash::find_final_deadline() const {
   if (is_packed() || empty() || get_deadline_count() < size()) return std::nullopt;
-  if (const auto* layers = storage_.find_layered()) return layers->find_latest_deadline();
   return find_latest_deadline([](const HashField&) { return true; });
 }
 

@@ -90,8 +90,7 @@ class Hash {
 
   class Table;
   void convert_to_table();
-  // Returns 0 if no field with a deadline satisfies `matches`. Precondition: the hash is not
-  // layered.
+  // Returns 0 if no field with a deadline satisfies `matches`.
   std::int64_t find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const;
 
   PackedOrLarge<Table, LayeredHash> storage_;

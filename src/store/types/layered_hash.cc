@@ -58,10 +58,12 @@ bool LayeredHash::erase(std::string_view name, Hash::Visitor visit_previous) {
   return added_.erase(name, visit_previous) || remove_from_base(name, visit_previous);
 }
 
-std::int64_t LayeredHash::find_latest_deadline() const {
-  return std::max(base_->find_latest_deadline(
-                      [this](const HashField& field) { return !is_removed(field.name); }),
-                  added_.find_latest_deadline([](const HashField&) { return true; }));
+std::int64_t LayeredHash::find_latest_deadline(
+    absl::FunctionRef<bool(const HashField&)> matches) const {
+  return std::max(base_->find_latest_deadline([&](const HashField& field) {
+    return !is_removed(field.name) && matches(field);
+  }),
+                  added_.find_latest_deadline(matches));
 }
 
 void LayeredHash::for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit,

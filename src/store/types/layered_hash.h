@@ -40,7 +40,7 @@ class LayeredHash {
     return base_->count_deadlines_before(time_ms) - removed_.count_deadlines_before(time_ms) +
            added_.count_deadlines_before(time_ms);
   }
-  std::int64_t find_latest_deadline() const;
+  std::int64_t find_latest_deadline(absl::FunctionRef<bool(const HashField&)> matches) const;
   void for_each_by_deadline(absl::FunctionRef<bool(const HashField&)> visit, std::int64_t first_ms,
                             std::string_view first_name) const;
   void for_each_unexpired(std::int64_t time_ms,

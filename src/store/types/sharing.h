@@ -29,12 +29,29 @@ class Sharing {
     return container.storage_.find_layered();
   }
 
-  // Returns a container with the same contents. Both are layered afterwards. The cost is that of
-  // cloning the changes that `container` has. Precondition: !container.is_packed().
-  static Container share(Container& container) {
-    if (find_layers(container) == nullptr) {
-      container = wrap(std::make_unique<Layered>(SharedBase(std::move(container))));
+  // Returns how many layers of changes lie above the plain container.
+  static std::size_t count_layers(const Container& container) {
+    Layered* const layers = find_layers(container);
+    return layers == nullptr ? 0 : 1 + count_layers(*layers->get_base());
+  }
+
+  // Makes the contents of `container`, which may be layered itself, the base of an empty layer.
+  static void add_layer(Container& container) {
+    container = wrap(std::make_unique<Layered>(SharedBase(std::move(container))));
+  }
+
+  // Records that another key refers to each base of `container`.
+  static void mark_copied(const Container& container) {
+    for (Layered* layers = find_layers(container); layers != nullptr;
+         layers = find_layers(*layers->get_base())) {
+      layers->get_base().mark_copied();
     }
+  }
+
+  // Returns a container with the same contents. Both are layered afterwards. The cost is that of
+  // cloning the changes in the top layer of `container`. Precondition: !container.is_packed().
+  static Container share(Container& container) {
+    if (find_layers(container) == nullptr) add_layer(container);
     return wrap(std::make_unique<Layered>(*find_layers(container)));
   }
 

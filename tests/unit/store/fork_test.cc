@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/injection.h"
+#include "store/database_state.h"
 #include "store/defragmenter.h"
 #include "store/types/sorted_set.h"
 #include "unit/store/database_model.h"
@@ -25,6 +26,10 @@ KeyName make_key_name(const std::string& name) {
 void finish_background_work(Database& database) {
   database.resume_merging();
   while (database.has_background_work()) database.run_background_step();
+}
+
+bool is_layered(Database& database, std::string_view name) {
+  return database.get_state().keyspace.find(locate_key(name))->get_value()->is_layered();
 }
 
 class ForkTest : public testing::TestWithParam<int> {
@@ -176,16 +181,53 @@ TEST(LayerMergerTest, WrittenCopyGetsItsOwnBaseFromOneTask) {
   std::ignore = transaction.finish();
   database.mark_committed(1);
 
-  const std::array keys{make_key_name("source")};
   finish_background_work(database);
-  EXPECT_FALSE(Fork::is_cheap(database, keys));
+  EXPECT_TRUE(is_layered(database, "source"));
   ASSERT_EQ(tasks.size(), 1U);
   tasks[0]();
   finish_background_work(database);
-  EXPECT_TRUE(Fork::is_cheap(database, keys));
+  EXPECT_FALSE(is_layered(database, "source"));
   EXPECT_LT(source.get_memory_bytes(), 3 * plain_bytes / 2);
   EXPECT_EQ(source.get_sorted_set()->find_score("21"), 42);
   EXPECT_EQ(copy.get_sorted_set()->find_score("21"), 21);
+}
+
+TEST(LayerMergerTest, CopiesShareManyChangesUpToTheLayerLimit) {
+  constexpr std::size_t kMembersPerCopy = 30'000;
+  Database database;
+  std::deque<BackgroundTask> tasks;
+  database.set_task_runner([&](BackgroundTask task) { tasks.push_back(std::move(task)); });
+  std::size_t member_count = 0;
+  Lsn lsn{};
+  for (const std::string_view name : {"first", "second", "third", "fourth"}) {
+    Transaction& transaction = database.begin({.lsn = ++lsn});
+    Key source = transaction.open("source");
+    for (std::size_t index = 0; index < kMembersPerCopy; ++index)
+      transaction.set_score(source, fmt::format("{:030}", member_count++), 1);
+    EXPECT_EQ(source.get_bytes_cloned_by_copy() > 0, name == "fourth");
+    Key copy = transaction.open(name);
+    transaction.copy_key(source, copy);
+    // The newest member exists once in memory.
+    const auto get_address = [&](const Key& key) -> const void* {
+      return key.get_sorted_set()->get_at_rank(member_count - 1).member.data();
+    };
+    EXPECT_EQ(get_address(copy), get_address(source)) << name;
+    std::ignore = transaction.finish();
+    database.mark_committed(lsn);
+    // This starts a clone of a base, which the next layer then covers.
+    finish_background_work(database);
+  }
+
+  for (; !tasks.empty(); tasks.pop_front()) {
+    tasks.front()();
+    finish_background_work(database);
+  }
+  for (std::size_t expected_count = 0;
+       const char* name : {"first", "second", "third", "fourth", "source"}) {
+    expected_count = std::min(expected_count + kMembersPerCopy, member_count);
+    EXPECT_EQ(database.begin({}).open(name).get_sorted_set()->size(), expected_count) << name;
+  }
+  EXPECT_FALSE(is_layered(database, "source"));
 }
 
 // Its parameter adds one element to a key of each container type.
@@ -208,10 +250,9 @@ TEST_P(CopiedLayerTest, CopyThatIsNeverWrittenIsMergedOnPrimaryAndReplica) {
   ASSERT_TRUE(replica.apply_record(transaction.finish().effects));
   primary.mark_committed(1);
 
-  const std::array keys{make_key_name("second")};
   for (Database* database : {&primary, &replica}) {
     finish_background_work(*database);
-    EXPECT_TRUE(Fork::is_cheap(*database, keys));
+    EXPECT_FALSE(is_layered(*database, "second"));
   }
 }
 

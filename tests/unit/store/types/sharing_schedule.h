@@ -38,6 +38,8 @@ class SharingSchedule {
       view_.reset();
     } else if (!container_.is_packed()) {
       frozen_contents_ = read_contents_(container_);
+      if (generator_() % 2 == 0 && Sharing<Container>::count_layers(container_) < 3)
+        Sharing<Container>::add_layer(container_);
       view_ = Sharing<Container>::share(container_);
     }
   }
