@@ -9,6 +9,7 @@
 
 #include "base/histogram.h"
 #include "store/database.h"
+#include "store/key_expirer.h"
 
 namespace keelkv::store {
 namespace {
@@ -202,7 +203,7 @@ void expire_all_keys(benchmark::State& state) {
     state.ResumeTiming();
     while (primary.database.may_have_expired_keys(primary.now_ms)) {
       const MonotonicTime start = MonotonicClock::now();
-      primary.execute([](Transaction& transaction) { transaction.expire_keys(); });
+      primary.execute([](Transaction& transaction) { KeyExpirer(transaction).expire_keys(); });
       primary.commit();
       durations.record((MonotonicClock::now() - start).count());
     }

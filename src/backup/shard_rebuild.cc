@@ -4,6 +4,7 @@
 #include "shard/divergence_monitor.h"
 #include "shard/receipt.h"
 #include "shard/snapshot_format.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::backup {
 namespace {
@@ -104,7 +105,7 @@ Status RebuiltShard::visit_keys(Slot slot, const std::function<Status(const stor
   do {
     KEELKV_RETURN_IF_ERROR(read_database([&](store::Transaction& transaction) -> Status {
       std::vector<store::ScannedKey> keys;
-      cursor = transaction.scan_keys(cursor, kScanCount, keys, slot);
+      cursor = store::KeyspaceReader(transaction).scan_keys(cursor, kScanCount, keys, slot);
       for (const store::ScannedKey& key : keys) {
         KEELKV_RETURN_IF_ERROR(visit(transaction.open(key.name)));
       }

@@ -60,11 +60,11 @@ void add_element_work(const CommandContext& context, const Container& container,
                    count * (container.get_memory_bytes() / container.size()) / kBytesPerWorkUnit);
 }
 
-// Like Transaction::write_string_range(), after adding the work of padding the string with zeros.
+// Like Transaction::write_string_range(), after adding the work of copying or padding the string.
 inline void write_padded_range(CommandContext& context, Key& key, std::size_t offset,
                                std::string_view bytes) {
-  constexpr std::size_t kPaddedBytesPerWorkUnit = 64;
-  context.add_work((offset - std::min(offset, key.get_string().size())) / kPaddedBytesPerWorkUnit);
+  constexpr std::size_t kFilledBytesPerWorkUnit = 64;
+  context.add_work(key.get_bytes_filled_by_write(offset, bytes.size()) / kFilledBytesPerWorkUnit);
   context.transaction.write_string_range(key, offset, bytes);
 }
 

@@ -9,6 +9,7 @@
 #include "commands/key_access.h"
 #include "commands/scan.h"
 #include "commands/shard_counters.h"
+#include "store/keyspace_reader.h"
 #include "store/types/hash.h"
 #include "store/types/list.h"
 #include "store/types/set.h"
@@ -93,6 +94,8 @@ void execute_copy(CommandContext& context) {
   const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());
   if (is_allowed) {
     check_available_memory(context, source.get_memory_bytes());
+    constexpr std::size_t kClonedBytesPerWorkUnit = 16;
+    context.add_work(source.get_bytes_cloned_by_copy() / kClonedBytesPerWorkUnit);
     context.transaction.copy_key(source, destination);
     context.notify_event(kGenericEvent, "copy_to", destination.get_name());
   }
@@ -114,11 +117,12 @@ std::uint64_t write_scanned_keys(CommandContext& context, std::uint64_t cursor,
                                  const ScanOptions& options, std::size_t& key_count) {
   std::vector<store::ScannedKey> keys;
   if (options.count > kKeysBatchSize) {
-    context.add_work(std::min<std::size_t>(options.count, context.transaction.count_keys()));
+    context.add_work(std::min<std::size_t>(
+        options.count, store::KeyspaceReader(context.transaction).count_keys()));
   }
-  cursor = context.transaction.scan_keys(
-      cursor, options.count, keys,
-      options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
+  cursor = store::KeyspaceReader(context.transaction)
+               .scan_keys(cursor, options.count, keys,
+                          options.pattern ? find_pattern_slot(*options.pattern) : std::nullopt);
   for (const store::ScannedKey& key : keys) {
     // Matching can take a step for each pair of bytes.
     context.add_work(2 + (key.name.size() * options.pattern.value_or("").size() / 256));
@@ -172,12 +176,13 @@ void execute_keys(CommandContext& context) {
 }
 
 void execute_randomkey(CommandContext& context) {
-  context.reply.write_bulk_string_or_null(context.transaction.find_random_key());
+  context.reply.write_bulk_string_or_null(
+      store::KeyspaceReader(context.transaction).find_random_key());
 }
 
 void execute_dbsize(CommandContext& context) {
   begin_keyspace_read(context);
-  context.reply.write_integer(context.transaction.count_keys());
+  context.reply.write_integer(store::KeyspaceReader(context.transaction).count_keys());
 }
 
 void execute_flushall(CommandContext& context) {
@@ -243,7 +248,7 @@ constexpr RowFactory make_row{kKeyspaceCategory};
 constexpr RowFactory make_dangerous_row{kKeyspaceCategory | kDangerousCategory};
 
 constexpr CommandSpec kCommands[] = {
-    make_row("copy", -3, kWrite | kDenyOom, kTwoKeys, execute_copy,
+    make_row("copy", -3, kWrite | kWritesSecondKey | kDenyOom, kTwoKeys, execute_copy,
              "source destination [DB 0] [REPLACE]"),
     make_row("dbsize", 1, kReadOnly | kFast, kNoKeys, execute_dbsize),
     mark_as_deleting(make_row("del", -2, kWrite, kAllKeys, execute_del, "key ...")),

@@ -5,6 +5,7 @@
 #include "commands/families.h"
 #include "commands/scan.h"
 #include "commands/token_value.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::commands {
 namespace {
@@ -13,9 +14,10 @@ constexpr std::size_t kTokensPerPage = 1024;
 
 void execute_tokenscan(CommandContext& context) {
   std::vector<store::Entry*> tokens;
-  const std::uint64_t cursor = context.transaction.scan_tokens(
-      get_key_slot(context.arguments[1]), parse_scan_cursor(context.arguments[2]), kTokensPerPage,
-      tokens);
+  const std::uint64_t cursor =
+      store::KeyspaceReader(context.transaction)
+          .scan_tokens(get_key_slot(context.arguments[1]), parse_scan_cursor(context.arguments[2]),
+                       kTokensPerPage, tokens);
   context.reply.write_array_header(2);
   context.reply.write_bulk_string(std::to_string(cursor));
   context.reply.write_array_header(2 * tokens.size());

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/logging.h"
+#include "store/keyspace_reader.h"
 #include "store/snapshot/slot_exporter.h"
 
 namespace keelkv::shard {
@@ -39,7 +40,7 @@ constexpr std::string_view kOversizedCodeReason =
 bool has_keys(store::Transaction& transaction, const std::vector<SlotRange>& ranges) {
   for (const SlotRange range : ranges) {
     for (Slot slot = range.first; slot <= range.last; ++slot) {
-      if (transaction.count_keys_in_slot(slot) > 0) return true;
+      if (store::KeyspaceReader(transaction).count_keys_in_slot(slot) > 0) return true;
     }
   }
   return false;

@@ -4,6 +4,8 @@
 #include "base/logging.h"
 #include "commands/scripting/stored_code.h"
 #include "log/protocol/entry.h"
+#include "store/effect_applier.h"
+#include "store/key_expirer.h"
 
 namespace keelkv::shard {
 namespace {
@@ -51,7 +53,7 @@ void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
   FlushCounts flushes;
   const Dependency dependency = context_.execute_internal(
       [&](store::Transaction& transaction) {
-        status = transaction.apply_effects(chunk.effects);
+        status = store::EffectApplier(transaction).import_effects(chunk.effects);
         if (status && transaction.get_effects_bytes() > log::kMaxRecordBytes) {
           status = make_error(ErrorCode::kInvalidArgument, "the chunk exceeds the record size");
         }
@@ -204,7 +206,7 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source
           commands::count_shard_event(transaction, commands::ShardEvent::kSlotChangeDuringRead);
         }
         if (finish.expiry_watermark > context_.get_database().get_expiry_watermark()) {
-          transaction.set_expiry_watermark(finish.expiry_watermark);
+          store::KeyExpirer(transaction).set_expiry_watermark(finish.expiry_watermark);
         }
       },
       &state);

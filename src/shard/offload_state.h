@@ -8,11 +8,14 @@
 
 namespace keelkv::shard {
 
-// The state of a Shard while another thread executes a transaction on its database.
+// Runs `task` on another thread, and then `finish` on the shard's thread.
+using OffloadRunner = std::function<void(store::BackgroundTask task, store::BackgroundTask finish)>;
+
+// The state of a Shard while another thread executes a request or replays records on its database.
 struct OffloadState {
   // The shard's own pointer is null meanwhile, so that a stray access fails instead of racing.
   std::unique_ptr<store::Database> database;
-  store::Transaction* transaction = nullptr;
+  store::Transaction* transaction = nullptr;  // This is null during a replay.
   MonotonicTime start_time;
   Lsn last_lsn = 0;  // The transaction's undo records have the next one.
   // These are the log's callbacks that need the database, in the order of their arrival.

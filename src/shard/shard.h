@@ -75,8 +75,8 @@ class ShardHost {
   // The role, the epoch, the known primary or the owned slots changed.
   virtual void handle_state_change() = 0;
 
-  // Uncommitted writes were undone, or the database was replaced: invalidate every WATCH, and
-  // execute blocked commands again.
+  // Keys have changed without notice to the key observer, as when uncommitted writes were undone or
+  // the database was replaced: invalidate every WATCH, and execute blocked commands again.
   virtual void handle_rollback() = 0;
 
   // Call run_background_step() soon, between I/O, until it returns false.
@@ -201,6 +201,9 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   void abandon_offload();
   // Follows one of those two, and handles what has arrived from the log meanwhile.
   void resume_after_offload();
+  // With a runner, the shard also offloads the replay of a slow record. Its tasks must have
+  // finished before the shard is destroyed.
+  void set_offload_runner(OffloadRunner runner) { offload_runner_ = std::move(runner); }
 
   // --- Executing a command on a fork, while the shard continues ---
 
@@ -348,6 +351,8 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   void process_move_message(std::string_view bytes);
 
   Admission wait_for_offload(ReplyGate& gate);
+  void offload_replay(std::vector<std::string> records, const log::EntryView& entry, bool is_own,
+                      Lsn next_lsn);
   void reclaim_database();
   void defer_event(std::move_only_function<void()> event);
   void defer_entry(const log::EntryView& entry, bool is_own);
@@ -365,7 +370,10 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   void advance_groups(Lsn commit_lsn);
   void interrupt_forks();
 
-  Status apply_records(const log::EntryView& entry);
+  void apply_entry_from(const log::EntryView& entry, bool is_own, Lsn first_lsn);
+  Result<Lsn> apply_records(const log::EntryView& entry, Lsn first_lsn,
+                            std::vector<std::string>& slow_records);
+  void finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_metadata);
   void schedule_rebuild();
   void start_rebuild();
   void replace_database(std::unique_ptr<store::Database> database);
@@ -380,6 +388,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   ShardHost& host_;
   std::unique_ptr<store::Database> database_;
   std::unique_ptr<OffloadState> offload_;
+  OffloadRunner offload_runner_;
   store::KeyObserver* key_observer_ = nullptr;
   std::shared_ptr<CommitTracker> tracker_;
   GatedActions gated_actions_;

@@ -49,6 +49,38 @@ void Shard::abandon_offload() {
   KEELKV_CHECK(result.effects.empty(), "{} bytes of effects remain", result.effects.size());
 }
 
+// `entry` continues at `next_lsn` after `records`.
+void Shard::offload_replay(std::vector<std::string> records, const log::EntryView& entry,
+                           bool is_own, Lsn next_lsn) {
+  reach_injection_point("offload_replay_started");
+  store::Database& database = *database_;
+  database.set_observer(nullptr);
+  offload_ = std::make_unique<OffloadState>(
+      OffloadState{.database = std::move(database_), .start_time = host_.read_monotonic_clock()});
+  pause_feed_during_offload();
+  if (const Lsn last_lsn = entry.get_last_lsn(); next_lsn > last_lsn) {
+    defer_event([=, this] { finish_entry(last_lsn, is_own, /*may_have_changed_metadata=*/true); });
+  } else {
+    defer_event([this, bytes = std::string(entry.bytes), is_own, next_lsn] {
+      apply_entry_from(log::parse_entry(bytes).value(), is_own, next_lsn);
+    });
+  }
+
+  const auto status = std::make_shared<Status>();
+  auto replay_records = [&database, status, records = std::move(records)] {
+    for (const std::string& effects : records) {
+      if (*status) *status = database.apply_record(effects);
+    }
+  };
+  offload_runner_(std::move(replay_records), [this, status] {
+    reclaim_database();
+    if (!*status) offload_->deferred_events.front() = [&] { report_corruption(status->error()); };
+    // The key observer has missed the changes.
+    host_.handle_rollback();
+    resume_after_offload();
+  });
+}
+
 void Shard::reclaim_database() {
   database_ = std::move(offload_->database);
   database_->set_observer(key_observer_);
@@ -60,6 +92,8 @@ void Shard::resume_after_offload() {
   if (offload->has_paused_feed) session_->resume_feed();
   if (offload->has_deferred_commit) handle_commit(applied_lsn_);
   for (auto& event : offload->deferred_events) event();
+  // A deferred entry may have started a slow replay, which has deferred the later events again.
+  if (is_offloaded()) return;
   update_role();
   tracker_->wake_state_waiters();
   if (offload->has_deferred_tick) tick();

@@ -36,14 +36,27 @@ void Shard::prefetch_entries(std::string_view entries) {
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   if (is_offloaded()) return defer_entry(entry, is_own);
   if (rebuild_state_ != RebuildState::kNone) return;
+  apply_entry_from(entry, is_own, Lsn());
+}
+
+// Skips the records before `first_lsn`, which an earlier call has applied.
+void Shard::apply_entry_from(const log::EntryView& entry, bool is_own, Lsn first_lsn) {
   const UnixMilliseconds watermark = database_->get_expiry_watermark();
   const std::uint64_t metadata_digest = database_->get_metadata_digest();
-  if (const Status status = apply_records(entry); !status) {
-    report_corruption(status.error());
-    return;
+  std::vector<std::string> slow_records;
+  const Result<Lsn> next_lsn = apply_records(entry, first_lsn, slow_records);
+  if (!next_lsn) return report_corruption(next_lsn.error());
+  if (!slow_records.empty()) [[unlikely]] {
+    return offload_replay(std::move(slow_records), entry, is_own, *next_lsn);
   }
-  applied_lsn_ = entry.get_last_lsn();
-  if (database_->get_metadata_digest() != metadata_digest) reload_slots();
+  finish_entry(entry.get_last_lsn(), is_own,
+               first_lsn != 0 || database_->get_metadata_digest() != metadata_digest);
+  if (database_->get_expiry_watermark() != watermark) tracker_->wake_state_waiters();
+}
+
+void Shard::finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_metadata) {
+  applied_lsn_ = last_lsn;
+  if (may_have_changed_metadata) reload_slots();
   if (has_unresolved_term_ && is_own) {
     reach_injection_point("shard_own_entry_committed_after_demotion");
     tracker_->advance_commit(applied_lsn_);
@@ -52,41 +65,52 @@ void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   }
   if (role_ == Role::kLoading) update_role();
   update_feed_hold();
-  if (database_->get_expiry_watermark() != watermark) tracker_->wake_state_waiters();
   schedule_database_work();
 }
 
-Status Shard::apply_records(const log::EntryView& entry) {
+// Returns the LSN of the first record that is neither applied nor in `slow_records`.
+Result<Lsn> Shard::apply_records(const log::EntryView& entry, Lsn first_lsn,
+                                 std::vector<std::string>& slow_records) {
   Status status;
+  Lsn next_lsn = first_lsn;
   const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
   const auto apply_batch = [&] {
-    if (status) status = database_->apply_records(record_batch_);
+    if (status)
+      status = database_->apply_records(record_batch_, offload_runner_ ? &slow_records : nullptr);
     record_batch_.clear();
   };
-  entry.for_each_record([&](Lsn lsn, std::string_view record) {
-    if (has_receipt(record)) {
-      const Receipt receipt = take_receipt(record);
-      if (receipt_listener_ != nullptr && status) {
-        receipt_listener_->handle_receipt(receipt, {lsn, entry.header.timestamp, apply_batch});
-      }
+  const auto apply_earlier_records = [&] {
+    apply_batch();
+    for (const std::string& effects : std::exchange(slow_records, {})) {
+      if (status) status = database_->apply_record(effects);
     }
-    if (is_digest_record(record)) [[unlikely]] {
+  };
+  entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    if (lsn < first_lsn) return;
+    std::optional<Receipt> receipt;
+    if (has_receipt(record)) receipt = take_receipt(record);
+    if (is_digest_record(record) || is_group_record(record)) [[unlikely]] {
       apply_batch();
-      if (status) {
-        status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
-      }
+    }
+    if (!status || !slow_records.empty()) return;
+    next_lsn = lsn + 1;
+    if (receipt && receipt_listener_ != nullptr)
+      receipt_listener_->handle_receipt(*receipt,
+                                        {lsn, entry.header.timestamp, apply_earlier_records});
+    if (is_digest_record(record)) [[unlikely]] {
+      status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
     } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
       if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
     } else if (is_group_record(record)) [[unlikely]] {
-      apply_batch();
-      if (status) status = apply_group_record(record);
+      status = apply_group_record(record);
     } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
       record_batch_.push_back(record);
       if (is_prefetched) apply_batch();  // A batch of one is not prefetched again.
     }
   });
   apply_batch();
-  return status;
+  KEELKV_RETURN_IF_ERROR(status);
+  return next_lsn;
 }
 
 void Shard::handle_leadership_started() {

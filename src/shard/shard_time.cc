@@ -3,6 +3,7 @@
 
 #include "base/injection.h"
 #include "shard/shard.h"
+#include "store/key_expirer.h"
 #include "store/provisional_deadlines.h"
 
 namespace keelkv::shard {
@@ -93,13 +94,18 @@ void Shard::schedule_expiry() {
   const auto find_short_deadlines = [&](store::Transaction& transaction) {
     // Reading the elapsed time last keeps a preemption from looking like a suspension.
     const std::int64_t offset_ms = compute_clock_offset(time_.now_ms, host_.read_monotonic_clock());
-    extensions = transaction.get_provisional_deadlines().take_extensions(
-        {now_, time_.sample_request_time, offset_ms, time_.max_primary_lag_ms});
+    extensions = store::KeyExpirer(transaction)
+                     .get_provisional_deadlines()
+                     .take_extensions(
+                         {now_, time_.sample_request_time, offset_ms, time_.max_primary_lag_ms});
   };
   execute_internal(find_short_deadlines, nullptr);
   for (const store::DeadlineExtension& extension : extensions) {
     execute_internal(
-        [&](store::Transaction& transaction) { transaction.extend_deadline(extension); }, nullptr);
+        [&](store::Transaction& transaction) {
+          store::KeyExpirer(transaction).extend_deadline(extension);
+        },
+        nullptr);
   }
 
   // These samples confirm the next tick's expiry, and reveal a suspension of this machine soon.
@@ -115,7 +121,7 @@ void Shard::schedule_expiry() {
     reach_injection_point("shard_watermark_lowered");
     execute_internal(
         [this](store::Transaction& transaction) {
-          transaction.set_expiry_watermark(time_.confirmed_ms);
+          store::KeyExpirer(transaction).set_expiry_watermark(time_.confirmed_ms);
         },
         nullptr);
   }
@@ -135,7 +141,7 @@ bool Shard::expire_keys() {
 // Returns whether more keys are likely to have expired.
 bool Shard::run_expiry_step() {
   store::Transaction& transaction = begin_internal_transaction();
-  is_expiry_due_ = transaction.expire_keys();
+  is_expiry_due_ = store::KeyExpirer(transaction).expire_keys();
   Dependency dependency;
   log_transaction(transaction.finish(), dependency);
   if (dependency.wrote_record) host_.handle_expiry(dependency);

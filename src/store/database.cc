@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "store/database_state.h"
+#include "store/effect_applier.h"
 #include "store/key_prefetcher.h"
 
 namespace keelkv::store {
@@ -39,10 +40,11 @@ void Database::roll_back_to(Lsn lsn) {
 }
 
 Status Database::apply_record(std::string_view effects) {
-  return transaction_.replay(effects, /*is_snapshot=*/false);
+  return EffectApplier(transaction_).replay_record(effects, nullptr);
 }
 
-Status Database::apply_records(std::span<const std::string_view> records) {
+Status Database::apply_records(std::span<const std::string_view> records,
+                               std::vector<std::string>* slow_records) {
   KeyPrefetcher& prefetcher = get_key_prefetcher();
   while (!records.empty()) {
     const auto batch = records.first(std::min(records.size(), kReplayBatchSize));
@@ -52,13 +54,19 @@ Status Database::apply_records(std::span<const std::string_view> records) {
       if (lookup) prefetcher.add_lookup(*state_, lookup->location) = *lookup;
     }
     prefetcher.prefetch_all();
-    for (const std::string_view effects : batch) KEELKV_RETURN_IF_ERROR(apply_record(effects));
+    for (const std::string_view effects : batch) {
+      if (slow_records != nullptr && !slow_records->empty()) [[unlikely]] {
+        slow_records->emplace_back(effects);
+      } else {
+        KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, slow_records));
+      }
+    }
   }
   return {};
 }
 
 Status Database::load_snapshot_section(std::string_view effects) {
-  return transaction_.replay(effects, /*is_snapshot=*/true);
+  return EffectApplier(transaction_).load_snapshot_section(effects);
 }
 
 Status Database::merge_from(Database& other) {

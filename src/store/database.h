@@ -80,8 +80,11 @@ class Database {
   // Applies the effects of committed transactions, in order. Precondition: no uncommitted write.
   // After an error the state is undefined and the copy must be rebuilt.
   Status apply_record(std::string_view effects);
-  // Faster, because it prefetches the keys.
-  Status apply_records(std::span<const std::string_view> records);
+  // This is faster, because it prefetches the keys. With `slow_records`, it stops inside a record
+  // that takes more than a few milliseconds, and appends the rest of it and all later records
+  // there. Nothing may read the database until those have been applied too.
+  Status apply_records(std::span<const std::string_view> records,
+                       std::vector<std::string>* slow_records = nullptr);
 
   // Applies one section of a SnapshotWriter. The sections of a partition must be loaded in order.
   Status load_snapshot_section(std::string_view effects);
@@ -93,7 +96,7 @@ class Database {
   // Best with 8 to 32 lookups.
   void prefetch(std::span<const KeyLookup> lookups) const;
 
-  // Returns whether a transaction that calls Transaction::expire_keys() might delete something.
+  // Returns whether KeyExpirer::expire_keys() might delete something.
   bool may_have_expired_keys(UnixMilliseconds now_ms) const;
   // Returns the value of kExpiryWatermarkName, which may be uncommitted, or 0.
   UnixMilliseconds get_expiry_watermark() const;

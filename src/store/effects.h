@@ -296,6 +296,7 @@ class EffectReader {
   }
 
   Status get_status() const;
+  std::string_view get_remaining() const { return reader_.get_remaining(); }
 
  private:
   ByteReader reader_;

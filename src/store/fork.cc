@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "store/database_state.h"
+#include "store/effect_applier.h"
 #include "store/snapshot/value_capture.h"
 #include "store/value_stream.h"
 
@@ -230,8 +231,7 @@ void StagedChanges::install(Transaction& transaction) const {
 
 void StagedChanges::install_committed() const {
   Transaction& transaction = origin_.begin({});
-  // Replaying nothing selects the mode of committed writes.
-  KEELKV_CHECK(transaction.replay({}, /*is_snapshot=*/false).has_value());
+  EffectApplier(transaction).begin_replay();
   install(transaction);
 }
 

@@ -41,9 +41,11 @@ std::size_t Key::get_bytes_cloned_by_copy() const {
   return !exists() || entry_->is_inline() ? 0 : entry_->get_value()->get_excess_change_bytes();
 }
 
-std::size_t Key::get_bytes_cloned_by_write(std::size_t end_offset) const {
-  if (get_type() != ValueType::kString || entry_->is_inline()) return 0;
-  return entry_->get_value()->get_reallocated_bytes(end_offset);
+std::size_t Key::get_bytes_filled_by_write(std::size_t offset, std::size_t byte_count) const {
+  const std::size_t size = get_string().size();
+  const bool is_copied = size > 0 && !entry_->is_inline() &&
+                         !entry_->get_value()->can_write_in_place(offset + byte_count);
+  return std::max(offset, size) - (is_copied ? 0 : size);
 }
 
 }  // namespace keelkv::store

@@ -70,13 +70,14 @@ class Key {
 
   // Returns the bytes allocated for the key and its value, or 0 for a missing key.
   std::size_t get_memory_bytes() const;
-  // These return how many bytes a primitive has to duplicate, which is usually 0. The first is for
-  // the source of copy_key(), and the second for a write_string_range() that ends at `end_offset`.
+  // Returns how many bytes copy_key() may have to clone with this source, which is usually 0.
   std::size_t get_bytes_cloned_by_copy() const;
-  std::size_t get_bytes_cloned_by_write(std::size_t end_offset) const;
+  // Returns how many bytes write_string_range() has to copy or pad besides the written ones.
+  std::size_t get_bytes_filled_by_write(std::size_t offset, std::size_t byte_count) const;
 
  private:
   friend class EffectApplier;
+  friend class KeyExpirer;
   friend class Transaction;
 
   KeyLocation location_;

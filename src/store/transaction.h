@@ -23,13 +23,9 @@
 
 namespace keelkv::store {
 
-class ProvisionalDeadlines;
 class Value;
 struct DatabaseState;
-struct DeadlineExtension;
-struct KeyedEffect;
 struct ScoredMember;
-struct UndoRecord;
 
 // Passes a sequence of members to a SortedSet::Visitor.
 using MemberProducer = absl::FunctionRef<void(absl::FunctionRef<bool(const ScoredMember&)>)>;
@@ -69,14 +65,6 @@ struct TransactionResult {
   WaitReason wait_reason = WaitReason::kNone;
 };
 
-// The cursors of Transaction::scan_keys() are below 2 to this power.
-inline constexpr int kScanCursorBits = 38;
-
-struct ScannedKey {
-  std::string_view name;
-  ValueType type = ValueType::kNone;
-};
-
 enum class ListEnd : std::uint8_t { kFront, kBack };
 
 // Executes one command, MULTI/EXEC block or script. Reads record the uncommitted state that they
@@ -85,6 +73,8 @@ enum class ListEnd : std::uint8_t { kFront, kBack };
 // A primitive for one type requires a key that has that type or is missing, and aborts otherwise.
 // Adding to a missing key creates it. Removing the last element deletes the key, except for a
 // stream. A primitive that changes nothing logs nothing. Arguments may point into stored values.
+//
+// KeyspaceReader, KeyExpirer and EffectApplier work inside a transaction too.
 class Transaction {
  public:
   struct Savepoint {
@@ -135,22 +125,6 @@ class Transaction {
   // cannot be undone. The cursors derive from `random`, which must be unpredictable.
   Result<ValuePage> open_value_cursor(const Key& key, std::uint64_t random);
   Result<ValuePage> read_value_page(std::string_view name, std::uint64_t cursor);
-
-  // --- Reads of the whole keyspace, which depend on every uncommitted write ---
-
-  std::uint64_t count_keys();
-  std::uint64_t count_keys_in_slot(Slot slot);
-
-  // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the
-  // end). Returns each key that exists throughout a scan exactly once. With `slot`, scans only that
-  // slot. The names stay valid until the transaction finishes.
-  std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
-                          std::optional<Slot> slot = std::nullopt);
-  // Works like scan_keys(), for the tokens of `slot`. It includes expired ones.
-  std::uint64_t scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
-                            std::vector<Entry*>& tokens);
-  std::optional<std::string_view> find_random_key();
-  std::vector<std::string_view> list_metadata_names(std::string_view prefix);
 
   // Makes the reply wait for every write executed so far.
   void depend_on_all_writes();
@@ -231,21 +205,6 @@ class Transaction {
 
   // --- For the shard ---
 
-  // Deletes a bounded number of expired keys, tokens and hash fields, and raises the expiry
-  // watermark. Returns whether calling again at once is likely to find more.
-  bool expire_keys();
-
-  // Precondition: `watermark` is above the present one, or nothing expired is left to delete.
-  void set_expiry_watermark(UnixMilliseconds watermark);
-
-  ProvisionalDeadlines& get_provisional_deadlines();
-  // Does nothing if the deadline has changed since, or if its slot is no longer served.
-  void extend_deadline(const DeadlineExtension& extension);
-
-  // Executes effects that another database produced (slot migration), as writes of this
-  // transaction.
-  Status apply_effects(std::string_view effects);
-
   std::string_view get_effects() const;
   std::size_t get_effects_bytes() const;
   Savepoint get_savepoint() const;
@@ -259,7 +218,10 @@ class Transaction {
 
  private:
   friend class Database;
+  friend class EffectApplier;
   friend class Fork;
+  friend class KeyExpirer;
+  friend class KeyspaceReader;
   friend class StagedChanges;
 
   // Inline and by field, because a copy of the whole would stall on the caller's narrower stores.
@@ -285,22 +247,12 @@ class Transaction {
   void switch_to_latest();
   void wait_for_locks(std::size_t first_table, std::size_t end_table);
 
-  void apply_deadlines(Key& key);
-  void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
-  void find_keys_among_expired(std::vector<ScannedKey>& keys);
   void track_deadline(const Key& key, std::optional<std::string_view> field,
                       UnixMilliseconds deadline);
   void track_inherited_deadline(const Key& key);
-  bool prepare_expiry_write();
-  bool try_reserve_inline_deletions(std::size_t count);
-  void rely_on_watermark(bool must_raise);
-  void delete_expired_key(Key& key);
-  std::size_t delete_expired_fields(Key& key, std::size_t max_field_count);
 
   const Entry* open_view(std::string_view name, ValueType type, ViewBase& view);
   const Entry* open_view(const KeyLocation& location, ValueType type, ViewBase& view);
-  std::optional<const Entry*> find_committed(const UndoRecord& newest, std::string_view name);
-  bool collect_field_changes(const Entry& entry);
 
   void prepare_write(Key& key);
   template <typename AnyEffect>
@@ -313,10 +265,6 @@ class Transaction {
   void clear_tables(TableId first, TableId last);
   template <typename AnyChange>
   auto change_value(Key& key, ValueType type, AnyChange change);
-
-  Status replay(std::string_view effects, bool is_snapshot);
-  Status apply_effects(std::string_view effects, bool is_snapshot);
-  bool execute_effect(Key& key, const KeyedEffect& keyed, std::uint64_t max_reserved_count);
 
   DatabaseState& state_;
   TransactionOptions options_;

@@ -109,11 +109,9 @@ class Value : public DataAllocated {
   // Returns 0 if share() is cheap. Otherwise the value has too many layers to get another one, and
   // this returns the size of the changes in its top layer.
   std::size_t get_excess_change_bytes() const;
-  // Returns how many bytes of this string a write up to `end_offset` has to copy first.
-  std::size_t get_reallocated_bytes(std::size_t end_offset) const {
-    return get_buffer().use_count() > 1 || end_offset > get_buffer().capacity()
-               ? get_buffer().size()
-               : 0;
+  // Returns false if a write of this string up to `end_offset` has to copy it first.
+  bool can_write_in_place(std::size_t end_offset) const {
+    return get_buffer().use_count() == 1 && end_offset <= get_buffer().capacity();
   }
   // Moves the contents to a new value, and leaves this one fit only for destruction.
   std::unique_ptr<Value> take_contents();

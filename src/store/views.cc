@@ -119,13 +119,11 @@ Window find_committed_window(const SortedSet& current, std::span<const ScoreChan
   return read_committed_window(current, changes, first_rank - margin, first_rank + count + margin);
 }
 
-}  // namespace
-
 // Returns nothing if the committed version cannot be shown. Otherwise returns its entry, which may
-// be null, and leaves the changes since then in state_.value_changes, newest first.
-std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest,
-                                                        std::string_view name) {
-  const UndoLog& undo_log = state_.undo_log;
+// be null, and leaves the changes since then in state.value_changes, newest first.
+std::optional<const Entry*> find_committed(DatabaseState& state, const TimeBounds& time,
+                                           const UndoRecord& newest, std::string_view name) {
+  const UndoLog& undo_log = state.undo_log;
   if (undo_log.get_clear_lsn() != 0) return std::nullopt;
   const Entry* entry = newest.entry;
   std::optional<UnixMilliseconds> deadline;
@@ -142,22 +140,22 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
       if (record->is_old_version_stale) return std::nullopt;
       entry = record->old_entry;
       deadline.reset();
-      state_.value_changes.clear();
+      state.value_changes.clear();
     } else if (record->kind == UndoRecord::Kind::kSetDeadline) {
       deadline = record->old_deadline;
     } else {
-      state_.value_changes.push_back(record);
+      state.value_changes.push_back(record);
       inverse_bytes += undo_log.get_inverse(*record).size();
     }
   }
   if (entry == nullptr) return entry;
   const bool may_have_expired =
-      entry->has_deadline() && deadline.value_or(entry->get_deadline()) < time_.future_from_ms;
+      entry->has_deadline() && deadline.value_or(entry->get_deadline()) < time.future_from_ms;
   // A shared value may have been changed through another entry.
   const bool is_shared =
       entry != newest.entry && !entry->is_inline() && entry->get_value()->is_shared();
   const bool is_changed_string =
-      entry->get_type() == ValueType::kString && !state_.value_changes.empty();
+      entry->get_type() == ValueType::kString && !state.value_changes.empty();
   if (may_have_expired || is_shared || is_changed_string || inverse_bytes > kMaxInverseBytes) {
     return std::nullopt;
   }
@@ -165,19 +163,19 @@ std::optional<const Entry*> Transaction::find_committed(const UndoRecord& newest
 }
 
 // Returns false if a field of the committed version may have expired.
-bool Transaction::collect_field_changes(const Entry& entry) {
-  std::vector<FieldChange>& changes = state_.field_changes;
+bool collect_field_changes(DatabaseState& state, const TimeBounds& time, const Entry& entry) {
+  std::vector<FieldChange>& changes = state.field_changes;
   changes.clear();
-  bool may_have_expired = get_earliest_field_deadline(entry) < time_.future_from_ms;
+  bool may_have_expired = get_earliest_field_deadline(entry) < time.future_from_ms;
   visit_inverses<effect::SetField, effect::DeleteField>(
-      state_, Overloaded{[&](const UndoRecord&, const effect::SetField& old) {
-                           changes.push_back({old.field, old.value});
-                           may_have_expired |=
-                               old.deadline != kNoDeadline && old.deadline < time_.future_from_ms;
-                         },
-                         [&](const UndoRecord&, const effect::DeleteField& added) {
-                           changes.push_back({added.field, std::nullopt});
-                         }});
+      state, Overloaded{[&](const UndoRecord&, const effect::SetField& old) {
+                          changes.push_back({old.field, old.value});
+                          may_have_expired |=
+                              old.deadline != kNoDeadline && old.deadline < time.future_from_ms;
+                        },
+                        [&](const UndoRecord&, const effect::DeleteField& added) {
+                          changes.push_back({added.field, std::nullopt});
+                        }});
   // Inverses are stored in execution order, so the lowest address is the field's oldest change.
   std::ranges::sort(changes, {}, [](const FieldChange& change) {
     return std::pair(change.field, change.field.data());
@@ -185,6 +183,8 @@ bool Transaction::collect_field_changes(const Entry& entry) {
   changes.erase(std::ranges::unique(changes, {}, &FieldChange::field).begin(), changes.end());
   return !may_have_expired;
 }
+
+}  // namespace
 
 // Returns the entry that `view` shows, or null unless it has type `type`.
 const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewBase& view) {
@@ -200,9 +200,10 @@ const Entry* Transaction::open_view(const KeyLocation& location, ValueType type,
   // A second container would overwrite the change lists of the first one's view.
   if (newest != nullptr && (type == ValueType::kString || !has_read_old_version_)) {
     state_.value_changes.clear();
-    entry = find_committed(*newest, location.name);
+    entry = find_committed(state_, time_, *newest, location.name);
     const bool is_hash = entry && *entry != nullptr && (*entry)->get_type() == ValueType::kHash;
-    if (is_hash && (type != ValueType::kHash || !collect_field_changes(**entry))) entry.reset();
+    if (is_hash && (type != ValueType::kHash || !collect_field_changes(state_, time_, **entry)))
+      entry.reset();
   }
   if (entry) {
     has_read_old_version_ = true;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "store/effect_applier.h"
 #include "store/effects.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
@@ -46,7 +47,7 @@ void check_effects(std::string_view effects) {
 
   Database primary;
   Transaction& transaction = primary.begin({.lsn = 1});
-  const bool is_valid = transaction.apply_effects(effects).has_value();
+  const bool is_valid = EffectApplier(transaction).import_effects(effects).has_value();
   const TransactionResult result = transaction.finish();
   if (is_valid) {
     Database replica;

@@ -2,6 +2,7 @@
 
 import os
 import select
+import time
 from pathlib import Path
 
 import pytest
@@ -206,6 +207,8 @@ def test_read_after_a_later_write_to_the_source_sees_the_result(start_cluster):
     while len(later_counts) < 10:
         admin.execute("DEL", NEXT)
         admin.send_command("ZUNIONSTORE", NEXT, 1, BOARD)
+        # This only makes it likely that the union starts before the first increment.
+        time.sleep(0.002)
         observations = []
         while not has_reply(admin):
             score = int(player.execute("ZINCRBY", BOARD, 1, "player"))

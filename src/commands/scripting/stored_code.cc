@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/injection.h"
 #include "commands/shard_counters.h"
+#include "store/keyspace_reader.h"
 #include "store/types/set.h"
 #include "store/types/sorted_set.h"
 
@@ -64,7 +65,8 @@ void set_metadata(Transaction& transaction, std::string_view prefix, std::string
 
 std::vector<std::string> list_suffixes(Transaction& transaction, std::string_view prefix) {
   std::vector<std::string> suffixes;
-  for (const std::string_view name : transaction.list_metadata_names(prefix)) {
+  for (const std::string_view name :
+       store::KeyspaceReader(transaction).list_metadata_names(prefix)) {
     suffixes.emplace_back(name.substr(prefix.size()));
   }
   return suffixes;
@@ -237,7 +239,7 @@ std::optional<StoredFunction> find_stored_function(Transaction& transaction,
 }
 
 std::size_t count_stored_functions(Transaction& transaction) {
-  return transaction.list_metadata_names(kFunctionPrefix).size();
+  return store::KeyspaceReader(transaction).list_metadata_names(kFunctionPrefix).size();
 }
 
 std::optional<std::string_view> find_stored_library(Transaction& transaction,

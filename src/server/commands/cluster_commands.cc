@@ -1,5 +1,6 @@
 #include "server/commands/session_commands.h"
 #include "server/topology_view.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::server {
 namespace {
@@ -76,16 +77,21 @@ bool is_slot_served(const CommandContext& context, Slot slot) {
 void execute_countkeysinslot(CommandContext& context) {
   const Slot slot = parse_slot(context.arguments[2]);
   context.reply.write_integer(
-      is_slot_served(context, slot) ? context.transaction.count_keys_in_slot(slot) : 0);
+      is_slot_served(context, slot)
+          ? store::KeyspaceReader(context.transaction).count_keys_in_slot(slot)
+          : 0);
 }
 
 void execute_getkeysinslot(CommandContext& context) {
   const Slot slot = parse_slot(context.arguments[2]);
   const std::size_t count = parse_count(context.arguments[3], "ERR Invalid number of keys");
-  context.add_work(4 * std::min<std::size_t>(count, context.transaction.count_keys_in_slot(slot)));
+  context.add_work(4 *
+                   std::min<std::size_t>(
+                       count, store::KeyspaceReader(context.transaction).count_keys_in_slot(slot)));
   std::vector<store::ScannedKey> keys;
   for (std::uint64_t cursor = 0; is_slot_served(context, slot) && keys.size() < count;) {
-    cursor = context.transaction.scan_keys(cursor, count - keys.size(), keys, slot);
+    cursor = store::KeyspaceReader(context.transaction)
+                 .scan_keys(cursor, count - keys.size(), keys, slot);
     if (cursor == 0) break;
   }
   keys.resize(std::min(keys.size(), count));

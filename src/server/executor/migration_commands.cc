@@ -6,6 +6,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/help.h"
 #include "server/executor/client_environment.h"
+#include "store/keyspace_reader.h"
 #include "store/migrating_slots.h"
 
 namespace keelkv::server {
@@ -102,7 +103,7 @@ class SlotEntry {
   // This may delete the entry too.
   void delete_keys() const {
     store::Transaction& transaction = context_.transaction;
-    if (transaction.count_keys_in_slot(slot_) == 0) return;
+    if (store::KeyspaceReader(transaction).count_keys_in_slot(slot_) == 0) return;
     const std::string control(transaction.open_token(slot_, kControlEntryName).get_string());
     transaction.delete_slots({slot_, slot_});
     if (control.empty()) return;
@@ -230,7 +231,8 @@ void execute_begin(CommandContext& context) {
       context.arguments[kMigrationIdIndex]) {
     throw_error("FENCED migration {} has ended", migration_id);
   }
-  if (const std::uint64_t key_count = transaction.count_keys(); key_count > 0) {
+  if (const std::uint64_t key_count = store::KeyspaceReader(transaction).count_keys();
+      key_count > 0) {
     throw_error("ERR a live migration needs an empty cluster, but a shard has {} keys", key_count);
   }
   entry.write_entry({.migration_id = migration_id}, {});

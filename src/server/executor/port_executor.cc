@@ -31,9 +31,18 @@ void PortExecutor::replace_shard(shard::Shard* shard) {
   gateway_.handle_copy_change();
   if (find_shard() != nullptr) {
     find_shard()->set_key_observer(nullptr);
+    find_shard()->set_offload_runner(nullptr);
     find_shard()->set_receipt_listener(nullptr);
   }
   if (shard != nullptr) shard->set_receipt_listener(&gateway_);
+  if (OffloadThread* thread = get_context().offload_thread; shard != nullptr && thread != nullptr) {
+    shard->set_offload_runner([thread](store::BackgroundTask task, store::BackgroundTask finish) {
+      thread->start_task([thread, task = std::move(task), finish = std::move(finish)]() mutable {
+        task();
+        thread->call_on_worker([&finish] { finish(); });
+      });
+    });
+  }
   router_.set_shard(shard);
   is_primary_ = false;
   watches_.invalidate_all_keys();

@@ -1,5 +1,6 @@
 #include "base/injection.h"
 #include "commands/scripting/stored_code.h"
+#include "store/keyspace_reader.h"
 #include "store/record_limit.h"
 #include "store/types/sorted_set.h"
 #include "unit/shard/scripted_log.h"
@@ -57,7 +58,7 @@ class SlotMoveTest : public testing::Test {
   static std::string count_keys(TestClient& client) {
     client.take_replies();
     client.run({Access::kRead}, [](store::Transaction& transaction) {
-      return std::to_string(transaction.count_keys());
+      return std::to_string(store::KeyspaceReader(transaction).count_keys());
     });
     return client.take_replies();
   }

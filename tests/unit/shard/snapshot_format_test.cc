@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "store/key_expirer.h"
 #include "store/snapshot/snapshot_writer.h"
 
 namespace keelkv::shard {
@@ -71,7 +72,7 @@ TEST_F(SnapshotFormatTest, ParallelLoadRestoresKeysAndTheirExpiry) {
   EXPECT_GT(percent_, 0);
   for (Lsn lsn = 1; database.may_have_expired_keys(2000); ++lsn) {
     store::Transaction& transaction = database.begin({.now_ms = 2000, .lsn = lsn});
-    transaction.expire_keys();
+    store::KeyExpirer(transaction).expire_keys();
     std::ignore = transaction.finish();
   }
   EXPECT_EQ(database.get_statistics().key_count, kKeyCount / 2);

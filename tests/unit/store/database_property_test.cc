@@ -5,6 +5,7 @@
 
 #include "store/database_state.h"
 #include "store/defragmenter.h"
+#include "store/key_expirer.h"
 #include "unit/store/database_model.h"
 
 namespace keelkv::store {
@@ -81,7 +82,7 @@ class HistoryTest : public testing::TestWithParam<int> {
   void expire_keys() {
     for (bool has_more = true; has_more;) {
       Transaction& transaction = begin(TransactionMode::kLatest);
-      transaction.expire_keys();
+      KeyExpirer(transaction).expire_keys();
       finish(transaction);
       has_more = primary_.may_have_expired_keys(now_ms_);
     }

@@ -6,7 +6,10 @@
 #include <random>
 #include <set>
 
+#include "store/effect_applier.h"
 #include "store/effects.h"
+#include "store/key_expirer.h"
+#include "store/keyspace_reader.h"
 #include "store/types/sorted_set.h"
 #include "unit/store/database_model.h"
 
@@ -63,7 +66,7 @@ class DatabaseTest : public testing::Test {
   std::uint64_t scan(std::uint64_t cursor, std::size_t count, std::multiset<std::string>& names) {
     execute([&](Transaction& transaction) {
       std::vector<ScannedKey> keys;
-      cursor = transaction.scan_keys(cursor, count, keys);
+      cursor = KeyspaceReader(transaction).scan_keys(cursor, count, keys);
       for (const ScannedKey& key : keys) names.emplace(key.name);
     });
     return cursor;
@@ -71,7 +74,7 @@ class DatabaseTest : public testing::Test {
 
   void expire_keys() {
     while (database_.may_have_expired_keys(now_ms_)) {
-      execute([](Transaction& transaction) { transaction.expire_keys(); });
+      execute([](Transaction& transaction) { KeyExpirer(transaction).expire_keys(); });
       commit();
     }
   }
@@ -226,7 +229,9 @@ TEST_F(DatabaseTest, RandomKeyReachesEveryKey) {
   for (int index = 0; index < 10; ++index) set_string(std::to_string(index), "1");
   std::set<std::string> names;
   for (int index = 0; index < 1000; ++index) {
-    execute([&](Transaction& transaction) { names.emplace(*transaction.find_random_key()); });
+    execute([&](Transaction& transaction) {
+      names.emplace(*KeyspaceReader(transaction).find_random_key());
+    });
   }
   EXPECT_EQ(names.size(), 10);
 }
@@ -238,7 +243,7 @@ TEST_F(DatabaseTest, ActiveExpiryDeletesExactlyTheExpiredKeysInBoundedRecords) {
   commit();
   EXPECT_FALSE(database_.may_have_expired_keys(2000));
   now_ms_ = 3000;
-  execute([](Transaction& transaction) { EXPECT_TRUE(transaction.expire_keys()); });
+  execute([](Transaction& transaction) { EXPECT_TRUE(KeyExpirer(transaction).expire_keys()); });
   EXPECT_GT(get_key_count(), 28'000);
   expire_keys();
   EXPECT_EQ(get_key_count(), 20'000);
@@ -356,7 +361,7 @@ TEST_F(DatabaseTest, DamagedEffectsAreRefusedOrAppliedButNeverAbort) {
     const std::string original = effects;
     effects[workload.draw(std::min<std::size_t>(effects.size(), 16))] ^= 1 << workload.draw(7);
     execute([&](Transaction& transaction) {
-      std::ignore = transaction.apply_effects(effects);
+      std::ignore = EffectApplier(transaction).import_effects(effects);
       transaction.roll_back();
     });
     ASSERT_EQ(database_.get_digest(), digest);

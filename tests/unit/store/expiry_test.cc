@@ -6,6 +6,8 @@
 
 #include "store/database.h"
 #include "store/database_state.h"
+#include "store/key_expirer.h"
+#include "store/keyspace_reader.h"
 
 namespace keelkv::store {
 namespace {
@@ -53,7 +55,9 @@ class ExpiryTest : public testing::Test {
 
   void delete_expired_keys() {
     while (primary_.may_have_expired_keys(now_ms_)) {
-      EXPECT_LT(execute([](Transaction& transaction) { transaction.expire_keys(); }).effects.size(),
+      EXPECT_LT(execute([](Transaction& transaction) {
+                  KeyExpirer(transaction).expire_keys();
+                }).effects.size(),
                 16 * kKiB);
       commit();
     }
@@ -63,8 +67,9 @@ class ExpiryTest : public testing::Test {
   std::string find_random_key() {
     const std::uint64_t scanned_count = primary_.get_state().scanned_key_count;
     std::string name;
-    const TransactionResult result = execute(
-        [&](Transaction& transaction) { name = transaction.find_random_key().value_or("none"); });
+    const TransactionResult result = execute([&](Transaction& transaction) {
+      name = KeyspaceReader(transaction).find_random_key().value_or("none");
+    });
     EXPECT_LT(primary_.get_state().scanned_key_count - scanned_count, kMassCount / 3);
     EXPECT_LT(result.effects.size(), 1 * kKiB);
     return result.wait_reason == WaitReason::kDeletion ? "wait" : name;
@@ -90,7 +95,7 @@ TEST_F(ExpiryTest, ScanHidesExpiredKeysBehindOneLoggedWatermark) {
   add_expired_keys();
   const auto scan_all_keys = [](Transaction& transaction) {
     std::vector<ScannedKey> keys;
-    EXPECT_EQ(transaction.scan_keys(0, SIZE_MAX / 2, keys), 0);
+    EXPECT_EQ(KeyspaceReader(transaction).scan_keys(0, SIZE_MAX / 2, keys), 0);
     EXPECT_EQ(keys.size(), 1);
   };
   const TransactionResult result = execute(scan_all_keys);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "store/defragmenter.h"
+#include "store/effect_applier.h"
 #include "store/snapshot/slot_exporter.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
@@ -102,7 +103,7 @@ TEST_P(ConcurrentWritesTest, ExportReproducesCurrentStateOfItsSlots) {
     ASSERT_FALSE(exporter.is_invalid());
     while (exporter.get_pending_bytes() > 0) {
       Transaction& transaction = target.begin({.now_ms = INT64_MAX, .lsn = ++target_lsn});
-      ASSERT_TRUE(transaction.apply_effects(exporter.take_chunk()));
+      ASSERT_TRUE(EffectApplier(transaction).import_effects(exporter.take_chunk()));
       ASSERT_TRUE(target_replica.apply_record(transaction.finish().effects));
     }
   }

@@ -1,8 +1,9 @@
-// Decodes effects and executes them with the same primitives that produced them.
+#include "store/effect_applier.h"
+
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/threshold.h"
 #include "store/database_state.h"
-#include "store/transaction.h"
 
 namespace keelkv::store {
 namespace {
@@ -13,6 +14,24 @@ constexpr std::uint64_t kMaxSnapshotReservedCount = 256 * kMiB;
 // Reserving initializes the whole table at once, which on a worker must not take over a
 // millisecond.
 constexpr std::uint64_t kMaxReservedCount = 128 * kKiB;
+
+// A unit of work is about 50 ns. Leaving the worker costs the copy its entries in flight, so this
+// limit is higher than that of a request.
+constexpr Threshold kMaxInlineWork{"inline_replay_work", 128 * 1024, 4, 200};
+
+std::size_t estimate_work(const Key& key, const Effect& any_effect) {
+  constexpr std::size_t kWorkPerEffect = 4;
+  constexpr std::size_t kWorkPerRemovedMember = 2;
+  constexpr std::size_t kBytesPerWorkUnit = 64;
+  if (const auto* ranks = std::get_if<effect::RemoveRanks>(&any_effect))
+    return kWorkPerEffect + (kWorkPerRemovedMember * ranks->count);
+  if (const auto* elements = std::get_if<effect::RemoveElements>(&any_effect))
+    return kWorkPerEffect + elements->count;
+  const auto* range = std::get_if<effect::WriteRange>(&any_effect);
+  if (range == nullptr) return kWorkPerEffect;
+  return kWorkPerEffect +
+         (key.get_bytes_filled_by_write(range->offset, range->bytes.size()) / kBytesPerWorkUnit);
+}
 
 bool has_scores(const Key& key) {
   return key.get_type() == ValueType::kSortedSet || key.get_type() == ValueType::kStream;
@@ -90,35 +109,55 @@ std::unexpected<Error> make_mismatch_error(const Key& key, const Effect& effect)
 
 }  // namespace
 
-Status Transaction::replay(std::string_view effects, bool is_snapshot) {
-  KEELKV_CHECK(state_.undo_log.is_empty(), "replay with uncommitted writes");
-  reset({});
-  is_replaying_ = true;
-  return apply_effects(effects, is_snapshot);
-}
-
-Status Transaction::apply_effects(std::string_view effects) {
-  depend_on_all_writes();
+Status EffectApplier::import_effects(std::string_view effects) {
+  transaction_.depend_on_all_writes();
   // An imported key is not a new key for the subscribers of keyspace events.
   KeyObserver* const observer = std::exchange(state_.observer, nullptr);
-  Status status = apply_effects(effects, /*is_snapshot=*/false);
+  Status status = apply_effects(effects, /*is_snapshot=*/false, nullptr);
   state_.observer = observer;
   return status;
 }
 
+void EffectApplier::begin_replay() {
+  KEELKV_CHECK(state_.undo_log.is_empty(), "replay with uncommitted writes");
+  transaction_.reset({});
+  transaction_.is_replaying_ = true;
+}
+
+Status EffectApplier::replay_record(std::string_view effects,
+                                    std::vector<std::string>* slow_records) {
+  begin_replay();
+  return apply_effects(effects, /*is_snapshot=*/false, slow_records);
+}
+
+Status EffectApplier::load_snapshot_section(std::string_view effects) {
+  begin_replay();
+  return apply_effects(effects, /*is_snapshot=*/true, nullptr);
+}
+
 // Looks keys up without expiring them: the effects contain every deletion.
-Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
+Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
+                                    std::vector<std::string>* slow_records) {
   EffectReader reader(effects);
   Key key;
   bool has_key = false;
   std::size_t prefetched_count = 0;
+  std::size_t work = 0;
   for (KeyedEffect next; reader.read_next(next);) {
     if (next.form == KeyForm::kNone) {
       key = {};
       has_key = false;
     } else if (next.form != KeyForm::kPrevious) {
-      key = find(locate_key(next.table, next.name));
+      key = transaction_.find(locate_key(next.table, next.name));
       has_key = true;
+    }
+    work += estimate_work(key, next.effect);
+    if (work > kMaxInlineWork.get() && slow_records != nullptr && has_key) [[unlikely]] {
+      EffectWriter writer;
+      std::visit([&](const auto& effect) { writer.write(next.table, next.name, effect); },
+                 next.effect);
+      slow_records->emplace_back(writer.take_bytes()) += reader.get_remaining();
+      return {};
     }
     if (prefetched_count > 0) {
       --prefetched_count;
@@ -140,50 +179,66 @@ Status Transaction::apply_effects(std::string_view effects, bool is_snapshot) {
 }
 
 // Returns false if the source of a rename or a copy is missing.
-bool Transaction::execute_effect(Key& key, const KeyedEffect& keyed,
-                                 std::uint64_t max_reserved_count) {
+bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
+                                   std::uint64_t max_reserved_count) {
   using namespace effect;
   bool has_source = true;
   const auto find_source = [&](std::string_view name) {
-    Key source = find(keyed.table < kSlotCount ? locate_key(name) : locate_key(keyed.table, name));
+    Key source = transaction_.find(keyed.table < kSlotCount ? locate_key(name)
+                                                            : locate_key(keyed.table, name));
     has_source = source.exists();
     return source;
   };
   std::visit(
       Overloaded{
-          [&](const SetString& update) { set_string(key, update.bytes, update.deadline); },
-          [&](const DeleteKey&) { delete_key(key); },
-          [&](const SetDeadline& update) { set_deadline(key, update.deadline); },
+          [&](const SetString& update) {
+            transaction_.set_string(key, update.bytes, update.deadline);
+          },
+          [&](const DeleteKey&) { transaction_.delete_key(key); },
+          [&](const SetDeadline& update) { transaction_.set_deadline(key, update.deadline); },
           [&](const RenameFrom& rename) {
-            if (Key source = find_source(rename.source); has_source) rename_key(source, key);
+            if (Key source = find_source(rename.source); has_source)
+              transaction_.rename_key(source, key);
           },
           [&](const CopyFrom& copy) {
-            if (const Key source = find_source(copy.source); has_source) copy_key(source, key);
+            if (const Key source = find_source(copy.source); has_source)
+              transaction_.copy_key(source, key);
           },
           [&](const CreateValue& creation) {
-            create_value(key, creation.type, std::min(creation.expected_size, max_reserved_count));
+            transaction_.create_value(key, creation.type,
+                                      std::min(creation.expected_size, max_reserved_count));
           },
-          [&](const ClearTables& cleared) { clear_tables(cleared.first, cleared.last); },
+          [&](const ClearTables& cleared) {
+            transaction_.clear_tables(cleared.first, cleared.last);
+          },
           [&](const ReserveTable& reservation) {
-            if (!is_replaying_) state_.effects.write_without_key(reservation);
+            if (!transaction_.is_replaying_) state_.effects.write_without_key(reservation);
             state_.keyspace.reserve(reservation.table,
                                     std::min(reservation.key_count, max_reserved_count));
           },
-          [&](const WriteRange& change) { write_string_range(key, change.offset, change.bytes); },
+          [&](const WriteRange& change) {
+            transaction_.write_string_range(key, change.offset, change.bytes);
+          },
           [](const TruncateString&) {},
           [&](const SetField& change) {
-            set_field(key, change.field, change.value, change.deadline);
+            transaction_.set_field(key, change.field, change.value, change.deadline);
           },
-          [&](const DeleteField& change) { delete_field(key, change.field); },
-          [&](const AddMember& change) { add_member(key, change.member); },
-          [&](const RemoveMember& change) { remove_member(key, change.member); },
-          [&](const SetScore& change) { set_score(key, change.member, change.score); },
-          [&](const RemoveScore& change) { remove_score(key, change.member); },
-          [&](const RemoveRanks& change) { remove_ranks(key, change.first_rank, change.count); },
-          [&](const InsertElement& change) { insert_element(key, change.index, change.element); },
-          [&](const SetElement& change) { set_element(key, change.index, change.element); },
+          [&](const DeleteField& change) { transaction_.delete_field(key, change.field); },
+          [&](const AddMember& change) { transaction_.add_member(key, change.member); },
+          [&](const RemoveMember& change) { transaction_.remove_member(key, change.member); },
+          [&](const SetScore& change) { transaction_.set_score(key, change.member, change.score); },
+          [&](const RemoveScore& change) { transaction_.remove_score(key, change.member); },
+          [&](const RemoveRanks& change) {
+            transaction_.remove_ranks(key, change.first_rank, change.count);
+          },
+          [&](const InsertElement& change) {
+            transaction_.insert_element(key, change.index, change.element);
+          },
+          [&](const SetElement& change) {
+            transaction_.set_element(key, change.index, change.element);
+          },
           [&](const RemoveElements& change) {
-            remove_elements(key, change.first_index, change.count);
+            transaction_.remove_elements(key, change.first_index, change.count);
           }},
       keyed.effect);
   return has_source;

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "store/transaction.h"
+
+namespace keelkv::store {
+
+struct KeyedEffect;
+
+// Decodes effects and executes them with the same primitives that produced them.
+class EffectApplier {
+ public:
+  explicit EffectApplier(Transaction& transaction) : transaction_(transaction) {}
+
+  // Executes effects that another database produced (slot migration), as writes of the transaction.
+  Status import_effects(std::string_view effects);
+
+  // Begins a transaction whose writes are committed already, and need no effects or undo records.
+  void begin_replay();
+  // Each of these begins such a transaction. Database::apply_records() describes `slow_records`.
+  Status replay_record(std::string_view effects, std::vector<std::string>* slow_records);
+  Status load_snapshot_section(std::string_view effects);
+
+ private:
+  Status apply_effects(std::string_view effects, bool is_snapshot,
+                       std::vector<std::string>* slow_records);
+  bool execute_effect(Key& key, const KeyedEffect& keyed, std::uint64_t max_reserved_count);
+
+  Transaction& transaction_;
+  DatabaseState& state_ = transaction_.state_;
+};
+
+}  // namespace keelkv::store

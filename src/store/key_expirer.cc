@@ -1,0 +1,187 @@
+#include "store/key_expirer.h"
+
+#include "base/bytes.h"
+#include "base/injection.h"
+#include "base/threshold.h"
+#include "store/database_state.h"
+
+namespace keelkv::store {
+namespace {
+
+// The number of hash fields and scanned keys that one request deletes.
+constexpr Threshold kMaxInlineDeletionCount{"inline_deletions", 64, 0, 4};
+// The number of hash fields that one call of expire_keys() deletes.
+constexpr Threshold kMaxExpiredFieldCount{"expired_fields_per_step", 256, 1, 8};
+
+bool has_deadline_in_range(const Hash& hash, UnixMilliseconds first_ms, UnixMilliseconds end_ms) {
+  const std::optional<HashField> field = hash.find_earliest_deadline(first_ms);
+  return field && field->deadline_ms < end_ms;
+}
+
+}  // namespace
+
+UnixMilliseconds get_final_deadline(const Entry& entry) {
+  const UnixMilliseconds deadline = entry.has_deadline() ? entry.get_deadline() : kNeverMs;
+  if (entry.get_type() != ValueType::kHash) return deadline;
+  return std::min(deadline,
+                  entry.get_value()->get_if<Hash>()->find_final_deadline().value_or(kNeverMs));
+}
+
+ProvisionalDeadlines& KeyExpirer::get_provisional_deadlines() {
+  return state_.provisional_deadlines;
+}
+
+void KeyExpirer::extend_deadline(const DeadlineExtension& extension) {
+  static_assert(kFirstTokenTable == kSlotCount);
+  if (!state_.keyspace.get_served_slots()[extension.table % kSlotCount]) return;
+  transaction_.has_provisional_lifetime_ = true;  // A further sample may reveal more missed time.
+  Key key = transaction_.open(locate_key(extension.table, extension.name));
+  if (!extension.field) {
+    if (key.get_deadline() == extension.old_deadline)
+      transaction_.set_deadline(key, extension.new_deadline);
+  } else if (!key.has_other_type(ValueType::kHash)) {
+    const std::optional<HashField> field = key.get_live_fields().find_field(*extension.field);
+    if (field && field->deadline_ms == extension.old_deadline) {
+      transaction_.set_field_deadline(key, *extension.field, extension.new_deadline);
+    }
+  }
+}
+
+// Returns false if the transaction cannot write, or will be undone anyway.
+bool KeyExpirer::prepare_expiry_write() {
+  transaction_.switch_to_latest();
+  return !transaction_.is_read_only() && !state_.is_fork && !transaction_.must_retry_ &&
+         !transaction_.must_wait();
+}
+
+// Handles a key that is opened by name and has a deadline, or a field with one, that is not known
+// to be in the future.
+void KeyExpirer::apply_deadlines(Key& key) {
+  const UnixMilliseconds final_deadline = get_final_deadline(*key.entry_);
+  // The origin of a fork has deleted or hidden what had expired in the shared keys. It cannot do so
+  // for a value that the fork has written, and the fork cannot raise the watermark, so it deletes.
+  const bool is_written_by_fork = state_.is_fork &&
+                                  state_.undo_log.find_newest(key.location_) != nullptr &&
+                                  !reach_injection_point("bug_keep_expired_data_in_fork");
+  if (final_deadline < time_.passed_before_ms) {
+    if (is_written_by_fork || prepare_expiry_write()) delete_expired_key(key);
+    if (transaction_.is_read_only()) {
+      key.entry_ = nullptr;
+      key.hidden_before_ms_ = time_.passed_before_ms;
+    }
+    return;
+  }
+  const Hash* hash = key.get_hash();
+  if (final_deadline < time_.future_from_ms ||
+      has_deadline_in_range(*hash, time_.passed_before_ms, time_.future_from_ms)) {
+    transaction_.wait_reason_ = WaitReason::kTime;
+    return;
+  }
+  const std::size_t field_count = hash->count_deadlines_before(time_.passed_before_ms);
+  if (is_written_by_fork || try_reserve_inline_deletions(field_count)) {
+    delete_expired_fields(key, field_count);
+  } else {
+    rely_on_watermark(
+        has_deadline_in_range(*hash, state_.expiry_watermark, time_.passed_before_ms));
+    key.hidden_before_ms_ = time_.passed_before_ms;
+  }
+}
+
+bool KeyExpirer::try_reserve_inline_deletions(std::size_t count) {
+  if (transaction_.inline_deletion_count_ + count > kMaxInlineDeletionCount.get() ||
+      !prepare_expiry_write()) {
+    return false;
+  }
+  transaction_.inline_deletion_count_ += count;
+  return true;
+}
+
+// A reply that omits something expired must wait until a watermark above its deadline commits.
+// Otherwise a successor whose time is earlier could show it again.
+void KeyExpirer::rely_on_watermark(bool must_raise) {
+  if (transaction_.is_read_only() || reach_injection_point("bug_hide_without_watermark")) return;
+  transaction_.open_metadata(kExpiryWatermarkName);
+  if (must_raise && prepare_expiry_write()) set_expiry_watermark(time_.passed_before_ms);
+}
+
+void KeyExpirer::set_expiry_watermark(UnixMilliseconds watermark) {
+  std::string bytes;
+  ByteWriter(bytes).write_varint(watermark);
+  Key key = transaction_.open_metadata(kExpiryWatermarkName);
+  transaction_.set_string(key, bytes);
+}
+
+// Deletes a key whose own deadline, or the deadline of whose last field, has passed.
+void KeyExpirer::delete_expired_key(Key& key) {
+  const bool has_own_deadline_passed =
+      key.entry_->has_deadline() && key.get_deadline() < time_.passed_before_ms;
+  const std::size_t field_count = has_own_deadline_passed ? 0 : key.get_hash()->size();
+  transaction_.delete_key(key);
+  if (key.location_.table >= kSlotCount) return;
+  transaction_.count_expirations(has_own_deadline_passed ? 1 : 0, field_count);
+  if (state_.observer == nullptr) return;
+  if (has_own_deadline_passed) {
+    state_.observer->on_key_expired(key.get_name());
+  } else {
+    state_.observer->on_hash_fields_expired(key.get_name(), /*is_key_deleted=*/true);
+  }
+}
+
+// Returns the number of deleted fields. Precondition: some field of `key` has not expired.
+std::size_t KeyExpirer::delete_expired_fields(Key& key, std::size_t max_field_count) {
+  std::size_t field_count = 0;
+  for (; field_count < max_field_count; ++field_count) {
+    const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
+    if (!field || field->deadline_ms >= time_.passed_before_ms) break;
+    transaction_.delete_field(key, field->name);
+  }
+  transaction_.count_expirations(0, field_count);
+  if (field_count > 0 && state_.observer != nullptr) {
+    state_.observer->on_hash_fields_expired(key.get_name(), /*is_key_deleted=*/false);
+  }
+  return field_count;
+}
+
+bool KeyExpirer::expire_keys() {
+  const UnixMilliseconds passed_before_ms = time_.passed_before_ms;
+  Keyspace& keyspace = state_.keyspace;
+  std::vector<std::string>& unfinished_names = state_.partly_expired_hash_names;
+  std::size_t field_budget = kMaxExpiredFieldCount.get();
+  const auto expire_key = [&](Key key) {
+    if (state_.key_locks.is_locked(key.location_))
+      return keyspace.register_deadline(key.location_, *key.entry_);
+    if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
+    if (key.get_type() != ValueType::kHash) return;
+    field_budget -= delete_expired_fields(key, field_budget);
+    keyspace.register_deadline(key.location_, *key.entry_);
+    if (get_earliest_deadline(*key.entry_) < passed_before_ms) {
+      unfinished_names.emplace_back(key.get_name());
+    }
+  };
+
+  bool has_more = true;
+  if (unfinished_names.empty()) {
+    std::vector<Keyspace::ExpiredEntry> expired;
+    has_more = keyspace.sweep(passed_before_ms, expired);
+    for (const auto& [table, entry] : expired)
+      expire_key(transaction_.find(locate_key(table, entry->get_name())));
+  } else {
+    // The sweep would return to such a hash only after a whole cycle.
+    const std::string name = std::move(unfinished_names.back());
+    unfinished_names.pop_back();
+    const Key key = transaction_.find(locate_key(name));
+    if (key.exists() && keyspace.get_served_slots()[key.location_.table]) expire_key(key);
+  }
+
+  // Replicas wait for the watermark before they answer for a key that the sweep has yet to reach.
+  const Keyspace::KeyCounts counts = keyspace.get_counts();
+  const bool may_have_backlog = counts.deadline_count + counts.field_deadline_count > 0 &&
+                                keyspace.may_have_expired_keys(passed_before_ms);
+  if (passed_before_ms > state_.expiry_watermark &&
+      (may_have_backlog || transaction_.get_effects_bytes() > 0)) {
+    set_expiry_watermark(passed_before_ms);
+  }
+  return has_more || !unfinished_names.empty();
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,172 @@
+#include "store/keyspace_reader.h"
+
+#include <bit>
+
+#include "store/database_state.h"
+#include "store/digest.h"
+#include "store/key_expirer.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kMaxReservedScanCount = 1024;
+
+// A scan cursor is a slot and the leading bits of a position in its table.
+constexpr int kCursorPositionBits = kScanCursorBits - std::countr_zero(kSlotCount);
+constexpr int kUnusedPositionBits = 64 - kCursorPositionBits;
+
+std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
+  return slot << kCursorPositionBits | position >> kUnusedPositionBits;
+}
+
+// Like KeyTable::scan(), but does not stop between two keys that have the same cursor.
+std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t position,
+                                        std::size_t count, std::vector<Entry*>& entries) {
+  std::optional<std::uint64_t> next = keys.scan(position, count, entries);
+  if (!next || *next << kCursorPositionBits == 0) return next;
+  const std::uint64_t partial_cursor = make_cursor(0, *next);
+  while (next && make_cursor(0, *next) == partial_cursor) next = keys.scan(*next, 1, entries);
+  return next;
+}
+
+}  // namespace
+
+std::uint64_t KeyspaceReader::count_keys() {
+  transaction_.wait_for_locks(0, kSlotCount);
+  ++state_.keyspace_read_count;
+  transaction_.depend_on_all_writes();
+  return state_.keyspace.get_counts().key_count;
+}
+
+std::uint64_t KeyspaceReader::count_keys_in_slot(Slot slot) {
+  transaction_.wait_for_locks(slot, slot + 1U);
+  transaction_.depend_on_all_writes();
+  const Table* table = state_.keyspace.find_table(slot);
+  return table == nullptr || !state_.keyspace.get_served_slots()[slot] ? 0 : table->keys.get_size();
+}
+
+std::uint64_t KeyspaceReader::scan_keys(std::uint64_t cursor, std::size_t count,
+                                        std::vector<ScannedKey>& keys, std::optional<Slot> slot) {
+  transaction_.depend_on_all_writes();
+  ++state_.keyspace_read_count;
+  const std::size_t end_slot = slot ? *slot + 1U : kSlotCount;
+  cursor = std::max(cursor, make_cursor(slot.value_or(0), 0));
+  const std::size_t first_slot = cursor >> kCursorPositionBits;
+  std::vector<Entry*> entries;
+  entries.reserve(std::min(count, kMaxReservedScanCount));
+  do {
+    const std::size_t cursor_slot = cursor >> kCursorPositionBits;
+    const std::size_t id = state_.keyspace.find_served_slot(cursor_slot, end_slot);
+    if (id == end_slot) {
+      cursor = 0;
+      break;
+    }
+    const std::uint64_t position = id == cursor_slot ? cursor << kUnusedPositionBits : 0;
+    const auto next =
+        scan_table(state_.keyspace.find_table(id)->keys, position, count - entries.size(), entries);
+    cursor = next ? make_cursor(id, *next)
+                  : make_cursor(state_.keyspace.find_served_slot(id + 1, end_slot), 0);
+    if (cursor == make_cursor(end_slot, 0)) cursor = 0;
+  } while (cursor != 0 && entries.size() < count);
+
+  transaction_.wait_for_locks(first_slot,
+                              cursor == 0 ? end_slot : (cursor >> kCursorPositionBits) + 1);
+  append_live_keys(entries, keys);
+  return transaction_.must_wait() ? 0 : cursor;
+}
+
+std::uint64_t KeyspaceReader::scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
+                                          std::vector<Entry*>& tokens) {
+  transaction_.depend_on_all_writes();
+  const std::size_t table_id = kFirstTokenTable + slot;
+  transaction_.wait_for_locks(table_id, table_id + 1);
+  const Table* table = state_.keyspace.find_table(table_id);
+  if (table == nullptr) return 0;
+  return make_cursor(
+      0, scan_table(table->keys, cursor << kUnusedPositionBits, count, tokens).value_or(0));
+}
+
+std::optional<std::string_view> KeyspaceReader::find_random_key() {
+  // Sampling a run of keys evens out the gaps between their hashes.
+  constexpr std::size_t kSampleSize = 16;
+  constexpr int kMaxAttemptCount = 64;
+  const auto generate_random = [this] {
+    return combine_digest(key_hash_seed, ++state_.random_state);
+  };
+  std::vector<ScannedKey> keys;
+  keys.reserve(kSampleSize);
+  if (count_keys() <= kSampleSize) scan_keys(0, kSampleSize, keys);
+  for (int attempt_count = 0;
+       keys.empty() && count_keys() > 0 && !transaction_.must_retry_ && !transaction_.must_wait();
+       ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) {
+      find_keys_among_expired(keys);
+      break;
+    }
+    std::size_t slot = state_.keyspace.find_served_slot(generate_random() % kSlotCount, kSlotCount);
+    if (slot == kSlotCount) slot = 0;
+    const std::uint64_t cursor = scan_keys(make_cursor(slot, generate_random()), kSampleSize, keys);
+    if (cursor == 0 && keys.size() < kSampleSize) scan_keys(0, kSampleSize - keys.size(), keys);
+  }
+  if (keys.empty()) return std::nullopt;
+  return keys[generate_random() % keys.size()].name;
+}
+
+std::vector<std::string_view> KeyspaceReader::list_metadata_names(std::string_view prefix) {
+  transaction_.depend_on_all_writes();
+  std::vector<Entry*> entries;
+  if (const Table* table = state_.keyspace.find_table(kMetadataTable)) {
+    table->keys.scan(0, SIZE_MAX, entries);
+  }
+  std::vector<std::string_view> names;
+  for (const Entry* entry : entries) {
+    if (entry->get_name().starts_with(prefix)) names.push_back(entry->get_name());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+void KeyspaceReader::append_live_keys(std::span<Entry* const> entries,
+                                      std::vector<ScannedKey>& keys) {
+  UnixMilliseconds latest_hidden_deadline = kNoDeadline;
+  for (const Entry* entry : entries) {
+    const UnixMilliseconds deadline = get_final_deadline(*entry);
+    if (deadline >= time_.passed_before_ms) {
+      keys.push_back({entry->get_name(), entry->get_type()});
+      if (deadline < time_.future_from_ms) transaction_.wait_reason_ = WaitReason::kTime;
+    } else if (KeyExpirer(transaction_).try_reserve_inline_deletions(1)) {
+      Key key = transaction_.find(locate_key(entry->get_name()));
+      KeyExpirer(transaction_).delete_expired_key(key);
+    } else {
+      latest_hidden_deadline = std::max(latest_hidden_deadline, deadline);
+    }
+  }
+  state_.scanned_key_count += entries.size();
+  if (latest_hidden_deadline != kNoDeadline) {
+    KeyExpirer(transaction_).rely_on_watermark(latest_hidden_deadline >= state_.expiry_watermark);
+  }
+}
+
+// Continues the search of find_random_key() when its random samples had only expired keys.
+void KeyspaceReader::find_keys_among_expired(std::vector<ScannedKey>& keys) {
+  constexpr std::size_t kMaxScannedCount = 8192;
+  const Keyspace& keyspace = state_.keyspace;
+  const Keyspace::KeyCounts counts = keyspace.get_counts();
+  if (counts.deadline_count == counts.key_count &&
+      keyspace.get_latest_deadline() < time_.passed_before_ms) {
+    return KeyExpirer(transaction_)
+        .rely_on_watermark(keyspace.get_latest_deadline() >= state_.expiry_watermark);
+  }
+  for (std::size_t slot = 0; (slot = keyspace.find_served_slot(slot, kSlotCount)) < kSlotCount;
+       ++slot) {
+    const Table& table = *keyspace.find_table(slot);
+    if (table.keys.get_size() <= table.deadline_count + table.field_deadline_count) continue;
+    scan_keys(0, kMaxScannedCount, keys, static_cast<Slot>(slot));
+    break;
+  }
+  if (!keys.empty()) return;
+  const bool is_scan_complete = scan_keys(0, kMaxScannedCount, keys) == 0;
+  if (keys.empty() && !is_scan_complete) transaction_.wait_reason_ = WaitReason::kDeletion;
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "store/transaction.h"
+
+namespace keelkv::store {
+
+// The cursors of KeyspaceReader::scan_keys() are below 2 to this power.
+inline constexpr int kScanCursorBits = 38;
+
+struct ScannedKey {
+  std::string_view name;
+  ValueType type = ValueType::kNone;
+};
+
+// Counts and scans keys for a transaction, which then depends on every uncommitted write.
+class KeyspaceReader {
+ public:
+  explicit KeyspaceReader(Transaction& transaction) : transaction_(transaction) {}
+
+  std::uint64_t count_keys();
+  std::uint64_t count_keys_in_slot(Slot slot);
+
+  // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the
+  // end). Returns each key that exists throughout a scan exactly once. With `slot`, scans only that
+  // slot. The names stay valid until the transaction finishes.
+  std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
+                          std::optional<Slot> slot = std::nullopt);
+  // Works like scan_keys(), for the tokens of `slot`. It includes expired ones.
+  std::uint64_t scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
+                            std::vector<Entry*>& tokens);
+  std::optional<std::string_view> find_random_key();
+  std::vector<std::string_view> list_metadata_names(std::string_view prefix);
+
+ private:
+  void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);
+  void find_keys_among_expired(std::vector<ScannedKey>& keys);
+
+  Transaction& transaction_;
+  DatabaseState& state_ = transaction_.state_;
+  const TimeBounds& time_ = transaction_.time_;
+};
+
+}  // namespace keelkv::store
