@@ -109,3 +109,4 @@ ways to miss it, both reproduced in scenario tests:
 
 A member move uses up the shard's redundancy for a few milliseconds, between the promises and the new
 member's sync. If a second site becomes unreachable exactly then, the shard waits for it to return. Nothing is lost.
+[member-moves.md](member-moves.md) shows that this window was a second long, and closes it.

@@ -40,6 +40,7 @@ byte known_confirmer_id, answer_timer;
 typedef Member {
   byte timer;
   byte observation_timer;
+  byte witness_timer; /* On a third machine, for a member whose own clock does not advance. */
   byte confirmer_id /* The newest that a renewal has named, or 0. */
 };
 Member members[MEMBERS];
@@ -61,6 +62,13 @@ hidden byte i, observing_machine, grantors, round_grantors;
   (candidate_machine == (member) -> ((member) + 1) % MEMBERS : candidate_machine)
 #endif
 
+#ifdef BUG_EXPIRE_ON_ONE_MACHINE
+#define WITNESS_MACHINE(member) OBSERVING_MACHINE(member)
+#else
+#define WITNESS_MACHINE(member) \
+  (((member) + 1 + (OBSERVING_MACHINE(member) == ((member) + 1) % MEMBERS)) % MEMBERS)
+#endif
+
 inline count_down(ticks, machine, is_faulty) {
   ticks = (ticks > 0 && ((machine) == faulty_machine) == is_faulty -> ticks - 1 : ticks)
 }
@@ -75,7 +83,9 @@ inline advance_clocks(is_faulty) {
   for (i : 0 .. MEMBERS - 1) {
     count_down(members[i].timer, i, is_faulty);
     observing_machine = OBSERVING_MACHINE(i);
-    count_down(members[i].observation_timer, observing_machine, is_faulty)
+    count_down(members[i].observation_timer, observing_machine, is_faulty);
+    observing_machine = WITNESS_MACHINE(i);
+    count_down(members[i].witness_timer, observing_machine, is_faulty)
   }
 }
 
@@ -96,6 +106,7 @@ inline grant_renewal(m, r) {
   members[m].timer = LEASE_TICKS;
 #ifndef BUG_IGNORE_RENEWAL_ID
   members[m].observation_timer = LEASE_TICKS;
+  members[m].witness_timer = LEASE_TICKS;
 #endif
 #ifdef BUG_COUNT_FROM_GRANT
   renewals[r].confirmer_timer = (m == CONFIRMER -> LEASE_TICKS : renewals[r].confirmer_timer);
@@ -117,6 +128,7 @@ inline restart_member(m) {
   members[m].timer = LEASE_TICKS;
 #endif
   members[m].observation_timer = members[m].timer;
+  members[m].witness_timer = members[m].timer;
   members[m].confirmer_id = 0;
   revoked_confirmer_id = (m == CONFIRMER -> open_confirmer_id : revoked_confirmer_id);
 #ifdef BUG_REUSE_CONFIRMER_ID
@@ -129,7 +141,7 @@ inline restart_member(m) {
 #ifdef BUG_TRUST_CANDIDATE_CLOCK
 #define HAS_EXPIRED(m) true
 #else
-#define HAS_EXPIRED(m) (members[m].timer == 0)
+#define HAS_EXPIRED(m) (members[m].timer == 0 || members[m].witness_timer == 0)
 #endif
 #ifdef BUG_TRUST_GRANTOR_CLOCK
 #define IS_LAPSE_OBSERVED(m) true
@@ -157,7 +169,8 @@ inline promise_candidate(m) {
   promised_to_candidate = promised_to_candidate | BIT(m);
   members[m].timer = 0;
   members[m].confirmer_id = 0;
-  members[m].observation_timer = 0
+  members[m].observation_timer = 0;
+  members[m].witness_timer = 0
 }
 
 inline receive_read() {

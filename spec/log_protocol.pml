@@ -83,7 +83,12 @@ typedef Proposer {
   byte exclusion;
   byte followed_epoch; /* The highest among the promises, and that promiser's exclusion. */
   byte followed_exclusion;
-  byte exclusion_commit_epochs[MEMBERS]; /* Of each promise. */
+  byte exclusion_commit_epochs[MEMBERS]; /* Each promise reports one. */
+#ifdef OFFERING_EPOCH
+  byte local_length;    /* What the member in the leader's site has acknowledged. */
+  byte offered_length;
+  byte reported_length; /* What the gateway's member has acknowledged to the gateway. */
+#endif
   Log log
 };
 
@@ -210,6 +215,45 @@ hidden byte j;
 #define MAY_READ (P.phase == SERVING)
 #endif
 
+#define LOCAL_MEMBER 0
+#define GATEWAY_MEMBER 1
+
+#ifdef OFFERING_EPOCH
+#define IS_GATEWAY_MEMBER (epoch == OFFERING_EPOCH && a == GATEWAY_MEMBER)
+#else
+#define IS_GATEWAY_MEMBER false
+#endif
+
+#ifdef BUG_OFFER_UNSYNCED_RECORD
+#define OFFERABLE_LENGTH P.log.length
+#else
+#define OFFERABLE_LENGTH P.local_length
+#endif
+
+#ifdef BUG_OFFER_BEFORE_EPOCH_COMMIT
+#define MAY_OFFER (P.phase == STARTING || P.phase == SERVING)
+#elif defined(BUG_OFFER_WITH_EXCLUDED_MEMBER)
+#define MAY_OFFER (P.phase == SERVING)
+#else
+#define MAY_OFFER \
+  (P.phase == SERVING && COUNTS_FOR_COMMIT(LOCAL_MEMBER) && COUNTS_FOR_COMMIT(GATEWAY_MEMBER))
+#endif
+
+#ifdef BUG_TREAT_OFFER_AS_COMMIT
+#define MAY_RELEASE true
+#elif defined(BUG_RELEASE_ON_STORED_POSITION)
+#define MAY_RELEASE \
+  (acceptors[GATEWAY_MEMBER].log.epochs[P.offered_length - 1] == P.log.epochs[P.offered_length - 1])
+#else
+#define MAY_RELEASE (P.reported_length >= P.offered_length)
+#endif
+
+#if defined(OFFERING_EPOCH) && !defined(BUG_READ_BEFORE_OFFERED_RECORD)
+#define ARE_OFFERS_COMMITTED (P.offered_length <= P.commit_length)
+#else
+#define ARE_OFFERS_COMMITTED true
+#endif
+
 inline copy_log(destination, source) {
   for (i : 0 .. MAX_LENGTH - 1) { destination.epochs[i] = source.epochs[i] }
   destination.length = source.length
@@ -223,6 +267,16 @@ inline truncate_log(records, new_length) {
 inline append_record(records, record_epoch) {
   records.epochs[records.length] = record_epoch;
   records.length++
+}
+
+/* A client learns of the first `record_count` records of the leader's log. */
+inline publish_records(record_count) {
+  for (i : 0 .. record_count - 1) {
+    if
+    :: i == committed.length -> append_record(committed, P.log.epochs[i])
+    :: else -> assert(committed.epochs[i] == P.log.epochs[i])
+    fi
+  }
 }
 
 inline record_promise() {
@@ -261,6 +315,11 @@ inline set_voting_lengths() {
     P.voting_length[i] = 1 + PREVIOUS.acknowledged[i]
 #endif
   }
+#if defined(OFFERING_EPOCH) && !defined(BUG_VOTE_WITHOUT_OFFERED_RECORDS)
+  P.voting_length[GATEWAY_MEMBER] =
+    (PREVIOUS.offered_length > PREVIOUS.acknowledged[GATEWAY_MEMBER] ->
+     1 + PREVIOUS.offered_length : P.voting_length[GATEWAY_MEMBER])
+#endif
 }
 
 inline campaign_as_tie_breaker(member) {
@@ -344,25 +403,31 @@ end:
       (P.phase == STARTING || P.phase == SERVING) && P.commit_length < P.log.length &&
       COUNT_ACKNOWLEDGED(P.log.length) >= COMMIT_QUORUM ->
       P.commit_length = P.log.length;
-      for (i : 0 .. P.commit_length - 1) {
-        if
-        :: i == committed.length -> append_record(committed, P.log.epochs[i])
-        :: else -> assert(committed.epochs[i] == P.log.epochs[i])
-        fi
-      }
+      publish_records(P.commit_length);
       P.phase = SERVING
     }
+#ifdef OFFERING_EPOCH
+  :: d_step { /* Replicator::make_offer */
+      MAY_OFFER && epoch == OFFERING_EPOCH && OFFERABLE_LENGTH > P.commit_length ->
+      P.offered_length = OFFERABLE_LENGTH
+    }
+  :: d_step { /* The gateway releases an early reply, however old the offer is. */
+      P.offered_length > 0 && MAY_RELEASE -> publish_records(P.offered_length);
+      skip
+    }
+#endif
 #ifdef LEASES
   :: d_step { /* A read returns exactly what has committed. */
-      MAY_READ && HOLDS_LEASE -> assert(READ_LENGTH == committed.length)
+      MAY_READ && HOLDS_LEASE && ARE_OFFERS_COMMITTED -> assert(READ_LENGTH == committed.length)
     }
 #endif
   od
 }
 
-/* Acceptor::accept_leader, and with `appends` one more entry from the leader or from a peer. */
-inline accept_leader(appends) {
-  IS_LEADER && epoch >= A.promised_epoch && IS_NAMED ->
+/* Acceptor::accept_leader, and with `appends` one more entry from the leader or from a peer.
+ * Without `informs_leader`, only the gateway receives the acknowledgement. */
+inline accept_leader(appends, informs_leader) {
+  IS_LEADER && epoch >= A.promised_epoch && IS_NAMED && (informs_leader || IS_GATEWAY_MEMBER) ->
   record_promise();
 #ifdef EXCLUDABLE_MEMBERS
   A.followed_epoch = epoch;
@@ -385,8 +450,12 @@ inline accept_leader(appends) {
     j++
   :: else
   fi;
+#ifdef OFFERING_EPOCH
+  P.local_length = (epoch == OFFERING_EPOCH && a == LOCAL_MEMBER -> j : P.local_length);
+  P.reported_length = (epoch == OFFERING_EPOCH && a == GATEWAY_MEMBER -> j : P.reported_length);
+#endif
   if
-  :: j > 0 && A.log.epochs[j - 1] == epoch -> P.acknowledged[a] = j
+  :: informs_leader && j > 0 && A.log.epochs[j - 1] == epoch -> P.acknowledged[a] = j
   :: else
   fi;
   if
@@ -430,9 +499,12 @@ end:
       :: else
       fi
     }
-  :: d_step { accept_leader(true) }
+  :: d_step { accept_leader(true, true) }
+#ifdef OFFERING_EPOCH
+  :: d_step { accept_leader(true, false) }
+#endif
 #ifdef SEPARATE_LEADS
-  :: d_step { accept_leader(false) }
+  :: d_step { accept_leader(false, true) }
 #endif
 #ifdef EXCLUDABLE_MEMBERS
   :: d_step { /* The member learns that the epoch record has committed. */

@@ -326,6 +326,7 @@ void ControlNode::publish_topology() {
   if (!system_log_.is_loaded()) topology.users = system_log_.get_map().users;
   if (topology == *topology_) return;
   log_client_.get_client().set_log_nodes(topology.log_nodes);
+  log_client_.get_client().set_cluster_version(topology.cluster_version);
   local_status_.set_assignments(topology.local_copies);
   exchange_.set_topology(topology);
   lease_table_.set_probed_nodes(list_probed_nodes(topology.local_copies));

@@ -119,6 +119,7 @@ Status Worker::open_port(std::uint16_t port_index) {
 void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& new_port_indexes) {
   state_ = std::move(state);
   get_log_client().set_log_nodes(state_.topology->log_nodes);
+  get_log_client().set_cluster_version(state_.topology->cluster_version);
   user_directory_.set_users(state_.users);
   links_.apply_topology();
   for (const std::uint16_t port_index : new_port_indexes) {

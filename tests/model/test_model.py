@@ -8,6 +8,7 @@ import pytest
 
 MODEL_PATH = Path(__file__).resolve().parents[2] / "spec" / "log_protocol.pml"
 LEASE_MODEL_PATH = MODEL_PATH.with_name("leases.pml")
+MOVE_MODEL_PATH = MODEL_PATH.with_name("member_moves.pml")
 TWO_EPOCHS = "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=2 LEASES RECONFIGURATIONS"
 ONE_LOSS = "REBOOTS=0 DATA_LOSSES=1 FAULTY_MEMBER=1"
 EARLY_VOTE = (
@@ -18,6 +19,13 @@ EXCLUSION = f"MAX_LENGTH=2 {ONE_LOSS} EXCLUDABLE_MEMBERS=1"
 EXCLUSION_WITH_LEASES = f"{EXCLUSION} EPOCHS=2 ORDERED_EPOCHS=1 WRITING_EPOCHS=1 LEASES"
 EXCLUSION_WITH_BYPASS = f"{EXCLUSION} EPOCHS=3 ORDERED_EPOCHS=2 WRITING_EPOCHS=0"
 STALE_EXCLUSION = f"{EXCLUSION} EPOCHS=4 ORDERED_EPOCHS=3 WRITING_EPOCHS=0 STALE_EXCLUSIONS"
+OFFER_WITH_REBOOT = f"{EARLY_VOTE} OFFERING_EPOCH=1"
+OFFER_WITH_READS = f"{TWO_EPOCHS} REBOOTS=0 DATA_LOSSES=0 OFFERING_EPOCH=1"
+OFFER_WITH_EXCLUSION = (
+    f"EPOCHS=2 ORDERED_EPOCHS=1 MAX_LENGTH=3 WRITING_EPOCHS=1 {ONE_LOSS} EXCLUDABLE_MEMBERS=2"
+    " LEASES OFFERING_EPOCH=1"
+)
+FOUR_EPOCHS = "EPOCHS=4 ORDERED_EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=0 DATA_LOSSES=0"
 OVERLAPPING_ELECTIONS = "EPOCHS=3 ORDERED_EPOCHS=1 MAX_LENGTH=3 WRITING_EPOCHS=0"
 
 
@@ -46,9 +54,10 @@ def assert_search_found_no_error(report):
         "EPOCHS=2 MAX_LENGTH=3 WRITING_EPOCHS=1 REBOOTS=3 DATA_LOSSES=0",
         "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=1 LEASES RECONFIGURATIONS REBOOTS=0 DATA_LOSSES=0",
         "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=1",
-        EARLY_VOTE,
+        OFFER_WITH_REBOOT,
         EXCLUSION_WITH_LEASES,
         EXCLUSION_WITH_BYPASS,
+        OFFER_WITH_READS,
         *(
             pytest.param(definitions, marks=pytest.mark.soak)
             for definitions in (
@@ -57,6 +66,9 @@ def assert_search_found_no_error(report):
                 "EPOCHS=3 MAX_LENGTH=3 WRITING_EPOCHS=0 REBOOTS=1 DATA_LOSSES=2",
                 "EPOCHS=4 MAX_LENGTH=4 WRITING_EPOCHS=0 REBOOTS=0 DATA_LOSSES=0",
                 STALE_EXCLUSION,
+                OFFER_WITH_EXCLUSION,
+                f"{FOUR_EPOCHS} OFFERING_EPOCH=1",
+                f"{FOUR_EPOCHS} OFFERING_EPOCH=3",
                 f"{OVERLAPPING_ELECTIONS} {ONE_LOSS} EXCLUDABLE_MEMBERS=1 TIE_BREAKER_RESTARTS",
                 f"{OVERLAPPING_ELECTIONS} {ONE_LOSS} EXCLUDABLE_MEMBERS=2 SECOND_TIE_BREAKER=0",
                 f"{OVERLAPPING_ELECTIONS} REBOOTS=0 DATA_LOSSES=1 EXCLUDABLE_MEMBERS=1"
@@ -96,6 +108,17 @@ def test_deliberate_bug_violates_an_assertion(bug, tmp_path):
         f"BUG_KEEP_EXCLUSION_AFTER_PROMISE {EXCLUSION_WITH_BYPASS}",
         f"BUG_BYPASS_WITHOUT_TIE_BREAKER {EXCLUSION_WITH_BYPASS}",
         f"BUG_FORGET_BYPASS {EXCLUSION_WITH_BYPASS}",
+        f"BUG_OFFER_UNSYNCED_RECORD {OFFER_WITH_READS}",
+        f"BUG_TREAT_OFFER_AS_COMMIT {OFFER_WITH_READS}",
+        f"BUG_READ_BEFORE_OFFERED_RECORD {OFFER_WITH_READS}",
+        f"BUG_RELEASE_ON_STORED_POSITION {FOUR_EPOCHS} OFFERING_EPOCH=1",
+        f"BUG_OFFER_BEFORE_EPOCH_COMMIT {FOUR_EPOCHS} OFFERING_EPOCH=3",
+        pytest.param(
+            f"BUG_VOTE_WITHOUT_OFFERED_RECORDS {OFFER_WITH_REBOOT}", marks=pytest.mark.soak
+        ),
+        pytest.param(
+            f"BUG_OFFER_WITH_EXCLUDED_MEMBER {OFFER_WITH_EXCLUSION}", marks=pytest.mark.soak
+        ),
         pytest.param(
             f"BUG_TRUST_RESTARTED_TIE_BREAKER {EXCLUSION_WITH_BYPASS} TIE_BREAKER_RESTARTS",
             marks=pytest.mark.soak,
@@ -126,3 +149,22 @@ def test_deliberate_lease_bug_causes_stale_read(bug, tmp_path):
     counts = "RENEWALS=2 RESTARTS=0" if needs_two_renewals else "RENEWALS=1 RESTARTS=1"
     definitions = f"LEASE_TICKS=1 RESETS=1 {counts} {bug}"
     assert "pan:1: assertion violated" in run_spin(definitions, tmp_path, LEASE_MODEL_PATH)
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        "EPOCHS=3 MOVES=1 ROLLBACKS=0",
+        "EPOCHS=2 MOVES=2 ROLLBACKS=1",
+        pytest.param("EPOCHS=3 MOVES=2 ROLLBACKS=1", marks=pytest.mark.soak),
+    ],
+)
+def test_member_move_keeps_commits_and_quorums(definitions, tmp_path):
+    assert_search_found_no_error(run_spin(definitions, tmp_path, MOVE_MODEL_PATH))
+
+
+@pytest.mark.parametrize("bug", sorted(set(re.findall(r"BUG_\w+", MOVE_MODEL_PATH.read_text()))))
+def test_deliberate_move_bug_violates_an_assertion(bug, tmp_path):
+    move_count = 1 if bug == "BUG_MOVE_WITHOUT_PREDECESSOR" else 2
+    definitions = f"EPOCHS=2 MOVES={move_count} ROLLBACKS=0 {bug}"
+    assert "pan:1: assertion violated" in run_spin(definitions, tmp_path, MOVE_MODEL_PATH)

@@ -84,5 +84,35 @@ TEST_P(ForcedRecovery, RequestEndsOnceAnotherCopyServes) {
 
 INSTANTIATE_TEST_SUITE_P(, ForcedRecovery, testing::Bool(), ForcedRecovery::get_run_name);
 
+// Sites a and b fail after log-c1 has missed a commit, and site b returns with a rebooted log node.
+// The parameter says whether its disk was rolled back too, which no running node can tell.
+class RebootAfterLossOfTwoSites : public LogScenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(RebootAfterLossOfTwoSites, WaitsForOperatorWhoLosesWritesOnlyWithOldDisk) {
+  start();
+  cluster_->set_site_isolated("c", true);
+  const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
+  run_for(50ms);
+  for (const std::size_t index : {kSiteA, kSiteB}) {
+    get_log_node(index).lose_power();
+    get_data_node(index).lose_power();
+  }
+  if (GetParam()) get_log_node(kSiteB).restore_disk(old_disk);
+  run_for(2s);
+  // The restart drops the appends that the partition has only delayed.
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteC).start();
+  cluster_->set_site_isolated("c", false);
+  get_log_node(kSiteB).start();
+  get_data_node(kSiteB).start(*application_);
+  EXPECT_FALSE(commits_within(10s));
+  expects_violation_ = GetParam();
+  get_session(kSiteC).force_recover({"log-b1", "log-c1"});
+  EXPECT_EQ(commits_within(2s) && cluster_->get_scheduler().get_violation().empty(), !GetParam());
+  get_log_node(kSiteA).start();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RebootAfterLossOfTwoSites, testing::Bool());
+
 }  // namespace
 }  // namespace keelkv::simulation

@@ -54,6 +54,8 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
   return options;
 }
 
+}  // namespace
+
 void trace_logs(Cluster& cluster) {
   for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
     for (const auto& node : cluster.get_log_nodes()) {
@@ -83,8 +85,6 @@ void trace_logs(Cluster& cluster) {
     }
   }
 }
-
-}  // namespace
 
 InjectionScope::InjectionScope(std::string enabled_bug) : enabled_bugs_{std::move(enabled_bug)} {
   current_scope = this;

@@ -52,6 +52,9 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
 // Requires what run_with_faults requires after its faults.
 void check_recovery(Cluster& cluster);
 
+// Traces the state of every log and copy.
+void trace_logs(Cluster& cluster);
+
 struct SeedRange {
   std::uint64_t first = 0;
   std::uint64_t count = 0;

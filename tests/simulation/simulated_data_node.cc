@@ -49,6 +49,7 @@ void SimulatedDataNode::start(Application& application) {
   scheduler_.trace("{} starts", get_name());
   process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_, min_lease_duration);
   process_->client->set_log_nodes(log_nodes);
+  process_->client->set_cluster_version(kNewestClusterVersion);
   process_->application = application.start_node(*this);
 }
 

@@ -1,6 +1,7 @@
 // One attempt to win an epoch: sends the Prepare, and collects the promises.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "log/client/client_context.h"
@@ -12,11 +13,12 @@ class Candidacy {
  public:
   Candidacy(ClientContext& context, ShardId shard_id, Election election, MonotonicTime now)
       : context_(context), shard_id_(shard_id), election_(std::move(election)), start_time_(now) {
-    const MessageBody prepare = election_.get_prepare();
-    for (const Member& member : election_.get_prepare().proposed_membership) {
-      connections_.emplace_back(context, member.node);
-      context.send(connections_.back().get_id(), shard_id, prepare);
+    for (std::size_t index = 0; index < kParticipantCount; ++index) {
+      const NodeAddress* node =
+          find_participant(election_.get_prepare().proposed_membership, index);
+      if (node != nullptr) connections_.try_emplace(index, context, *node);
     }
+    send_to_participants(election_.get_prepare());
     for (const Election::Witness& witness : election_.get_witnesses()) {
       witness_connections_.emplace_back(context, witness.node);
     }
@@ -25,11 +27,11 @@ class Candidacy {
 
   const Election& get_election() const { return election_; }
   MonotonicTime get_start_time() const { return start_time_; }
-  ConnectionId get_connection(std::size_t index) const { return connections_[index].get_id(); }
+  ConnectionId get_connection(std::size_t index) const { return connections_.at(index).get_id(); }
 
   void handle_prepare_result(ConnectionId connection, const PrepareResult& result) {
-    for (std::size_t index = 0; index < kMemberCount; ++index) {
-      if (get_connection(index) == connection) election_.record_result(index, result);
+    for (const auto& [index, handle] : connections_) {
+      if (handle.get_id() == connection) election_.record_result(index, result);
     }
     for (std::size_t index = 0; index < witness_connections_.size(); ++index) {
       if (witness_connections_[index].get_id() != connection) continue;
@@ -54,7 +56,7 @@ class Candidacy {
       query_witnesses();
       const LeaseClaim claim{shard_id_, election_.get_epoch(), election_.get_prepare().proposer,
                              true};
-      for (const ConnectionHandle& connection : connections_) {
+      for (const auto& [index, connection] : connections_) {
         context_.add_lease_claim(connection.get_id(), claim);
       }
     }
@@ -71,26 +73,27 @@ class Candidacy {
               .history = election_.get_adopted_history(),
               .exclusion = election_.get_prepare().exclusion};
     lead.history.append_epoch({lead.epoch, election_.get_adopted_end().lsn + 1});
-    for (const ConnectionHandle& connection : connections_) {
-      context_.send(connection.get_id(), shard_id_, lead);
-    }
+    send_to_participants(std::move(lead));
   }
 
   // Frees the promisers for other candidates. This ends all of the proposer's leases.
   void release_promises() {
-    const Release release{election_.get_epoch(), election_.get_prepare().proposer};
-    for (const ConnectionHandle& connection : connections_) {
-      context_.send(connection.get_id(), shard_id_, release);
-    }
+    send_to_participants(Release{election_.get_epoch(), election_.get_prepare().proposer});
   }
 
  private:
+  void send_to_participants(const MessageBody& body) {
+    for (const auto& [index, connection] : connections_) {
+      context_.send(connection.get_id(), shard_id_, body);
+    }
+  }
+
   ClientContext& context_;
   const ShardId shard_id_;
   Election election_;
   const MonotonicTime start_time_;
   MonotonicTime renewal_time_ = start_time_;
-  std::vector<ConnectionHandle> connections_;
+  std::map<std::size_t, ConnectionHandle> connections_;  // By participant index.
   std::vector<ConnectionHandle> witness_connections_;
 };
 

@@ -23,6 +23,8 @@ class ClientContext {
   LeaseTable& get_lease_table() const { return lease_table_; }
   const std::vector<NodeAddress>& get_log_nodes() const { return log_nodes_; }
   void set_log_nodes(const std::vector<NodeAddress>& nodes) { log_nodes_ = nodes; }
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   void send(ConnectionId connection, ShardId shard_id, const MessageBody& body,
             std::string_view payload = {}) {
@@ -95,6 +97,7 @@ class ClientContext {
   Environment& environment_;
   LeaseTable& lease_table_;
   std::vector<NodeAddress> log_nodes_;
+  ClusterVersion cluster_version_ = ClusterVersion::k1;
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;

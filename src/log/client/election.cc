@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "log/client/exclusion_rules.h"
+#include "log/client/predecessor_rules.h"
 
 namespace keelkv::log {
 namespace {
@@ -27,12 +28,30 @@ std::size_t count_members(const Membership& membership, const MemberReports& rep
   return std::ranges::count(healths, health);
 }
 
-bool depends_on_damaged_member(const Membership& membership, const MemberReports& reports) {
+bool depends_on_damaged_member(const Electorate& electorate) {
+  const auto& [membership, reports] = electorate;
   return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize &&
          count_members(membership, reports, MemberHealth::kDamaged) > 0;
 }
 
+// Returns the predecessor that `proposed` names as the member at `index`.
+std::optional<Predecessor> select_predecessor(const ElectionInput& input, std::size_t index,
+                                              const Member& proposed) {
+  const Member& known = input.membership[index];
+  const bool is_voting = get_member_health(known, input.reports[index]) == MemberHealth::kVoting;
+  if (proposed.incarnation == known.incarnation)
+    return is_voting ? std::nullopt : known.predecessor;
+  if (!is_voting || !input.names_predecessor) return std::nullopt;
+  return Predecessor{known.node, known.incarnation, known.generation};
+}
+
 }  // namespace
+
+const NodeAddress* find_participant(const Membership& membership, std::size_t index) {
+  const Member& member = membership[index % kMemberCount];
+  if (index < kMemberCount) return &member.node;
+  return member.predecessor ? &member.predecessor->node : nullptr;
+}
 
 std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports) {
   if (reports.empty()) return std::nullopt;
@@ -102,17 +121,26 @@ Position find_latest_end(const Membership& membership, const MemberReports& repo
 std::optional<Election> Election::plan(const ElectionInput& input) {
   Membership proposed = input.membership;
   MemberReports reports = input.reports;
+  MemberReports predecessor_reports = input.predecessor_reports;
   Epoch highest_epoch = input.last_used_epoch;
+  bool has_foreign_lease = false;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     highest_epoch = std::max(highest_epoch, proposed[index].generation);
     if (input.replacement_node && input.replacement_node->site == proposed[index].node.site) {
       proposed[index].node = *input.replacement_node;
       reports[index] = input.replacement_status;
+      predecessor_reports[index] = nullptr;
     }
-    if (reports[index] == nullptr) continue;
-    highest_epoch = std::max(
-        {highest_epoch, reports[index]->state.promised_epoch, reports[index]->latest_commit.epoch});
-    if (is_leased_to_other(*reports[index], input)) reports[index] = nullptr;
+    for (MemberReports* statuses : {&reports, &predecessor_reports}) {
+      const LogStatus*& status = (*statuses)[index];
+      if (status == nullptr) continue;
+      highest_epoch =
+          std::max({highest_epoch, status->state.promised_epoch, status->latest_commit.epoch});
+      if (is_leased_to_other(*status, input)) {
+        status = nullptr;
+        has_foreign_lease = true;
+      }
+    }
   }
 
   Election election;
@@ -122,10 +150,11 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.node_name_ = input.node_name;
   election.last_bypass_epoch_ = input.last_bypass_epoch;
   election.is_required_ = input.is_required;
-  if (!election.has_quorum(proposed, reports) ||
-      find_latest_end(proposed, reports) < input.missing_commit) {
+  if (!election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
+      std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
+          input.missing_commit) {
     // A forced recovery waits for the leases to expire, so as to use every reachable member.
-    if (!input.may_force || reports != input.reports || !can_force(reports)) return std::nullopt;
+    if (!input.may_force || has_foreign_lease || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
     prepare.exclusion.reset();
     highest_epoch += kMinEpochGap;
@@ -153,6 +182,11 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     if (election.is_forced_ || member.node.name != input.membership[index].node.name) {
       member.move_epoch = epoch;
     }
+    member.predecessor = select_predecessor(input, index, member);
+    const LogStatus* predecessor = predecessor_reports[index];
+    election.is_expected_[kMemberCount + index] =
+        predecessor != nullptr &&
+        can_vote_for(predecessor->state, predecessor->incarnation, member);
   }
   prepare.epoch = epoch;
   prepare.known_membership = input.membership;
@@ -161,7 +195,8 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.own_commit_ = input.own_commit;
   election.is_by_leader_ = input.is_by_leader;
   election.may_count_damaged_member_ =
-      !prepare.exclusion && depends_on_damaged_member(prepare.proposed_membership, reports);
+      !prepare.exclusion && depends_on_damaged_member(select_electorate(
+                                prepare.proposed_membership, reports, predecessor_reports));
   if (election.may_count_damaged_member_ && !input.may_force) {
     election.select_witnesses(input.log_nodes, reports);
   }
@@ -170,8 +205,11 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
 
 void Election::record_result(std::size_t index, const PrepareResult& result) {
   if (result.epoch != prepare_.epoch || promises_[index]) return;
-  if (result.is_promised &&
-      result.status.incarnation == prepare_.proposed_membership[index].incarnation) {
+  const Member& member = prepare_.proposed_membership[index % kMemberCount];
+  const bool is_named = index < kMemberCount
+                            ? result.status.incarnation == member.incarnation
+                            : can_vote_for(result.status.state, result.status.incarnation, member);
+  if (result.is_promised && is_named) {
     promises_[index] = result.status;
     histories_[index] = result.history;
   } else {
@@ -193,26 +231,31 @@ void Election::record_witness_result(std::size_t witness_index, const PrepareRes
 
 Election::Outcome Election::get_outcome() const {
   if (objecting_witness_) return Outcome::kLost;
-  const Membership& membership = prepare_.proposed_membership;
-  if (!is_forced_ && has_quorum(membership, get_promises()) && has_required_promises() &&
-      !find_missing_commit()) {
+  const Electorate promisers = get_promisers();
+  if (!is_forced_ && has_quorum(promisers) && has_required_promises() && !find_missing_commit()) {
     // A sole source needs no witnesses, because a move would have ended its exclusion.
-    if (prepare_.exclusion || !depends_on_damaged_member(membership, get_promises()))
-      return Outcome::kWon;
+    if (prepare_.exclusion || !depends_on_damaged_member(promisers)) return Outcome::kWon;
+    // All members have promised, but a predecessor may still make up for the damaged one.
+    if (is_awaiting_result()) return Outcome::kPending;
     if (!may_count_damaged_member_) return Outcome::kLost;
     return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
   }
-  bool has_all_promises = true;
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (!is_expected_[index] || promises_[index]) continue;
-    if (!has_refused_[index]) return Outcome::kPending;
-    has_all_promises = false;
+  if (is_awaiting_result()) return Outcome::kPending;
+  for (std::size_t index = 0; index < kParticipantCount; ++index) {
+    if (is_expected_[index] && !promises_[index]) return Outcome::kLost;
   }
-  return is_forced_ && has_all_promises ? Outcome::kWon : Outcome::kLost;
+  return is_forced_ ? Outcome::kWon : Outcome::kLost;
+}
+
+bool Election::is_awaiting_result() const {
+  for (std::size_t index = 0; index < kParticipantCount; ++index) {
+    if (is_expected_[index] && !promises_[index] && !has_refused_[index]) return true;
+  }
+  return false;
 }
 
 std::optional<Position> Election::find_missing_commit() const {
-  if (is_forced_ || !has_quorum(prepare_.proposed_membership, get_promises()) ||
+  if (is_forced_ || !has_quorum(get_promisers()) ||
       reach_injection_point("bug_ignore_commit_evidence")) {
     return std::nullopt;
   }
@@ -233,11 +276,17 @@ Membership Election::get_elected_membership() const {
 }
 
 bool Election::is_bypass() const {
-  return is_forced_ || find_bypass_tie_breaker(prepare_.proposed_membership, get_promises());
+  const auto [membership, promises] = get_promisers();
+  return is_forced_ || find_bypass_tie_breaker(membership, promises);
+}
+
+bool Election::depends_on_sole_source() const {
+  const auto [membership, promises] = get_promisers();
+  return !is_forced_ && !has_election_quorum(membership, promises);
 }
 
 std::size_t Election::get_source_index() const {
-  const MemberReports logs = get_usable_logs();
+  const auto logs = get_usable_logs();
   const auto get_end = [this](const LogStatus* status) {
     return status ? std::optional(get_usable_end(*status)) : std::nullopt;
   };
@@ -263,7 +312,8 @@ EpochHistory Election::get_adopted_history() const {
   return history;
 }
 
-bool Election::has_quorum(const Membership& membership, const MemberReports& reports) const {
+bool Election::has_quorum(const Electorate& electorate) const {
+  const auto& [membership, reports] = electorate;
   const std::optional<Exclusion>& exclusion = prepare_.exclusion;
   MemberReports counted = reports;
   for (std::size_t index = 0; exclusion && index < kMemberCount; ++index) {
@@ -310,9 +360,9 @@ Position Election::get_usable_end(const LogStatus& status) const {
 
 Lsn Election::get_known_commit_lsn() const {
   Lsn commit_lsn = 0;
-  const MemberReports logs = get_usable_logs();
+  const auto logs = get_usable_logs();
   const EpochHistory history = get_adopted_history();
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
+  for (std::size_t index = 0; index < kParticipantCount; ++index) {
     if (logs[index] == nullptr) continue;
     // The commit LSN of a conflicting log says nothing about the adopted records.
     const Lsn common_lsn = history.find_common_lsn(histories_[index], logs[index]->end.lsn);
@@ -321,22 +371,23 @@ Lsn Election::get_known_commit_lsn() const {
   return commit_lsn;
 }
 
-MemberReports Election::get_promises() const {
-  MemberReports reports{};
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (promises_[index]) reports[index] = &*promises_[index];
+Electorate Election::get_promisers() const {
+  std::array<MemberReports, 2> reports{};
+  for (std::size_t index = 0; index < kParticipantCount; ++index) {
+    if (promises_[index]) reports[index / kMemberCount][index % kMemberCount] = &*promises_[index];
   }
-  return reports;
+  return select_electorate(prepare_.proposed_membership, reports[0], reports[1]);
 }
 
-MemberReports Election::get_usable_logs() const {
-  MemberReports reports = get_promises();
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    if (reports[index] && has_obsolete_data(prepare_.proposed_membership[index], *reports[index])) {
-      reports[index] = nullptr;
+std::array<const LogStatus*, kParticipantCount> Election::get_usable_logs() const {
+  std::array<const LogStatus*, kParticipantCount> logs{};
+  for (std::size_t index = 0; index < kParticipantCount; ++index) {
+    const Member& member = prepare_.proposed_membership[index % kMemberCount];
+    if (promises_[index] && !has_obsolete_data(member, *promises_[index])) {
+      logs[index] = &*promises_[index];
     }
   }
-  return reports;
+  return logs;
 }
 
 }  // namespace keelkv::log

@@ -17,6 +17,18 @@ inline constexpr std::uint64_t kMinEpochGap = 1000;
 // By member index. Null for a member that has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
 
+// The nodes that vote for the three sites.
+struct Electorate {
+  Membership membership = Membership();
+  MemberReports reports{};
+};
+
+// An election asks the members, and at kMemberCount plus a member's index its predecessor.
+inline constexpr std::size_t kParticipantCount = 2 * kMemberCount;
+
+// Returns nullptr if `index` is that of a predecessor which `membership` does not name.
+const NodeAddress* find_participant(const Membership& membership, std::size_t index);
+
 struct NodeReport {
   std::string_view node_name;
   const LogStatus* status = nullptr;  // Of an existing log.
@@ -42,9 +54,11 @@ struct ElectionInput {
   Epoch last_used_epoch = 0;
   Membership membership = Membership();  // The newest members that any report names.
   MemberReports reports{};
+  MemberReports predecessor_reports{};
   // For a member move: the node that takes over in its site, and its status.
   const NodeAddress* replacement_node = nullptr;
   const LogStatus* replacement_status = nullptr;
+  bool names_predecessor = false;  // False while a node may be too old to store it.
   bool may_force = false;
   std::span<const NodeAddress> log_nodes;  // Of the whole cluster.
   LeaseEvidence lease_evidence;
@@ -72,6 +86,7 @@ class Election {
   Epoch get_epoch() const { return prepare_.epoch; }
   bool is_forced() const { return is_forced_; }
 
+  // `index` is that of a participant.
   void record_result(std::size_t index, const PrepareResult& result);
   Outcome get_outcome() const;
 
@@ -93,9 +108,7 @@ class Election {
   Membership get_elected_membership() const;
   // Returns true if a member that has not promised may still count itself as a sole source.
   bool is_bypass() const;
-  bool depends_on_sole_source() const {
-    return !is_forced_ && !has_election_quorum(prepare_.proposed_membership, get_promises());
-  }
+  bool depends_on_sole_source() const;
   // The promiser with the most recent log, which the winner adopts, and that log's end.
   std::size_t get_source_index() const;
   Position get_adopted_end() const;
@@ -106,20 +119,21 @@ class Election {
 
  private:
   void select_witnesses(std::span<const NodeAddress> log_nodes, const MemberReports& reports);
-  bool has_quorum(const Membership& membership, const MemberReports& reports) const;
+  bool has_quorum(const Electorate& electorate) const;
+  bool is_awaiting_result() const;
   bool has_witness_quorum() const;
   bool has_required_promises() const;
   Position get_usable_end(const LogStatus& status) const;
-  MemberReports get_promises() const;
-  // Like get_promises(), without the members whose data is obsolete.
-  MemberReports get_usable_logs() const;
+  Electorate get_promisers() const;
+  // Returns the promise of each participant whose data is not obsolete.
+  std::array<const LogStatus*, kParticipantCount> get_usable_logs() const;
 
   Prepare prepare_;
   bool is_forced_ = false;
-  std::array<bool, kMemberCount> is_expected_{};  // It was reachable when the election was planned.
-  std::array<bool, kMemberCount> has_refused_{};
-  std::array<std::optional<LogStatus>, kMemberCount> promises_;
-  std::array<EpochHistory, kMemberCount> histories_;
+  std::array<bool, kParticipantCount> is_expected_{};  // It was reachable during plan().
+  std::array<bool, kParticipantCount> has_refused_{};
+  std::array<std::optional<LogStatus>, kParticipantCount> promises_;
+  std::array<EpochHistory, kParticipantCount> histories_;
   std::array<bool, kMemberCount> is_required_{};
   Position own_commit_;
   bool is_by_leader_ = false;

@@ -208,6 +208,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   input.is_by_leader = true;
   merge_membership(input.membership, membership_);
   input.reports = get_reports(input.membership);
+  input.predecessor_reports = members_.get_predecessor_reports(input.membership);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = guard_.get_last_bypass_epoch();
   std::optional<Election> election;
@@ -215,7 +216,10 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
     ElectionInput move_input = input;
     move_input.replacement_node = &*incoming_node_;
     move_input.replacement_status = members_.find_status(incoming_node_->name);
+    move_input.names_predecessor = context_.get_cluster_version() >= ClusterVersion::k2 &&
+                                   !reach_injection_point("bug_move_without_predecessor");
     election = Election::plan(move_input);
+    if (election) reach_injection_point("log_move_proposed");
   }
   input.exclusion = next_exclusion_;
   if (!election && needs_reconfiguration) election = Election::plan(input);

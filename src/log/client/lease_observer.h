@@ -1,11 +1,13 @@
 // Collects the evidence with which a candidate ends the members' leases. A grantor's clock may have
 // jumped, so its lease lapses only once a second machine has timed it too. That machine is this
-// one or, for a member that runs on this one, another member's.
+// one or, for a member that runs on this one, another member's. The grantor's clock may also have
+// stopped, so its lease ends as well once two other machines have timed it.
 #pragma once
 
 #include <array>
 
 #include "log/client/client_context.h"
+#include "log/client/election.h"
 
 namespace keelkv::log {
 
@@ -14,8 +16,9 @@ class LeaseObserver {
   struct Report {
     ConnectionId connection = 0;
     const LeaseStatus* lease = nullptr;  // Null while the member is unreachable.
+    std::uint64_t sequence = 0;          // The LogStatus::sequence of `lease`.
   };
-  using Reports = std::array<Report, kMemberCount>;  // By member index.
+  using Reports = std::array<Report, kParticipantCount>;  // By participant index.
 
   LeaseObserver(ClientContext& context, ShardId shard_id)
       : context_(context), shard_id_(shard_id) {}
@@ -31,9 +34,21 @@ class LeaseObserver {
     MonotonicTime start_time;
     ReadRound start_round = 0;
     // Each member's first clock reading from `start_round` on.
-    std::array<ConfirmerReading, kMemberCount> start_readings{};
+    std::array<ConfirmerReading, kParticipantCount> start_readings{};
     bool has_lapsed = false;
   };
+
+  // A renewal that its grantor keeps reporting as unexpired.
+  struct Stall {
+    RenewalId renewal_id = 0;
+    std::uint64_t sequence = 0;
+    MonotonicTime first_report_time;
+    std::optional<Observation> observation;  // It starts with a report that is a lease later.
+  };
+
+  // Both add the evidence about the lease at `index`, and return when to call them again.
+  MonotonicTime observe_lapse(const Reports& reports, std::size_t index, MonotonicTime now);
+  MonotonicTime observe_stall(const Reports& reports, std::size_t index, MonotonicTime now);
 
   // Both return the time that remains of `duration`, or a shorter time after which to ask again.
   Duration measure_remaining_time(const Reports& reports, std::size_t index, MonotonicTime now);
@@ -42,9 +57,10 @@ class LeaseObserver {
 
   ClientContext& context_;
   const ShardId shard_id_;
-  std::array<Observation, kMemberCount> observations_;
+  std::array<Observation, kParticipantCount> observations_;
+  std::array<Stall, kParticipantCount> stalls_;
   // Each member's last revocation, which stays true after that member has become unreachable.
-  std::array<ConfirmerId, kMemberCount> revoked_ids_;
+  std::array<ConfirmerId, kParticipantCount> revoked_ids_;
   LeaseEvidence evidence_;
 };
 

@@ -36,6 +36,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     context_.set_log_nodes(nodes);
   }
 
+  void set_cluster_version(ClusterVersion version) override {
+    context_.set_cluster_version(version);
+  }
+
   void create_log(ShardId shard_id, std::array<NodeAddress, kMemberCount> nodes,
                   StatusCallback callback) override {
     tasks_.emplace_back(context_, AdministrationTask::Kind::kCreate, shard_id, nodes,

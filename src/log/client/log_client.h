@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "base/result.h"
 #include "log/client/lease_table.h"
 #include "log/client/log_session.h"
@@ -72,6 +73,8 @@ class LogClient : public Endpoint {
   // Names every log node of the cluster. An election that depends on a damaged member asks them
   // whether the log has moved.
   virtual void set_log_nodes(const std::vector<NodeAddress>& nodes) = 0;
+  // The client sends nothing that needs a later version. It starts with the oldest.
+  virtual void set_cluster_version(ClusterVersion version) = 0;
 
   // Creates an empty log on `nodes`, one per site, which must all be reachable. Succeeds also if
   // the log exists already, so it can be repeated after kTimeout. Must not be called again once the

@@ -77,10 +77,11 @@ bool MemberTracker::update() {
 bool MemberTracker::observe_leases(MonotonicTime now) {
   if (now < next_observation_time_) return false;
   LeaseObserver::Reports reports;
-  for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
-    const Peer* peer = find_peer((*membership_)[index].node.name);
+  for (std::size_t index = 0; membership_ && index < kParticipantCount; ++index) {
+    const NodeAddress* node = find_participant(*membership_, index);
+    const Peer* peer = node == nullptr ? nullptr : find_peer(node->name);
     if (peer != nullptr && peer->status)
-      reports[index] = {peer->connection.get_id(), &peer->status->lease};
+      reports[index] = {peer->connection.get_id(), &peer->status->lease, peer->status->sequence};
   }
   next_observation_time_ = lease_observer_.update_evidence(reports, now);
   return true;
@@ -91,6 +92,14 @@ MemberReports MemberTracker::get_reports() const {
   for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
     reports[index] = find_status((*membership_)[index].node.name);
   }
+  return reports;
+}
+
+MemberReports MemberTracker::get_predecessor_reports(const Membership& membership) const {
+  MemberReports reports{};
+  std::ranges::transform(membership, reports.begin(), [this](const Member& member) {
+    return member.predecessor ? find_status(member.predecessor->node.name) : nullptr;
+  });
   return reports;
 }
 
@@ -185,13 +194,18 @@ void MemberTracker::update_membership() {
 
 void MemberTracker::update_peers() {
   std::vector<NodeAddress> member_nodes;
+  std::vector<NodeAddress> predecessor_nodes;
   std::size_t intact_count = 0;
   std::size_t voting_count = 0;
   for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
     member_nodes.push_back((*membership_)[index].node);
     const LogStatus* status = find_status(member_nodes.back().name);
     if (status != nullptr && status->exists && !status->state.is_damaged) ++intact_count;
-    if (get_member_health((*membership_)[index], status) == MemberHealth::kVoting) ++voting_count;
+    if (get_member_health((*membership_)[index], status) == MemberHealth::kVoting) {
+      ++voting_count;
+    } else if (const auto& predecessor = (*membership_)[index].predecessor) {
+      predecessor_nodes.push_back(predecessor->node);
+    }
   }
   if (voting_count >= kQuorumSize) consulted_nodes_.clear();
   std::map<std::string, NodeAddress> nodes;
@@ -200,6 +214,7 @@ void MemberTracker::update_peers() {
   };
   add_nodes(member_nodes);
   add_nodes(extra_nodes_);
+  add_nodes(predecessor_nodes);
   add_nodes(consulted_nodes_);
   if (intact_count >= kQuorumSize) {
     confirmed_nodes_ = std::move(member_nodes);

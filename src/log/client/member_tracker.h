@@ -63,6 +63,7 @@ class MemberTracker {
   // Empty until a node has reported it.
   const std::optional<Membership>& get_membership() const { return membership_; }
   MemberReports get_reports() const;
+  MemberReports get_predecessor_reports(const Membership& membership) const;
   const Peer* find_peer(std::string_view node_name) const;
   const LogStatus* find_status(std::string_view node_name) const;
   std::vector<std::string> list_connected_nodes() const;

@@ -64,6 +64,9 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
     stream.is_excluded = exclusion && exclusion->excludes(index) &&
                          !reach_injection_point("bug_count_excluded_acknowledgement");
     stream.is_connected &= !stream.is_excluded;
+    if (const auto& predecessor = membership[index].predecessor) {
+      stream.predecessor_connection.emplace(context_, predecessor->node);
+    }
     if (streams_.empty()) continue;
     const Stream& previous = streams_[index];
     stream.acknowledged_lsn = std::max(previous.durable_lsn, previous.acknowledged_lsn.value_or(0));
@@ -191,7 +194,10 @@ void Replicator::send_announcement(Stream& stream) {
 
 void Replicator::run_maintenance() {
   buffer_.release_unused_capacity();
-  for (Stream& stream : streams_) stream.announced_commit_lsn = 0;
+  for (Stream& stream : streams_) {
+    stream.announced_commit_lsn = 0;
+    if (stream.durable_lsn >= epoch_record_lsn_) stream.predecessor_connection.reset();
+  }
 }
 
 void Replicator::release_entries() {
@@ -200,6 +206,9 @@ void Replicator::release_entries() {
     if (stream.is_connected) needed_lsn = std::min(needed_lsn, stream.matched_lsn);
   }
   buffer_.drop_entries(needed_lsn, commit_.lsn, context_.get_options().max_retained_bytes);
+  KEELKV_CHECK(buffer_.get_base().lsn <= commit_.lsn,
+               "shard {} has dropped lsn {} with commit lsn {}", shard_id_, buffer_.get_base().lsn,
+               commit_.lsn);
   retained_bytes_ =
       buffer_.get_bytes_after(buffer_.get_base().lsn) - buffer_.get_bytes_after(commit_.lsn);
 }
@@ -279,18 +288,21 @@ bool Replicator::send_entries(Stream& stream, MonotonicTime now, Duration max_sy
 }
 
 void Replicator::send_lead(Stream& stream, MonotonicTime now) {
-  context_.send(stream.connection.get_id(), shard_id_,
-                Lead{.epoch = epoch_,
-                     .proposer = proposer_,
-                     .leader_name = context_.get_options().node_name,
-                     .membership = membership_,
-                     .learner = is_learner(stream) ? stream.incarnation : 0,
-                     .base = buffer_.get_base(),
-                     .commit = std::max(commit_, snapshot_),
-                     .history = history_,
-                     .exclusion = exclusion_,
-                     .acknowledged_lsn = stream.acknowledged_lsn,
-                     .space_level = space_level_});
+  const MessageBody lead = Lead{.epoch = epoch_,
+                                .proposer = proposer_,
+                                .leader_name = context_.get_options().node_name,
+                                .membership = membership_,
+                                .learner = is_learner(stream) ? stream.incarnation : 0,
+                                .base = buffer_.get_base(),
+                                .commit = std::max(commit_, snapshot_),
+                                .history = history_,
+                                .exclusion = exclusion_,
+                                .acknowledged_lsn = stream.acknowledged_lsn,
+                                .space_level = space_level_};
+  context_.send(stream.connection.get_id(), shard_id_, lead);
+  if (stream.predecessor_connection) {
+    context_.send(stream.predecessor_connection->get_id(), shard_id_, lead);
+  }
   stream.catch_up_lsn = buffer_.get_base().lsn;
   stream.deadline = now + kLeadInterval;
 }
@@ -362,6 +374,8 @@ bool Replicator::advance_commit() {
   // record also makes a recovering member a voting one.
   if (lsn <= commit_.lsn || lsn < epoch_record_lsn_) return false;
   commit_ = buffer_.get_position(lsn);
+  KEELKV_CHECK(commit_.epoch == epoch_, "shard {} would commit lsn {} of epoch {} in epoch {}",
+               shard_id_, lsn, commit_.epoch, epoch_);
   retained_bytes_ = buffer_.get_bytes_after(buffer_.get_base().lsn) - buffer_.get_bytes_after(lsn);
   return true;
 }

@@ -93,6 +93,8 @@ class Replicator {
 
   struct Stream {
     ConnectionHandle connection;
+    // It receives each Lead until the member votes, so that the member can catch up from it.
+    std::optional<ConnectionHandle> predecessor_connection;
     Incarnation incarnation = 0;
     bool is_local = false;  // In the leader's site.
     bool is_excluded = false;

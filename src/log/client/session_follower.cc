@@ -1,6 +1,7 @@
 // The part of Session that follows the log and decides when to campaign.
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/injection.h"
 #include "log/client/session.h"
 
@@ -76,6 +77,9 @@ void Session::handle_feed_data(ConnectionId connection, const FeedData& data,
 
 // Returns false if the listener has paused or restarted the feed.
 bool Session::apply_entry(const EntryView& entry) {
+  KEELKV_CHECK(!is_leader() && entry.header.first_lsn == applied_.lsn + 1,
+               "shard {} would apply lsn {} after lsn {} with is_leader {}", shard_id_,
+               entry.header.first_lsn, applied_.lsn, is_leader());
   applied_ = entry.get_end();
   const bool is_own =
       !own_checksums_.empty() && (own_checksums_.back() == entry.header.checksum ||
@@ -111,6 +115,7 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
                         .may_force = may_force,
                         .log_nodes = context_.get_log_nodes(),
                         .lease_evidence = members_.get_lease_evidence()};
+    input.predecessor_reports = members_.get_predecessor_reports(input.membership);
     input.own_commit = applied_;
     guard_.restrict_election(input, now);
     election = Election::plan(input);

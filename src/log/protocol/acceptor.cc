@@ -29,6 +29,25 @@ Result<AcceptorState> decode_state(ShardId shard_id, std::string_view bytes) {
                     int{kCompactStateFormatVersion}, int{kStateFormatVersion});
 }
 
+void check_transition(ShardId shard_id, const AcceptorState& previous, const AcceptorState& next) {
+  KEELKV_CHECK(next.promised_epoch >= previous.promised_epoch &&
+                   next.followed_epoch >= previous.followed_epoch,
+               "shard {} would go from promised_epoch {} and followed_epoch {} to {} and {}",
+               shard_id, previous.promised_epoch, previous.followed_epoch, next.promised_epoch,
+               next.followed_epoch);
+  KEELKV_CHECK(
+      next.exclusion_commit_epoch <= next.followed_epoch &&
+          next.followed_epoch <= next.promised_epoch,
+      "shard {} would have exclusion_commit_epoch {}, followed_epoch {} and promised_epoch {}",
+      shard_id, next.exclusion_commit_epoch, next.followed_epoch, next.promised_epoch);
+  KEELKV_CHECK(next.voting_generation <= next.followed_epoch,
+               "shard {} would vote in generation {} with followed_epoch {}", shard_id,
+               next.voting_generation, next.followed_epoch);
+  KEELKV_CHECK(next.reported_commit >= previous.reported_commit,
+               "shard {} would forget the reported commit at lsn {}", shard_id,
+               previous.reported_commit.lsn);
+}
+
 }  // namespace
 
 Acceptor::Acceptor(ShardId shard_id, const std::string& node_name, LeaseGrantor& lease_grantor,
@@ -51,6 +70,7 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.incarnation = storage_.get_incarnation();
   status.synced_sequence = storage_.get_synced_sequence();
   status.lease = lease_.get_status(now);
+  status.lease.last_renewal_id = lease_.get_last_renewal_id();
   if (log_ == nullptr) return status;
   status.exists = true;
   status.space_level = storage_.get_space_level();
@@ -116,12 +136,15 @@ void Acceptor::record_reported_commit(Position position) {
 }
 
 bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
-  if (find_own_member(prepare.proposed_membership) == nullptr) return false;
+  if (find_own_member(prepare.proposed_membership) == nullptr &&
+      !is_predecessor_in(prepare.proposed_membership)) {
+    return false;
+  }
   const bool is_same_proposer = prepare.proposer == state_.promised_proposer;
   if (prepare.epoch <= state_.promised_epoch) {
     return prepare.epoch == state_.promised_epoch && is_same_proposer;
   }
-  if (!is_same_proposer && !has_lease_ended(lease_.get_status(now), prepare.lease_evidence)) {
+  if (!is_same_proposer && !has_lease_ended(get_status(now).lease, prepare.lease_evidence)) {
     reach_injection_point("log_prepare_refused_by_lease");
     return false;
   }
@@ -140,12 +163,15 @@ bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
 bool Acceptor::accept_leader(const Lead& lead, MonotonicTime now) {
   const Member* member = find_own_member(lead.membership);
   const bool is_learner = lead.learner == storage_.get_incarnation();
-  if (lead.epoch < state_.promised_epoch || (member == nullptr && !is_learner)) return false;
-
-  if (lead.epoch != get_accepted_epoch()) {
-    // A learner's data may stem from an earlier membership, and has no known relation to this log.
-    const bool must_discard = member == nullptr ? lead.epoch != state_.followed_epoch
-                                                : member->discard_epoch > state_.followed_epoch;
+  if (lead.epoch < state_.promised_epoch ||
+      (member == nullptr && !is_learner && !is_predecessor_in(lead.membership))) {
+    return false;
+  }
+  // A learner's data may stem from an earlier membership, and has no known relation to this log.
+  const bool must_discard =
+      member != nullptr ? member->discard_epoch > state_.followed_epoch
+                        : is_learner && (lead.epoch != state_.followed_epoch || !state_.is_damaged);
+  if (lead.epoch != get_accepted_epoch() || must_discard) {
     if (log_ != nullptr && !reconcile_with_leader(lead, must_discard)) return false;
     record_promise(lead.epoch, lead.proposer, lead.membership, lead.exclusion, /*is_elected=*/true);
     leader_epoch_ = lead.epoch;
@@ -246,7 +272,14 @@ const Member* Acceptor::find_own_member(const Membership& membership) const {
   return member == membership.end() ? nullptr : &*member;
 }
 
+bool Acceptor::is_predecessor_in(const Membership& membership) const {
+  return std::ranges::any_of(membership, [this](const Member& member) {
+    return can_vote_for(state_, storage_.get_incarnation(), member);
+  });
+}
+
 void Acceptor::write_state(const AcceptorState& state) {
+  check_transition(shard_id_, state_, state);
   if (log_ == nullptr) {
     log_ = &storage_.create_log(shard_id_, encode_state(state));
   } else if (state != state_) {
@@ -295,10 +328,6 @@ void Acceptor::discard_log(const Membership& leader_membership,
 
 void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership& membership,
                               const std::optional<Exclusion>& exclusion, bool is_elected) {
-  KEELKV_CHECK(
-      epoch >= state_.promised_epoch && epoch >= state_.followed_epoch,
-      "shard {} would promise epoch {} after it has promised epoch {} and followed epoch {}",
-      shard_id_, epoch, state_.promised_epoch, state_.followed_epoch);
   lease_.bind_confirmer(epoch, {});
   if (proposer != state_.promised_proposer) {
     term_start_epoch_ = epoch;
@@ -309,6 +338,9 @@ void Acceptor::record_promise(Epoch epoch, ProposerId proposer, const Membership
   state.promised_epoch = epoch;
   state.promised_proposer = proposer;
   state.membership = membership;
+  for (Member& member : state.membership) {
+    if (!confirms_predecessor(state_.membership, member)) member.predecessor.reset();
+  }
   if (exclusion != state.exclusion && !reach_injection_point("bug_keep_exclusion_after_promise")) {
     state.exclusion_commit_epoch = 0;
   }
@@ -330,6 +362,9 @@ void Acceptor::match_position(Position position) {
 
 // Stores the entries, which belong to the leader's log, that continue the matched prefix.
 bool Acceptor::store_entries(std::string_view entries, Lsn max_lsn) {
+  KEELKV_CHECK(get_accepted_epoch() != 0,
+               "shard {} would store entries of epoch {} with promised_epoch {}", shard_id_,
+               leader_epoch_, state_.promised_epoch);
   while (!entries.empty() && matched_lsn_ < max_lsn) {
     const std::optional<EntryView> entry = take_verified_entry(entries);
     if (!entry || entry->header.epoch > leader_epoch_) return false;
@@ -340,6 +375,9 @@ bool Acceptor::store_entries(std::string_view entries, Lsn max_lsn) {
       log_->append(*entry);
     } else if (!contains(entry->get_end())) {
       reach_injection_point("log_truncated_at_epoch_mismatch");
+      KEELKV_CHECK(matched_lsn_ >= commit_lsn_,
+                   "shard {} would truncate after lsn {} with commit lsn {}", shard_id_,
+                   matched_lsn_, commit_lsn_);
       log_->truncate_after(matched_lsn_);
       log_->append(*entry);
     }

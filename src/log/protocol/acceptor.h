@@ -68,6 +68,7 @@ class Acceptor {
 
  private:
   const Member* find_own_member(const Membership& membership) const;
+  bool is_predecessor_in(const Membership& membership) const;
   void write_state(const AcceptorState& state);
   bool reconcile_with_leader(const Lead& lead, bool is_obsolete);
   // Deletes the log, or quarantines it if the leader's log may lack an acknowledged write.

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 8;
 constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;  // By all concurrent reads together.
 constexpr Duration kReadTimeout = 1s;                   // For each result.
+constexpr int kReadTimeoutInLeads = 10;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr std::size_t kMaxRetryDelayDoublings = 7;
 constexpr Duration kCopyPollInterval = 10ms;
@@ -37,6 +38,18 @@ void CatchUp::add_log(std::shared_ptr<HostedLog> log) {
   next_poll_time_ = MonotonicTime::min();
 }
 
+void CatchUp::handle_lead(ShardId shard_id) {
+  const auto iterator = tasks_.find(shard_id);
+  if (iterator == tasks_.end()) return;
+  Task& task = iterator->second;
+  const bool has_timed_out = ++task.lead_count >= kReadTimeoutInLeads;
+  if (task.is_reading && !has_timed_out) return;
+  const MonotonicTime now = context_.environment.get_time();
+  if (has_timed_out) rate_limit_time_ = std::min(rate_limit_time_, now);
+  task.deadline = std::min(task.deadline, now);
+  next_poll_time_ = now;
+}
+
 void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
                                  std::string_view entries) {
   const auto iterator = tasks_.find(shard_id);
@@ -60,6 +73,7 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
   if (is_stored) {
     reach_injection_point("log_caught_up_from_peer");
     task.failure_count = 0;
+    task.lead_count = 0;
     task.is_far_behind = estimate_missing_bytes(acceptor, result.previous_lsn, entries.size()) >=
                          static_cast<double>(context_.options.min_segment_copy_bytes);
     task.log->schedule_acknowledgement();
@@ -138,8 +152,12 @@ bool CatchUp::defer_to_segment_copy(Task& task, MonotonicTime now) {
   return true;
 }
 
-const NodeAddress& CatchUp::get_peer(const Task& task) {
-  return task.log->get_acceptor().get_state().membership[task.peer_index].node;
+const NodeAddress& CatchUp::get_peer(const Task& task) const {
+  const Member& member = task.log->get_acceptor().get_state().membership[task.peer_index];
+  const bool is_own_member = member.node.name == context_.options.node_name;
+  return is_own_member && member.predecessor && !task.log->get_acceptor().is_voting()
+             ? member.predecessor->node
+             : member.node;
 }
 
 void CatchUp::start_read(Task& task, MonotonicTime now) {
@@ -152,6 +170,7 @@ void CatchUp::start_read(Task& task, MonotonicTime now) {
   request.max_bytes = kMaxRequestedBytes / std::min(tasks_.size(), kMaxConcurrentReads);
   context_.sender.send(connection, task.log->get_shard_id(), request);
   task.is_reading = true;
+  task.lead_count = 0;
   task.deadline = now + kReadTimeout;
   ++read_count_;
 }

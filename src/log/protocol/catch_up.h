@@ -17,6 +17,9 @@ class CatchUp {
 
   // Does nothing if `log` is already catching up.
   void add_log(std::shared_ptr<HostedLog> log);
+  // The leader repeats its Lead during a catch-up, which therefore continues even if this node's
+  // clock has stopped.
+  void handle_lead(ShardId shard_id);
 
   void handle_connected(ConnectionId connection) { open_connections_.insert(connection); }
   void handle_disconnected(ConnectionId connection) { open_connections_.erase(connection); }
@@ -35,9 +38,11 @@ class CatchUp {
     bool is_far_behind = false;  // As of the last read, which the current peer has served.
     MonotonicTime deadline;      // Of the read, or of the delay before the next one.
     std::size_t failure_count = 0;
+    int lead_count = 0;  // It counts from the start of a read, or from its last result.
   };
 
-  static const NodeAddress& get_peer(const Task& task);
+  // A new member reads from its predecessor when its own index has the turn.
+  const NodeAddress& get_peer(const Task& task) const;
   bool defer_to_segment_copy(Task& task, MonotonicTime now);
   void start_read(Task& task, MonotonicTime now);
   void finish_read(Task& task);

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/check.h"
 #include "base/injection.h"
 #include "base/overloaded.h"
 
@@ -170,10 +171,13 @@ void HostedLog::handle_append(ConnectionId connection, const Append& request,
 
 void HostedLog::handle_lead(ConnectionId connection, const Lead& lead) {
   const bool is_new_epoch = lead.epoch != acceptor_.get_accepted_epoch();
+  const std::uint64_t deletion_count = acceptor_.get_deletion_count();
   if (!acceptor_.accept_leader(lead, context_.environment.get_time())) {
     context_.sender.send(connection, shard_id_, make_status());
     return;
   }
+  // A predecessor that becomes a learner discards its log within one epoch.
+  if (acceptor_.get_deletion_count() != deletion_count) acknowledged_epoch_ = 0;
   is_status_due_ |= is_new_epoch;
   leader_connection_ = connection;
   // A promise of this epoch to a candidate that lost must not be reported any more.
@@ -308,6 +312,12 @@ void HostedLog::send_feed(FeedSender& feed) {
 }
 
 void HostedLog::send_append_result(AppendOutcome outcome) {
+  KEELKV_CHECK(
+      acknowledged_epoch_ == acceptor_.get_state().promised_epoch &&
+          durable_lsn_ <= acceptor_.get_matched_lsn(),
+      "shard {} would acknowledge lsn {} in epoch {} with matched lsn {} and promised_epoch {}",
+      shard_id_, durable_lsn_, acknowledged_epoch_, acceptor_.get_matched_lsn(),
+      acceptor_.get_state().promised_epoch);
   context_.sender.send(leader_connection_, shard_id_,
                        AppendResult{acknowledged_epoch_, context_.storage.get_incarnation(),
                                     outcome, acceptor_.get_matched_lsn(), durable_lsn_});

@@ -57,6 +57,8 @@ struct LeaseStatus {
   MachineId machine_id = 0;  // Of the grantor.
   ConfirmerId confirmer_id;  // Of the holder's newest binding.
   bool is_revoked = false;   // The grantor is that confirmer, and the connection has closed.
+  // Like renewal_id, in any phase. It is 0 in a status that nobody has asked for.
+  RenewalId last_renewal_id = 0;
 
   bool is_unexpired() const {
     return phase == LeasePhase::kCurrent || phase == LeasePhase::kOverdue;
@@ -69,6 +71,8 @@ struct LeaseEvidence {
   // A second machine has timed get_observed_duration() since each of these was reported.
   std::vector<RenewalId> lapsed_renewal_ids;
   std::vector<ConfirmerId> revoked_confirmer_ids;
+  // Two machines other than the grantor have timed a whole lease since each of these was reported.
+  std::vector<RenewalId> expired_renewal_ids;
 };
 
 bool is_lease_revoked(const LeaseStatus& lease, const LeaseEvidence& evidence);

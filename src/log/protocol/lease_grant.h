@@ -21,6 +21,7 @@ class LeaseGrant {
   explicit LeaseGrant(LeaseGrantor& grantor) : grantor_(grantor) {}
 
   LeaseStatus get_status(MonotonicTime now) const;
+  RenewalId get_last_renewal_id() const { return renewal_id_; }
   // Returns when `phase` ends without a renewal, or MonotonicTime::max() if it does not.
   MonotonicTime get_phase_end(LeasePhase phase) const;
 

@@ -63,6 +63,7 @@ class LogServiceImplementation final : public LogService {
       if (const auto* append = std::get_if<Append>(&message->body)) {
         defer_sync(previous_sequence, append->max_sync_delay);
       }
+      if (std::holds_alternative<Lead>(message->body)) catch_up_.handle_lead(message->shard_id);
       if (log->is_behind()) catch_up_.add_log(log);
     }
   }

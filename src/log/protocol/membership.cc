@@ -32,6 +32,16 @@ void merge_membership(Membership& membership, const Membership& other) {
   }
 }
 
+bool confirms_predecessor(const Membership& membership, const Member& successor) {
+  const auto get_identity = [](const auto& member) {
+    return std::pair(member.incarnation, member.generation);
+  };
+  return successor.predecessor && std::ranges::any_of(membership, [&](const Member& member) {
+           return get_identity(member) == get_identity(*successor.predecessor) ||
+                  (get_identity(member) == get_identity(successor) && member.predecessor);
+         });
+}
+
 bool was_forced_after(const Membership& membership, Epoch epoch) {
   return std::ranges::all_of(membership,
                              [epoch](const Member& member) { return member.move_epoch > epoch; });

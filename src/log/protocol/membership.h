@@ -31,7 +31,17 @@ struct NodeAddress {
   auto operator<=>(const NodeAddress&) const = default;
 };
 
+// The voting member that a move replaces.
+struct Predecessor {
+  NodeAddress node;
+  Incarnation incarnation = 0;
+  Epoch generation = 0;
+
+  bool operator==(const Predecessor&) const = default;
+};
+
 struct Member {
+  static constexpr std::size_t kReleasedFieldCount = 5;
   NodeAddress node;
   Incarnation incarnation = 0;
   // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
@@ -40,6 +50,8 @@ struct Member {
   Epoch move_epoch = 0;
   // Epoch of the last forced recovery that the member missed. It discards all older data.
   Epoch discard_epoch = 0;
+  // It votes in elections instead of this incarnation, until that has voted.
+  std::optional<Predecessor> predecessor;
 
   bool operator==(const Member&) const = default;
 };
@@ -55,6 +67,10 @@ bool has_newer_member(const Membership& membership, const Membership& other);
 // Replaces each member of `membership` that its counterpart in `other` supersedes, and keeps the
 // higher discard_epoch of the two.
 void merge_membership(Membership& membership, const Membership& other);
+
+// Returns true if `membership` contains the predecessor of `successor`, or contains `successor`
+// with a predecessor.
+bool confirms_predecessor(const Membership& membership, const Member& successor);
 
 // Returns true if a forced recovery has followed `epoch`, or all members have moved since.
 bool was_forced_after(const Membership& membership, Epoch epoch);

@@ -4,6 +4,13 @@
 
 namespace keelkv::log {
 
+bool can_vote_for(const AcceptorState& state, Incarnation incarnation, const Member& successor) {
+  return confirms_predecessor(state.membership, successor) && !state.is_damaged &&
+         successor.predecessor->incarnation == incarnation &&
+         state.voting_incarnation == incarnation &&
+         state.voting_generation == successor.predecessor->generation;
+}
+
 std::optional<Message> decode_message(std::string_view bytes) {
   ByteReader reader(bytes);
   std::optional<Message> message(std::in_place);

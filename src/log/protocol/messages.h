@@ -50,6 +50,10 @@ struct AcceptorState {
   bool operator==(const AcceptorState&) const = default;
 };
 
+// Returns true if the node with `state` and `incarnation` is the predecessor of `successor`, has
+// lost nothing since it voted, and has promised for no other successor.
+bool can_vote_for(const AcceptorState& state, Incarnation incarnation, const Member& successor);
+
 // One log as one log node sees it.
 struct LogStatus {
   static constexpr std::string_view kSchema = "keelkv.schema.LogStatus";

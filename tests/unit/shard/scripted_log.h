@@ -173,6 +173,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   ReadRound get_read_round() const override { return session->get_read_round(); }
   bool send_confirmation_requests() override { return false; }
   void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
+  void set_cluster_version(ClusterVersion /*version*/) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
   void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
