@@ -306,6 +306,10 @@ bool CommandPort::is_idle() const {
 }
 
 void CommandPort::schedule_at(MonotonicTime time, std::function<void()> action) {
+  // A busy worker handles further messages of the log before it wakes a client.
+  if (workload_.uses_gateways && workload_.scheduler.draw_chance(0.1)) {
+    time += workload_.scheduler.draw_log_uniform_duration(10us, 20ms);
+  }
   node_.get_worker().schedule(node_.get_clock().get_delay_until(time), std::move(action));
 }
 
