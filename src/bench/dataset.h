@@ -13,6 +13,7 @@
 
 #include "base/slot.h"
 #include "bench/options.h"
+#include "bench/record_generator.h"
 
 namespace keelkv::bench {
 
@@ -48,6 +49,7 @@ class Dataset {
   explicit Dataset(const DatasetOptions& options);
 
   const DatasetOptions& get_options() const { return options_; }
+  const RecordGenerator& get_records() const { return records_; }
   Slot get_slot(Item item) const {
     const auto [first, last] = options_.slots;
     // Multiplying by a prime above kSlotCount permutes the slots of any range.
@@ -90,6 +92,7 @@ class Dataset {
   std::uint64_t hash_item(Item item, std::uint32_t detail) const;
 
   DatasetOptions options_;
+  RecordGenerator records_{options_};
   // For each slot, a hash tag such as {a0Z}.
   std::vector<std::string> hash_tags_;
   std::vector<Item> first_members_;

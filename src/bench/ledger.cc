@@ -23,7 +23,10 @@ std::string format_header(const DatasetOptions& options) {
 
 Ledger::Ledger(const DatasetOptions& options)
     : options_(options),
-      fields_per_item_(options.workload == WorkloadKind::kGame ? kGameFieldCount : 1),
+      fields_per_item_(options.workload == WorkloadKind::kGame ||
+                               options.workload == WorkloadKind::kPlayers
+                           ? kGameFieldCount
+                           : 1),
       entries_(options.item_count * fields_per_item_) {}
 
 bool Ledger::is_any_write_pending(Item item) const {

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "bench/command_encoding.h"
+#include "bench/player_operations.h"
 #include "bench/reply_reader.h"
 #include "resp/numbers.h"
 
@@ -435,6 +436,8 @@ Workload get_workload(WorkloadKind kind) {
       return {kStringsLoad, kStringsMix, kStringsAudit};
     case WorkloadKind::kLeaderboard:
       return {kLeaderboardLoad, kLeaderboardMix, kLeaderboardAudit};
+    case WorkloadKind::kPlayers:
+      return get_player_workload();
   }
   std::unreachable();
 }

@@ -15,7 +15,8 @@
 
 namespace keelkv::bench {
 
-enum class WorkloadKind : std::uint8_t { kGame, kStrings, kLeaderboard };
+enum class WorkloadKind : std::uint8_t { kGame, kStrings, kLeaderboard, kPlayers };
+enum class RecordFormat : std::uint8_t { kJson, kProtobuf, kCompressed };
 
 // Determines every key and value.
 struct DatasetOptions {
@@ -30,6 +31,9 @@ struct DatasetOptions {
   bool has_ttl = false;
   // Gives each thread items in every shard, instead of one range of slots.
   bool scatters_slots = false;
+  // These are for WorkloadKind::kPlayers. If `records` is not null, they replace generated ones.
+  RecordFormat record_format = RecordFormat::kJson;
+  std::shared_ptr<const std::vector<std::string>> records;
 
   bool operator==(const DatasetOptions&) const = default;
 };
@@ -50,6 +54,11 @@ struct Options {
   double write_fraction = 1.0 / 6;
   // The exponent of the Zipf distribution over each thread's items, from 0 (uniform) to below 1.
   double skew = 0.9;
+  // These are for WorkloadKind::kPlayers. `cold_fraction` of the requests go to any player.
+  double online_fraction = 0.1;
+  double cold_fraction = 0;
+  // Four million players with sessions of an hour, at 1.8 million requests per second.
+  std::uint32_t requests_per_login = 1600;
 
   std::uint32_t thread_count = 2;
   std::uint32_t connection_count = 200;

@@ -12,6 +12,10 @@ namespace {
 
 constexpr int kMaxWriteAttempts = 64;
 
+bool has_logins(const Options& options) {
+  return options.dataset.workload == WorkloadKind::kPlayers;
+}
+
 // Multiplying by the result, modulo `item_count`, permutes the items and separates neighbors.
 std::uint64_t choose_scatter_factor(std::uint64_t item_count) {
   auto factor = static_cast<std::uint64_t>(static_cast<double>(item_count) / std::numbers::phi);
@@ -56,8 +60,12 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
       scatter_factor_(choose_scatter_factor(items.end - items.first)),
       scatter_offset_(RandomGenerator(std::uint64_t{options.dataset.seed} << 32 | items.first)
                           .generate_below(items.end - items.first)),
+      online_count_(std::ceil((items.end - items.first) *
+                              (has_logins(options) ? options.online_fraction : 1))),
+      cold_fraction_(has_logins(options) ? options.cold_fraction : 0),
+      requests_per_login_(has_logins(options) ? options.requests_per_login : 0),
       inverse_exponent_(1 / (1 - options.skew)),
-      rank_scale_(std::pow(items.end - items.first + 1.0, 1 - options.skew) - 1),
+      rank_scale_(std::pow(online_count_ + 1.0, 1 - options.skew) - 1),
       random_(generate_random_integer()),
       cumulative_weights_(
           compute_cumulative_weights(workload_.operations, options.write_fraction)) {
@@ -65,6 +73,9 @@ RequestGenerator::RequestGenerator(const Options& options, const Dataset& datase
 }
 
 Request RequestGenerator::generate_request() {
+  if (requests_per_login_ > 0) {
+    if (std::optional<Request> request = continue_login()) return *request;
+  }
   const Operation* operation = &draw_operation();
   if (operation->is_write()) {
     if (std::optional<Request> request = generate_write(*operation)) return *request;
@@ -107,10 +118,28 @@ std::optional<Request> RequestGenerator::generate_scan_request() {
 
 // Inverts the cumulative distribution of the continuous approximation of Zipf's law.
 Item RequestGenerator::draw_skewed_item() {
-  const std::uint64_t item_count = items_.end - items_.first;
+  if (cold_fraction_ > 0 && random_.generate_fraction() < cold_fraction_) {
+    return items_.first + random_.generate_below(items_.end - items_.first);
+  }
   const auto rank = static_cast<std::uint64_t>(
       std::pow(1 + rank_scale_ * random_.generate_fraction(), inverse_exponent_));
-  return items_.first + (rank * scatter_factor_ + scatter_offset_) % item_count;
+  return get_ranked_item(login_count_ + rank);
+}
+
+Item RequestGenerator::get_ranked_item(std::uint64_t rank) const {
+  return items_.first + (rank * scatter_factor_ + scatter_offset_) % (items_.end - items_.first);
+}
+
+// A player who logs in reads each of their keys.
+std::optional<Request> RequestGenerator::continue_login() {
+  const std::span<const Operation* const> reads = workload_.audit_operations;
+  if (request_count_since_login_ >= std::max<std::size_t>(requests_per_login_, reads.size())) {
+    request_count_since_login_ = 0;
+    ++login_count_;
+  }
+  const std::uint64_t index = request_count_since_login_++;
+  if (index >= reads.size()) return std::nullopt;
+  return make_request(*reads[index], get_ranked_item(login_count_ + online_count_));
 }
 
 Item RequestGenerator::take_item() {

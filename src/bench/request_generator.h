@@ -39,7 +39,9 @@ class RequestGenerator {
   static constexpr std::size_t kPrefetchDistance = 8;
 
   Item draw_skewed_item();
+  Item get_ranked_item(std::uint64_t rank) const;
   Item take_item();
+  std::optional<Request> continue_login();
   const Operation& draw_operation();
   std::optional<Request> generate_write(const Operation& operation);
   Request begin_write(const Operation& operation, Item item);
@@ -53,6 +55,13 @@ class RequestGenerator {
   const std::uint64_t scatter_factor_;
   // Depends on the seed, so that generators that share a cluster have different hot shards.
   const std::uint64_t scatter_offset_;
+  // The online players are a window of ranks, which each login advances by one. In the other
+  // workloads it covers all items, and `requests_per_login_` is 0.
+  const std::uint64_t online_count_;
+  const double cold_fraction_;
+  const std::uint32_t requests_per_login_;
+  std::uint64_t login_count_ = 0;
+  std::uint64_t request_count_since_login_ = 0;
   const double inverse_exponent_;
   const double rank_scale_;
   RandomGenerator random_;

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <fstream>
 #include <map>
 
 #include "base/random.h"
@@ -25,6 +26,7 @@ struct BenchArguments {
   std::vector<std::string> client_sites;
   std::vector<std::string> server_sites;
   std::string relay_address;
+  std::string record_file;
   std::optional<std::uint32_t> seed;
   std::optional<std::uint32_t> leaderboard_count;
   std::pair<Slot, Slot> slots{0, kSlotCount - 1};
@@ -64,6 +66,17 @@ Status add_sites(const BenchArguments& arguments, bench::Options& options) {
   return {};
 }
 
+Result<std::shared_ptr<const std::vector<std::string>>> read_records(const std::string& path) {
+  const auto records = std::make_shared<std::vector<std::string>>();
+  std::ifstream file(path);
+  if (!file) return make_system_error(errno, "cannot open " + path);
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) records->push_back(line);
+  }
+  if (records->empty()) return make_error(ErrorCode::kInvalidArgument, "{} has no records", path);
+  return records;
+}
+
 Result<bench::Options> make_options(const BenchArguments& arguments) {
   bench::Options options = arguments.options;
   KEELKV_RETURN_IF_ERROR(add_sites(arguments, options));
@@ -80,6 +93,9 @@ Result<bench::Options> make_options(const BenchArguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--slots {}-{} must include a slot for every {} items", first_slot, last_slot,
                       Dataset::kMaxItemsPerSlot);
+  }
+  if (!arguments.record_file.empty()) {
+    KEELKV_ASSIGN_OR_RETURN(options.dataset.records, read_records(arguments.record_file));
   }
   if (options.request_limit) options.warmup = {};
   // Each thread needs a connection, and at least one match's players.
@@ -129,6 +145,7 @@ void add_duration_option(CLI::App& group, const std::string& name, Duration& dur
 void add_data_options(CLI::App& group, BenchArguments& arguments) {
   static const std::map<std::string, WorkloadKind> kWorkloads = {
       {"game", WorkloadKind::kGame},
+      {"players", WorkloadKind::kPlayers},
       {"strings", WorkloadKind::kStrings},
       {"leaderboard", WorkloadKind::kLeaderboard}};
   bench::DatasetOptions& dataset = arguments.options.dataset;
@@ -136,7 +153,7 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       .add_option_function<std::string>(
           "--workload",
           [&dataset](const std::string& name) { dataset.workload = kWorkloads.at(name); },
-          "The game's mix, SET and GET, or ZADD and ZREVRANK")
+          "The game's mix, whole players of 50 KB, SET and GET, or ZADD and ZREVRANK")
       ->check(CLI::IsMember(kWorkloads))
       ->default_str("game");
   group.add_option("--players,--keys", dataset.item_count, "Players, keys or members to load")
@@ -168,6 +185,40 @@ void add_data_options(CLI::App& group, BenchArguments& arguments) {
       ->needs(seed);
   group.add_flag("!--no-audit", arguments.options.should_audit,
                  "Do not read every value back at the end");
+}
+
+void add_player_options(CLI::App& group, BenchArguments& arguments) {
+  using bench::RecordFormat;
+  static const std::map<std::string, RecordFormat> kFormats = {
+      {"json", RecordFormat::kJson},
+      {"protobuf", RecordFormat::kProtobuf},
+      {"compressed", RecordFormat::kCompressed}};
+  bench::Options& options = arguments.options;
+  group
+      .add_option_function<std::string>(
+          "--records",
+          [&options](const std::string& name) {
+            options.dataset.record_format = kFormats.at(name);
+          },
+          "Format of the generated records")
+      ->check(CLI::IsMember(kFormats))
+      ->default_str("json");
+  group
+      .add_option("--record-file", arguments.record_file, "Draw the records from this file's lines")
+      ->type_name("FILE");
+  group.add_option("--online-fraction", options.online_fraction, "Share of players who are online")
+      ->check(make_range_check(1e-6, 1))
+      ->capture_default_str();
+  group
+      .add_option("--cold-fraction", options.cold_fraction,
+                  "Share of requests for any player, online or not")
+      ->check(make_range_check(0, 1))
+      ->capture_default_str();
+  group
+      .add_option("--requests-per-login", options.requests_per_login,
+                  "A player logs in, and another logs out, after this many requests")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
 }
 
 void add_load_options(CLI::App& group, bench::Options& options) {
@@ -249,6 +300,7 @@ void add_bench_command(CLI::App& application) {
       ->type_name("HOST:PORT")
       ->required();
   add_data_options(*command.add_option_group("Data"), *arguments);
+  add_player_options(*command.add_option_group("Players workload"), *arguments);
   add_load_options(*command.add_option_group("Load"), arguments->options);
   add_client_options(*command.add_option_group("Clients"), *arguments);
   add_site_options(*command.add_option_group("Sites"), *arguments);

@@ -14,7 +14,7 @@ def server(tmp_path_factory, require_conda_tools):
         yield valkey
 
 
-@pytest.mark.parametrize("workload", ["game", "strings", "leaderboard"])
+@pytest.mark.parametrize("workload", ["game", "players", "strings", "leaderboard"])
 @pytest.mark.parametrize("rate", [0, 40_000])
 def test_correct_server_passes(server, workload, rate):
     report = run_bench(server.addresses, workload=workload, rate=rate, **SMALL_RUN)
@@ -39,6 +39,23 @@ def test_audit_reports_rolled_back_keys(server, tmp_path, seed, prefix):
     report = run_bench(server.addresses, check=False, duration=0, **options)
     assert not report["passed"]
     assert report["audit"]["wrong_answers"] > 0
+
+
+@pytest.mark.parametrize("seed, records", enumerate(["json", "protobuf", "compressed"], 100))
+def test_audit_reports_each_changed_key_of_a_player(server, tmp_path, seed, records):
+    options = {"workload": "players", "records": records, "players": 16, "seed": seed}
+    options |= {"state": tmp_path / "state", "slots": "0-0"}
+    run_bench(server.addresses, duration=0, **options)
+    with Connection(server.address, decode=False) as connection:
+        keys = connection.execute("KEYS", f"*{seed:06x}00000000")
+        old_values = {key: connection.execute("DUMP", key) for key in keys}
+        run_bench(server.addresses, requests=5000, write_fraction=0.9, cold_fraction=1, **options)
+        for key, value in old_values.items():
+            connection.execute("RESTORE", key, 0, value, "REPLACE")
+            connection.execute("RESTORE", key[:-1] + b"1", 0, value, "REPLACE")
+    report = run_bench(server.addresses, check=False, duration=0, **options)
+    # The first player's six written keys are old, and all eleven of the second are another's.
+    assert report["audit"]["wrong_answers"] == 6 + 11
 
 
 def test_measurement_reports_changed_value(server, tmp_path):
