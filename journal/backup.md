@@ -30,7 +30,8 @@ it has reached that LSN.
 A small shard is snapshotted and trimmed within milliseconds, well inside one interval, so most
 snapshots would leave a gap. The archiver therefore asks the log nodes to hold the trim. The hold is
 not stored, lasts 60 s, is renewed only after a round that reached the archive, and is ignored when
-the disk is short. An outage costs a gap in the archive, never a write.
+the disk is short. An outage costs a gap in the archive, never a write. The hold is
+[now renewed during an outage too](independent-check.md#decisions-on-those-caveats).
 
 ## Physical or logical restore
 

@@ -84,7 +84,8 @@ a cluster without passwords, since the node cannot know whether one was set. The
 trip between sites for each replica read, which removes the reason to read from a replica, or no bound, which
 lets a revoked user read everything up to the isolation for good. During those 10 s the node receives
 no new data, so a revoked user sees only what it was allowed to see before. A shorter lease would
-turn a stalled control thread into an outage; 10 s is ten missed rounds.
+turn a stalled control thread into an outage; 10 s is ten missed rounds. A change of users is
+[now acknowledged only after that time](independent-check.md#decisions-on-those-caveats).
 
 ## The credential for recovery
 

@@ -181,6 +181,23 @@ the firing of alerts were not tried again. The advice for Lettuce and redis-rs h
 | `DBSIZE` counts a key until it is deleted | A partition | The isolated replica counted two expired keys, as did `CLUSTER COUNTKEYSINSLOT` |
 | Stock clients resend | A crash | A write without a token applies twice |
 
+### Decisions on those caveats
+
+**Revocation on a node that is cut off: fixed.** No message reaches that node, so only its lease can end its service. The fault was
+that `ACL DELUSER` reported success after 3 s while the lease still ran. A change of users now waits for the leases of the nodes that have
+not applied it, so it takes 11 s while one is unreachable. It still applies at once on all other nodes. Confirming every replica read across
+sites would avoid that wait, and remove the reason to read from a replica. The test used to sleep for a lease after the reply, and now does not.
+
+**`KEELKV AUTH` with the last known password: no design can fix it.** A node that is cut off sees the same messages whether the other two
+sites have disabled a user or have been destroyed. In the second case the operator must get in to diagnose and recover, so in the first
+the same credential is accepted. A separate recovery secret has the same problem when it is rotated. What can be limited is limited: such a
+connection reaches no data, and is checked again as soon as the node has the current users.
+
+**The archive is unreachable for more than 60 s: fixed.** The archiver renewed its trim hold only after a round that reached the archive.
+That protected the log nodes' disks a second time, since they ignore holds when space is low. A separate thread now renews the hold, also
+while a round hangs. Two limits remain. A finite disk must eventually choose between a gap and refusing writes. And a log node cannot
+tell a silent archiver from one that was removed, so it trims after 60 s; a second archiver on another machine covers that.
+
 ### Review of the test edits since 9d4fcc2
 
 | Edit | Verdict |

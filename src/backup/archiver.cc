@@ -55,7 +55,17 @@ Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions option
 
 Archiver::~Archiver() {
   stop_source_.request_stop();
-  if (has_held_trimming_) release_trim_hold(log_nodes_, list_log_nodes(), id_);
+  if (!trim_hold_) return;
+  send_trim_hold(log_nodes_, list_log_nodes(), {.reader_id = id_, .is_released = true});
+}
+
+void Archiver::renew_trim_hold() {
+  std::unique_lock lock(hold_mutex_);
+  if (!trim_hold_) return;
+  const log::HoldTrimming hold = *trim_hold_;
+  const std::set<io::PeerAddress> nodes = holding_nodes_;
+  lock.unlock();
+  send_trim_hold(log_nodes_, nodes, hold);
 }
 
 Status Archiver::run_round() {
@@ -71,9 +81,14 @@ Status Archiver::run_round() {
 }
 
 Status Archiver::archive_cluster() {
-  has_held_trimming_ |= is_archive_writable_;
+  const std::optional<log::HoldTrimming> hold = make_trim_hold();
+  if (hold) {
+    const std::lock_guard lock(hold_mutex_);
+    trim_hold_ = hold;
+    holding_nodes_ = list_log_nodes();
+  }
   KEELKV_ASSIGN_OR_RETURN(ClusterExtents cluster,
-                          query_extents(log_nodes_, list_log_nodes(), make_trim_hold()));
+                          query_extents(log_nodes_, list_log_nodes(), hold));
   round_time_ = cluster.start_time;
   if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
   KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "backup/shard_archiver.h"
 #include "backup/verifier.h"
@@ -27,6 +28,9 @@ class Archiver {
   // Archives what is committed now, and updates the catalog. Snapshot copies and verification run
   // in the background and enter the catalog in a later round. A failed round can be repeated.
   Status run_round();
+
+  // Thread-safe. Repeats the last trim hold, which rounds do not while the archive fails or hangs.
+  void renew_trim_hold();
 
   // Returns the catalog as it was last written.
   const Catalog& get_catalog() const { return durable_catalog_; }
@@ -63,7 +67,10 @@ class Archiver {
   std::set<std::optional<std::uint64_t>> expected_writer_ids_;
   bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
-  bool has_held_trimming_ = false;
+  // The mutex guards the last hold and the nodes to which it was sent.
+  std::mutex hold_mutex_;
+  std::optional<log::HoldTrimming> trim_hold_;
+  std::set<io::PeerAddress> holding_nodes_;
   UnixMilliseconds round_time_ = 0;
 
   control::ClusterMap map_;

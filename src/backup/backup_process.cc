@@ -12,6 +12,7 @@ namespace keelkv::backup {
 namespace {
 
 constexpr Duration kOnceRoundInterval = 200ms;
+constexpr Duration kHoldRenewalInterval = log::kTrimHoldDuration / 4;
 
 // How long a log may keep an uncommitted tail before a single backup gives up.
 constexpr Duration kCommitTimeout = 60s;
@@ -49,6 +50,7 @@ class ContinuousBackup {
           server, io::HttpServer::open(loop_, *options_.metrics_endpoint, make_routes()));
     }
     start_round();
+    hold_timer_.start_after(kHoldRenewalInterval);
     loop_.run_until([this] { return (is_stopping_ || is_misconfigured()) && !is_round_running_; });
     return is_stopping_ ? Status() : last_status_;
   }
@@ -67,6 +69,13 @@ class ContinuousBackup {
     } else {
       log_error("cannot reload the credentials and certificates: {}", status.error().message);
     }
+  }
+
+  void renew_trim_hold() {
+    hold_thread_.submit([this] {
+      archiver_.renew_trim_hold();
+      loop_.post([this] { hold_timer_.start_after(kHoldRenewalInterval); });
+    });
   }
 
   void start_round() {
@@ -136,6 +145,8 @@ class ContinuousBackup {
   io::Timer round_timer_;
   io::SignalWatcher signal_watcher_;
   io::ThreadPool round_thread_;
+  io::Timer hold_timer_{loop_, [this] { renew_trim_hold(); }};
+  io::ThreadPool hold_thread_{"trim-hold", 1};
 };
 
 }  // namespace

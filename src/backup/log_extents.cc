@@ -143,9 +143,9 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
   return cluster;
 }
 
-void release_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                       std::uint64_t reader_id) {
-  start_queries(nodes, addresses, log::HoldTrimming{.reader_id = reader_id, .is_released = true});
+void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                    const log::HoldTrimming& hold) {
+  start_queries(nodes, addresses, hold);
 }
 
 CommittedReader::CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,

@@ -50,9 +50,9 @@ struct ClusterExtents {
 Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
                                      const std::optional<log::HoldTrimming>& hold);
 
-// A node that does not answer keeps the hold until it expires.
-void release_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                       std::uint64_t reader_id);
+// A node that does not answer keeps its previous hold until that expires.
+void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                    const log::HoldTrimming& hold);
 
 // Reads one log's entries that were committed at the time of a query.
 class CommittedReader {

@@ -27,10 +27,12 @@ SystemShard::SystemShard(Options options, const Dependencies& dependencies)
 
 void SystemShard::submit_request(const ControllerRequest& request,
                                  const RequestCallback& callback) {
-  const bool concerns_all_nodes = std::holds_alternative<EditSharedState>(request.change);
+  const auto* edit = std::get_if<EditSharedState>(&request.change);
+  const bool concerns_all_nodes = edit != nullptr;
+  const bool changes_users = edit != nullptr && edit->kind != SharedEditKind::kSetParameters;
   const auto handle_commit = [=, this](const Result<RequestResult>& result) {
     if (!result) return callback(result);
-    if (concerns_all_nodes) return wait_for_data_nodes(*result, callback);
+    if (concerns_all_nodes) return wait_for_data_nodes(*result, changes_users, callback);
     wait_until_published(result->lsn, [=](const Result<RequestResult>& publication) {
       callback(publication ? result : publication);
     });
@@ -119,13 +121,15 @@ void SystemShard::wait_until_published(Lsn lsn, RequestCallback callback) {
       });
 }
 
-void SystemShard::wait_for_data_nodes(const RequestResult& result,
+void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_users,
                                       const RequestCallback& callback) {
   const NodeNames nodes = list_data_nodes(log_.get_map());
   if (nodes.empty()) {
     return callback(
         make_error(ErrorCode::kTimeout, "the change is committed, but has not reached this node"));
   }
+  // A node that lacks the change has not renewed its lease since. Clock rates may differ by 10%.
+  const MonotonicTime lease_end = host_.get_time() + options_.user_lease_duration * 9 / 8;
   const auto pending_count = std::make_shared<std::size_t>(nodes.size());
   const auto missing_nodes = std::make_shared<NodeNames>(nodes);
   for (const std::string& node : nodes) {
@@ -135,7 +139,8 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result,
       // Such a majority could go on confirming its outdated map; see MapConfirmer.
       if (!is_data_node_majority(log_.get_map(), *missing_nodes) ||
           reach_injection_point("bug_acknowledge_edit_on_minority")) {
-        return callback(result);
+        if (missing_nodes->empty() || !changes_users) return callback(result);
+        return waiter_.wait_until([] { return false; }, lease_end, [=](bool) { callback(result); });
       }
       callback(make_error(ErrorCode::kTimeout,
                           "the change is committed, but most data nodes have not applied it: {}",

@@ -7,6 +7,7 @@
 
 #include "control/controller.h"
 #include "control/map_confirmer.h"
+#include "control/topology.h"
 
 namespace keelkv::control {
 
@@ -17,6 +18,7 @@ class SystemShard {
     SystemLog::Options log;
     config::ControllerSettings controller;
     Duration confirmation_interval = 1s;
+    Duration user_lease_duration = kUserLeaseDuration;
   };
 
   // These must outlive the SystemShard.
@@ -35,7 +37,8 @@ class SystemShard {
   const SystemLog& get_log() const { return log_; }
 
   // Has the controller execute `request`, wherever it runs, at most once. Succeeds once this node's
-  // workers use the result. An EditSharedState also waits for every other reachable data node.
+  // workers use the result. An EditSharedState also waits for every other reachable data node, and
+  // a change of users until the leases of the unreachable ones have ended.
   // After kTimeout the change may be committed, and after any other error it never is.
   void submit_request(const ControllerRequest& request, const RequestCallback& callback);
 
@@ -58,7 +61,8 @@ class SystemShard {
   void send_to_controller(const ControllerRequest& request, MonotonicTime deadline,
                           const RequestCallback& callback);
   void wait_until_published(Lsn lsn, RequestCallback callback);
-  void wait_for_data_nodes(const RequestResult& result, const RequestCallback& callback);
+  void wait_for_data_nodes(const RequestResult& result, bool changes_users,
+                           const RequestCallback& callback);
 
   const Options options_;
   const Dependencies dependencies_;

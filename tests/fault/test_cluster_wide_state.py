@@ -168,7 +168,6 @@ def test_revocation_reaches_a_node_that_is_cut_off(start_cluster, connect, fault
     if fault == "paused_with_stopped_clock":
         cluster.get_clocks("data-c1").elapsed.stop()
     assert administrator.execute("ACL", "DELUSER", "user") == 1
-    time.sleep(USER_LEASE_S)
     if fault != "isolated":
         cluster.get_clocks("data-c1").elapsed.resume()
         cluster.resume_nodes("data-c1")

@@ -71,6 +71,24 @@ def extract_released_archive(name, directory):
         files.extractall(directory)
 
 
+@pytest.mark.soak
+def test_archive_outage_longer_than_a_trim_hold_leaves_no_gap(start_cluster, archive, directory):
+    cluster = start_cluster()
+    moved_directory = directory.with_name("moved")
+    with run_backup(cluster, archive):
+        wait_until_holding(archive)
+        directory.rename(moved_directory)
+        write_keys(cluster, "during the outage")
+        outage_time = get_next_millisecond()
+        write_keys(cluster, "later")
+        with cluster.connect_to_primary() as primary:
+            primary.execute("KEELKV", "SNAPSHOT", 0)
+        time.sleep(70)
+        moved_directory.rename(directory)
+        wait_until_archived(archive)
+    assert count_archived_keys(archive, outage_time) == 20
+
+
 def test_earlier_run_stays_restorable_after_a_trim(start_cluster, archive):
     cluster = start_cluster(shard_count=2)
     write_keys(cluster, "first")

@@ -40,7 +40,8 @@ SimulatedControlNode::SimulatedControlNode(Cluster& cluster, SimulatedDataNode& 
       worker_delay_(scheduler_.draw_log_uniform_duration(10us, 5ms)),
       system_shard_({.node_name = node.get_name(),
                      .log = {cluster.make_session_options(node, log_id), 4 * kKiB},
-                     .confirmation_interval = kConfirmationInterval},
+                     .confirmation_interval = kConfirmationInterval,
+                     .user_lease_duration = 4 * kConfirmationInterval},
                     {*this, node.get_log_client(), *this, view_, policy}) {
   registry_[node.get_name()] = this;
   request_poll();
