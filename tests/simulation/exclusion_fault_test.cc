@@ -100,15 +100,16 @@ class DarkSiteFaults {
   std::vector<log::SimulatedFileSystem> disk_images_;
 };
 
-RunResult run_with_dark_site(std::uint64_t seed) {
+RunResult run_dark_site_faults(std::uint64_t seed, bool uses_early_replies) {
   // Evidence of later commits would hide most mistakes in the quorum rules.
   InjectionScope::get_current().enable_bug("bug_ignore_commit_evidence");
   ClusterOptions options{.log_nodes_per_site = seed % 4 == 0 ? 2U : 1U};
   options.client.lease_duration = 100ms;
   Cluster cluster(seed, options);
   Scheduler& scheduler = cluster.get_scheduler();
-  RecordApplication application(cluster,
-                                {.mean_write_interval = 20ms, .mean_snapshot_interval = 2s});
+  RecordApplication application(cluster, {.mean_write_interval = 20ms,
+                                          .mean_snapshot_interval = 2s,
+                                          .uses_early_replies = uses_early_replies});
   cluster.start(application);
   scheduler.run_until(200ms);
   NetworkConditions& conditions = cluster.get_network().conditions;
@@ -126,6 +127,16 @@ RunResult run_with_dark_site(std::uint64_t seed) {
   check_recovery(cluster);
   cluster.stop();
   return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
+RunResult run_with_dark_site(std::uint64_t seed) {
+  return run_dark_site_faults(seed, /*uses_early_replies=*/false);
+}
+
+TEST(DarkSiteFaults, ReleasedRecordsCommit) {
+  expect_seeds_pass({.first = 40, .count = 20}, [](std::uint64_t seed) {
+    return run_dark_site_faults(seed, /*uses_early_replies=*/true);
+  });
 }
 
 TEST(DarkSiteFaults, HistoryIsConsistentAndRecovers) {

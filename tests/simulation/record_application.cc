@@ -24,9 +24,11 @@ class RecordApplication::Copy final : public log::SessionListener {
         node_(node),
         shard_id_(shard_id),
         history_(application.histories_[shard_id]),
+        early_replies_(application.early_reply_checkers_[shard_id]),
         session_(node.get_log_client().open_session(
             application.cluster_.make_session_options(node, shard_id), *this)) {
     schedule_request();
+    session_->set_needs_acknowledgements(application.workload_.uses_early_replies);
     if (application.workload_.mean_snapshot_interval > Duration{}) schedule_snapshot();
   }
 
@@ -43,6 +45,11 @@ class RecordApplication::Copy final : public log::SessionListener {
     log::Position position;
     std::string record;
     Duration arrival_time{};
+  };
+  struct EarlyReply {
+    log::Offer offer;
+    log::Position position;
+    std::uint64_t state = 0;
   };
   struct Read {
     ReadRound round = 0;
@@ -83,8 +90,10 @@ class RecordApplication::Copy final : public log::SessionListener {
 
   // A read of the committed state is linearizable if no copy has shown a later state before it.
   void execute_read() {
+    // A read also shows the offered records.
     const bool is_stale =
-        position_.lsn < history_.get_commit_lsn() && history_.records.back().state != state_;
+        (position_.lsn < history_.get_commit_lsn() && history_.records.back().state != state_) ||
+        session_->get_offered_lsn() < early_replies_.get_pending_lsn();
     reads_.push_back({session_->get_read_round(), is_stale, scheduler_.get_time()});
     release_reads();
     if (!reads_.empty()) session_->request_confirmation(reads_.back().round);
@@ -128,6 +137,7 @@ class RecordApplication::Copy final : public log::SessionListener {
     }
     position_ = position;
     state_ = apply_record(state_, record);
+    early_replies_.record_commit(position.lsn, state_);
     if (position.lsn == history_.records.size())
       history_.records.push_back({position.epoch, state_});
     if (position.lsn < history_.records.size() && history_.records[position.lsn].state != state_) {
@@ -184,6 +194,39 @@ class RecordApplication::Copy final : public log::SessionListener {
     position_ = session_->get_commit_position();
   }
 
+  void handle_offer_available(Lsn lsn) override {
+    EarlyReply reply{.state = state_};
+    for (const Write& write : writes_) {
+      if (write.position.lsn > lsn) break;
+      reply.position = write.position;
+      reply.state = apply_record(reply.state, write.record);
+    }
+    for (const auto& gateway : application_.cluster_.get_data_nodes()) {
+      const auto offer = session_->make_offer(gateway->get_site(), reply.position.lsn);
+      if (!offer) continue;
+      reply.offer = *offer;
+      send_early_reply(*gateway, reply);
+    }
+  }
+
+  // Partitions do not hold the reply back, and it may reach a later process of `gateway`.
+  void send_early_reply(SimulatedDataNode& gateway, const EarlyReply& reply);
+
+  void handle_member_acknowledgement() override {
+    std::erase_if(waiting_replies_, [this](const EarlyReply& reply) {
+      const Lsn lsn = reply.position.lsn;
+      if (session_->get_durable_lsn(reply.offer) < lsn) return lsn <= position_.lsn;
+      if (lsn > history_.get_commit_lsn()) {
+        early_replies_.record_release(reply.position, reply.state);
+      } else if (history_.records[lsn].state != reply.state) {
+        report("released a reply for lsn {}, where another record has committed", lsn);
+      }
+      return true;
+    });
+  }
+
+  void handle_status_changed() override { early_replies_.check_elections(); }
+
   void handle_confirmation() override { release_reads(); }
 
   void handle_leadership_ended() override {
@@ -212,6 +255,8 @@ class RecordApplication::Copy final : public log::SessionListener {
   SimulatedDataNode& node_;
   const ShardId shard_id_;
   ShardHistory& history_;
+  EarlyReplyChecker& early_replies_;
+  std::vector<EarlyReply> waiting_replies_;
   log::Position position_;
   std::uint64_t state_ = 0;
   std::deque<Write> writes_;  // Whose outcome is unknown.
@@ -230,6 +275,7 @@ class RecordApplication::Node final : public NodeApplication {
   }
 
   const Copy& get_copy(ShardId shard_id) const { return copies_[shard_id]; }
+  Copy& get_copy(ShardId shard_id) { return copies_[shard_id]; }
   log::LogSession& get_session(ShardId shard_id) override {
     return copies_[shard_id].get_session();
   }
@@ -241,11 +287,27 @@ class RecordApplication::Node final : public NodeApplication {
   std::deque<Copy> copies_;
 };
 
+void RecordApplication::Copy::send_early_reply(SimulatedDataNode& gateway,
+                                               const EarlyReply& reply) {
+  const Duration delay =
+      scheduler_.draw_chance(0.9) ? 1ms : scheduler_.draw_log_uniform_duration(1ms, 1s);
+  scheduler_.schedule(delay, [&gateway, reply, shard_id = shard_id_] {
+    if (!gateway.is_running()) return;
+    Copy& copy = static_cast<Node&>(gateway.get_application()).get_copy(shard_id);
+    copy.waiting_replies_.push_back(reply);
+    copy.handle_member_acknowledgement();
+  });
+}
+
 RecordApplication::RecordApplication(Cluster& cluster, RecordWorkload workload)
     : cluster_(cluster),
       scheduler_(cluster.get_scheduler()),
       workload_(workload),
-      histories_(cluster.get_options().shard_count) {}
+      histories_(cluster.get_options().shard_count) {
+  for (ShardId shard_id = 0; shard_id < histories_.size(); ++shard_id) {
+    early_reply_checkers_.emplace_back(cluster, shard_id);
+  }
+}
 
 std::unique_ptr<NodeApplication> RecordApplication::start_node(SimulatedDataNode& node) {
   return std::make_unique<Node>(*this, node);
@@ -268,6 +330,7 @@ bool RecordApplication::has_converged() {
     };
     const Lsn last_lsn = leader->get_application().get_session(shard_id).get_last_lsn();
     if (get_state(*leader).first.lsn != last_lsn) return false;
+    if (early_reply_checkers_[shard_id].get_pending_lsn() != 0) return false;
     if (!is_data_loss_allowed_ && last_lsn != histories_[shard_id].get_commit_lsn()) return false;
     for (const auto& node : cluster_.get_data_nodes()) {
       if (!node->is_running()) continue;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/cluster.h"
+#include "simulation/early_reply_checker.h"
 
 namespace keelkv::simulation {
 
@@ -13,6 +14,7 @@ struct RecordWorkload {
   Duration mean_write_interval = 10ms;  // Per shard.
   Duration mean_snapshot_interval{};    // Per copy. 0: no snapshots.
   bool pauses_feeds = false;
+  bool uses_early_replies = false;  // Each copy is then also a gateway for every write.
 };
 
 // What has committed in one shard.
@@ -54,6 +56,7 @@ class RecordApplication final : public Application {
   Scheduler& scheduler_;
   const RecordWorkload workload_;
   std::vector<ShardHistory> histories_;
+  std::vector<EarlyReplyChecker> early_reply_checkers_;
   bool is_workload_running_ = true;
   bool is_data_loss_allowed_ = false;
   Duration faults_end_time_{};

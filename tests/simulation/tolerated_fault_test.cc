@@ -36,9 +36,12 @@ class ToleratedFaults {
     repair();
     // A member on a wiped or rebooted node leaves no redundancy until it votes again.
     scheduler_.run_until(1500ms);
+    // The check needs an instant at which every disk is synced.
+    application_.set_workload_running(false);
     if (!scheduler_.run_until(30s, [this] { return cluster_.are_all_members_voting(); })) {
       scheduler_.report_violation("a member did not recover after the fault");
     }
+    application_.set_workload_running(true);
   }
 
  private:
@@ -118,7 +121,8 @@ RunResult run_with_tolerated_faults(std::uint64_t seed) {
   }
   RecordApplication application(
       cluster, {.mean_write_interval = scheduler.draw_log_uniform_duration(5ms, 50ms),
-                .mean_snapshot_interval = 2s});
+                .mean_snapshot_interval = 2s,
+                .uses_early_replies = true});
   cluster.start(application);
   scheduler.run_until(2s);
   ToleratedFaults faults(cluster, application);

@@ -10,6 +10,7 @@ constexpr Duration kMaxReplayDelay = 5ms;
 
 bool has_shard_id(const MessageBody& body) {
   return !std::holds_alternative<ConfirmationResult>(body) &&
+         !std::holds_alternative<AcknowledgementReport>(body) &&
          !std::holds_alternative<LeaseResult>(body);
 }
 

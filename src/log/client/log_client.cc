@@ -69,6 +69,12 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (!message) return;
     if (const auto* confirmation = std::get_if<ConfirmationResult>(&message->body)) {
       handle_confirmation(connection, *confirmation);
+    } else if (const auto* report = std::get_if<AcknowledgementReport>(&message->body)) {
+      for (const Acknowledgement& acknowledgement : report->acknowledgements) {
+        if (Session* session = find_session(acknowledgement.shard_id)) {
+          session->handle_acknowledgement(acknowledgement);
+        }
+      }
     } else if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
       handle_lease_result(connection, *leases);
     } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {

@@ -17,6 +17,16 @@
 
 namespace keelkv::log {
 
+// A leader's statement to a gateway: the records up to `lsn` are durable in two sites, and will
+// commit, once the member with `incarnation` has acknowledged them in `epoch`.
+struct Offer {
+  Epoch epoch = 0;
+  Incarnation incarnation = 0;
+  Lsn lsn = 0;
+
+  bool operator==(const Offer&) const = default;
+};
+
 // Called only from the LogClient's handle_message() and poll(), never from a LogSession method.
 // The callback rule of docs/contributors/architecture.md applies. Every LogSession method satisfies
 // it.
@@ -40,6 +50,10 @@ class SessionListener {
   // after this call returns.
   virtual void handle_commit(Lsn commit_lsn) = 0;
 
+  // The member in the leader's site has acknowledged the uncommitted records up to `lsn`, so
+  // make_offer() may cover them.
+  virtual void handle_offer_available(Lsn /*lsn*/) {}
+
   // get_confirmed_round() has advanced toward the round passed to request_confirmation().
   virtual void handle_confirmation() = 0;
 
@@ -51,6 +65,9 @@ class SessionListener {
   // the newest snapshot, or starts empty if get_status().snapshot.lsn is 0. If `has_diverged`,
   // the log has lost records that the copy applied, and its LSN may move backwards.
   virtual void handle_snapshot_required(bool has_diverged) = 0;
+
+  // get_durable_lsn() may have advanced.
+  virtual void handle_member_acknowledgement() {}
 
   // get_status() has changed.
   virtual void handle_status_changed() {}
@@ -148,6 +165,21 @@ class LogSession {
   // before it executes them. append() itself never refuses.
   virtual std::uint64_t get_backlog_bytes() const = 0;
   virtual bool is_backlog_full() const = 0;
+
+  // Returns an offer for as many uncommitted records up to `max_lsn` as the member in the leader's
+  // site has acknowledged. Returns nothing if there are none, if `gateway_site` is the leader's
+  // own, if either member counts toward no commit, or before the current epoch's record has
+  // committed.
+  virtual std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn) = 0;
+  // A client may know of the leader's records up to here, so no read may show an earlier state. It
+  // is not a commit LSN. Returns 0 on a follower.
+  virtual Lsn get_offered_lsn() const = 0;
+
+  // Has the member in this copy's site report its acknowledgements to this copy. A report can be
+  // lost, so a gateway must also learn of commits from the leader.
+  virtual void set_needs_acknowledgements(bool needs_acknowledgements) = 0;
+  // Returns the LSN up to which the condition of `offer` is known to hold, or 0.
+  virtual Lsn get_durable_lsn(const Offer& offer) const = 0;
 
   // Returns the round of a read that has arrived by now.
   virtual ReadRound get_read_round() const = 0;

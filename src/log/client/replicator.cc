@@ -30,6 +30,13 @@ std::size_t find_next_site_index(const Membership& membership, std::string_view 
   return std::ranges::min_element(membership, {}, get_order) - membership.begin();
 }
 
+std::optional<std::size_t> find_site_index(const Membership& membership, std::string_view site) {
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (membership[index].node.site == site) return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Replicator::Replicator(ClientContext& context, const ShardClock& clock, ShardId shard_id,
@@ -48,6 +55,7 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   seal_entry();
   epoch_ = epoch;
   membership_ = membership;
+  local_index_ = find_site_index(membership, context_.get_options().site);
   if (!context_.get_options().should_hedge_appends) {
     preferred_index_ = find_next_site_index(membership, context_.get_options().site);
   }
@@ -69,7 +77,10 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
     }
     if (streams_.empty()) continue;
     const Stream& previous = streams_[index];
-    stream.acknowledged_lsn = std::max(previous.durable_lsn, previous.acknowledged_lsn.value_or(0));
+    const Lsn offered_lsn =
+        reach_injection_point("bug_vote_without_offered_records") ? Lsn() : previous.offered_lsn;
+    stream.acknowledged_lsn =
+        std::max({previous.durable_lsn, offered_lsn, previous.acknowledged_lsn.value_or(0)});
   }
   streams_ = std::move(streams);
   // The members most likely match, so the entries follow the Lead without waiting for its answer.
@@ -85,6 +96,32 @@ void Replicator::seal_entry() {
   const Environment& environment = context_.get_environment();
   const MonotonicTime now = environment.get_time();
   buffer_.seal_entry(epoch_, clock_.compute_time(now, environment.get_unix_time()).now_ms);
+}
+
+Lsn Replicator::get_offerable_lsn() const {
+  if (!local_index_ || streams_[*local_index_].is_excluded || has_lost_records_ ||
+      (commit_.lsn < epoch_record_lsn_ &&
+       !reach_injection_point("bug_offer_before_epoch_commit"))) {
+    return 0;
+  }
+  const Lsn lsn = reach_injection_point("bug_offer_unsynced_record")
+                      ? buffer_.get_sealed_end().lsn
+                      : streams_[*local_index_].durable_lsn;
+  return lsn > commit_.lsn ? lsn : Lsn();
+}
+
+std::optional<Offer> Replicator::make_offer(std::string_view gateway_site, Lsn max_lsn) {
+  const Lsn lsn = std::min(get_offerable_lsn(), max_lsn);
+  if (lsn <= commit_.lsn) return std::nullopt;
+  const std::optional<std::size_t> index = find_site_index(membership_, gateway_site);
+  if (!index || index == local_index_ || !streams_[*index].is_connected) return std::nullopt;
+  Stream& stream = streams_[*index];
+  KEELKV_CHECK(!stream.is_excluded && !streams_[*local_index_].is_excluded,
+               "shard {} would offer lsn {} to site {:?} with an excluded member", shard_id_, lsn,
+               gateway_site);
+  stream.offered_lsn = std::max(stream.offered_lsn, lsn);
+  offered_lsn_ = std::max(offered_lsn_, lsn);
+  return Offer{epoch_, stream.incarnation, lsn};
 }
 
 std::vector<std::uint64_t> Replicator::list_uncommitted_checksums() const {

@@ -31,6 +31,12 @@ class Replicator {
   // What the member at `index` has acknowledged in this epoch; 0 if nothing.
   Lsn get_durable_lsn(std::size_t index) const { return streams_[index].durable_lsn; }
 
+  // Returns the highest LSN that an offer can cover, or 0 if no offer is possible.
+  Lsn get_offerable_lsn() const;
+  // LogSession documents these two.
+  std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn);
+  Lsn get_offered_lsn() const { return offered_lsn_; }
+
   // Adds an uncommitted entry of an earlier leader. Precondition: no epoch has started.
   void adopt_entry(const EntryView& entry) { buffer_.append_entry(entry); }
 
@@ -104,6 +110,7 @@ class Replicator {
     Lsn sent_lsn = 0;
     Lsn matched_lsn = 0;
     Lsn durable_lsn = 0;
+    Lsn offered_lsn = 0;  // It was offered to a gateway in the member's site.
     Lsn announced_commit_lsn = 0;
     Lsn catch_up_lsn = 0;  // Lead::base as last sent.
     // While streaming, when the unacknowledged entries count as lost. Otherwise, the next Lead.
@@ -139,6 +146,8 @@ class Replicator {
   std::uint64_t retained_bytes_ = 0;  // Of the committed entries in the buffer.
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
+  Lsn offered_lsn_ = 0;
+  std::optional<std::size_t> local_index_;  // It selects the member in the leader's site.
   Membership membership_;
   // Without hedging, each site prefers the next, so a log node syncs at once for only one site.
   std::optional<std::size_t> preferred_index_;

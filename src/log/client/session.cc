@@ -153,6 +153,40 @@ bool Session::is_backlog_full() const {
   return get_backlog_bytes() >= context_.get_options().max_backlog_bytes;
 }
 
+std::optional<Offer> Session::make_offer(std::string_view gateway_site, Lsn max_lsn) {
+  return is_leader() ? replicator_->make_offer(gateway_site, max_lsn) : std::nullopt;
+}
+
+Lsn Session::get_offered_lsn() const {
+  return is_leader() && !reach_injection_point("bug_hide_offered_lsn")
+             ? replicator_->get_offered_lsn()
+             : Lsn();
+}
+
+void Session::set_needs_acknowledgements(bool needs_acknowledgements) {
+  if (std::exchange(needs_acknowledgements_, needs_acknowledgements) == needs_acknowledgements)
+    return;
+  members_.schedule_watches();
+  request_poll();
+}
+
+Lsn Session::get_durable_lsn(const Offer& offer) const {
+  if (reach_injection_point("bug_treat_offer_as_commit")) return offer.lsn;
+  // A later leader may have copied or replaced the records, and a learner counts toward no commit.
+  if ((acknowledgement_.epoch != offer.epoch &&
+       !reach_injection_point("bug_release_in_any_epoch")) ||
+      (acknowledgement_.incarnation != offer.incarnation &&
+       !reach_injection_point("bug_release_for_any_incarnation"))) {
+    return 0;
+  }
+  return std::min(offer.lsn, acknowledgement_.durable_lsn);
+}
+
+void Session::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+  acknowledgement_ = acknowledgement;
+  listener_.handle_member_acknowledgement();
+}
+
 ReadRound Session::get_confirmed_round(MonotonicTime now) {
   return is_leader() ? leadership_->get_read_confirmer().get_confirmed_round(now) : 0;
 }
@@ -243,6 +277,7 @@ Watch Session::make_watch(const MemberTracker::Peer& peer) const {
     watch.tie_breaker = {options.node_name, proposer_};
   }
   watch.machine_id = options.machine_id;
+  watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   return watch;
 }
 

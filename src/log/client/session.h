@@ -35,6 +35,7 @@ class Session final : public LogSession {
   void handle_message(ConnectionId connection, const Message& message);
   void handle_connection_change(ConnectionId connection);
   void handle_confirmation_result(MonotonicTime now);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement);
   void handle_clock_sample(ConnectionId connection, const WallClockSample& sample);
   void request_poll();
   // Returns when to call it again.
@@ -49,6 +50,10 @@ class Session final : public LogSession {
   Position seal_entry() override;
   std::uint64_t get_backlog_bytes() const override;
   bool is_backlog_full() const override;
+  std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn) override;
+  Lsn get_offered_lsn() const override;
+  void set_needs_acknowledgements(bool needs_acknowledgements) override;
+  Lsn get_durable_lsn(const Offer& offer) const override;
   ReadRound get_read_round() const override { return context_.get_read_round(); }
   ReadRound get_confirmed_round(MonotonicTime now) override;
   void request_confirmation(ReadRound round) override;
@@ -120,6 +125,8 @@ class Session final : public LogSession {
   MonotonicTime next_clock_sample_time_;
   Role role_ = Role::kFollower;
   Position applied_;
+  bool needs_acknowledgements_ = false;
+  Acknowledgement acknowledgement_;  // The member in this copy's site has reported it last.
   bool is_poll_scheduled_ = false;
   bool is_status_stale_ = false;
   MonotonicTime next_watch_time_;

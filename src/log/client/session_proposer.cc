@@ -142,6 +142,7 @@ void Session::handle_read_result(ConnectionId connection, const ReadResult& resu
 
 void Session::handle_append_result(ConnectionId connection, const AppendResult& result) {
   if (replicator_ == nullptr) return;
+  const Lsn previous_offerable_lsn = replicator_->get_offerable_lsn();
   if (replicator_->handle_append_result(connection, result,
                                         context_.get_environment().get_time())) {
     if (is_leader()) [[likely]] {
@@ -151,7 +152,10 @@ void Session::handle_append_result(ConnectionId connection, const AppendResult& 
       start_serving();
     }
   }
-  if (is_leader()) replicator_->release_entries();
+  if (!is_leader()) return;
+  replicator_->release_entries();
+  const Lsn offerable_lsn = replicator_->get_offerable_lsn();
+  if (offerable_lsn > previous_offerable_lsn) listener_.handle_offer_available(offerable_lsn);
 }
 
 void Session::start_serving() {

@@ -116,6 +116,7 @@ void HostedLog::send_synced_replies() {
   if (durable_lsn_ != previous_durable_lsn &&
       acknowledged_epoch_ == acceptor_.get_accepted_epoch()) {
     send_append_result(AppendOutcome::kAcknowledged);
+    for (const Watcher& watcher : watchers_) report_acknowledgement(watcher);
   }
 }
 
@@ -202,6 +203,7 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   watcher->watch_time = context_.environment.get_time();
   watcher->is_member = watch.is_member;
+  watcher->needs_acknowledgements = watch.needs_acknowledgements && watch.is_member;
   // A copy on this machine would not outlast a reboot.
   if (are_different_machines(watch.machine_id, context_.options.machine_id)) {
     is_status_due_ |= std::exchange(watcher->tie_breaker, watch.tie_breaker) != watch.tie_breaker;
@@ -321,6 +323,13 @@ void HostedLog::send_append_result(AppendOutcome outcome) {
   context_.sender.send(leader_connection_, shard_id_,
                        AppendResult{acknowledged_epoch_, context_.storage.get_incarnation(),
                                     outcome, acceptor_.get_matched_lsn(), durable_lsn_});
+}
+
+void HostedLog::report_acknowledgement(const Watcher& watcher) {
+  if (!watcher.needs_acknowledgements) return;
+  context_.acknowledgement_reporter.add_acknowledgement(
+      watcher.connection,
+      {shard_id_, acknowledged_epoch_, context_.storage.get_incarnation(), durable_lsn_});
 }
 
 LogStatus HostedLog::make_status() {

@@ -65,6 +65,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     std::shared_ptr<FeedSender> feed;
     MonotonicTime watch_time;
     bool is_member = false;
+    bool needs_acknowledgements = false;
     TieBreaker tie_breaker;
   };
   struct CatchUpRead {
@@ -96,6 +97,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   ReadOutcome check_read(const ReadRequest& request) const;
   void send_feed(FeedSender& feed);
   void send_append_result(AppendOutcome outcome);
+  void report_acknowledgement(const Watcher& watcher);
   LogStatus make_status();
 
   ServiceContext& context_;

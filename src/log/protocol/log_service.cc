@@ -36,6 +36,7 @@ class LogServiceImplementation final : public LogService {
 
   void handle_disconnected(ConnectionId connection) override {
     catch_up_.handle_disconnected(connection);
+    context_.acknowledgement_reporter.remove_connection(connection);
     for (auto& [shard_id, slot] : slots_) {
       slot.log->remove_watcher(connection);
       const bool is_revoked = slot.log->get_acceptor().revoke_lease(get_confirmer_id(connection));
@@ -95,6 +96,7 @@ class LogServiceImplementation final : public LogService {
       if (log.is_unused()) slots_.erase(log.get_shard_id());
       return true;
     });
+    context_.acknowledgement_reporter.send_reports(context_.sender);
     if (has_fed) next_feed_time_ = now + context_.options.feed_interval;
     return std::min({lease_check_time_, catch_up_time, sync_scheduler_.get_deadline(),
                      has_unsent_commits ? next_feed_time_ : MonotonicTime::max()});

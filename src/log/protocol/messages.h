@@ -109,7 +109,8 @@ struct Watch {
   SyncMark sync_mark;
   bool is_member = false;    // The copy counts the node among the members.
   TieBreaker tie_breaker;    // The copy itself, if it is eligible and in the node's site.
-  MachineId machine_id = 0;  // Of the copy.
+  MachineId machine_id = 0;  // The copy runs on this machine.
+  bool needs_acknowledgements = false;  // The copy asks for an AcknowledgementReport per sync.
 };
 
 struct Unwatch {
@@ -167,7 +168,7 @@ struct Lead {
   EpochHistory history;
   std::optional<Exclusion> exclusion;
   // The highest LSN that any incarnation of the member has acknowledged in earlier epochs of this
-  // leader's term. It is empty in the term's first epoch.
+  // leader's term, or may have acknowledged to a gateway. It is empty in the term's first epoch.
   std::optional<Lsn> acknowledged_lsn;
   // The leader admits only the writes that this level allows, so a member up to it takes them all.
   SpaceLevel space_level = SpaceLevel::kAvailable;
@@ -193,6 +194,18 @@ struct AppendResult {
   AppendOutcome outcome = AppendOutcome::kAcknowledged;
   Lsn matched_lsn = 0;  // The log is known to equal the leader's up to here.
   Lsn durable_lsn = 0;  // The synced part of that.
+};
+
+// An AppendResult as a gateway receives it.
+struct Acknowledgement {
+  ShardId shard_id = 0;
+  Epoch epoch = 0;
+  Incarnation incarnation = 0;
+  Lsn durable_lsn = 0;
+};
+
+struct AcknowledgementReport {
+  std::vector<Acknowledgement> acknowledgements;
 };
 
 // Gives up the lease of all of the proposer's epochs up to `epoch`.
@@ -282,13 +295,14 @@ struct DeleteLog {
 };
 
 // New alternatives go at the end.
-using MessageBody = std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest,
-                                 LeaseResult, Watch, Unwatch, StatusRequest, LogStatus, Prepare,
-                                 PrepareResult, Lead, Release, ReadRequest, ReadResult, CreateLog,
-                                 DeleteLog, StatusResult, ConfirmationRequest, ConfirmationResult>;
+using MessageBody =
+    std::variant<Append, AppendResult, FeedData, FeedCredit, LeaseRequest, LeaseResult, Watch,
+                 Unwatch, StatusRequest, LogStatus, Prepare, PrepareResult, Lead, Release,
+                 ReadRequest, ReadResult, CreateLog, DeleteLog, StatusResult, ConfirmationRequest,
+                 ConfirmationResult, AcknowledgementReport>;
 
 struct Message {
-  ShardId shard_id = 0;  // Unused by the lease and confirmation messages.
+  ShardId shard_id = 0;  // A message that concerns many shards leaves it 0.
   MessageBody body;
   std::string_view payload;
 };

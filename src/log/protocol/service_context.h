@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "log/protocol/acknowledgement_reporter.h"
 #include "log/protocol/lease_grant.h"
 #include "log/protocol/log_service.h"
 
@@ -15,6 +16,7 @@ struct ServiceContext {
   Environment& environment;
   MessageSender sender{environment};
   LeaseGrantor lease_grantor{options.lease_duration, options.machine_id, options.run_id};
+  AcknowledgementReporter acknowledgement_reporter;
   LogServiceCounters counters;
   std::uint64_t last_status_sequence = 0;
 

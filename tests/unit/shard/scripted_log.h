@@ -100,6 +100,13 @@ class ScriptedSession final : public log::LogSession {
   void resume_feed() override {}
   void replace_member(log::NodeAddress /*node*/) override {}
   void discard_former_member(log::NodeAddress /*node*/) override {}
+  std::optional<log::Offer> make_offer(std::string_view /*gateway_site*/,
+                                       Lsn /*max_lsn*/) override {
+    return std::nullopt;
+  }
+  Lsn get_offered_lsn() const override { return 0; }
+  void set_needs_acknowledgements(bool /*needs_acknowledgements*/) override {}
+  Lsn get_durable_lsn(const log::Offer& /*offer*/) const override { return 0; }
   void force_recover(const std::vector<std::string>& /*required_nodes*/) override {}
 
   log::SessionStatus status;
