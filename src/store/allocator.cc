@@ -64,9 +64,8 @@ std::size_t Allocator::release_next_segment() {
   KeyTable& table = tables_.front();
   std::vector<Entry*> entries;
   memory_bytes_ -= table.get_memory_bytes();
-  const std::optional<std::uint64_t> next = table.release_segment(table_position_, entries);
-  table_position_ = next.value_or(0);
-  if (next) {
+  table.release_segment(entries);
+  if (table.get_size() > 0) {
     memory_bytes_ += table.get_memory_bytes();
   } else {
     tables_.pop_front();

@@ -139,8 +139,6 @@ class Allocator {
   std::array<std::vector<char*>, kMaxRecycledEntryBytes / kFreeListStepBytes + 1> free_lists_;
   std::deque<PendingValue> values_;
   std::deque<KeyTable> tables_;
-  // The next segment of tables_.front().
-  std::uint64_t table_position_ = 0;
 };
 
 }  // namespace keelkv::store

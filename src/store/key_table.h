@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "store/entry.h"
-#include "store/types/memory.h"
+#include "store/types/slot_table.h"
 
 namespace keelkv::store {
 
@@ -27,63 +27,45 @@ inline UnixMilliseconds get_earliest_deadline(const Entry& entry) {
   return std::min(deadline, get_earliest_field_deadline(entry));
 }
 
-// Extendible hashing over segments of at most about 1,000 entries, so no operation moves more than
-// one segment. A segment uses linear probing and keeps its cells sorted by hash. The whole table is
-// therefore in hash order, and a hash is an exact scan position that growth cannot invalidate.
-//
-// A cell is 8 bytes: 18 bits of the hash (those after the segment's prefix), one bit for "may have
-// a deadline", and the pointer. Resizing a segment reads no entry; only a split does.
+// The table is in hash order, so a hash is an exact scan position that growth cannot invalidate.
+// The payload of a cell is one bit for "may have a deadline", and the pointer.
 //
 // Every `hash` is compute_key_hash() of the name. The table does not own its entries.
 class KeyTable {
+  static constexpr int kTagBits = 18;
+  using Cells = SlotTable<kTagBits, KeyTablePolicy>;
+
  public:
-  // The bits of a scan position, from the top, that can be nonzero.
-  static constexpr int kPositionBits = 39;
+  // This many bits of a scan position, from the top, can be nonzero.
+  static constexpr int kPositionBits = Cells::kMaxDepth + kTagBits;
 
   struct SweepResult {
-    // Absent after the last segment.
+    // This is absent after the last segment.
     std::optional<std::uint64_t> next_position;
     std::size_t examined_count = 0;
-    // A lower bound for the entries of the segment that were not reported.
+    // This is a lower bound for the entries of the segment that were not reported.
     UnixMilliseconds earliest_deadline = kNeverMs;
   };
 
-  KeyTable() = default;
-  KeyTable(KeyTable&& other) noexcept;
-  KeyTable& operator=(KeyTable&& other) noexcept;
-  ~KeyTable();
-
-  std::size_t get_size() const { return size_; }
-  std::size_t get_memory_bytes() const { return memory_bytes_; }
+  std::size_t get_size() const { return cells_.size(); }
+  std::size_t get_memory_bytes() const { return cells_.get_memory_bytes(); }
 
   Entry* find(std::uint64_t hash, std::string_view name) const {
-    const Segment& segment = get_segment(hash);
-    const std::uint64_t tag = segment.get_tag(hash);
-    for (const Cell* cell = segment.find_first(tag); matches(*cell, tag); ++cell) {
-      Entry* entry = get_entry(*cell);
-      if (entry->get_name() == name) [[likely]] {
-        return entry;
-      }
-    }
-    return nullptr;
+    Entry* entry = nullptr;
+    const auto has_name = [&](Cell payload) {
+      entry = get_entry(payload);
+      return entry->get_name() == name;
+    };
+    return cells_.find(hash, has_name) != nullptr ? entry : nullptr;
   }
 
-  // The stages of a batched lookup. Each reads what the one before it prefetched.
-  void prefetch_segment(std::uint64_t hash) const { prefetch_line(&get_segment(hash)); }
-
-  void prefetch_cell(std::uint64_t hash) const {
-    const Segment& segment = get_segment(hash);
-    const Cell* home = segment.cells + segment.get_home(segment.get_tag(hash));
-    prefetch_line(home);
-    prefetch_line(home + 4);
-  }
-
+  // These are the stages of a batched lookup. Each reads what the one before it prefetched.
+  void prefetch_segment(std::uint64_t hash) const { cells_.prefetch_segment(hash); }
+  void prefetch_cell(std::uint64_t hash) const { cells_.prefetch(hash); }
   // Returns the first entry with a matching tag without reading it, or null.
   const Entry* find_candidate(std::uint64_t hash) const {
-    const Segment& segment = get_segment(hash);
-    const std::uint64_t tag = segment.get_tag(hash);
-    const Cell cell = *segment.find_first(tag);
-    return matches(cell, tag) ? get_entry(cell) : nullptr;
+    const Cell* cell = cells_.find(hash, [](Cell) { return true; });
+    return cell != nullptr ? get_entry(*cell) : nullptr;
   }
 
   // `deadline` is get_earliest_deadline(*entry). No entry with that name is in the table.
@@ -94,7 +76,7 @@ class KeyTable {
   void erase(std::uint64_t hash, const Entry* entry);
 
   // Sizes an empty table for `count` entries. Without it, inserting in hash order is slow.
-  void reserve(std::size_t count);
+  void reserve(std::size_t count) { cells_.reserve(count); }
 
   // Appends about `count` entries whose hash is at least `position`, and prefetches them. Returns
   // the position from which to continue, or nothing at the end of the table.
@@ -109,86 +91,26 @@ class KeyTable {
   void relocate_cells(std::uint64_t first_position, std::optional<std::uint64_t> end_position,
                       Relocator& relocator);
 
-  // Frees the cells of the segment at `position` and appends its entries. Afterwards the table
+  // Frees the cells of one segment and appends its entries. Until the table is empty, it then
   // supports only further calls of this method and destruction.
-  std::optional<std::uint64_t> release_segment(std::uint64_t position,
-                                               std::vector<Entry*>& entries);
+  void release_segment(std::vector<Entry*>& entries);
 
  private:
-  using Cell = std::uint64_t;
+  using Cell = Cells::Slot;
 
-  static constexpr int kTagBits = 18;
-  static constexpr int kTagShift = 64 - kTagBits;
-  static constexpr int kMaxDepth = kPositionBits - kTagBits;
-  static constexpr Cell kDeadlineBit = Cell{1} << (kTagShift - 1);
+  static constexpr Cell kDeadlineBit = (Cells::kPayloadMask + 1) / 2;
   static constexpr int kAlignmentBits = 3;
-  // Sorts after every occupied cell. The last cell of a segment is always empty.
-  static constexpr Cell kEmptyCell = ~Cell{0};
-
-  // Shared by all segments that have no allocation. Never written.
-  static inline Cell empty_cells_[4] = {kEmptyCell, kEmptyCell, kEmptyCell, kEmptyCell};
-
-  // A segment with a shorter prefix than the directory's has several equal directory entries, of
-  // which only the first has a current `size` and `earliest_deadline`.
-  struct Segment {
-    Cell* cells = empty_cells_;
-    // A lower bound of the deadlines in the segment.
-    UnixMilliseconds earliest_deadline = kNeverMs;
-    // Probes start in the first `home_count` cells and never wrap around.
-    std::uint16_t home_count = 0;
-    std::uint16_t cell_count = 0;
-    std::uint16_t size = 0;
-    std::uint8_t depth = 0;
-
-    std::uint64_t get_tag(std::uint64_t hash) const { return (hash << depth) >> kTagShift; }
-    std::size_t get_home(std::uint64_t tag) const { return (tag * home_count) >> kTagBits; }
-
-    // Returns the first cell from the home of `tag` that is empty or has at least that tag.
-    Cell* find_first(std::uint64_t tag) const {
-      const Cell bound = tag << kTagShift;
-      Cell* cell = cells + get_home(tag);
-      // The smaller cells come first, so counting them avoids an unpredictable branch.
-      cell +=
-          int{cell[0] < bound} + int{cell[1] < bound} + int{cell[2] < bound} + int{cell[3] < bound};
-      while (*cell < bound) ++cell;
-      return cell;
-    }
-  };
-
-  static bool matches(Cell cell, std::uint64_t tag) {
-    return (cell >> kTagShift) == tag && cell != kEmptyCell;
-  }
 
   static Entry* get_entry(Cell cell) {
     return reinterpret_cast<Entry*>((cell & (kDeadlineBit - 1)) << kAlignmentBits);
   }
+  static void compute_hashes(const Cell* cells, std::size_t count, std::uint64_t* hashes);
 
-  static Cell make_cell(std::uint64_t tag, const Entry* entry, bool has_deadline);
-  static Cell* find_cell(const Segment& segment, std::uint64_t hash, const Entry* entry);
-  static bool try_insert(Segment& segment, Cell new_cell);
-  static std::vector<Cell>& collect_cells(const Segment& segment);
-  static std::optional<std::uint64_t> get_segment_end(std::uint64_t position, int depth);
+  // Also lowers the deadline of the segment.
+  Cell make_payload(std::uint64_t hash, const Entry* entry, UnixMilliseconds deadline);
+  Cell* find_cell(std::uint64_t hash, const Entry* entry) const;
 
-  const Segment& get_segment(std::uint64_t hash) const {
-    return depth_ == 0 ? root_ : directory_[hash >> (64 - depth_)];
-  }
-
-  Segment& get_first_alias(std::uint64_t hash);
-  void update_aliases(Segment& first_alias) const;
-  void allocate_cells(Segment& segment, const std::vector<Cell>& sorted_cells,
-                      std::size_t expected_size);
-  void free_cells(Segment& segment);
-  void resize(Segment& segment);
-  void split(std::uint64_t hash);
-  void set_directory(Segment* directory, int depth);
-  void clear();
-
-  Segment root_;
-  // 2^depth_ entries, or null while depth_ is 0.
-  Segment* directory_ = nullptr;
-  std::size_t size_ = 0;
-  std::size_t memory_bytes_ : 56 = 0;
-  std::size_t depth_ : 8 = 0;
+  Cells cells_;
 };
 
 }  // namespace keelkv::store

@@ -13,19 +13,8 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63;
-constexpr int kMaxDepth = 64 - 16 - kCursorZeroBitCount;
 // A table that reserve() sized has segments of at most this many entries on average, so few split.
 constexpr std::size_t kReservedSegmentEntries = 900;
-
-// The maximum load factor is 7/8.
-constexpr std::size_t get_max_entry_count(std::size_t home_count) {
-  return home_count - home_count / 8;
-}
-
-// Slots after the last home index, for entries displaced beyond it and for the final empty slot.
-constexpr std::size_t get_overflow_slot_count(std::size_t capacity) {
-  return std::min<std::size_t>(1 + capacity / 8, 12);
-}
 
 // Insertion sort, because the slots are out of order only where their former tags were equal.
 void sort_nearly_sorted(std::uint64_t* slots, std::size_t count) {
@@ -38,33 +27,36 @@ void sort_nearly_sorted(std::uint64_t* slots, std::size_t count) {
 
 }  // namespace
 
-template <int kTagBits>
-void SlotTable<kTagBits>::swap(SlotTable& other) noexcept {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::swap(SlotTable& other) noexcept {
   std::swap(directory_, other.directory_);
-  std::swap(depth_, other.depth_);
-  std::swap(released_index_count_, other.released_index_count_);
   std::swap(root_, other.root_);
-  std::swap(size_, other.size_);
-  std::swap(memory_bytes_, other.memory_bytes_);
+  const std::array<std::size_t, 4> counts{depth_, memory_bytes_, released_index_count_, size_};
+  depth_ = other.depth_;
+  memory_bytes_ = other.memory_bytes_;
+  released_index_count_ = other.released_index_count_;
+  size_ = other.size_;
+  other.depth_ = counts[0];
+  other.memory_bytes_ = counts[1];
+  other.released_index_count_ = counts[2];
+  other.size_ = counts[3];
   if (depth_ == 0) directory_ = &root_;
   if (other.depth_ == 0) other.directory_ = &other.root_;
 }
 
-template <int kTagBits>
-std::size_t SlotTable<kTagBits>::get_first_index(std::uint64_t hash) const {
-  const std::size_t index = get_directory_index(hash);
-  return index & ~(get_span(directory_[index].depth) - 1);
-}
-
 // Installs a segment that holds the sorted `slots` and has room for `capacity` entries.
-template <int kTagBits>
-void SlotTable<kTagBits>::build_segment(std::size_t first_index, int depth, const Slot* slots,
-                                        std::size_t count, std::size_t capacity) {
-  Segment segment{.entry_count = static_cast<std::uint16_t>(count),
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::build_segment(std::size_t first_index, int depth,
+                                                SegmentData data, const Slot* slots,
+                                                std::size_t count, std::size_t capacity) {
+  Segment segment{.data = data,
+                  .entry_count = static_cast<std::uint16_t>(count),
                   .depth = static_cast<std::uint8_t>(depth)};
-  const std::size_t overflow_count = get_overflow_slot_count(capacity);
+  const std::size_t overflow_count = Policy::get_overflow_slot_count(capacity);
   std::size_t slot_count =
-      get_size_class((capacity + capacity / 7 + 1 + overflow_count) * sizeof(Slot)) / sizeof(Slot);
+      get_size_class((capacity * 16 / Policy::kMaxLoadSixteenths + 1 + overflow_count) *
+                     sizeof(Slot)) /
+      sizeof(Slot);
   segment.home_count = slot_count - overflow_count;
 
   std::size_t end_index = 0;
@@ -74,7 +66,7 @@ void SlotTable<kTagBits>::build_segment(std::size_t first_index, int depth, cons
   // One insertion extends the last cluster by one slot at most, and the final slot stays empty.
   slot_count = get_size_class(std::max(slot_count, end_index + 2) * sizeof(Slot)) / sizeof(Slot);
   segment.slot_count = slot_count;
-  segment.slots = reinterpret_cast<Slot*>(allocate_bytes(slot_count * sizeof(Slot)));
+  segment.slots = Policy::allocate_slots(slot_count);
   memory_bytes_ += slot_count * sizeof(Slot);
 
   std::fill_n(segment.slots, slot_count, kEmptySlot);
@@ -87,8 +79,8 @@ void SlotTable<kTagBits>::build_segment(std::size_t first_index, int depth, cons
 }
 
 // Copies a segment's entries to `output`, which needs one spare slot, and frees the segment.
-template <int kTagBits>
-std::size_t SlotTable<kTagBits>::drain_segment(std::size_t first_index, Slot* output) {
+template <int kTagBits, typename Policy>
+std::size_t SlotTable<kTagBits, Policy>::drain_segment(std::size_t first_index, Slot* output) {
   const Segment& segment = directory_[first_index];
   if (segment.slot_count == 0) return 0;
   std::size_t count = 0;
@@ -97,19 +89,20 @@ std::size_t SlotTable<kTagBits>::drain_segment(std::size_t first_index, Slot* ou
     count += segment.slots[index] != kEmptySlot;
   }
   memory_bytes_ -= segment.slot_count * sizeof(Slot);
-  free_bytes(segment.slots);
+  Policy::free_slots(segment.slots);
   return count;
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::resize_segment(std::size_t first_index) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::resize_segment(std::size_t first_index) {
   std::array<Slot, kMaxSegmentEntries + 1> slots;
   const std::size_t count = drain_segment(first_index, slots.data());
-  build_segment(first_index, directory_[first_index].depth, slots.data(), count, count + 1);
+  build_segment(first_index, directory_[first_index].depth, directory_[first_index].data,
+                slots.data(), count, count + 1);
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::resize_directory(int depth) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::resize_directory(int depth) {
   KEELKV_CHECK(depth <= kMaxDepth, "hash table depth {} exceeds {}", depth, kMaxDepth);
   const std::size_t old_count = std::size_t{1} << depth_;
   const std::size_t repeat_count = std::size_t{1} << (depth - depth_);
@@ -127,8 +120,9 @@ void SlotTable<kTagBits>::resize_directory(int depth) {
   depth_ = depth;
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::split_segment(std::size_t first_index, HashFunction compute_hashes) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::split_segment(std::size_t first_index,
+                                                HashFunction compute_hashes) {
   const int depth = directory_[first_index].depth + 1;
   if (depth > depth_) {
     resize_directory(depth);
@@ -152,14 +146,15 @@ void SlotTable<kTagBits>::split_segment(std::size_t first_index, HashFunction co
     sort_nearly_sorted(slots.data(), low_count);
     sort_nearly_sorted(slots.data() + low_count, count - low_count);
   }
-  build_segment(first_index, depth, slots.data(), low_count, low_count + 1);
-  build_segment(first_index + get_span(depth), depth, slots.data() + low_count, count - low_count,
-                count - low_count + 1);
+  const SegmentData data = directory_[first_index].data;
+  build_segment(first_index, depth, data, slots.data(), low_count, low_count + 1);
+  build_segment(first_index + get_span(depth), depth, data, slots.data() + low_count,
+                count - low_count, count - low_count + 1);
 }
 
 // Merges a segment with its sibling if they have the same depth and few entries together.
-template <int kTagBits>
-bool SlotTable<kTagBits>::merge_segment(std::size_t first_index) {
+template <int kTagBits, typename Policy>
+bool SlotTable<kTagBits, Policy>::merge_segment(std::size_t first_index) {
   const int depth = directory_[first_index].depth;
   if (depth == 0) return false;
   const std::size_t low_index = first_index & ~get_span(depth);
@@ -176,13 +171,15 @@ bool SlotTable<kTagBits>::merge_segment(std::size_t first_index) {
     slots[index] = (index < low_count ? 0 : kTopBit) | ((slots[index] >> 1) & ~kPayloadMask) |
                    (slots[index] & kPayloadMask);
   }
-  build_segment(low_index, depth - 1, slots.data(), count, count + 1);
+  SegmentData data = low.data;
+  data.merge(high.data);
+  build_segment(low_index, depth - 1, data, slots.data(), count, count + 1);
   return true;
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::insert(std::uint64_t hash, std::uint64_t payload,
-                                 HashFunction compute_hashes) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::insert(std::uint64_t hash, std::uint64_t payload,
+                                         HashFunction compute_hashes) {
   for (;;) {
     const std::size_t first_index = get_first_index(hash);
     Segment& segment = directory_[first_index];
@@ -190,7 +187,7 @@ void SlotTable<kTagBits>::insert(std::uint64_t hash, std::uint64_t payload,
       split_segment(first_index, compute_hashes);
       continue;
     }
-    if (segment.entry_count < get_max_entry_count(segment.home_count)) [[likely]] {
+    if (segment.entry_count * 16U < segment.home_count * Policy::kMaxLoadSixteenths) [[likely]] {
       const Slot tag = segment.get_tag(hash);
       Slot* const target = segment.find_lower_bound(tag);
       Slot* empty = target;
@@ -207,41 +204,35 @@ void SlotTable<kTagBits>::insert(std::uint64_t hash, std::uint64_t payload,
   }
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::erase(std::uint64_t hash, Slot* slot) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::shrink_segment(std::uint64_t hash) {
+  if (size_ == 0) return clear();
   const std::size_t first_index = get_first_index(hash);
-  Segment& segment = directory_[first_index];
-  for (; slot[1] != kEmptySlot && segment.slots + segment.get_home(slot[1]) <= slot; ++slot) {
-    slot[0] = slot[1];
-  }
-  *slot = kEmptySlot;
-  --segment.entry_count;
-  if (--size_ == 0) return clear();
-  if (segment.entry_count <= kMaxSegmentEntries / 8 && merge_segment(first_index)) {
+  if (directory_[first_index].should_try_merge() && merge_segment(first_index)) {
     while (merge_segment(get_first_index(hash))) {
     }
-  } else if (segment.entry_count + 4 < segment.home_count / 3) {
+  } else if (directory_[first_index].is_sparse()) {
     resize_segment(first_index);
   }
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::reserve(std::size_t entry_count) {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::reserve(std::size_t entry_count) {
   if (size_ > 0 || entry_count == 0) return;
   clear();
   int depth = 0;
   while ((entry_count >> depth) > kReservedSegmentEntries) ++depth;
   if (depth > 0) resize_directory(depth);
   for (std::size_t index = 0; index < get_span(0); ++index) {
-    build_segment(index, depth, nullptr, 0, (entry_count >> depth) + 1);
+    build_segment(index, depth, {}, nullptr, 0, (entry_count >> depth) + 1);
   }
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::clear() {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::clear() {
   const std::size_t end_index = get_span(0) - released_index_count_;
   for (std::size_t index = 0; index < end_index; index += get_span(directory_[index].depth)) {
-    if (directory_[index].slot_count > 0) free_bytes(directory_[index].slots);
+    if (directory_[index].slot_count > 0) Policy::free_slots(directory_[index].slots);
   }
   if (depth_ > 0) free_bytes(directory_);
   directory_ = &root_;
@@ -252,8 +243,9 @@ void SlotTable<kTagBits>::clear() {
   memory_bytes_ = 0;
 }
 
-template <int kTagBits>
-auto SlotTable<kTagBits>::get_run(std::uint64_t cursor, std::size_t max_entry_count) const -> Run {
+template <int kTagBits, typename Policy>
+auto SlotTable<kTagBits, Policy>::get_run(std::uint64_t cursor, std::size_t max_entry_count) const
+    -> Run {
   const Segment& segment = get_segment(cursor);
   const Slot first_tag = segment.get_tag(cursor);
   const std::uint64_t suffix_mask = kEmptySlot >> segment.depth;
@@ -281,8 +273,8 @@ auto SlotTable<kTagBits>::get_run(std::uint64_t cursor, std::size_t max_entry_co
   return run;
 }
 
-template <int kTagBits>
-std::uint64_t SlotTable<kTagBits>::select_payload(std::uint64_t random) const {
+template <int kTagBits, typename Policy>
+std::uint64_t SlotTable<kTagBits, Policy>::select_payload(std::uint64_t random) const {
   // Rejection sampling, driven by the SplitMix64 generator.
   for (;;) {
     std::uint64_t sample = random += 0x9E3779B97F4A7C15;
@@ -295,34 +287,36 @@ std::uint64_t SlotTable<kTagBits>::select_payload(std::uint64_t random) const {
   }
 }
 
-template <int kTagBits>
-auto SlotTable<kTagBits>::get_last_unreleased_segment() const -> const Segment& {
+template <int kTagBits, typename Policy>
+auto SlotTable<kTagBits, Policy>::get_last_unreleased_segment() const -> const Segment& {
   const std::size_t end_index = get_span(0) - released_index_count_;
   return directory_[end_index - get_span(directory_[end_index - 1].depth)];
 }
 
-template <int kTagBits>
-void SlotTable<kTagBits>::release_last_segment() {
+template <int kTagBits, typename Policy>
+void SlotTable<kTagBits, Policy>::release_last_segment() {
   const Segment& segment = get_last_unreleased_segment();
-  if (segment.slot_count > 0) free_bytes(segment.slots);
+  if (segment.slot_count > 0) Policy::free_slots(segment.slots);
   memory_bytes_ -= segment.slot_count * sizeof(Slot);
   size_ -= segment.entry_count;
   released_index_count_ += get_span(segment.depth);
   if (size_ == 0) clear();
 }
 
-template <int kTagBits>
-std::uint64_t SlotTable<kTagBits>::relocate_segment(std::uint64_t cursor, Relocator& relocator) {
+template <int kTagBits, typename Policy>
+std::uint64_t SlotTable<kTagBits, Policy>::relocate_segment(std::uint64_t cursor,
+                                                            Relocator& relocator) {
   if (cursor == 0 && depth_ > 0) directory_ = relocator.relocate(directory_);
   Segment* const segment = directory_ + get_first_index(cursor);
   if (cursor << segment->depth == 0 && segment->slot_count > 0) {
     segment->slots = relocator.relocate(segment->slots);
     std::fill_n(segment + 1, get_span(segment->depth) - 1, *segment);
   }
-  return (cursor | (kEmptySlot >> segment->depth)) + 1;
+  return get_segment_end(cursor);
 }
 
 template class SlotTable<16>;
+template class SlotTable<18, KeyTablePolicy>;
 template class SlotTable<32>;
 
 }  // namespace keelkv::store

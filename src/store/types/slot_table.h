@@ -6,9 +6,14 @@
 // order, and no operation touches more than two segments and the directory.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
+#include <span>
 
+#include "store/heap.h"
 #include "store/types/memory.h"
 
 namespace keelkv::store {
@@ -16,18 +21,61 @@ namespace keelkv::store {
 // The number of low bits that are zero in every cursor of a scan that started at 0.
 inline constexpr int kCursorZeroBitCount = 22;
 
-// With 16 tag bits the payload holds a pointer, and a segment split asks the caller for hashes.
-// With 32 tag bits the low 32 bits of every hash must be zero, and the tags suffice.
-template <int kTagBits>
+// The tables inside containers favor memory.
+struct ContainerTablePolicy {
+  struct SegmentData {
+    void merge(SegmentData /*other*/) {}
+  };
+
+  static constexpr std::size_t kMaxLoadSixteenths = 14;
+  // A segment shrinks when it has more slots than this for each entry.
+  static constexpr int kMaxSlotsPerEntry = 3;
+  static constexpr bool kReadsFourSlots = false;
+  // These slots follow the last home index, for displaced entries and for the final empty slot.
+  static constexpr std::size_t get_overflow_slot_count(std::size_t capacity) {
+    return std::min<std::size_t>(1 + (capacity / 8), 12);
+  }
+  static std::uint64_t* allocate_slots(std::size_t count) {
+    return reinterpret_cast<std::uint64_t*>(allocate_bytes(count * sizeof(std::uint64_t)));
+  }
+  static void free_slots(std::uint64_t* slots) { free_bytes(slots); }
+};
+
+// The tables of keys favor the time of a lookup.
+struct KeyTablePolicy {
+  struct SegmentData {
+    void merge(SegmentData other) {
+      earliest_deadline = std::min(earliest_deadline, other.earliest_deadline);
+    }
+
+    // This is a lower bound of the deadlines in the segment.
+    std::int64_t earliest_deadline = std::numeric_limits<std::int64_t>::max();
+  };
+
+  static constexpr std::size_t kMaxLoadSixteenths = 13;
+  static constexpr int kMaxSlotsPerEntry = 4;
+  static constexpr bool kReadsFourSlots = true;
+  static constexpr std::size_t get_overflow_slot_count(std::size_t capacity) {
+    return std::clamp<std::size_t>(capacity / 32, 3, 16);
+  }
+  static std::uint64_t* allocate_slots(std::size_t count) { return allocate_cell_array(count); }
+  static void free_slots(std::uint64_t* slots) { free_cell_array(slots); }
+};
+
+// With 32 tag bits the low 32 bits of every hash must be zero, and the tags suffice. With fewer,
+// the payload can hold a pointer, and a segment split asks the caller for hashes.
+template <int kTagBits, typename Policy = ContainerTablePolicy>
 class SlotTable {
  public:
   using Slot = std::uint64_t;
+  using SegmentData = typename Policy::SegmentData;
   // Stores the hash of the payload of each of `count` slots in `hashes`.
   using HashFunction = void (*)(const Slot* slots, std::size_t count, std::uint64_t* hashes);
 
   static constexpr Slot kEmptySlot = ~Slot{0};
   static constexpr Slot kPayloadMask = kEmptySlot >> kTagBits;
   static constexpr std::size_t kMaxSegmentEntries = 1024;
+  static constexpr int kMaxDepth = 64 - 16 - kCursorZeroBitCount;
 
   SlotTable() = default;
   SlotTable(SlotTable&& other) noexcept { swap(other); }
@@ -59,11 +107,27 @@ class SlotTable {
   // Precondition: `payload` < kPayloadMask.
   void insert(std::uint64_t hash, std::uint64_t payload, HashFunction compute_hashes);
   // `slot` is the result of find(`hash`).
-  void erase(std::uint64_t hash, Slot* slot);
+  [[gnu::always_inline]] void erase(std::uint64_t hash, Slot* slot) {
+    Segment& segment = directory_[get_first_index(hash)];
+    for (; slot[1] != kEmptySlot && segment.slots + segment.get_home(slot[1]) <= slot; ++slot) {
+      slot[0] = slot[1];
+    }
+    *slot = kEmptySlot;
+    --segment.entry_count;
+    --size_;
+    if (size_ == 0 || segment.is_sparse() || segment.should_try_merge()) shrink_segment(hash);
+  }
   // Sizes an empty table for `entry_count` insertions. Does nothing to a table with entries.
   void reserve(std::size_t entry_count);
   void clear();
 
+  // Returns the data of the segment of `hash`. A split gives it to both halves.
+  SegmentData& get_segment_data(std::uint64_t hash) {
+    return directory_[get_first_index(hash)].data;
+  }
+
+  // These are two stages of a batched lookup. The second reads what the first has loaded.
+  void prefetch_segment(std::uint64_t hash) const { prefetch_line(&get_segment(hash)); }
   void prefetch(std::uint64_t hash) const {
     const Segment& segment = get_segment(hash);
     const Slot* home = segment.slots + segment.get_home(segment.get_tag(hash));
@@ -88,6 +152,14 @@ class SlotTable {
   };
   // Returns the run that starts at hash `cursor` and has about `max_entry_count` entries at most.
   Run get_run(std::uint64_t cursor, std::size_t max_entry_count) const;
+  // Returns all slots of the segment of `hash`, including the empty ones.
+  std::span<const Slot> get_segment_slots(std::uint64_t hash) const {
+    return {get_segment(hash).slots, get_segment(hash).slot_count};
+  }
+  // Returns the first hash of the segment after that of `hash`, or 0 if there is none.
+  std::uint64_t get_segment_end(std::uint64_t hash) const {
+    return (hash | (kEmptySlot >> get_segment(hash).depth)) + 1;
+  }
 
   // Relocates the segment that begins at hash `cursor`, if one does, and at 0 also the directory.
   // Returns the first hash of the next segment, or 0 after the last.
@@ -106,18 +178,28 @@ class SlotTable {
   }
 
  private:
+  static constexpr std::array kNoSlots{kEmptySlot, kEmptySlot, kEmptySlot, kEmptySlot};
+
   // A segment of depth d occupies 2^(depth_ - d) consecutive directory entries.
   struct Segment {
-    Slot* slots = const_cast<Slot*>(&kEmptySlot);
-    std::uint16_t home_count = 0;   // Tags interpolate into [0, home_count).
-    std::uint16_t slot_count = 0;   // Allocated slots. The last one is always empty.
-    std::uint16_t entry_count = 0;  // Current only in the segment's first directory entry.
+    Slot* slots = const_cast<Slot*>(kNoSlots.data());
+    // This and `entry_count` are current only in the segment's first directory entry.
+    [[no_unique_address]] SegmentData data = {};
+    std::uint16_t home_count = 0;  // Tags interpolate into [0, home_count).
+    std::uint16_t slot_count = 0;  // The last slot is always empty.
+    std::uint16_t entry_count = 0;
     std::uint8_t depth = 0;
 
+    bool is_sparse() const { return (entry_count + 5) * Policy::kMaxSlotsPerEntry <= home_count; }
+    bool should_try_merge() const { return depth > 0 && entry_count <= kMaxSegmentEntries / 8; }
     Slot get_tag(std::uint64_t hash) const { return (hash << depth) & ~kPayloadMask; }
     std::size_t get_home(Slot slot) const { return ((slot >> 48) * home_count) >> 16; }
     Slot* find_lower_bound(Slot tag) const {
       Slot* slot = slots + get_home(tag);
+      if constexpr (Policy::kReadsFourSlots) {
+        // The smaller slots come first, so counting them avoids an unpredictable branch.
+        slot += int{slot[0] < tag} + int{slot[1] < tag} + int{slot[2] < tag} + int{slot[3] < tag};
+      }
       while (*slot < tag) ++slot;
       return slot;
     }
@@ -130,28 +212,34 @@ class SlotTable {
   std::size_t get_span(int segment_depth) const {
     return std::size_t{1} << (depth_ - segment_depth);
   }
-  std::size_t get_first_index(std::uint64_t hash) const;
+  std::size_t get_first_index(std::uint64_t hash) const {
+    const std::size_t index = get_directory_index(hash);
+    return index & ~(get_span(directory_[index].depth) - 1);
+  }
 
   void swap(SlotTable& other) noexcept;
-  void build_segment(std::size_t first_index, int depth, const Slot* slots, std::size_t count,
-                     std::size_t capacity);
+  void build_segment(std::size_t first_index, int depth, SegmentData data, const Slot* slots,
+                     std::size_t count, std::size_t capacity);
   std::size_t drain_segment(std::size_t first_index, Slot* output);
   void resize_segment(std::size_t first_index);
   void split_segment(std::size_t first_index, HashFunction compute_hashes);
+  void shrink_segment(std::uint64_t hash);
   bool merge_segment(std::size_t first_index);
   void resize_directory(int depth);
   const Segment& get_last_unreleased_segment() const;
   void release_last_segment();
 
   Segment* directory_ = &root_;
-  std::uint8_t depth_ = 0;
-  std::uint32_t released_index_count_ = 0;
-  Segment root_;  // The directory at depth 0.
-  std::size_t size_ = 0;
-  std::size_t memory_bytes_ = 0;
+  Segment root_;  // This is the directory at depth 0.
+  // The counts share two words, so that the table of a slot fits in one cache line with its totals.
+  std::size_t depth_ : 8 = 0;
+  std::size_t memory_bytes_ : 56 = 0;
+  std::size_t released_index_count_ : kMaxDepth = 0;
+  std::size_t size_ : 64 - kMaxDepth = 0;
 };
 
 extern template class SlotTable<16>;
+extern template class SlotTable<18, KeyTablePolicy>;
 extern template class SlotTable<32>;
 
 }  // namespace keelkv::store
