@@ -231,10 +231,23 @@ void ClientPort::accept_connection(control::ViewId view, io::FileDescriptor sock
   session->get_info().address = std::move(address);
   session->set_view(view);
   if (view != control::kDirectView) session->use_gateway();
-  view_usage_.add_client(view);
+  count_client(view);
   // Until a confirmation, a password that is set later could not be told from one that was missed.
   if (session->get_user() != nullptr) node.control_plane->confirm_topology({}, [](bool) {});
   sessions_.emplace_hint(sessions_.end(), id, std::move(session));
+}
+
+// The other nodes must know of a substitute's clients before the copy in their site returns.
+void ClientPort::count_client(control::ViewId view) {
+  const MonotonicTime now = MonotonicClock::now();
+  const std::uint32_t previous_mask = view_usage_.get_used_view_mask(now);
+  view_usage_.add_client(view);
+  const control::SiteView* const site_view = get_topology().find_site_view(view);
+  if (!copy_ || site_view == nullptr || site_view->site == get_node().self.site) return;
+  if (get_router().is_gateway(view)) view_usage_.record_service(view, now);
+  if (view_usage_.get_used_view_mask(now) != previous_mask) {
+    get_node().control_plane->report_copies({copy_->get_status()});
+  }
 }
 
 Session* ClientPort::find_session(std::uint64_t id) const {

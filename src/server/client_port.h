@@ -117,6 +117,7 @@ class ClientPort final : public PortExecutor {
   void apply_settings();
   void prepare_links();
   void update_listeners();
+  void count_client(control::ViewId view);
   void accept_connection(control::ViewId view, io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
