@@ -16,6 +16,12 @@ from harness.migration import Migration, StandaloneServer
 from history.checked_load import CheckedLoad
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption(
+        "--site-clients", action="store_true", help="add site clients to every checked load"
+    )
+
+
 def release_cluster(cluster: LocalCluster) -> None:
     """Stops `cluster` and frees its disk space. Pytest shows the logs if the test failed."""
     cluster.close()
@@ -43,12 +49,15 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
 
 @pytest.fixture
 def start_load(
-    start_cluster: Callable[..., LocalCluster], record_property: Callable[[str, object], None]
+    start_cluster: Callable[..., LocalCluster],
+    record_property: Callable[[str, object], None],
+    pytestconfig: pytest.Config,
 ) -> Iterator[Callable[..., CheckedLoad]]:
     """A function that starts a CheckedLoad on a cluster. The test must call its `finish`."""
     loads: list[CheckedLoad] = []
 
     def start(running_cluster: LocalCluster, **game_options: Any) -> CheckedLoad:
+        game_options.setdefault("has_site_clients", pytestconfig.getoption("site_clients"))
         loads.append(CheckedLoad(running_cluster, **game_options))
         loads[-1].start()
         return loads[-1]

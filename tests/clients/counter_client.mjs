@@ -99,6 +99,7 @@ async function runCounter(increment, counter, usesTokens, state) {
       continue;
     }
     const token = usesTokens ? `{${counter.key}}:${counter.acknowledged}` : undefined;
+    const startTime = performance.now();
     try {
       counter.value = Number(await increment(counter.key, token));
       counter.acknowledged += 1;
@@ -107,6 +108,7 @@ async function runCounter(increment, counter, usesTokens, state) {
       counter.last_error = String(error);
       await sleep(POLL_INTERVAL_MS);
     }
+    counter.max_wait_ms = Math.max(counter.max_wait_ms, performance.now() - startTime);
   }
 }
 
@@ -121,7 +123,7 @@ const firstClient = await connect();
 assert.deepEqual(await firstClient.runTransaction(), ['OK', 2]);
 const needsReplacing = mode !== 'default' && client !== 'ioredis';
 const increment = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.increment;
-const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0}));
+const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0, max_wait_ms: 0}));
 const state = {
   limit: 0
 };

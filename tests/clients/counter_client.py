@@ -59,6 +59,7 @@ def run_counter(cluster, counter, uses_tokens, state):
         if counter["acknowledged"] >= state["limit"]:
             time.sleep(POLL_INTERVAL_S)
             continue
+        start_time = time.monotonic()
         try:
             value = send_increment(cluster, counter, uses_tokens)
             counter.update(value=value, acknowledged=counter["acknowledged"] + 1)
@@ -66,6 +67,7 @@ def run_counter(cluster, counter, uses_tokens, state):
             counter["failed"] += 1
             counter["last_error"] = repr(error)
             time.sleep(POLL_INTERVAL_S)
+        counter["max_wait_ms"] = max(counter["max_wait_ms"], 1000 * (time.monotonic() - start_time))
 
 
 def print_counters(counters):
@@ -79,7 +81,7 @@ def main():
     cluster = connect_to_cluster(arguments["addresses"], arguments["mode"])
     check_game_commands(cluster)
     counters = [
-        {"key": key, "acknowledged": 0, "failed": 0, "value": 0, "last_error": None}
+        {"key": key, "acknowledged": 0, "failed": 0, "value": 0, "max_wait_ms": 0}
         for key in arguments["keys"]
     ]
     state = {"limit": 0}

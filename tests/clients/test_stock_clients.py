@@ -1,88 +1,8 @@
 """Stock cluster clients keep working across failovers, and count what they should."""
 
-import json
-import os
-import subprocess
-import threading
-from pathlib import Path
-
 import pytest
 
-from harness import wait_until
-from harness.paths import TOOLS_DIRECTORY
-
-DIRECTORY = Path(__file__).parent
-CLIENT_COMMANDS = {
-    "redis-py": [TOOLS_DIRECTORY / "bin" / "python", DIRECTORY / "counter_client.py"],
-    "ioredis": ["node", DIRECTORY / "counter_client.mjs"],
-    "node-redis": ["node", DIRECTORY / "counter_client.mjs"],
-    "glide": ["node", DIRECTORY / "counter_client.mjs"],
-}
-COUNTER_KEYS = [f"counter{index}" for index in range(50)]
-UNLIMITED = 10**9
-PROGRESS_TIMEOUT_S = 120
-
-
-class CounterClient:
-    """Controls a counter_client process."""
-
-    def __init__(self, client, mode, addresses):
-        arguments = {"client": client, "mode": mode, "addresses": addresses, "keys": COUNTER_KEYS}
-        self.counters = [{"acknowledged": 0}] * len(COUNTER_KEYS)
-        self._process = subprocess.Popen(
-            [*CLIENT_COMMANDS[client], json.dumps(arguments)],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-        threading.Thread(target=self._read_reports, daemon=True).start()
-
-    def _read_reports(self):
-        for line in self._process.stdout:
-            if line.endswith("\n"):
-                self.counters = json.loads(line)
-
-    def set_limit(self, increment_count):
-        print(increment_count, file=self._process.stdin, flush=True)
-
-    def get_counts(self):
-        return [counter["acknowledged"] for counter in self.counters]
-
-    def wait_for_counts(self, min_counts):
-        def find_slow_counter():
-            assert self._process.poll() is None, "the client exited"
-            pairs = zip(self.counters, min_counts)
-            return next((item for item, count in pairs if item["acknowledged"] < count), None)
-
-        try:
-            wait_until(lambda: not find_slow_counter(), "counters advance", PROGRESS_TIMEOUT_S)
-        except TimeoutError as error:
-            raise TimeoutError(f"{error}: {find_slow_counter()}") from None
-
-    def wait_for_progress(self):
-        """Waits for so many increments of each counter that some were sent after this call."""
-        self.wait_for_counts([count + 50 for count in self.get_counts()])
-
-    def close(self):
-        self._process.kill()
-        self._process.wait()
-
-
-@pytest.fixture
-def start_client(request):
-    clients = []
-
-    def start(client, mode, cluster):
-        if client == "redis-py":
-            request.getfixturevalue("require_conda_tools")
-        elif not (DIRECTORY / "node_modules").exists() and not os.environ.get("CI"):
-            pytest.skip("the Node.js clients are not installed; they need Node.js 20")
-        clients.append(CounterClient(client, mode, cluster.seed_addresses))
-        return clients[-1]
-
-    yield start
-    for client in clients:
-        client.close()
+from harness.stock_clients import CLIENT_COMMANDS, COUNTER_KEYS, UNLIMITED
 
 
 def find_primary_site(cluster):
@@ -97,7 +17,7 @@ def read_counters(cluster):
 @pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
 def test_default_settings_survive_handover_and_crash(start_cluster, start_client, client_name):
     cluster = start_cluster(shard_count=3)
-    client = start_client(client_name, "default", cluster)
+    client = start_client(client_name, "default", cluster.seed_addresses)
     client.set_limit(UNLIMITED)
     for stop_node in (cluster.terminate_node, cluster.kill_nodes):
         client.wait_for_progress()
@@ -113,7 +33,7 @@ def test_default_settings_survive_handover_and_crash(start_cluster, start_client
 @pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
 def test_documented_settings_apply_at_most_once(start_cluster, start_client, client_name):
     cluster = start_cluster(shard_count=3)
-    client = start_client(client_name, "at_most_once", cluster)
+    client = start_client(client_name, "at_most_once", cluster.seed_addresses)
     client.set_limit(UNLIMITED)
     for inject_fault, repair_fault in [
         (cluster.kill_nodes, cluster.start_nodes),
@@ -136,7 +56,7 @@ def test_tokens_count_100000_increments_exactly(start_cluster, start_client, cli
     round_count = 10
     increments_per_round = 100_000 // round_count // len(COUNTER_KEYS)
     cluster = start_cluster(shard_count=3)
-    client = start_client(client_name, "tokens", cluster)
+    client = start_client(client_name, "tokens", cluster.seed_addresses)
     for round_index in range(round_count):
         site = find_primary_site(cluster)
         start_count = round_index * increments_per_round
@@ -154,7 +74,7 @@ def test_tokens_count_100000_increments_exactly(start_cluster, start_client, cli
 @pytest.mark.parametrize("client_name", CLIENT_COMMANDS)
 def test_resharding_returns_no_error(start_cluster, start_client, client_name):
     cluster = start_cluster(shard_count=2)
-    client = start_client(client_name, "default", cluster)
+    client = start_client(client_name, "default", cluster.seed_addresses)
     client.set_limit(UNLIMITED)
     for shard_count in (4, 3):
         client.wait_for_progress()

@@ -154,6 +154,12 @@ def test_random_faults(start_cluster, start_load, seed, settings, is_resharding)
     run_random_faults(cluster, start_load(cluster), seed, 8, is_resharding)
 
 
+@pytest.mark.parametrize("seed, settings, is_resharding", list_variants(200, 3)[::2])
+def test_random_faults_with_site_clients(start_cluster, start_load, seed, settings, is_resharding):
+    cluster = start_cluster(shard_count=3, settings=settings)
+    run_random_faults(cluster, start_load(cluster, has_site_clients=True), seed, 4, is_resharding)
+
+
 def test_random_faults_with_async_journal_writes(start_cluster, start_load):
     settings = {"log.async_journal_writes": "true", "log.max_concurrent_syncs": 2}
     cluster = start_cluster(shard_count=3, settings=SETTINGS | settings)

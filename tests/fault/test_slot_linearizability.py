@@ -16,10 +16,11 @@ HEALTHY_DURATION_S = 1
     "seed, round_count",
     [(1, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in range(2, 14))],
 )
-def test_random_faults(start_cluster, record_property, seed, round_count):
+@pytest.mark.parametrize("has_site_clients", [False, True], ids=["direct", "mixed"])
+def test_random_faults(start_cluster, record_property, seed, round_count, has_site_clients):
     cluster = start_cluster(shard_count=3, settings=SETTINGS, **make_threshold_options(seed))
     injector = FaultInjector(cluster, seed)
-    with SlotChecker(cluster, seed) as checker:
+    with SlotChecker(cluster, seed, has_site_clients) as checker:
         for _ in range(round_count):
             time.sleep(HEALTHY_DURATION_S)
             injector.inject_faults()

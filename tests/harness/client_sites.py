@@ -4,6 +4,7 @@ import tomllib
 from collections.abc import Sequence
 
 from harness.local_cluster import SITES, LocalCluster
+from harness.resp import Connection
 
 
 def get_relay_address(cluster: LocalCluster) -> str:
@@ -33,3 +34,10 @@ def make_bench_site_options(
             )
         ],
     }
+
+
+def find_gateway(cluster: LocalCluster, site: str, slot: int = 0) -> str:
+    """Returns the address at which the clients of `site` reach `slot`."""
+    with Connection(get_site_addresses(cluster, site)[0]) as connection:
+        rows = connection.execute("CLUSTER", "SLOTS")
+    return next(f"{node[0]}:{node[1]}" for first, last, node in rows if first <= slot <= last)

@@ -16,11 +16,23 @@ MAX_REPORTED_VIOLATIONS = 3
 
 
 class CheckedLoad:
-    """Runs from `start` until `finish`. `game_options` override options of `keelkv bench`."""
+    """Runs from `start` until `finish`. `game_options` override options of `keelkv bench`.
 
-    def __init__(self, cluster: LocalCluster, **game_options: Any) -> None:
+    With `has_site_clients`, clients of all three site addresses share the keys with direct ones.
+    """
+
+    def __init__(
+        self, cluster: LocalCluster, has_site_clients: bool = False, **game_options: Any
+    ) -> None:
         self.cluster = cluster
-        self.recorder = Recorder(cluster.seed_addresses)
+        sites = cluster.get_status().get("sites", []) if has_site_clients else []
+        seeds = {site["name"]: site["client_addresses"] for site in sites}
+        self.recorder = Recorder(cluster.seed_addresses, site_seed_addresses=list(seeds.values()))
+        if seeds:
+            seeds["direct"] = cluster.seed_addresses
+            game_options["client_site"] = [
+                f"{site}={address}" for site in seeds for address in seeds[site]
+            ]
         self.game_report: Any = None
         self._game = BenchProcess(
             cluster.seed_addresses,

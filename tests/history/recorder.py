@@ -9,6 +9,8 @@ Four kinds of client share a few contended keys:
 - One reader per shard copy keeps a READONLY connection through every change of role. It also
   writes, so it has seen the newest state when its copy is demoted.
 - A resender repeats requests with idempotency tokens: all of unknown outcome, and some answered.
+
+There are clients of each kind for the direct ports, and for each site whose addresses are given.
 """
 
 import asyncio
@@ -19,7 +21,7 @@ import threading
 import time
 from collections import Counter, deque
 from collections.abc import Coroutine, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -35,6 +37,7 @@ REFUSAL_CODES = {"MOVED", "CLUSTERDOWN", "READONLY", "LOADING", "OOM", "EXECABOR
 UNKNOWN_OUTCOME_CODES = {"UNCERTAIN", CONNECTION_LOST}
 # A key is replaced after this many answered operations, which bounds the search per key.
 OPERATIONS_PER_KEY = 300
+ROUTED_CLIENTS_PER_SITE = 4
 REQUEST_TIMEOUT_S = 0.3
 RETRY_INTERVAL_S = 0.01
 TOPOLOGY_INTERVAL_S = 0.05
@@ -70,8 +73,16 @@ class Resend:
     operation: Operation
 
 
-def find_addresses(topology: list[SlotRange], slot: int) -> list[str]:
-    return next((row.addresses for row in topology if slot in row.slots), [])
+@dataclass
+class View:
+    """What the direct clients, or those of one site, know about the cluster."""
+
+    addresses: list[str]
+    routed_client_count: int
+    topology: list[SlotRange] = field(default_factory=list)
+
+    def find_addresses(self, slot: int) -> list[str]:
+        return next((row.addresses for row in self.topology if slot in row.slots), [])
 
 
 def classify_replies(request: Request, replies: list[Any]) -> tuple[Outcome, Any]:
@@ -105,12 +116,15 @@ class Recorder:
         type_names: Sequence[str] = tuple(REGISTER_TYPES),
         setup_commands: Sequence[Command] = (),
         clock_error_ms: int = DEFAULT_CLOCK_ERROR_MS,
+        site_seed_addresses: Sequence[Sequence[str]] = (),
     ) -> None:
         self.operations: list[Operation] = []
         # By server address. Other threads may read it to wait for progress.
         self.acknowledged_write_counts: Counter[str] = Counter()
-        self._addresses = list(seed_addresses)
-        self._client_count = client_count
+        self._views = [
+            View(list(seed_addresses), client_count),
+            *(View(list(seeds), ROUTED_CLIENTS_PER_SITE) for seeds in site_seed_addresses if seeds),
+        ]
         self._setup_commands = list(setup_commands)
         self._min_lifetime_ns = max(0, EXPIRY_MS - clock_error_ms) * 1_000_000
         self._max_lifetime_ns = (EXPIRY_MS + clock_error_ms) * 1_000_000
@@ -121,7 +135,6 @@ class Recorder:
             self._create_register(type_names[index % len(type_names)])
             for index in range(active_key_count)
         ]
-        self._topology: list[SlotRange] = []
         self._pools: list[ConnectionPool] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._resends: deque[Resend] = deque()
@@ -165,16 +178,17 @@ class Recorder:
         return self._pools[-1]
 
     async def _start_clients(self) -> None:
-        for address in self._addresses:
-            self._start_copy_clients(address)
-        for _ in range(self._client_count):
-            self._start_task(self._run_routed_client())
+        for view in self._views:
+            for address in view.addresses:
+                self._start_copy_clients(view, address)
+            for _ in range(view.routed_client_count):
+                self._start_task(self._run_routed_client(view))
         self._start_task(self._run_resender())
 
-    def _start_copy_clients(self, address: str) -> None:
-        self._start_task(self._poll_topology(address))
-        self._start_task(self._run_probe(address))
-        self._start_task(self._run_replica_reader(address))
+    def _start_copy_clients(self, view: View, address: str) -> None:
+        self._start_task(self._poll_topology(view, address))
+        self._start_task(self._run_probe(view, address))
+        self._start_task(self._run_replica_reader(view, address))
 
     async def _stop_clients(self) -> None:
         for task in self._tasks:
@@ -200,10 +214,10 @@ class Recorder:
             register = self._active_registers[index] = self._create_register(register.type_name)
         return register
 
-    def _choose_register_of_copy(self, address: str) -> Register:
+    def _choose_register_of_copy(self, view: View, address: str) -> Register:
         register = self._choose_register()
         for _ in self._active_registers:
-            if address in find_addresses(self._topology, register.slot):
+            if address in view.find_addresses(register.slot):
                 break
             register = self._choose_register()
         return register
@@ -250,28 +264,29 @@ class Recorder:
 
     # Clients.
 
-    async def _poll_topology(self, address: str) -> None:
+    async def _poll_topology(self, view: View, address: str) -> None:
         pool = self._create_pool()
         while True:
             connection = await pool.get_connection(address)
             if connection and connection.get_pending_count() <= len(self._setup_commands):
                 rows = await connection.execute("CLUSTER", "SLOTS", timeout_s=REQUEST_TIMEOUT_S)
                 if isinstance(rows, list) and rows:
-                    self._update_topology(rows)
-            await asyncio.sleep(TOPOLOGY_INTERVAL_S * len(self._addresses) * random.random())
+                    self._update_topology(view, rows)
+            await asyncio.sleep(TOPOLOGY_INTERVAL_S * len(view.addresses) * random.random())
 
-    def _update_topology(self, rows: list[Any]) -> None:
-        self._topology = [
+    def _update_topology(self, view: View, rows: list[Any]) -> None:
+        view.topology = [
             SlotRange(range(first, last + 1), [f"{copy[0]}:{copy[1]}" for copy in copies])
             for first, last, *copies in rows
         ]
-        addresses = {address for row in self._topology for address in row.addresses}
-        for address in addresses.difference(self._addresses):
-            self._addresses.append(address)
-            self._start_copy_clients(address)
+        addresses = {address for row in view.topology for address in row.addresses}
+        for address in addresses.difference(view.addresses):
+            view.addresses.append(address)
+            self._start_copy_clients(view, address)
 
     async def _send_to_primary(
         self,
+        view: View,
         pool: ConnectionPool,
         primaries: dict[int, str],
         register: Register,
@@ -282,7 +297,7 @@ class Recorder:
         `primaries` holds the address that last served each slot, so a client stays with a deposed
         primary for as long as that primary answers.
         """
-        known_addresses = find_addresses(self._topology, register.slot) or self._addresses
+        known_addresses = view.find_addresses(register.slot) or view.addresses
         address = primaries.pop(register.slot, known_addresses[0])
         connection = await pool.get_connection(address)
         if connection and connection.get_pending_count() <= len(self._setup_commands):
@@ -297,28 +312,28 @@ class Recorder:
         await asyncio.sleep(RETRY_INTERVAL_S)
         return None
 
-    async def _run_routed_client(self) -> None:
+    async def _run_routed_client(self, view: View) -> None:
         pool = self._create_pool()
         primaries: dict[int, str] = {}
         while self._is_generating_load:
             actions = random.choices([Action.READ, None], k=random.choice([1, 1, 1, 2, 4]))
-            await self._send_to_primary(pool, primaries, self._choose_register(), actions)
+            await self._send_to_primary(view, pool, primaries, self._choose_register(), actions)
 
-    async def _run_probe(self, address: str) -> None:
+    async def _run_probe(self, view: View, address: str) -> None:
         pool = self._create_pool()
         while self._is_generating_load:
             connection = await pool.get_connection(address)
             if connection and connection.get_pending_count() < MAX_PENDING_COMMANDS:
                 # A write delays the replies behind it, so reads must be able to go first.
                 action = None if random.random() < 0.1 else Action.READ
-                self._send_request(connection, self._choose_register_of_copy(address), action)
+                self._send_request(connection, self._choose_register_of_copy(view, address), action)
             await asyncio.sleep(PROBE_INTERVAL_S)
 
-    async def _run_replica_reader(self, address: str) -> None:
+    async def _run_replica_reader(self, view: View, address: str) -> None:
         pool = self._create_pool(("READONLY",))
         while self._is_generating_load:
             if connection := await pool.get_connection(address):
-                register = self._choose_register_of_copy(address)
+                register = self._choose_register_of_copy(view, address)
                 if random.random() < 0.1:
                     self._send_request(connection, register, None)
                 await asyncio.wait([self._send_request(connection, register, Action.REPLICA_READ)])
@@ -334,8 +349,9 @@ class Recorder:
         while self._is_generating_load:
             await asyncio.sleep(RESEND_INTERVAL_S)
             for resend in [self._resends.popleft() for _ in range(len(self._resends))]:
-                primary = find_addresses(self._topology, resend.register.slot)[:1]
-                if connection := await pool.get_connection((primary or self._addresses)[0]):
+                view = random.choice(self._views)
+                primary = view.find_addresses(resend.register.slot)[:1]
+                if connection := await pool.get_connection((primary or view.addresses)[0]):
                     connection.send_commands(
                         resend.request.commands,
                         partial(self._record_resend, resend, connection.address),
@@ -358,13 +374,14 @@ class Recorder:
 
     async def _read_all_registers(self, timeout_s: float) -> None:
         self._is_generating_load = False
+        view = self._views[0]
         pool, replica_pool = self._create_pool(), self._create_pool(("READONLY",))
         primaries: dict[int, str] = {}
         for register in list(self._all_registers):
             deadline = time.monotonic() + timeout_s
             while True:
-                read = await self._send_to_primary(pool, primaries, register, [Action.READ])
-                if read and await self._do_replicas_agree(replica_pool, register, read):
+                read = await self._send_to_primary(view, pool, primaries, register, [Action.READ])
+                if read and await self._do_replicas_agree(view, replica_pool, register, read):
                     break
                 if time.monotonic() > deadline:
                     raise TimeoutError(
@@ -374,9 +391,9 @@ class Recorder:
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _do_replicas_agree(
-        self, pool: ConnectionPool, register: Register, primary_read: Operation
+        self, view: View, pool: ConnectionPool, register: Register, primary_read: Operation
     ) -> bool:
-        for address in find_addresses(self._topology, register.slot)[1:]:
+        for address in view.find_addresses(register.slot)[1:]:
             connection = await pool.get_connection(address)
             if not connection:
                 return False

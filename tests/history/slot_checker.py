@@ -4,7 +4,8 @@ import json
 import subprocess
 import tempfile
 
-from harness import LocalCluster
+from harness import SITES, LocalCluster, compute_slot
+from harness.client_sites import find_gateway
 from harness.paths import BUILD_DIRECTORY
 
 # Each of three equal shards owns one of them.
@@ -15,12 +16,16 @@ CHECK_TIMEOUT_S = 300
 class SlotChecker:
     """Sends requests to every copy that `cluster` has now, until `finish` is called."""
 
-    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, seed: int, has_site_clients: bool = False) -> None:
         shards = cluster.wait_until_replicated()["shards"]
         copies = [copy for shard in shards for copy in [shard["primary"], *shard["replicas"]]]
+        addresses = [copy["address"] for copy in copies]
+        if has_site_clients:
+            slots = [compute_slot(tag) for tag in HASH_TAGS]
+            addresses += [find_gateway(cluster, site, slot) for site in SITES for slot in slots]
         command = [
             *(str(BUILD_DIRECTORY / "slot_checker"), "--seed", str(seed)),
-            *("--address", *(copy["address"] for copy in copies), "--hash-tag", *HASH_TAGS),
+            *("--address", *addresses, "--hash-tag", *HASH_TAGS),
         ]
         self._report = tempfile.TemporaryFile("w+", errors="replace")
         self._process = subprocess.Popen(

@@ -1,0 +1,119 @@
+"""Stock clients with a site's address and default settings do not notice other sites' faults."""
+
+import itertools
+import re
+
+import pytest
+
+from harness import SITES, Connection, wait_until
+from harness.client_sites import get_site_addresses
+from harness.stock_clients import CLIENT_COMMANDS, UNLIMITED
+
+CLIENT_SITE = "b"
+OTHER_SITES = [site for site in SITES if site != CLIENT_SITE]
+GATEWAY_NODE = f"data-{CLIENT_SITE}1"
+
+
+@pytest.fixture
+def start_clients(start_client):
+    """A function that starts one client of each library, and returns them by name."""
+
+    def start(addresses, names=CLIENT_COMMANDS):
+        clients = {
+            name: start_client(
+                name, "default", addresses, [f"counter:{name}:{index}" for index in range(10)]
+            )
+            for name in names
+        }
+        for client in clients.values():
+            client.set_limit(UNLIMITED)
+        wait_for_progress(clients)
+        return clients
+
+    return start
+
+
+def wait_for_progress(clients):
+    start_counts = [client.get_counts() for client in clients.values()]
+    for client, counts in zip(clients.values(), start_counts):
+        client.wait_for_counts([count + 30 for count in counts])
+
+
+def check_exact_counters(clients):
+    for name, client in clients.items():
+        for counter in client.counters:
+            # A failover on a loaded machine can exceed GLIDE's default timeout of 250 ms.
+            has_timed_out = name == "glide" and "timed out" in counter.get("last_error", "")
+            assert counter["failed"] == 0 or has_timed_out, counter
+            assert 0 <= counter["value"] - counter["acknowledged"] <= counter["failed"], counter
+
+
+def hand_over_shard(cluster, node):
+    if cluster.wait_for_primary()["node"] != node:
+        cluster.run_cluster("failover", "--shard", 0, "--to", node)
+
+
+@pytest.mark.parametrize("failover_count", [4, pytest.param(100, marks=pytest.mark.soak)])
+def test_counters_are_exact_across_failovers_of_other_sites(
+    start_cluster, start_clients, failover_count
+):
+    cluster = start_cluster(shard_count=3)
+    clients = start_clients(get_site_addresses(cluster, CLIENT_SITE)[:1])
+    faults = [
+        (cluster.isolate_site, lambda _site: cluster.heal_network()),
+        (cluster.kill_nodes, cluster.start_nodes),
+        (cluster.pause_nodes, cluster.resume_nodes),
+        (lambda site: cluster.terminate_node(f"data-{site}1"), cluster.start_nodes),
+    ]
+    rounds = itertools.cycle(itertools.product(OTHER_SITES, faults))
+    for site, (inject_fault, repair_fault) in itertools.islice(rounds, failover_count):
+        hand_over_shard(cluster, f"data-{site}1")
+        inject_fault(site)
+        wait_for_progress(clients)
+        repair_fault(site)
+        cluster.wait_until_healthy()
+        check_exact_counters(clients)
+    wait_for_progress(clients)
+    check_exact_counters(clients)
+
+
+def count_substitute_clients(addresses):
+    """Returns how many connections to `addresses` have sent an increment in the last second."""
+    client_count = 0
+    for address in addresses:
+        with Connection(address) as connection:
+            client_list = connection.execute("CLIENT", "LIST")
+        client_count += len(re.findall(f"laddr={address} .* idle=0 .* cmd=incr", client_list))
+    return client_count
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_clients_continue_after_a_crash_of_their_gateway_and_return(
+    start_cluster, start_clients, node_count
+):
+    cluster = start_cluster(shard_count=2, up_arguments=("--data-nodes", node_count))
+    seeds = get_site_addresses(cluster, CLIENT_SITE)
+    if node_count == 1:
+        # redis-py forgets its seeds, so it needs a second node in its site.
+        clients = start_clients(seeds, CLIENT_COMMANDS.keys() - {"redis-py"})
+    else:
+        clients = start_clients(seeds[:1])
+    cluster.kill_nodes(GATEWAY_NODE)
+    wait_for_progress(clients)
+    assert count_substitute_clients(seeds[node_count:]) > 0
+    cluster.start_nodes(GATEWAY_NODE)
+    wait_until(lambda: count_substitute_clients(seeds[node_count:]) == 0, "the clients return")
+    wait_for_progress(clients)
+
+
+def test_restart_of_a_gateway_and_resharding_return_no_error(start_cluster, start_clients):
+    cluster = start_cluster(shard_count=2)
+    clients = start_clients(get_site_addresses(cluster, CLIENT_SITE)[:1])
+    cluster.terminate_node(GATEWAY_NODE)
+    wait_for_progress(clients)
+    cluster.start_nodes(GATEWAY_NODE)
+    cluster.wait_until_healthy()
+    for shard_count in (3, 2):
+        cluster.run_cluster("reshard", "--shards", shard_count)
+    wait_for_progress(clients)
+    check_exact_counters(clients)

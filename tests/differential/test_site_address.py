@@ -1,0 +1,27 @@
+"""Random commands get Valkey's replies through a gateway, while its primary keeps changing."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from differential.comparison import Comparison, connect_to_server
+from differential.generator import CommandGenerator
+from harness import LocalCluster, ValkeyCluster
+from harness.client_sites import find_gateway
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_site_address_agrees_across_handovers(
+    cluster: LocalCluster, valkey: ValkeyCluster, protocol: int
+) -> None:
+    with (
+        connect_to_server(find_gateway(cluster, "b"), protocol) as gateway,
+        connect_to_server(valkey.address, protocol) as reference,
+        ThreadPoolExecutor() as executor,
+    ):
+        run = executor.submit(
+            Comparison(gateway, reference).run_commands, CommandGenerator(seed=20 + protocol), 700
+        )
+        while not run.done():
+            cluster.run_cluster("failover", "--shard", 0)
+        run.result()
