@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <csignal>
 
 #include "cli/local/local_cluster.h"
@@ -24,6 +26,22 @@ struct LocalArguments {
   IsolationDirection direction = IsolationDirection::kBoth;
 };
 
+std::string format_client_addresses(const Json& status, const std::string& direct_address) {
+  std::vector<std::string> site_addresses;
+  for (const Json& site : status.at("sites")) {
+    if (site.at("client_address").is_string()) site_addresses.push_back(site.at("client_address"));
+  }
+  const std::string& address = site_addresses.empty() ? direct_address : site_addresses.front();
+  std::string text =
+      fmt::format("  Connect  redis-cli -c -p {}    (or any Redis Cluster client, at {})\n",
+                  address.substr(address.rfind(':') + 1), address);
+  if (!site_addresses.empty()) {
+    text += fmt::format("  Sites    {} for the clients in a, b and c\n",
+                        fmt::join(site_addresses, ", "));
+  }
+  return text;
+}
+
 void print_connection_help(const LocalCluster& cluster, const Json& status,
                            const LocalArguments& arguments) {
   const LocalState& state = cluster.get_directory().get_state();
@@ -32,13 +50,13 @@ void print_connection_help(const LocalCluster& cluster, const Json& status,
     fmt::print(stderr,
                "keelkv: --shards applies only to a new cluster; see `keelkv cluster reshard`\n");
   }
+  const std::string direct_address = io::format_endpoint({kLocalHost, state.layout.base_port});
   fmt::print(
-      "KeelKV is running: {} shards in sites a, b and c, {} ms apart.\n\n"
-      "  Connect  redis-cli -c -p {port}    (or any Redis Cluster client, at {host}:{port})\n"
-      "  Inspect  keelkv cluster status --address {host}:{port}\n"
+      "KeelKV is running: {} shards in sites a, b and c, {} ms apart.\n\n{}"
+      "  Inspect  keelkv cluster status --address {}\n"
       "  Stop     {}keelkv local down --directory {}\n",
-      shard_count, state.site_delay_ms, arguments.should_detach ? "" : "Ctrl-C, or ",
-      arguments.directory, fmt::arg("host", kLocalHost), fmt::arg("port", state.layout.base_port));
+      shard_count, state.site_delay_ms, format_client_addresses(status, direct_address),
+      direct_address, arguments.should_detach ? "" : "Ctrl-C, or ", arguments.directory);
   std::fflush(stdout);
 }
 

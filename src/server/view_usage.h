@@ -15,16 +15,18 @@ class ViewUsage {
   static constexpr Duration kDrainDuration = 1s;
 
   void add_client(control::ViewId view) { ++views_[view].client_count; }
-  void remove_client(control::ViewId view) { --views_[view].client_count; }
+  void remove_client(control::ViewId view) {
+    if (--views_[view].client_count == 0) views_[view] = {};
+  }
   // Call this periodically while the port is the gateway of `view`.
   void record_service(control::ViewId view, MonotonicTime now) {
-    views_[view].drain_end_time = now + kDrainDuration;
+    if (views_[view].client_count > 0) views_[view].drain_end_time = now + kDrainDuration;
   }
 
   std::uint32_t get_used_view_mask(MonotonicTime now) const {
     std::uint32_t mask = 0;
     for (control::ViewId view = 1; view < control::kViewCount; ++view) {
-      if (views_[view].client_count > 0 && now < views_[view].drain_end_time) mask |= 1U << view;
+      if (now < views_[view].drain_end_time) mask |= 1U << view;
     }
     return mask;
   }

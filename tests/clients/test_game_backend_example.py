@@ -8,6 +8,7 @@ import pytest
 import redis
 
 from harness import REPOSITORY_ROOT
+from harness.client_sites import get_site_addresses
 
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples" / "game_backend"
 EXPECTED_OUTPUT = """\
@@ -49,7 +50,8 @@ def example(monkeypatch):
 
 
 def test_demo_is_idempotent(start_cluster):
-    command = [sys.executable, EXAMPLE_DIRECTORY / "demo.py", start_cluster(shard_count=3).address]
+    address = get_site_addresses(start_cluster(shard_count=3), "a")[0]
+    command = [sys.executable, EXAMPLE_DIRECTORY / "demo.py", address]
     for _ in range(2):
         assert subprocess.check_output(command, text=True, timeout=60) == EXPECTED_OUTPUT
 
