@@ -1,5 +1,7 @@
 # Live migration
 
+[migration-state.md](migration-state.md) supersedes the scripts, markers and postponed deadlines described here.
+
 ## Problem
 
 A file import needs the source's writes stopped for the whole load: 56 s for 1.2 GB. A running game needs a copy that follows

@@ -5,6 +5,7 @@
 #include "cli/subcommands.h"
 #include "migration/cutover.h"
 #include "migration/operations.h"
+#include "migration/source.h"
 #include "migration/verifier.h"
 
 namespace keelkv::cli {
@@ -123,13 +124,13 @@ void add_migration_command(CLI::App& application) {
                    "Only check that a cutover is possible, and estimate its pause");
   cutover.add_flag("--skip-unreachable-replicas", arguments->cutover.may_skip_replicas,
                    "Continue although a running replica of the source cannot be paused");
-  set_action(cutover, [arguments] { return run_cutover(*arguments); });
+  set_action(cutover, [arguments] { return migration::explain_denial(run_cutover(*arguments)); });
 
   CLI::App& verify =
       *command.add_subcommand("verify", "Compare the keys, values and deadlines of both sides");
   const auto options = std::make_shared<MigrationOptions>();
   add_sides(verify, *options);
-  set_action(verify, [options] { return run_verify(*options); });
+  set_action(verify, [options] { return migration::explain_denial(run_verify(*options)); });
 
   add_target_command(command, "status", "Show the state of the migration", print_status);
   add_target_command(command, "abort", "End the migration, and delete the copy", run_abort);

@@ -8,7 +8,9 @@
 #include "cli/migration_options.h"
 #include "cli/subcommands.h"
 #include "migration/live_import.h"
+#include "migration/source.h"
 #include "rdb/mapped_file.h"
+#include "resp/numbers.h"
 #include "transfer/cluster_exporter.h"
 #include "transfer/cluster_importer.h"
 #include "transfer/parallel_reader.h"
@@ -109,7 +111,7 @@ Status run_import(const ImportArguments& arguments) {
     KEELKV_ASSIGN_OR_RETURN(migration::Options options, arguments.migration.load());
     options.spool_directory = arguments.spool_directory;
     options.may_replace_copy = arguments.may_replace;
-    return migration::run_live_import(options);
+    return migration::explain_denial(migration::run_live_import(options));
   }
   if (arguments.paths.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -122,17 +124,36 @@ struct ExportArguments {
   ConnectionOptions connection;
   std::string path;
   std::string format = "valkey";
+  std::vector<std::string> slot_ranges;
 };
+
+// Each of `ranges` is a slot or "FIRST-LAST". Without any, all slots are selected.
+Result<SlotSet> parse_slot_ranges(std::span<const std::string> ranges) {
+  SlotSet slots;
+  for (const std::string_view range : ranges) {
+    const std::size_t separator = range.find('-');
+    const auto first = resp::parse_int64(range.substr(0, separator));
+    const auto last = resp::parse_int64(range.substr(separator + 1));
+    if (!first || !last || *first > *last || std::cmp_greater_equal(*last, kSlotCount)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--slots: {:?} is not a slot or an ascending range within 0-{}", range,
+                        kSlotCount - 1);
+    }
+    for (std::int64_t slot = *first; slot <= *last; ++slot) slots.set(slot);
+  }
+  return ranges.empty() ? ~slots : slots;
+}
 
 Status run_export(const ExportArguments& arguments) {
   KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions options, arguments.connection.load());
+  KEELKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_ranges(arguments.slot_ranges));
   const auto dialect = arguments.format == "redis" ? rdb::Dialect::kRedis : rdb::Dialect::kValkey;
   KEELKV_ASSIGN_OR_RETURN(const auto writer, rdb::FileWriter::create(arguments.path, dialect));
   ProgressPrinter progress;
-  KEELKV_ASSIGN_OR_RETURN(const std::uint64_t key_count,
-                          transfer::export_cluster(options, *writer, [&](std::uint64_t count) {
-                            progress.report_count(count);
-                          }));
+  KEELKV_ASSIGN_OR_RETURN(
+      const std::uint64_t key_count,
+      transfer::export_cluster(options, slots, *writer,
+                               [&](std::uint64_t count) { progress.report_count(count); }));
   KEELKV_RETURN_IF_ERROR(writer->finish());
   fmt::print("Exported {} keys to {}.\n", key_count, arguments.path);
   return {};
@@ -179,6 +200,12 @@ void add_export_command(CLI::App& application) {
                   "The server that will load the file; matters only for hash fields with a TTL")
       ->transform(CLI::IsMember({"valkey", "redis"}, CLI::ignore_case))
       ->capture_default_str();
+  command
+      .add_option("--slots", arguments->slot_ranges,
+                  "Write only these slots, such as 0-5460,6000 for one primary of a Valkey cluster")
+      ->type_name("RANGES")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   set_action(command, [arguments] { return run_export(*arguments); });
 }
 

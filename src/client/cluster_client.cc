@@ -58,12 +58,9 @@ void ClusterClient::wait_for_replies(Duration timeout) {
   std::erase_if(connections_, [](const auto& pair) { return pair.second->is_closed(); });
 }
 
-Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint) {
-  Result<resp::Reply> role;
-  get_connection(endpoint).send_command({"ROLE"}, role);
-  wait_for_replies(kTopologyTimeout);
-  if (!role) return std::unexpected(role.error());
-  if (role->elements.empty() || role->elements[0].text != "master") {
+Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint,
+                                               std::string_view info) {
+  if (!info.contains("\nrole:master")) {
     return make_error(ErrorCode::kUnavailable, "{} is not a primary",
                       io::format_endpoint(endpoint));
   }
@@ -75,11 +72,15 @@ Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint) {
 
 Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   Result<resp::Reply> reply;
+  if (options_.allows_standalone) {
+    get_connection(endpoint).send_command({"INFO", "cluster", "replication"}, reply);
+    wait_for_replies(kTopologyTimeout);
+    if (!reply) return std::unexpected(reply.error());
+    is_standalone_ = !reply->text.contains("\ncluster_enabled:1");
+    if (is_standalone_) return adopt_standalone_primary(endpoint, reply->text);
+  }
   get_connection(endpoint).send_command({"CLUSTER", "SLOTS"}, reply);
   wait_for_replies(kTopologyTimeout);
-  if (!reply && options_.allows_standalone && is_standalone_error(reply.error())) {
-    return adopt_standalone_primary(endpoint);
-  }
   if (!reply) return std::unexpected(reply.error());
 
   // Each element is [first slot, last slot, [host, port, ...] of the primary, then of replicas].

@@ -34,11 +34,6 @@ struct Request {
   Command command;
 };
 
-// Returns whether `error` is the reply of a standalone server to a CLUSTER command.
-inline bool is_standalone_error(const Error& error) {
-  return error.message.contains("cluster support disabled");
-}
-
 // Errors have the same meaning as those of a Connection.
 class ClusterClient {
  public:
@@ -46,7 +41,8 @@ class ClusterClient {
   ~ClusterClient();
 
   Status refresh_topology();
-  // The primary of each slot.
+  bool is_standalone() const { return is_standalone_; }
+  // Returns the primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
   const std::vector<io::Endpoint>& get_known_endpoints() const { return known_endpoints_; }
   // Returns the lowest slot of each primary.
@@ -76,14 +72,15 @@ class ClusterClient {
   Connection& get_connection(const io::Endpoint& endpoint);
   void wait_for_replies(Duration timeout);
   Status fetch_topology(const io::Endpoint& endpoint);
-  Status adopt_standalone_primary(const io::Endpoint& endpoint);
+  Status adopt_standalone_primary(const io::Endpoint& endpoint, std::string_view info);
 
   ClusterOptions options_;
   io::EventLoop loop_;
   std::map<io::Endpoint, std::unique_ptr<Connection>> connections_;
-  // The seeds and every node that a topology named.
+  // These are the seeds and every node that a topology named.
   std::vector<io::Endpoint> known_endpoints_;
   std::vector<io::Endpoint> primaries_;
+  bool is_standalone_ = false;
 };
 
 }  // namespace keelkv::client

@@ -249,8 +249,9 @@ struct ClaimRequest {
   StreamId last_delivered_id;
 };
 
-ClaimRequest parse_xclaim(Arguments arguments, std::int64_t now_ms) {
-  ArgumentReader reader(arguments, 4);
+ClaimRequest parse_xclaim(const CommandContext& context) {
+  const std::int64_t now_ms = context.transaction.get_now_ms();
+  ArgumentReader reader(context.arguments, 4);
   const auto read_integer = [&](std::string_view name) {
     return parse_integer(reader.read_next(),
                          fmt::format("ERR Invalid {} argument for XCLAIM", name));
@@ -271,7 +272,8 @@ ClaimRequest parse_xclaim(Arguments arguments, std::int64_t now_ms) {
       request.options.delivery_ms = is_in_range(idle_ms) ? now_ms - idle_ms : now_ms;
     } else if (reader.accept_keyword("time", 1)) {
       const std::int64_t time_ms = read_integer("TIME option");
-      request.options.delivery_ms = is_in_range(time_ms) ? time_ms : now_ms;
+      request.options.delivery_ms =
+          is_in_range(time_ms) || context.is_replicated ? time_ms : now_ms;
     } else if (reader.accept_keyword("retrycount", 1)) {
       const std::int64_t count = read_integer("RETRYCOUNT option");
       request.options.delivery_count = count >= 0 ? std::optional(count) : std::nullopt;
@@ -287,7 +289,7 @@ ClaimRequest parse_xclaim(Arguments arguments, std::int64_t now_ms) {
 void execute_xclaim(CommandContext& context) {
   const Key key = open_first_key(context, ValueType::kStream);
   store::StreamGroup group = require_group(key, context.arguments[2]);
-  const ClaimRequest request = parse_xclaim(context.arguments, context.transaction.get_now_ms());
+  const ClaimRequest request = parse_xclaim(context);
   Stream stream(context, key);
   group.last_delivered_id = std::max(group.last_delivered_id, request.last_delivered_id);
   stream.put_group(group);

@@ -137,11 +137,11 @@ class Cutover {
     if (list_shards(source_) != shards_) {
       return make_error(ErrorCode::kUnavailable, "a primary or a slot of the source has moved");
     }
+    if (source_.is_standalone()) return {};
     std::vector<client::Request> requests;
     for (const Slot slot : source_.list_first_slots())
       requests.push_back({slot, {"CLUSTER", "NODES"}});
     for (const Result<resp::Reply>& nodes : source_.execute_once(requests)) {
-      if (!nodes && client::is_standalone_error(nodes.error())) continue;
       if (!nodes) return std::unexpected(nodes.error());
       if (nodes->text.contains("->-") || nodes->text.contains("-<-")) {
         return make_error(ErrorCode::kUnavailable, "the source is moving a slot");

@@ -30,6 +30,11 @@ class LiveImport {
     KEELKV_RETURN_IF_ERROR(source_.refresh_topology());
     KEELKV_RETURN_IF_ERROR(target_.refresh_topology());
     shards_ = list_shards(source_);
+    // A missing permission must show before the load.
+    if (const auto libraries = read_source_libraries(source_);
+        !libraries && libraries.error().code != ErrorCode::kUnavailable) {
+      return std::unexpected(libraries.error());
+    }
     KEELKV_ASSIGN_OR_RETURN(const Control control, take_ownership());
     const Status status = follow_source(control);
     if (status) return {};
@@ -119,7 +124,7 @@ class LiveImport {
       for (ShardFollower& follower : followers_) KEELKV_RETURN_IF_ERROR(follower.poll_status());
       if (source_.refresh_topology()) {
         follow_topology();
-        if (control) KEELKV_RETURN_IF_ERROR(update_libraries(*control));
+        if (control) update_libraries(*control);
       }
       if (MonotonicClock::now() < progress_time) continue;
       print_progress();
@@ -143,16 +148,18 @@ class LiveImport {
            "or `keelkv migration abort` to delete the copy";
   }
 
-  Status update_libraries(const Control& control) {
+  // The shards differ while a client loads a library into one after another, so a failure is not
+  // final. The cutover makes the last copy.
+  void update_libraries(const Control& control) {
     const std::uint64_t change_count = counters_.library_change_count;
-    if (control.phase != Phase::kFollowing || change_count == copied_library_change_count_)
-      return {};
-    Status status = copy_libraries(source_, target_, control);
-    if (status) copied_library_change_count_ = change_count;
-    if (status || status.error().code == ErrorCode::kUnavailable || is_fenced(status.error())) {
-      return {};
+    if (control.phase != Phase::kFollowing || change_count == copied_library_change_count_) return;
+    const Status status = explain_denial(copy_libraries(source_, target_, control));
+    if (status) {
+      copied_library_change_count_ = change_count;
+    } else if (!is_fenced(status.error()) &&
+               std::exchange(library_error_, status.error().message) != status.error().message) {
+      fmt::print(stderr, "Cannot copy the function libraries yet: {}\n", library_error_);
     }
-    return status;
   }
 
   // Nodes disagree during a change, so a topology counts once two successive nodes have reported
@@ -203,6 +210,7 @@ class LiveImport {
   std::vector<SourceShard> shards_;
   Counters counters_;
   std::uint64_t copied_library_change_count_ = 0;
+  std::string library_error_;
   std::list<ShardFollower> followers_;
 };
 

@@ -13,6 +13,14 @@ namespace {
 constexpr Duration kReconnectDelay = 200ms;
 // Each snapshot makes the source fork, so one that keeps failing must not be requested forever.
 constexpr int kMaxUnfinishedSnapshotCount = 5;
+// This bounds the delay between the reloads that a recurring command causes.
+constexpr Duration kMaxReloadDelay = 60s;
+
+void sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+}
 
 // A failover of the source can lose writes that some slots have applied beyond the checkpoint. The
 // primary cannot detect that, because PSYNC names only the checkpoint.
@@ -52,17 +60,24 @@ void ShardFollower::print_event(std::string_view text) const {
 
 Status ShardFollower::run_sessions() {
   std::string last_message;
+  Duration reload_delay{};
   while (!stop_source_.stop_requested()) {
+    const MonotonicTime start_time = MonotonicClock::now();
     const Status status = run_session();
     if (applied_offset_.exchange(-1) >= 0) last_message.clear();
-    if (status) continue;
+    if (status) {
+      if (MonotonicClock::now() - start_time > kMaxReloadDelay) reload_delay = {};
+      sleep_unless_stopped(stop_source_.get_token(), reload_delay);
+      reload_delay = std::clamp(2 * reload_delay, kReconnectDelay, kMaxReloadDelay);
+      continue;
+    }
     const auto& [code, message] = status.error();
     if ((code != ErrorCode::kUnavailable && !is_fenced(status.error())) ||
         unfinished_snapshot_count_ == kMaxUnfinishedSnapshotCount) {
       return make_error(code, "source {}: {}", io::format_endpoint(shard_.primary), message);
     }
     if (std::exchange(last_message, message) != message) print_event("reconnecting: " + message);
-    std::this_thread::sleep_for(kReconnectDelay);
+    sleep_unless_stopped(stop_source_.get_token(), kReconnectDelay);
   }
   return {};
 }

@@ -100,10 +100,27 @@ Status check_history(client::ClusterClient& source, const SourceShard& shard,
   return {};
 }
 
+Result<std::vector<std::string>> read_source_libraries(client::ClusterClient& source) {
+  KEELKV_ASSIGN_OR_RETURN(const auto infos, source.execute_on_all_shards({"INFO", "memory"}));
+  const auto has_libraries = [](const resp::Reply& info) {
+    return find_info_field(info.text, "number_of_libraries") != "0";
+  };
+  if (std::ranges::none_of(infos, has_libraries)) return {};
+  return transfer::read_libraries(source);
+}
+
+Status explain_denial(Status status) {
+  if (status || !status.error().message.contains("NOPERM")) return status;
+  status.error().message +=
+      "\nA migration's user needs these ACL rules on the source: +psync +replconf +info +select "
+      "+cluster|slots +cluster|nodes +function|list +client|pause +client|unpause +config|set "
+      "+config|rewrite +scan +exists +dump +pexpiretime %R~*";
+  return status;
+}
+
 Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target,
                       const Control& control) {
-  KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries,
-                          transfer::read_libraries(source));
+  KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries, read_source_libraries(source));
   return replace_libraries(target, control, libraries);
 }
 

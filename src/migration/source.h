@@ -40,6 +40,11 @@ Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient
 Status check_history(client::ClusterClient& source, const SourceShard& shard,
                      const ReplicationInfo& info, std::span<const SlotProgress> slots);
 
+// Needs no permission for FUNCTION LIST if the source has no libraries.
+Result<std::vector<std::string>> read_source_libraries(client::ClusterClient& source);
+// Appends the rules that the source's user needs to the message of an ACL denial.
+Status explain_denial(Status status);
+
 // Replaces the function libraries of `target`, unless an epoch after `control.epoch` has begun.
 Status copy_libraries(client::ClusterClient& source, client::ClusterClient& target,
                       const Control& control);

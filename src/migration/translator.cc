@@ -4,6 +4,7 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_table.h"
+#include "migration/dialect.h"
 #include "resp/numbers.h"
 
 namespace keelkv::migration {
@@ -12,15 +13,11 @@ namespace {
 using commands::is_keyword;
 using resp::Arguments;
 
-bool is_any_keyword(std::string_view word, std::initializer_list<std::string_view> keywords) {
-  return std::ranges::any_of(keywords,
-                             [&](std::string_view keyword) { return is_keyword(word, keyword); });
-}
-
-// StreamReader returns only complete transactions. PFCOUNT only caches its result.
+// StreamReader returns only complete transactions. PFCOUNT only caches its result. The last two
+// commands change the state of idempotent producers, which KeelKV lacks.
 bool is_ignored(std::string_view name) {
   return is_any_keyword(name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script",
-                               "pfcount", "cluster"});
+                               "pfcount", "cluster", "xcfgset", "xidmprecord"});
 }
 
 Translation make_reload(std::string_view name) {
@@ -45,15 +42,14 @@ void add_request(Translation& translation, client::Command command) {
 
 // A primary replicates a conditional command only if its condition held, so one with independent
 // keys can be split by key.
-Result<Translation> translate_write(const commands::CommandSpec& spec, Arguments arguments,
-                                    const commands::KeyIndexes& key_indexes) {
+Status append_write(const commands::CommandSpec& spec, Arguments arguments,
+                    const commands::KeyIndexes& key_indexes, Translation& translation) {
   const std::string_view name = spec.name;
-  Translation translation;
   if (name == "del" || name == "unlink") {
     for (const std::uint32_t index : key_indexes) {
       add_request(translation, {"UNLINK", std::string(arguments[index])});
     }
-    return translation;
+    return {};
   }
   if (name == "mset" || name == "msetnx" || name == "msetex") {
     for (const std::uint32_t index : key_indexes) {
@@ -67,7 +63,7 @@ Result<Translation> translate_write(const commands::CommandSpec& spec, Arguments
       }
       add_request(translation, std::move(command));
     }
-    return translation;
+    return {};
   }
   const Slot slot = get_key_slot(arguments[key_indexes.front()]);
   for (const std::uint32_t index : std::span(key_indexes).subspan(1)) {
@@ -76,12 +72,9 @@ Result<Translation> translate_write(const commands::CommandSpec& spec, Arguments
                       "key {:?} is in another slot; give both keys the same hash tag",
                       arguments[index].substr(0, 200));
   }
-  client::Command command(arguments.begin(), arguments.end());
-  // This drops the option DB, which names the migrated database.
-  if (name == "copy") command = {"COPY", command[1], command[2], "REPLACE"};
-  translation.requests.push_back({slot, std::move(command)});
+  translation.requests.push_back({slot, {arguments.begin(), arguments.end()}});
   translation.has_large_result = key_indexes.size() > 1 || name == "restore";
-  return translation;
+  return {};
 }
 
 }  // namespace
@@ -111,11 +104,6 @@ Result<Translation> translate_command(Arguments arguments, std::optional<std::ui
   if (is_ignored(name)) return {};
   // Every source shard replicates these, in no common order, so copy_libraries() applies them.
   if (is_keyword(name, "function")) return Translation{.changes_libraries = true};
-  if (is_keyword(name, "restore-asking")) {
-    std::vector<std::string_view> renamed(arguments.begin(), arguments.end());
-    renamed[0] = "RESTORE";
-    return translate_command(renamed, database, selected_database);
-  }
 
   const std::uint64_t destination =
       find_destination_database(arguments).value_or(selected_database);
@@ -133,15 +121,22 @@ Result<Translation> translate_command(Arguments arguments, std::optional<std::ui
                     is_selected ? destination : selected_database));
   }
 
-  const commands::CommandSpec* const spec = table.resolve_command(arguments);
-  if (spec == nullptr) return make_failure("KeelKV does not have this command");
-  const commands::KeyIndexes key_indexes = commands::get_key_indexes(*spec, arguments);
-  if (key_indexes.empty() || !spec->has_flag(commands::kWrite)) {
-    return make_failure("it is not a write with known keys");
+  const auto commands = convert_dialect({arguments.begin(), arguments.end()});
+  if (!commands) return make_reload(name);
+  Translation translation;
+  for (const client::Command& command : *commands) {
+    const std::vector<std::string_view> converted(command.begin(), command.end());
+    const commands::CommandSpec* const spec = table.resolve_command(converted);
+    if (spec == nullptr) return make_failure("KeelKV does not have this command");
+    const commands::KeyIndexes key_indexes = commands::get_key_indexes(*spec, converted);
+    if (key_indexes.empty() || !spec->has_flag(commands::kWrite)) {
+      return make_failure("it is not a write with known keys");
+    }
+    key = converted[key_indexes.front()];
+    const Status status = append_write(*spec, converted, key_indexes, translation);
+    if (!status) return make_failure(status.error().message);
+    key = arguments[1];
   }
-  key = arguments[key_indexes.front()];
-  Result<Translation> translation = translate_write(*spec, arguments, key_indexes);
-  if (!translation) return make_failure(translation.error().message);
   return translation;
 }
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "migration/target_state.h"
+#include "migration/source.h"
 #include "migration/value_digest.h"
 #include "transfer/cluster_contents.h"
 
@@ -55,7 +55,7 @@ class KeyComparer {
   client::ClusterClient& get_client(bool is_source) { return is_source ? source_ : target_; }
 
   Result<bool> has_equal_libraries() {
-    KEELKV_ASSIGN_OR_RETURN(const auto expected, transfer::read_libraries(source_));
+    KEELKV_ASSIGN_OR_RETURN(const auto expected, read_source_libraries(source_));
     KEELKV_ASSIGN_OR_RETURN(const auto actual, transfer::read_libraries(target_));
     return std::ranges::is_permutation(expected, actual);
   }

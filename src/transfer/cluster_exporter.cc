@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <string>
 
 #include "rdb/paged_key_writer.h"
@@ -10,7 +11,6 @@
 namespace keelkv::transfer {
 namespace {
 
-constexpr std::string_view kScanCount = "256";
 // A key that takes more memory is read in pages, so that no limit on replies applies to it.
 constexpr std::int64_t kMaxDumpedBytes = 256 * kKiB;
 
@@ -93,7 +93,8 @@ Result<std::size_t> export_keys(client::ClusterClient& client, rdb::FileWriter& 
 
 }  // namespace
 
-Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, rdb::FileWriter& writer,
+Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, const SlotSet& slots,
+                                     rdb::FileWriter& writer,
                                      const std::function<void(std::uint64_t)>& report_progress) {
   client::ClusterClient client(options);
   KEELKV_RETURN_IF_ERROR(client.refresh_topology());
@@ -102,9 +103,15 @@ Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, rdb:
   for (const std::string& source : libraries) writer.add_function_library(source);
 
   std::uint64_t key_count = 0;
-  for (const Slot slot : client.list_first_slots()) {
+  std::set<io::Endpoint> scanned_primaries;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (!slots[slot] || !scanned_primaries.insert(primaries[slot]).second) continue;
     KEELKV_RETURN_IF_ERROR(
-        scan_shard(client, slot, [&](std::span<const resp::Reply> names) -> Status {
+        scan_shard(client, slot, [&](std::span<const resp::Reply> page) -> Status {
+          std::vector<resp::Reply> names;
+          std::ranges::copy_if(page, std::back_inserter(names), [&](const resp::Reply& name) {
+            return slots[get_key_slot(name.text)];
+          });
           KEELKV_ASSIGN_OR_RETURN(const std::size_t count, export_keys(client, writer, names));
           report_progress(key_count += count);
           return {};

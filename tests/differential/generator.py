@@ -50,8 +50,9 @@ def parse_group(tokens: Iterator[str], opener: str = "(") -> Group:
     return group
 
 
-def parse_templates(families: Iterable[str]) -> list[Group]:
+def parse_templates(families: Iterable[str], extra_templates: str) -> list[Group]:
     lines = [line for name in families for line in TEMPLATES_BY_FAMILY[name].strip().splitlines()]
+    lines += [line for line in extra_templates.splitlines() if line.strip()]
     return [parse_group(iter(re.findall(r"[][(){}|]|[^][(){}|\s]+", line))) for line in lines]
 
 
@@ -69,17 +70,19 @@ def is_mutable(command: Command) -> bool:
 
 
 class CommandGenerator:
-    def __init__(self, seed: int, families: Iterable[str] = TEMPLATES_BY_FAMILY) -> None:
+    def __init__(
+        self, seed: int, families: Iterable[str] = TEMPLATES_BY_FAMILY, extra_templates: str = ""
+    ) -> None:
         self._random = random.Random(seed)
-        self._templates = parse_templates(families)
+        self._templates = parse_templates(families, extra_templates)
         self._placeholders = self._define_placeholders()
         self._pending_count: int | None = None
         self._last_stream_id = 0
         self._used_durations: set[int] = set()
 
-    def generate_command(self) -> Command:
+    def generate_command(self, may_mutate: bool = True) -> Command:
         command = self._expand_group(self._random.choice(self._templates))
-        if is_mutable(command) and self._random.random() < MUTATION_PROBABILITY:
+        if may_mutate and is_mutable(command) and self._random.random() < MUTATION_PROBABILITY:
             self._mutate_command(command)
         if self._random.random() < 0.2:
             command[0] = command[0].lower()

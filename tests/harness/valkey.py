@@ -42,10 +42,21 @@ class ValkeyCluster(ManagedCluster):
             self.processes.append(self._start_server(self.base_port + index))
         self._form_cluster()
 
-    def close(self) -> None:
+    def stop_servers(self) -> None:
         for process in self.processes:
             process.kill()
             process.wait()
+
+    def restart_servers(self) -> None:
+        ports = range(self.base_port, self.base_port + len(self.addresses))
+        self.processes = [self._start_server(port) for port in ports]
+        for address in self.addresses:
+            with self._wait_for_server(address) as connection:
+                self._wait_for_text(connection, ("INFO",), "\nloading:0")
+                self._wait_for_text(connection, ("CLUSTER", "INFO"), "cluster_state:ok")
+
+    def close(self) -> None:
+        self.stop_servers()
         self._ports.release()
 
     def _start_server(self, port: int) -> "subprocess.Popen[bytes]":

@@ -10,7 +10,17 @@ from typing import Any
 
 import pytest
 
-from harness import KEELKV, Connection, LocalCluster, PortRange, find_tool, run_keelkv, wait_until
+from harness import (
+    KEELKV,
+    ClusterClient,
+    Connection,
+    LocalCluster,
+    PortRange,
+    ValkeyCluster,
+    find_tool,
+    run_keelkv,
+    wait_until,
+)
 from harness.resp import is_listening
 
 # In 2100.
@@ -169,6 +179,37 @@ def test_file_survives_import_and_export(
     with start_server(executable, tmp_path / "target") as target:
         assert_same_data(read_dataset(target), expected)
         assert target.execute("FCALL", "answer", 0) == 42
+
+
+def test_slot_ranges_load_into_a_valkey_cluster(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path, require_conda_tools: None
+) -> None:
+    cluster = start_cluster(shard_count=3)
+    keys = [f"key:{index}" for index in range(200)]
+    with cluster.create_client() as client:
+        for key in keys:
+            client.execute("SET", key, key)
+    export = ("export", "--address", cluster.address, "--slots")
+    for slots in ("5-4", "16384", "-3", "1-2-3", "x"):
+        assert (
+            "is not a slot"
+            in run_keelkv(*export[:-1], f"--slots={slots}", tmp_path / "x", check=False).stderr
+        )
+    valkey = ValkeyCluster(tmp_path / "valkey", shard_count=2)
+    with valkey:
+        valkey.stop_servers()
+        for index, slots in enumerate(["0-99,100,101-8191", "8192-16383"]):
+            run_keelkv(
+                *export, slots, valkey.directory / str(valkey.base_port + index) / "dump.rdb"
+            )
+        valkey.restart_servers()
+        with ClusterClient(valkey.addresses) as client:
+            assert [client.execute("GET", key) for key in keys] == keys
+        key_count = 0
+        for address in valkey.addresses:
+            with Connection(address) as server:
+                key_count += server.execute("DBSIZE")
+        assert key_count == len(keys)
 
 
 def test_payloads_work_in_both_directions(

@@ -20,6 +20,7 @@ from harness import (
     wait_until,
 )
 from harness.migration import execute_all
+from harness.paths import CURRENT_REDIS, REPOSITORY_ROOT
 from harness.recording_proxy import RecordingProxy
 from test_import_export import (
     DEADLINE_MS,
@@ -197,7 +198,11 @@ def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_mig
     near_deadline_ms = int(time.time() * 1000) + 85_000
     write_fields(key, range(5000), near_deadline_ms)
     write_fields("expiring{large}new", range(900, 1100), near_deadline_ms)
-    fields = [f"field {index}" for index in range(4000, 8100)]
+    # A failed cutover must not change what the next condition compares with.
+    standalone.execute("ACL", "SETUSER", "default", "-client|pause")
+    assert migration.run_command("cutover", "--timeout", 60, check=False).returncode == 1
+    standalone.execute("ACL", "SETUSER", "default", "+client|pause")
+    fields = [f"field {index}" for index in range(5000, 9100)]
     standalone.execute("HPEXPIREAT", key, DEADLINE_MS, "LT", "FIELDS", len(fields), *fields)
     migration.cut_over()
     assert_target_equals_source(cluster, standalone)
@@ -216,6 +221,81 @@ def test_sort_with_equal_weights_has_the_result_of_the_source(cluster, standalon
         standalone.execute("SORT", key, "BY", "{s}missing:*", "ALPHA", "STORE", f"{key}:sorted")
     migration.cut_over()
     assert_target_equals_source(cluster, standalone)
+
+
+def test_large_results_and_a_memory_limit_cause_no_reload(cluster, standalone, start_migration):
+    members = [f"{index:01000}" for index in range(70_000)]
+    standalone.execute("SADD", "{s}large", *members)
+    standalone.execute("SADD", "{s}small", *members[:400])
+    with cluster.connect_to_primary() as primary:
+        limit = primary.execute("CONFIG", "GET", "maxmemory")[1]
+
+        def raise_limit_during_wait(wait_count):
+            migration.wait_for_output(f"(?s)(Waiting for KeelKV: \\S+ OOM.*){{{wait_count}}}")
+            primary.execute("CONFIG", "SET", "maxmemory", limit)
+
+        primary.execute("CONFIG", "SET", "maxmemory", "30mb")
+        migration = start_migration(cluster, [standalone.address])
+        raise_limit_during_wait(1)
+        migration.wait_until_following()
+        wait_count = migration.read_log().count("OOM")
+        primary.execute("CONFIG", "SET", "maxmemory", "30mb")
+        # The first result, and the others together, exceed the size of a log record.
+        standalone.execute("ZUNIONSTORE", "{s}first", 1, "{s}large")
+        execute_all(standalone, [("ZUNIONSTORE", "{s}sum", 2, "{s}sum", "{s}small")] * 200)
+        raise_limit_during_wait(wait_count + 1)
+    migration.cut_over()
+    assert migration.read_log().count("snapshot") == 1
+
+
+def test_keys_move_between_databases(cluster, standalone, start_migration):
+    standalone.execute("MSET", "moved", 1, "copied", 2)
+    migration = start_migration(cluster, [standalone.address], "--database", 0)
+    migration.wait_until_following()
+    execute_all(standalone, [("COPY", "copied", "returned", "DB", 1), ("MOVE", "moved", 1)])
+    migration.wait_until_equal()
+    assert "reloading" not in migration.read_log()
+    execute_all(standalone, [("SELECT", 1), ("MOVE", "returned", 0)])
+    migration.cut_over()
+
+
+def test_results_of_options_that_keelkv_lacks_are_reloaded(
+    cluster, start_standalone, start_migration
+):
+    source = start_standalone(CURRENT_REDIS)
+    execute_all(source, [("MSET", "{a}1", "x", "{a}2", "y"), ("SADD", "{a}set", 1)])
+    execute_all(source, make_stream_commands("stream", 9))
+    migration = start_migration(cluster, [source.address])
+    migration.wait_until_following()
+    for command in [
+        ("BITOP", "DIFF", "{a}3", "{a}2", "{a}1"),
+        ("ZUNIONSTORE", "{a}counts", 2, "{a}set", "{a}set", "AGGREGATE", "COUNT"),
+        ("XTRIM", "stream", "MAXLEN", 7, "DELREF"),
+    ]:
+        source.execute(*command)
+        migration.wait_for_output(f'reloading: .*"{command[0]}"')
+        migration.wait_until_equal()
+
+
+def test_documented_acl_rules_suffice(cluster, valkey, start_migration, tmp_path):
+    manual = (REPOSITORY_ROOT / "docs/operators/import-export.md").read_text()
+    source_rules, target_rules = re.findall(r"(?m)^ACL SETUSER migration .*", manual)
+    password_path = tmp_path / "password"
+    password_path.write_text("PASSWORD")
+    options = ["--user", "migration", "--password-file", password_path]
+    options += ["--source-user", "migration", "--source-password-file", password_path]
+    with Connection(valkey.address) as source, cluster.connect_to_primary() as primary:
+        primary.execute(*target_rules.split())
+        source.execute(*source_rules.split(), "-function")
+        execute_all(source, [("FUNCTION", "LOAD", LIBRARY), ("SET", "key", 1)])
+        migration = start_migration(cluster, [valkey.address], *options)
+        migration.assert_import_fails(source_rules.split(">PASSWORD")[1])
+        assert "snapshot" not in migration.read_log()
+        source.execute(*source_rules.split())
+        migration.start_import()
+        migration.wait_until_following()
+        source.execute("INCR", "key")
+    migration.cut_over()
 
 
 def test_redis_is_migrated(cluster, start_standalone, start_migration, tmp_path):
@@ -366,6 +446,7 @@ def test_only_a_successful_cutover_leaves_the_source_paused(cluster, standalone,
     standalone.execute("HSETEX", "expiring", "PXAT", DEADLINE_MS, "FIELDS", 1, "field", 1)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
+    standalone.execute("FUNCTION", "LOAD", LIBRARY)
     # The cutover fails at its last step, after it has fenced the import.
     migration.wait_until_equal()
     migration.kill_import()

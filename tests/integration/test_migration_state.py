@@ -2,7 +2,6 @@
 
 import signal
 import threading
-import time
 from contextlib import contextmanager
 
 import pytest
@@ -109,11 +108,14 @@ def test_one_of_several_cutovers_succeeds(cluster, standalone, start_migration):
     migration = start_migration(cluster, [standalone.address])
     with record_increments(standalone) as values:
         migration.wait_for_writes()
-        processes = []
-        for index in range(6):
-            processes.append(migration.start_cutover("--timeout", 60, log_name=f"cutover{index}"))
-            time.sleep(0.005 * index)
-        assert 0 in [process.wait(120) for process in processes]
+        first = migration.start_cutover("--timeout", 20)
+        while not is_paused(standalone):
+            assert first.poll() in (None, 0)
+        first.send_signal(signal.SIGSTOP)
+        others = [migration.start_cutover(log_name=f"other{index}") for index in range(2)]
+        exit_codes = [process.wait(60) for process in others]
+        first.send_signal(signal.SIGCONT)
+        assert 0 in [*exit_codes, first.wait(60)]
         assert is_paused(standalone)
     with cluster.connect_to_primary() as primary:
         assert int(primary.execute("GET", "counter")) == values[-1]

@@ -338,7 +338,8 @@ std::span<const CommandSpec> get_migration_commands() { return kCommands; }
 std::optional<std::vector<ReplicatedCommand>> find_replicated_commands(const CommandSpec& spec,
                                                                        Arguments arguments) {
   if (spec.handler == execute_load) return split_commands(arguments.subspan(kFirstLoadedIndex));
-  if (spec.handler != execute_in_sequence<false>) return std::nullopt;
+  if (spec.handler != execute_in_sequence<false> || arguments.size() == kFirstAppliedIndex)
+    return std::nullopt;
   return split_commands(arguments.subspan(kFirstAppliedIndex));
 }
 

@@ -19,8 +19,9 @@ struct ReplicatedCommand {
   commands::Arguments arguments;
 };
 
-// Returns the commands inside a well-formed MIGRATION APPLY or LOAD, and nullopt for any other
-// request. Besides their keys, the request uses only the key of make_migration_entry_key().
+// Returns the commands inside a well-formed MIGRATION APPLY or LOAD that has any, and nullopt for
+// any other request. Besides their keys, the request uses only the key of
+// make_migration_entry_key().
 std::optional<std::vector<ReplicatedCommand>> find_replicated_commands(
     const commands::CommandSpec& spec, commands::Arguments arguments);
 store::KeyName make_migration_entry_key(commands::Arguments arguments);

@@ -1,0 +1,85 @@
+# A migration is a state of the cluster
+
+This supersedes the mechanisms of [live-migration.md](live-migration.md).
+
+## Problem
+
+Version 0.2 left the server unchanged. The migration's state was an ordinary key, commands ran inside Lua, and deadlines were
+stored 71,000 years late. Trying it as an operator would gave these results:
+
+| Input | Result in 0.2 |
+|---|---|
+| The source refuses `PSYNC`; a file is imported instead; `import --follow` runs again later | A leftover state key skipped the check for an empty cluster, and every key was deleted. |
+| Two cutovers at once | The loser resumed the source after the winner had reported success. |
+| A replica of the source is promoted after the cutover | It acknowledged writes. |
+| A client writes during the import | The write was acknowledged, and then overwritten. |
+| `SORT ... BY ... ALPHA STORE` with equal weights; `HPEXPIREAT LT` with 4,100 fields | Another order, and older deadlines. |
+| The source is lost, or restarts empty | The deadlines stayed postponed, or the copy was erased. |
+| A hash field expires after the cutover | `verify` reported a difference. |
+
+The tests had missed these because each ran one well-behaved operator against one source that stayed alive.
+
+## Where the state lives
+
+The options were compared by reasoning.
+
+| Option | Why not |
+|---|---|
+| In the cluster map | Workers learn the map late, and it is not ordered with a shard's log. A new primary could accept a write or expire a key before it knows. |
+| In each shard's metadata | It does not move with a slot, so a reshard needs new messages. The offsets must be per slot in any case. |
+| **One entry in each slot's token table** | Chosen. Undo, snapshots, digests, slot moves and the locks of forks already cover that table. |
+
+The database caches whether it serves such a slot. Ordinary commands pay one branch for it when their transaction begins, and one before
+their handler. A flag for each slot would be more exact, but the expiry watermark and the time bounds belong to the whole shard.
+
+With expiry switched off, deadlines are stored as they are. That removed the deadline index, its Lua, and the passes of the cutover, whose pause
+had grown with the number of keys that expire soon.
+
+## Fences
+
+Epochs come from a compare-and-swap on one control entry, and a slot accepts only its highest epoch. `ACQUIRE` raises the epoch and
+returns the progress in one step, like the promise of Paxos. Blocks have sequence numbers, so all blocks of a slot are pipelined; the
+old markers allowed one block for each slot and round trip. A command with several keys gets its own block, which can run on a fork.
+
+The cutover's lock has a deadline only so that a killed cutover does not block the next. Its commit is a compare-and-swap, and it reads the
+source's offsets again after the final pause, so no clock decides whether the copy is complete. One window remains: a failing cutover
+that is suspended for longer than its lock between its last check and its `CLIENT UNPAUSE`. The source has no fencing token that could close it.
+`min-replicas-to-write` covers all of it except the moment before the winner has set that.
+
+## Stopping the source
+
+| Means | Survives a promotion | 24 hours | A restart |
+|---|---|---|---|
+| `CLIENT PAUSE` on primaries (0.2) | No | No | No |
+| The same on all replicas, found recursively | Yes | No | No |
+| Also `min-replicas-to-write` and `CONFIG REWRITE` | Yes | Yes | If the server has a configuration file |
+
+Both are used, because managed services refuse `CONFIG`. Removing users' write permissions would need every user's rules changed, and
+`REPLICAOF` does not exist in a cluster. Replicas are paused after the import has caught up, because a pause also stops their replication.
+
+## Which source a copy belongs to
+
+A native replica follows a primary that restarts empty, and so loses everything. The import instead needs a link between the copy and
+the primary: the same process, the same replication ID, or that ID as the predecessor at another address, which is a failover. The
+predecessor at the same address is a restart from a snapshot, and counts only if no slot is ahead of it. A slot may also have moved from a shard
+with such a link. A reload deletes the old copy only once the whole snapshot has arrived.
+
+## Results that the stream does not determine
+
+Equal alphabetic weights are ordered by the source's `qsort`, starting from the order of its hash table. A stable sort would match lists
+under glibc, but not sets, `LIMIT` or musl. So the server refuses a replicated `SORT` that has a tie, and the import reloads that shard. The same
+serves `MOVE` into the database and the options of Redis 8 that KeelKV lacks. Fetching only the destination key was rejected: its `DUMP` has no
+offset in common with the writes that have read it since. Repeated reloads back off to one a minute.
+
+## The differential test
+
+`tests/differential/test_migration_against_replica.py` runs histories of 120 random commands on Valkey 9.1 or Redis 8.8, with lifetimes of
+up to 40 ms. It stops the import for a third of them and crashes it between a write and its checkpoint. KeelKV must then equal the
+source's own replica, without a reload. With the deliberate bug `bug_expire_during_migration` it fails.
+
+- Redis 8.8 replicates the duplicate of an idempotent `XADD` unchanged, with the ID `*`, and its replica drops it. The first converter removed
+  the option and so added an entry. The first guess was a bug of the replica; the source's append-only file showed otherwise.
+- Valkey 9.1 does not replicate the key that a `BITFIELD` with `OVERFLOW FAIL` creates. KeelKV agrees with the replica there, and `verify` reports it.
+
+Each row of the first table has a test in `test_migration_state.py` or `test_live_migration.py` that fails on 0.2. The first test of two cutovers
+started six within 75 ms, and passed on 0.2 too. It now suspends the first cutover during its pause.
