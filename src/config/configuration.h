@@ -95,7 +95,6 @@ struct ServerSettings {
   // CPU on a sorted set with a thousand writes in flight. See journal/committed-reads.md.
   bool read_committed_version = true;
   bool spread_connections = true;  // A saturated worker offloads sockets to less busy ones.
-  bool move_copies = true;         // A busy worker moves shard copies to a less busy one.
   // Polling for 3 ms saves about 0.1 ms per request on a lightly loaded node, and 500 us saves
   // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,
   // and was slower on a contended host. Turn it on for dedicated cores (journal/input-batching.md).

@@ -70,7 +70,6 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_byte_count("max_client_buffer_size", settings.max_client_buffer_bytes, kMiB);
   reader.read_boolean("read_committed_version", settings.read_committed_version);
   reader.read_boolean("spread_connections", settings.spread_connections);
-  reader.read_boolean("move_copies", settings.move_copies);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
   reader.read_duration("batch_interval", settings.batch_interval, 0s);
 }

@@ -21,8 +21,6 @@ class Listener {
   Listener(EventLoop& loop, FileDescriptor socket, Callback callback);
 
   Endpoint get_endpoint() const { return get_local_endpoint(socket_.get()); }
-  // The listener must then be destroyed. Connections queue until another one takes the socket.
-  FileDescriptor take_socket() { return std::move(socket_); }
 
  private:
   void accept_connections();

@@ -3,23 +3,24 @@
 #include <sys/socket.h>
 
 #include "base/logging.h"
-#include "server/port_context.h"
+#include "server/worker_offload_thread.h"
 
 namespace keelkv::server {
 namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 
-ExecutorContext make_executor_context(const NodeContext& node, PortContext& context) {
+ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thread) {
+  NodeContext& node = worker.get_node();
   return {.commands = node.commands,
-          .state = context.state,
-          .users = context.users,
-          .settings = context.settings,
+          .state = worker.get_state(),
+          .users = worker.get_user_directory(),
+          .settings = worker.get_settings(),
           .data_bytes = node.data_bytes,
           .node_name = node.self.name,
           .site = node.self.site,
           .reads_committed_version = node.configuration.server.read_committed_version,
-          .offload_thread = &context.offload_thread};
+          .offload_thread = &offload_thread};
 }
 
 control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_index) {
@@ -30,23 +31,20 @@ control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_inde
 }  // namespace
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index)
-    : ClientPort(worker, port_index, std::make_unique<PortContext>(worker)) {}
+    : ClientPort(worker, port_index, std::make_unique<WorkerOffloadThread>(worker.get_loop())) {}
 
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
-                       std::unique_ptr<PortContext> context)
-    : PortExecutor(make_executor_context(worker.get_node(), *context),
+                       std::unique_ptr<OffloadThread> offload_thread)
+    : PortExecutor(make_executor_context(worker, *offload_thread),
                    make_endpoint(worker.get_node(), port_index), MonotonicClock::now()),
-      worker_(&worker),
+      worker_(worker),
       index_(port_index),
-      context_(std::move(context)),
+      offload_thread_(std::move(offload_thread)),
       listeners_(worker.get_loop(), worker.get_node().self.bind_host,
                  std::bind_front(&ClientPort::accept_connection, this)),
-      deferred_work_(std::in_place, *this),
+      deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
+ deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
       period_start_(MonotonicClock::now()) {}
-
-ClientPort::DeferredWork::DeferredWork(ClientPort& port)
-    : hook(port.get_worker().get_loop(), [&port] { port.handle_deferred_work(); }),
-      timer(port.get_worker().get_loop(), [this] { hook.schedule(); }) {}
 
 ClientPort::~ClientPort() {
   get_node().client_count -= sessions_.size();
@@ -106,18 +104,10 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   get_router().update_gateways();
 }
 
-void ClientPort::apply_state() {
-  const SharedState previous = std::exchange(context_->state, worker_->get_state());
-  const bool have_settings_changed = context_->state.settings != previous.settings;
-  if (have_settings_changed) context_->settings = *context_->state.settings;
-  context_->users.set_users(context_->state.users);
-  if (context_->state.users != previous.users) apply_users();
-  if (have_settings_changed) apply_settings();
-  if (!is_moving_) update_listeners();
-}
-
-void ClientPort::record_confirmation(MonotonicTime time) {
-  context_->users.record_confirmation(time);
+void ClientPort::apply_state(const SharedState& previous) {
+  if (get_context().state.users != previous.users) apply_users();
+  if (get_context().state.settings != previous.settings) apply_settings();
+  update_listeners();
 }
 
 void ClientPort::apply_users() {
@@ -130,7 +120,7 @@ void ClientPort::apply_users() {
 
 void ClientPort::confirm_users(std::uint64_t client_id, Duration timeout) {
   get_node().control_plane->confirm_topology(
-      timeout, [post = worker_->make_session_poster(index_, client_id)](bool is_confirmed) {
+      timeout, [post = worker_.make_session_poster(index_, client_id)](bool is_confirmed) {
         post([is_confirmed](Session& session) { session.handle_confirmation(is_confirmed); });
       });
 }
@@ -191,7 +181,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   }
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
-  if (!is_moving_) listeners_.retry_failed_ports();
+  listeners_.retry_failed_ports();
 }
 
 void ClientPort::close_idle_sessions(MonotonicTime now) {
@@ -262,7 +252,7 @@ void ClientPort::destroy_session(std::uint64_t id) {
 
 void ClientPort::schedule_session_destruction(std::uint64_t id) {
   aborted_session_ids_.push_back(id);
-  deferred_work_->hook.schedule();
+  deferred_work_hook_.schedule();
 }
 
 void ClientPort::handle_deferred_work() {

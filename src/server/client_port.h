@@ -17,8 +17,6 @@
 
 namespace keelkv::server {
 
-struct PortContext;
-
 class ClientPort final : public PortExecutor {
  public:
   using SessionMap = std::map<std::uint64_t, std::unique_ptr<Session>>;
@@ -32,29 +30,16 @@ class ClientPort final : public PortExecutor {
   Status open_listener();
   // Starts, updates or, if `assignment` is null, stops the copy.
   void apply_assignment(const control::CopyAssignment* assignment);
-  // Adopts the worker's state.
-  void apply_state();
-  void record_confirmation(MonotonicTime time);
+  // Follows a change of the worker's state.
+  void apply_state(const SharedState& previous);
   void tick(MonotonicTime now);
   // Stops listening, and closes each session once it has answered the requests received so far.
   void close_sessions();
 
-  // --- Moving to another worker, in the order of the calls ---
-
-  // Stops accepting connections and executing requests.
-  void pause_sessions();
-  // Returns whether every session is idle, and its socket has left the event loop.
-  bool detach_sockets();
-  MovedCopy leave_worker();
-  void join_worker(Worker& worker, MovedCopy moved_copy);
-  // Also cancels a move before leave_worker().
-  void resume_sessions();
-  bool is_moving() const { return is_moving_; }
-
   // --- Surroundings ---
 
-  Worker& get_worker() const { return *worker_; }
-  NodeContext& get_node() const { return worker_->get_node(); }
+  Worker& get_worker() const { return worker_; }
+  NodeContext& get_node() const { return worker_.get_node(); }
   std::uint16_t get_index() const { return index_; }
   // Empty while the port listens.
   std::string get_listener_problem() const { return listeners_.describe_problem(); }
@@ -87,25 +72,15 @@ class ClientPort final : public PortExecutor {
 
   void reset_statistics();
   std::uint64_t get_commands_per_second() const { return commands_per_second_; }
-  // The total is an estimate of the CPU time that the port and its copy have needed.
-  void add_busy_duration(Duration duration) { busy_duration_ += duration; }
-  Duration get_busy_duration() const { return busy_duration_; }
 
  private:
-  struct DeferredWork {
-    explicit DeferredWork(ClientPort& port);
-
-    io::IterationHook hook;
-    io::Timer timer;
-  };
-
-  ClientPort(Worker& worker, std::uint16_t port_index, std::unique_ptr<PortContext> context);
+  ClientPort(Worker& worker, std::uint16_t port_index, std::unique_ptr<OffloadThread> offload_thread);
 
   // PortExecutor
   MonotonicTime read_clock() const override { return MonotonicClock::now(); }
-  void schedule_deferred_work() override { deferred_work_->hook.schedule(); }
+  void schedule_deferred_work() override { deferred_work_hook_.schedule(); }
   void schedule_deferred_work_at(MonotonicTime time) override {
-    deferred_work_->timer.start_at(time);
+    deferred_work_timer_.start_at(time);
   }
   void handle_write() override { copy_->update_memory_accounting(); }
   void send_messages(std::vector<Message> messages) override;
@@ -125,17 +100,16 @@ class ClientPort final : public PortExecutor {
   void close_subscribers() const;
   void unsubscribe_from_moved_channels();
 
-  Worker* worker_;
+  Worker& worker_;
   const std::uint16_t index_;
-  const std::unique_ptr<PortContext> context_;
-  Duration busy_duration_{};
+  const std::unique_ptr<OffloadThread> offload_thread_;
   std::unique_ptr<ShardCopy> copy_;
   bool has_had_copy_ = false;
-  bool is_moving_ = false;
   bool has_dropped_message_ = false;
   PortListeners listeners_;
   ViewUsage view_usage_;
-  std::optional<DeferredWork> deferred_work_;  // This is empty between two workers.
+  io::IterationHook deferred_work_hook_;
+  io::Timer deferred_work_timer_;
   std::vector<std::uint64_t> aborted_session_ids_;
   MonotonicTime period_start_;
   std::uint64_t period_start_command_count_ = 0;

@@ -16,8 +16,7 @@
 #include "io/memory_holder.h"
 #include "io/tls.h"
 #include "io/watcher.h"
-#include "server/balancing/port_balancer.h"
-#include "server/balancing/port_placement.h"
+#include "server/port_placement.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
 #include "server/memory/memory_monitor.h"
@@ -276,10 +275,7 @@ Status run_data_node(const config::Configuration& configuration,
   });
   log_info("data node {} runs {} workers, and its client ports start at {}:{}", self.name,
            node.self.worker_count, node.self.bind_host, node.self.client_port);
-  {
-    PortBalancer balancer(loop, node);
-    loop.run();
-  }
+  loop.run();
   log_info("data node {} is shutting down", self.name);
   data_node.shut_down();
   // Freeing tens of gigabytes key by key would delay the exit by minutes.

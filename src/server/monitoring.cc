@@ -178,8 +178,6 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
 
 void add_node_metrics(const NodeContext& node, Scrape& scrape) {
   MetricSet& metrics = scrape.metrics;
-  metrics.add_counter("keelkv_moved_copies_total", "Shard copies that moved to another worker.",
-                      node.moved_copy_count.load());
   metrics.add_gauge(
       "keelkv_node_info", "Identity of this data node.", 1,
       {{"node", node.self.name}, {"site", node.self.site}, {"version", KEELKV_VERSION}});
@@ -264,7 +262,7 @@ std::string describe_readiness_problems(const Worker& worker) {
   std::string problems;
   for (const auto& [index, port] : worker.get_ports()) {
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
-    if (port->find_copy() != nullptr && !port->is_moving() &&
+    if (port->find_copy() != nullptr &&
         port->get_role() == shard::Role::kLoading) {
       problems += fmt::format("shard {} is loading\n", port->find_shard()->get_id());
     } else if (port->find_copy() != nullptr &&

@@ -42,8 +42,6 @@ struct NodeContext {
   control::ControlPlane* control_plane = nullptr;
   PortPlacement* placement = nullptr;
   std::vector<Worker*> workers = {};
-  // Tasks that are posted to several workers under this lock have the same order on each.
-  std::mutex task_order_mutex = {};
   std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
@@ -57,7 +55,6 @@ struct NodeContext {
   alignas(64) MemoryBudget memory_budget{self.max_memory_bytes, data_bytes};
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
-  std::atomic<std::uint64_t> moved_copy_count = 0;
   std::atomic<bool> is_near_memory_limit = false;
   std::atomic<std::size_t> defragmenting_worker_count = 0;
   std::atomic<std::uint64_t> fragmented_bytes = 0;

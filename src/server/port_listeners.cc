@@ -23,22 +23,6 @@ void PortListeners::close_all() {
   entries_ = {};
 }
 
-void PortListeners::detach_sockets() {
-  for (Entry& entry : entries_) {
-    if (entry.listener) entry.detached_socket = std::exchange(entry.listener, {})->take_socket();
-  }
-}
-
-void PortListeners::attach_sockets(io::EventLoop& loop) {
-  loop_ = &loop;
-  for (control::ViewId view = 0; view < control::kViewCount; ++view) {
-    Entry& entry = entries_[view];
-    if (!entry.detached_socket.is_valid()) continue;
-    entry.listener = std::make_unique<io::Listener>(loop, std::move(entry.detached_socket),
-                                                    std::bind_front(callback_, view));
-  }
-}
-
 std::string PortListeners::describe_problem() const {
   for (const Entry& entry : entries_) {
     if (!entry.problem.empty()) return entry.problem;
@@ -49,7 +33,7 @@ std::string PortListeners::describe_problem() const {
 Status PortListeners::open_listener(control::ViewId view) {
   Entry& entry = entries_[view];
   auto listener =
-      io::Listener::open(*loop_, {bind_host_, entry.port}, std::bind_front(callback_, view));
+      io::Listener::open(loop_, {bind_host_, entry.port}, std::bind_front(callback_, view));
   if (!listener) {
     entry.problem = listener.error().message;
     return std::unexpected(listener.error());

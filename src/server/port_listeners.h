@@ -16,7 +16,7 @@ class PortListeners {
   using Callback = std::function<void(control::ViewId view, io::FileDescriptor socket)>;
 
   PortListeners(io::EventLoop& loop, std::string bind_host, Callback callback)
-      : loop_(&loop), bind_host_(std::move(bind_host)), callback_(std::move(callback)) {}
+      : loop_(loop), bind_host_(std::move(bind_host)), callback_(std::move(callback)) {}
 
   // Listens for `view` on `port`, or stops if that is 0. Does nothing if `port` is unchanged.
   Status set_port(control::ViewId view, std::uint16_t port);
@@ -24,9 +24,6 @@ class PortListeners {
   // Stops listening, and makes set_port() do nothing from now on.
   void close_all();
 
-  // These move the sockets to another loop. Connections queue in between.
-  void detach_sockets();
-  void attach_sockets(io::EventLoop& loop);
 
   // Returns why a port does not listen, or an empty string.
   std::string describe_problem() const;
@@ -35,13 +32,12 @@ class PortListeners {
   struct Entry {
     std::uint16_t port = 0;
     std::unique_ptr<io::Listener> listener;
-    io::FileDescriptor detached_socket;
     std::string problem;
   };
 
   Status open_listener(control::ViewId view);
 
-  io::EventLoop* loop_;
+  io::EventLoop& loop_;
   const std::string bind_host_;
   const Callback callback_;
   std::array<Entry, control::kViewCount> entries_;

@@ -7,8 +7,6 @@
 namespace keelkv::server {
 namespace {
 
-// A turn usually needs one receive and one send, on this worker or on another.
-constexpr Duration kSocketDurationPerTurn = 8us;
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
 
 // Sets the member that a sorted-set command most likely looks up, and the score that ZADD gives it.
@@ -212,7 +210,6 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
     session.get_input().consume(request.byte_count);
   }
   if (now >= deadline) refreshed_port_ = nullptr;
-  session.get_port().add_busy_duration(now - start_time + kSocketDurationPerTurn);
   const bool is_complete = index == turn.end_request_index;
   if (is_complete && turn.next_status == resp::ParseStatus::kError && session.can_execute()) {
     session.reject_input();

@@ -47,22 +47,6 @@ Session::Resumer Session::suspend() {
   };
 }
 
-void Session::leave_worker() {
-  has_waiting_requests_ |= ready_hook.is_linked();
-  ready_hook.unlink();
-  wakeup_hook.unlink();
-  trace.reset();
-  output_stall_timer_.reset();
-}
-
-void Session::resume_after_move() {
-  is_moving_ = false;
-  // Each worker numbers its own rounds.
-  get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
-  connection_->attach_socket(port_.get_worker().get_exchange());
-  wake();
-}
-
 std::size_t Session::handle_input(std::string_view input) {
   port_.get_statistics().input_bytes += input.size();
   if (is_closing_ || has_input_ended_) return input.size();

@@ -51,7 +51,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   RequestBuffer& get_input() { return input_; }
   bool can_execute() const {
-    return !is_closing_ && !is_moving_ && !has_pending_request() && !is_output_full() &&
+    return !is_closing_ && !has_pending_request() && !is_output_full() &&
            (find_forwarded_client() == nullptr || find_forwarded_client()->can_execute());
   }
 
@@ -84,18 +84,6 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Follows a change of the user or of the port's settings.
   void refresh_input_limits();
 
-  // --- For a move of the port, in the order of the calls ---
-
-  void pause_for_move() { is_moving_ = true; }
-  // Returns whether the kernel has taken every reply, and no callback is expected.
-  bool is_idle() const {
-    return !is_closing_ && !expects_callback() && get_output().get_gate().is_empty() &&
-           connection_->get_queued_bytes() == 0;
-  }
-  bool detach_socket() { return connection_->detach_socket(); }
-  void leave_worker();
-  void resume_after_move();
-
   // --- For command handlers ---
 
   ClientPort& get_port() const { return port_; }
@@ -122,7 +110,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // ClientExecutor
   bool is_leaving() const override {
     return (find_forwarded_client() != nullptr && find_forwarded_client()->is_cancelled()) ||
-           is_closing_ || has_input_ended_ || is_moving_;
+           is_closing_ || has_input_ended_;
   }
   void handle_user_change() override { refresh_input_limits(); }
 
@@ -151,7 +139,6 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   ClientPort& port_;
   bool is_closing_ = false;
   bool is_aborted_ = false;
-  bool is_moving_ = false;
   bool has_input_ended_ = false;
   bool has_waiting_requests_ = false;
   std::size_t socket_queued_bytes_ = 0;  // As of the last release of replies.

@@ -10,8 +10,6 @@
 namespace keelkv::server {
 namespace {
 
-// This estimate spares a replica two clock readings per entry.
-constexpr Duration kReplayDurationPerRecord = 1us;
 
 shard::ShardOptions make_shard_options(const ClientPort& port,
                                        const control::CopyAssignment& assignment) {
@@ -44,33 +42,6 @@ ShardCopy::ShardCopy(ClientPort& port, const control::CopyAssignment& assignment
   snapshots_.apply_topology(port.get_topology());
 }
 
-ShardCopy::ShardCopy(ClientPort& port, MovedCopy moved_copy)
-    : ShardCopy(port, moved_copy.assignment) {
-  last_tick_lsn_ = moved_copy.position.lsn;
-  snapshots_.set_newest_snapshot(moved_copy.newest_snapshot);
-  if (moved_copy.was_primary) shard_.get_log_session().set_election_rank(0);
-  shard_.adopt_database(std::move(moved_copy.database), moved_copy.position);
-  update_memory_accounting();
-}
-
-bool ShardCopy::is_movable() {
-  const control::CopyStatus status = get_status();
-  return shard_.is_idle() && !status.is_taking_snapshot && status.problem.empty() &&
-         status.commit_loss == log::CommitLoss();
-}
-
-MovedCopy ShardCopy::take_state() {
-  return {.assignment = assignment_,
-          .database = shard_.take_database(),
-          .position = shard_.get_log_session().get_commit_position(),
-          .newest_snapshot = snapshots_.get_newest_snapshot()};
-}
-
-void ShardCopy::finish_move() {
-  shard_.get_log_session().set_election_rank(assignment_.election_rank);
-  state_hook_.schedule();
-}
-
 ShardCopy::~ShardCopy() { account_memory(0); }
 
 void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
@@ -83,11 +54,6 @@ void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
 
 void ShardCopy::tick(MonotonicTime now) {
   shard_.tick();
-  const Lsn previous_lsn = std::exchange(last_tick_lsn_, shard_.get_commit_lsn());
-  if (shard_.get_role() == shard::Role::kReplica && last_tick_lsn_ > previous_lsn) {
-    port_.add_busy_duration(std::min<Duration>(
-        (last_tick_lsn_ - previous_lsn) * kReplayDurationPerRecord, shard::Shard::kTickInterval));
-  }
   if (!shard_.is_offloaded()) {
     account_memory(static_cast<std::int64_t>(shard_.get_database().get_memory_bytes()));
   }
@@ -179,7 +145,7 @@ void ShardCopy::handle_rollback() {
 }
 
 void ShardCopy::publish_state() {
-  if (!port_.is_moving()) port_.get_node().control_plane->report_copies({get_status()});
+  port_.get_node().control_plane->report_copies({get_status()});
   port_.handle_shard_change();
 }
 

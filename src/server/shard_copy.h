@@ -12,15 +12,6 @@ namespace keelkv::server {
 
 class ClientPort;
 
-// What a copy takes along to another worker.
-struct MovedCopy {
-  control::CopyAssignment assignment;
-  std::unique_ptr<store::Database> database;
-  log::Position position;
-  SnapshotAgent::NewestSnapshot newest_snapshot;
-  bool was_primary = false;
-};
-
 // Runs a shard::Shard on a worker: supplies its clocks, schedules its background work, and reports
 // its status.
 class ShardCopy final : private shard::ShardHost {
@@ -32,7 +23,6 @@ class ShardCopy final : private shard::ShardHost {
   };
 
   ShardCopy(ClientPort& port, const control::CopyAssignment& assignment);
-  ShardCopy(ClientPort& port, MovedCopy moved_copy);
   ~ShardCopy() override;
 
   shard::Shard& get_shard() { return shard_; }
@@ -42,12 +32,6 @@ class ShardCopy final : private shard::ShardHost {
   void tick(MonotonicTime now);
   void request_snapshot() { snapshots_.request_snapshot(); }
 
-  // Returns whether the copy serves, and has neither long-running work nor a problem to report.
-  bool is_movable();
-  // This object must then be destroyed. Preconditions: is_movable(), and the copy is a replica.
-  MovedCopy take_state();
-  // Ends the precedence of a moved primary in elections, and reports the copy's status.
-  void finish_move();
 
   // Current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
@@ -99,7 +83,6 @@ class ShardCopy final : private shard::ShardHost {
   io::BackgroundJob background_job_;
   io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
-  Lsn last_tick_lsn_ = 0;
   DataStatistics committed_statistics_;
   std::optional<std::uint64_t> last_digest_;
   Lsn last_change_lsn_ = 0;  // The LSN at which last_digest_ was first seen.

@@ -117,7 +117,8 @@ Status Worker::open_port(std::uint16_t port_index) {
 }
 
 void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& new_port_indexes) {
-  state_ = std::move(state);
+  const SharedState previous = std::exchange(state_, std::move(state));
+  if (state_.settings != previous.settings) settings_ = *state_.settings;
   get_log_client().set_log_nodes(state_.topology->log_nodes);
   get_log_client().set_cluster_version(state_.topology->cluster_version);
   user_directory_.set_users(state_.users);
@@ -135,7 +136,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   };
   // Copies stop first, because a shard may continue on another port.
   for (const auto& [port_index, port] : ports_) {
-    port->apply_state();
+    port->apply_state(previous);
     const control::CopyAssignment* const assignment = find_assignment(port_index);
     const shard::Shard* const shard = port->find_shard();
     if (assignment == nullptr || (shard != nullptr && shard->get_id() != assignment->shard_id)) {
@@ -149,18 +150,9 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
 
 void Worker::record_confirmation(MonotonicTime time) {
   user_directory_.record_confirmation(time);
-  for (const auto& [port_index, port] : ports_) port->record_confirmation(time);
 }
 
-std::unique_ptr<ClientPort> Worker::take_port(std::uint16_t port_index) {
-  return std::move(ports_.extract(port_index).mapped());
-}
-
-void Worker::add_port(std::uint16_t port_index, std::unique_ptr<ClientPort> port) {
-  ports_.emplace(port_index, std::move(port));
-}
-
-// A port with a suspended session does not move. The worker exists while its loop runs tasks.
+// The worker exists while its loop runs tasks.
 std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16_t port_index,
                                                                      std::uint64_t session_id) {
   return [=, this, mailbox = loop_.get_mailbox()](SessionTask task) {
@@ -276,7 +268,6 @@ void Worker::deliver_messages(const std::vector<Message>& messages) const {
 void run_on_workers(NodeContext& node, const std::function<void(Worker&)>& task,
                     const std::function<void()>& on_finished) {
   const auto remaining_count = std::make_shared<std::atomic<std::size_t>>(node.workers.size());
-  const std::lock_guard lock(node.task_order_mutex);
   for (Worker* worker : node.workers) {
     worker->post([=] {
       task(*worker);

@@ -44,9 +44,6 @@ class Worker {
   // The state has every change of users that was acknowledged before `time`.
   void record_confirmation(MonotonicTime time);
 
-  // These two move a port between workers.
-  std::unique_ptr<ClientPort> take_port(std::uint16_t port_index);
-  void add_port(std::uint16_t port_index, std::unique_ptr<ClientPort> port);
 
   // Returns a thread-safe function that runs a task with a suspended session, if that still exists.
   using SessionTask = std::move_only_function<void(Session&)>;
@@ -76,7 +73,7 @@ class Worker {
   RequestScheduler& get_scheduler() { return scheduler_; }
   const SharedState& get_state() const { return state_; }
   const UserDirectory& get_user_directory() const { return user_directory_; }
-  const RuntimeSettings& get_settings() const { return *state_.settings; }
+  const RuntimeSettings& get_settings() const { return settings_; }
   const PortMap& get_ports() const { return ports_; }
   ClientPort* find_port(ShardId shard_id) const;
   // Nanoseconds, of all primaries that this worker has run.
@@ -94,6 +91,7 @@ class Worker {
   NodeContext& node_;
   const std::size_t index_;
   SharedState state_;
+  RuntimeSettings settings_ = *state_.settings;  // The ports keep references to this copy.
   UserDirectory user_directory_{state_.users, control::kUserLeaseDuration};
   io::EventLoop loop_;
   log::NetworkLogClient log_client_;

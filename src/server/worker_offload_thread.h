@@ -14,8 +14,6 @@ class WorkerOffloadThread final : public OffloadThread {
   explicit WorkerOffloadThread(io::EventLoop& loop);
   ~WorkerOffloadThread() override;
 
-  // Precondition: no task has started since finish_tasks().
-  void set_loop(io::EventLoop& loop) { mailbox_ = loop.get_mailbox(); }
 
   void start_task(std::move_only_function<void()> task) override;
   void call_on_worker(absl::FunctionRef<void()> action) override;

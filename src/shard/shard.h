@@ -255,16 +255,6 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
   void install_database(std::unique_ptr<store::Database> database, log::Position position);
 
-  // --- Continuing in another Shard object ---
-
-  // Returns whether the copy serves, and destroying this object would interrupt no work.
-  bool is_idle() const;
-  // Returns the state at the log session's commit position. This object must then be destroyed.
-  // Preconditions: is_idle(), and the role is kReplica.
-  std::unique_ptr<store::Database> take_database();
-  // Makes a new shard continue from `database`, the state at `position`.
-  void adopt_database(std::unique_ptr<store::Database> database, log::Position position);
-
   // --- Slot moves ---
 
   // On the source's primary. The move is complete once get_slot_ownership() lists it as finished.

@@ -222,28 +222,6 @@ void Shard::install_database(std::unique_ptr<store::Database> database, log::Pos
   update_role();
 }
 
-bool Shard::is_idle() const {
-  // Inside a record group, the database alone is not the state at the commit position.
-  if ((forks_.is_active() || group_replayer_.has_open_group()) &&
-      !reach_injection_point("bug_move_copy_inside_group")) {
-    return false;
-  }
-  return role_ != Role::kLoading && !is_offloaded() && !must_rebuild_after_term_ &&
-         gated_actions_.is_empty() && !move_source_.is_active() && move_messages_.empty();
-}
-
-std::unique_ptr<store::Database> Shard::take_database() {
-  KEELKV_CHECK(is_idle() && role_ == Role::kReplica);
-  database_->detach_listeners();
-  return std::exchange(database_, std::make_unique<store::Database>());
-}
-
-void Shard::adopt_database(std::unique_ptr<store::Database> database, log::Position position) {
-  rebuild_state_ = RebuildState::kLoading;
-  min_serving_lsn_ = position.lsn;
-  install_database(std::move(database), position);
-}
-
 void Shard::replace_database(std::unique_ptr<store::Database> database) {
   interrupt_forks();
   group_replayer_.discard_group();

@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, SITES, Connection, find_key_in_slots, run_bench, wait_until
+from harness import SITES, Connection, find_key_in_slots, run_bench, wait_until
 from harness.backup import read_restorable_range, restore_archive, run_backup, wait_until_archived
 from harness.machine_image import MachineImage
 from history.rollover import RolloverLoad, list_reads
@@ -35,10 +35,7 @@ OPTIONS_BY_SEEDS = {
         "settings": SETTINGS | {"controller.replace_node_after": "2s"},
         "up_arguments": ("--data-nodes", 2, "--log-nodes", 2),
     },
-    range(112, 116): {
-        "executable": KEELKV_INSTRUMENTED,
-        "environment": {"KEELKV_ENABLE": "move_ports_at_random"},
-    },
+    range(112, 116): {},
 }
 GAME_OPTIONS = {"players": 2000, "seed": 1, "threads": 1}
 HOUR_S = 3600

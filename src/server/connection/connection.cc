@@ -6,14 +6,14 @@ using EventType = ConnectionExchange::EventType;
 
 Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
                        io::StreamHandler& handler, const io::StreamOptions& options)
-    : exchange_(&exchange), id_(id), handler_(handler) {
+    : exchange_(exchange), id_(id), handler_(handler) {
   stream_.emplace(exchange.loop_, std::move(socket), handler, options);
 }
 
 Connection::~Connection() {
-  if (stream_ || state_ == State::kDetached) return;
-  exchange_->offloaded_connections_.erase(id_);
-  exchange_->send_event(io_worker_index_, {.type = EventType::kDestroy, .connection_id = id_});
+  if (stream_) return;
+  exchange_.offloaded_connections_.erase(id_);
+  exchange_.send_event(io_worker_index_, {.type = EventType::kDestroy, .connection_id = id_});
 }
 
 void Connection::request_drain_notification() {
@@ -26,27 +26,6 @@ void Connection::close_after_flush() {
   apply_requests();
 }
 
-bool Connection::detach_socket() {
-  needs_detachment_ = true;
-  reclaim_socket();
-  if (state_ != State::kLocal) return state_ == State::kDetached;
-  state_ = State::kReleasing;
-  stream_->release([this](io::ReleasedStream released) {
-    stream_.reset();
-    if (!needs_detachment_) return adopt_socket(std::move(released));
-    detached_stream_ = std::make_unique<io::ReleasedStream>(std::move(released));
-    state_ = State::kDetached;
-  });
-  return false;
-}
-
-void Connection::attach_socket(ConnectionExchange& exchange) {
-  needs_detachment_ = false;
-  exchange_ = &exchange;
-  if (state_ == State::kDetached)
-    adopt_socket(std::move(*std::exchange(detached_stream_, nullptr)));
-}
-
 // While the socket is in transit, adopt_socket() applies the requests later.
 void Connection::apply_requests() {
   if (state_ == State::kOffloaded) reclaim_socket();
@@ -57,12 +36,12 @@ void Connection::apply_requests() {
 }
 
 void Connection::report_activity() {
-  activity_period_ = exchange_->get_activity_period();
+  activity_period_ = exchange_.get_activity_period();
   if (state_ != State::kLocal || needs_local_socket() ||
       get_queued_bytes() > kMaxOffloadedOutputBytes) {
     return;
   }
-  const std::optional<std::size_t> io_worker_index = exchange_->count_active_connection();
+  const std::optional<std::size_t> io_worker_index = exchange_.count_active_connection();
   if (!io_worker_index) return;
   io_worker_index_ = *io_worker_index;
   state_ = State::kReleasing;
@@ -75,21 +54,21 @@ void Connection::report_activity() {
 void Connection::offload_socket(io::ReleasedStream released) {
   state_ = State::kOffloaded;
   output_bytes_since_input_ = 0;
-  exchange_->offloaded_connections_.emplace(id_, this);
-  exchange_->send_event(io_worker_index_,
+  exchange_.offloaded_connections_.emplace(id_, this);
+  exchange_.send_event(io_worker_index_,
                         {.type = EventType::kOffload,
                          .connection_id = id_,
                          .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
 std::string& Connection::get_remote_output() {
-  return state_ == State::kOffloaded ? exchange_->get_outgoing_bytes(io_worker_index_)
+  return state_ == State::kOffloaded ? exchange_.get_outgoing_bytes(io_worker_index_)
                                      : returning_output_;
 }
 
 void Connection::forward_output(std::size_t byte_count) {
   if (byte_count == 0) return;
-  exchange_->send_event(
+  exchange_.send_event(
       io_worker_index_,
       {.type = EventType::kOutput, .connection_id = id_, .byte_count = byte_count});
   output_bytes_since_input_ += byte_count;
@@ -104,14 +83,14 @@ void Connection::handle_forwarded_input(std::string_view input) {
 void Connection::reclaim_socket() {
   if (state_ != State::kOffloaded) return;
   state_ = State::kReturning;
-  exchange_->send_event(io_worker_index_, {.type = EventType::kReclaim, .connection_id = id_});
+  exchange_.send_event(io_worker_index_, {.type = EventType::kReclaim, .connection_id = id_});
 }
 
 void Connection::adopt_socket(io::ReleasedStream released) {
-  exchange_->offloaded_connections_.erase(id_);
+  exchange_.offloaded_connections_.erase(id_);
   released.unsent_output += std::exchange(returning_output_, {});
   state_ = State::kLocal;
-  stream_.emplace(exchange_->loop_, std::move(released), handler_);
+  stream_.emplace(exchange_.loop_, std::move(released), handler_);
   apply_requests();
 }
 

@@ -34,7 +34,7 @@ class Connection {
     total_output_bytes_ += byte_count;
     if (state_ == State::kOffloaded) {
       forward_output(byte_count);
-    } else if (activity_period_ != exchange_->get_activity_period()) [[unlikely]] {
+    } else if (activity_period_ != exchange_.get_activity_period()) [[unlikely]] {
       report_activity();
     }
     return byte_count;
@@ -56,19 +56,14 @@ class Connection {
   }
   void close_after_flush();
 
-  // Starts taking the socket out of every event loop, and returns whether that has finished.
-  bool detach_socket();
-  // Continues on the worker of `exchange`, which may differ only after detach_socket() has
-  // finished.
-  void attach_socket(ConnectionExchange& exchange);
 
  private:
   friend class ConnectionExchange;
 
-  enum class State : std::uint8_t { kLocal, kReleasing, kOffloaded, kReturning, kDetached };
+  enum class State : std::uint8_t { kLocal, kReleasing, kOffloaded, kReturning };
 
   bool needs_local_socket() const {
-    return is_input_paused_ || needs_drain_ || needs_close_ || needs_detachment_;
+    return is_input_paused_ || needs_drain_ || needs_close_;
   }
   void apply_requests();
   void report_activity();
@@ -79,7 +74,7 @@ class Connection {
   void adopt_socket(io::ReleasedStream released);
   void handle_forwarded_input(std::string_view input);
 
-  ConnectionExchange* exchange_;
+  ConnectionExchange& exchange_;
   const std::uint64_t id_;
   io::StreamHandler& handler_;
   std::optional<io::Stream> stream_;  // Present in kLocal and kReleasing.
@@ -87,13 +82,11 @@ class Connection {
   bool is_input_paused_ = false;
   bool needs_drain_ = false;
   bool needs_close_ = false;
-  bool needs_detachment_ = false;
   std::uint32_t activity_period_ = 0;
   std::size_t io_worker_index_ = 0;
   std::size_t output_bytes_since_input_ = 0;
   std::uint64_t total_output_bytes_ = 0;
   std::string returning_output_;
-  std::unique_ptr<io::ReleasedStream> detached_stream_;
 };
 
 }  // namespace keelkv::server

@@ -21,11 +21,7 @@ PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint sel
       hot_keys_(now) {}
 
 void PortExecutor::set_shard(shard::Shard* shard) {
-  replace_shard(shard);
   demotion_time_ = MonotonicTime::min();
-}
-
-void PortExecutor::replace_shard(shard::Shard* shard) {
   offloader_.cancel_and_wait();
   primary_streams_.close_streams();
   gateway_.handle_copy_change();

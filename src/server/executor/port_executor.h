@@ -76,8 +76,6 @@ class PortExecutor : private store::KeyObserver {
   shard::Shard* find_shard() const { return router_.find_shard(); }
   // Call this with null before the shard is destroyed.
   void set_shard(shard::Shard* shard);
-  // Works like set_shard(), for another Shard object that continues the same copy.
-  void replace_shard(shard::Shard* shard);
   // A port without a copy counts as loading.
   shard::Role get_role() const {
     return find_shard() == nullptr ? shard::Role::kLoading : find_shard()->get_role();

@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/peer_link.h"
-#include "server/balancing/port_placement.h"
+#include "server/port_placement.h"
 #include "server/client_port.h"
 
 namespace keelkv::server {

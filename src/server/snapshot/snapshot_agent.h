@@ -56,8 +56,6 @@ class SnapshotAgent {
   // Sets snapshot_time, load_percent and is_taking_snapshot, and `problem` if that is empty.
   void fill_status(control::CopyStatus& status) const;
 
-  NewestSnapshot get_newest_snapshot() const { return newest_snapshot_; }
-  void set_newest_snapshot(NewestSnapshot snapshot) { newest_snapshot_ = snapshot; }
 
  private:
   TransferOptions make_transfer_options(TransferLimiter::Permit permit) const;

@@ -1,8 +1,7 @@
 // The parts of the server that need no worker.
 #include <gmock/gmock.h>
 
-#include "server/balancing/move_planner.h"
-#include "server/balancing/port_placement.h"
+#include "server/port_placement.h"
 #include "server/hot_keys.h"
 #include "server/request_buffer.h"
 #include "server/runtime_settings.h"
@@ -43,57 +42,8 @@ TEST(PortPlacementTest, SpreadsPrimariesAndKeepsWorkerOfReusedPort) {
   EXPECT_EQ(placement.find_worker_index(9), 1);
   EXPECT_EQ(placement.find_worker_index(3), std::nullopt);
 
-  placement.record_move(3, 0);
   copies.push_back({.shard_id = 10, .port_index = 6});
-  EXPECT_THAT(placement.assign_copies(copies), ElementsAre(testing::IsEmpty(), ElementsAre(6)));
-  EXPECT_EQ(placement.find_worker_index(9), 0);
-}
-
-// Applies the planned moves of 100 periods, and returns their number.
-int apply_planned_moves(std::vector<PortLoad>& ports, std::size_t worker_count) {
-  MovePlanner planner(worker_count);
-  int move_count = 0;
-  for (int period = 0; period < 100; ++period) {
-    if (const std::optional<PlannedMove> move = planner.plan_move(ports)) {
-      ports[move->port_index].worker_index = move->target_index;
-      ++move_count;
-    }
-  }
-  return move_count;
-}
-
-TEST(MovePlannerTest, GivesHotShardItsOwnWorkerAndThenStops) {
-  std::vector<PortLoad> ports = {{0, 0, 0.8}};
-  for (std::uint16_t index = 1; index < 12; ++index) ports.push_back({index, index % 3U, 0.08});
-  EXPECT_EQ(apply_planned_moves(ports, 3), 3);
-  EXPECT_EQ(std::ranges::count(ports, ports[0].worker_index, &PortLoad::worker_index), 1);
-}
-
-TEST(MovePlannerTest, LeavesQuietOrUnimprovableOrImmovablePorts) {
-  std::vector<PortLoad> quiet_ports = {{0, 0, 0.1}, {1, 0, 0.1}};
-  EXPECT_EQ(apply_planned_moves(quiet_ports, 2), 0);
-  std::vector<PortLoad> odd_ports = {{0, 0, 0.45}, {1, 0, 0.4}, {2, 1, 0.35}};
-  EXPECT_EQ(apply_planned_moves(odd_ports, 2), 0);
-  std::vector<PortLoad> immovable_ports = {{0, 0, 0.5, false}, {1, 0, 0.5, false}};
-  EXPECT_EQ(apply_planned_moves(immovable_ports, 2), 0);
-}
-
-TEST(MovePlannerTest, DoesNotRepeatFailedMoveSoon) {
-  MovePlanner planner(2);
-  int move_count = 0;
-  for (int period = 0; period < MovePlanner::kMinPeriodsBetweenMoves; ++period) {
-    move_count += int{planner.plan_move({{0, 0, 0.5, false}, {1, 0, 0.5}}).has_value()};
-  }
-  EXPECT_EQ(move_count, 1);
-}
-
-TEST(MovePlannerTest, IgnoresLoadThatAlternatesBetweenWorkers) {
-  MovePlanner planner(2);
-  for (std::size_t period = 0; period < 20; ++period) {
-    const std::size_t worker_index = period / 2 % 2;
-    const std::vector<PortLoad> ports = {{0, worker_index, 0.5}, {1, worker_index, 0.5}};
-    EXPECT_EQ(planner.plan_move(ports), std::nullopt);
-  }
+  EXPECT_THAT(placement.assign_copies(copies), ElementsAre(ElementsAre(6), testing::IsEmpty()));
 }
 
 TEST(HotKeysTest, FindsFrequentKeyAmongManyAndForgetsIt) {

@@ -21,7 +21,6 @@ class PortPlacement {
   // Returns the ports that each worker must open. A new port goes to the worker with the least
   // expected load.
   std::vector<PortIndexes> assign_copies(Copies copies);
-  void record_move(std::uint16_t port_index, std::size_t worker_index);
 
   std::optional<std::size_t> find_worker_index(ShardId shard_id) const;
 

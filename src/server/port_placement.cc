@@ -1,4 +1,4 @@
-#include "server/balancing/port_placement.h"
+#include "server/port_placement.h"
 
 #include <algorithm>
 
@@ -30,11 +30,6 @@ std::vector<PortPlacement::PortIndexes> PortPlacement::assign_copies(Copies copi
     if (is_new) new_ports_by_worker[entry->second].push_back(copy.port_index);
   }
   return new_ports_by_worker;
-}
-
-void PortPlacement::record_move(std::uint16_t port_index, std::size_t worker_index) {
-  const std::lock_guard lock(mutex_);
-  worker_index_by_port_.at(port_index) = worker_index;
 }
 
 std::optional<std::size_t> PortPlacement::find_worker_index(ShardId shard_id) const {
