@@ -11,7 +11,7 @@ target_include_directories(keelkv_dependencies SYSTEM INTERFACE /usr/include/lua
 target_compile_definitions(keelkv_dependencies INTERFACE
   KEELKV_VERSION="${PROJECT_VERSION}" SPDLOG_FMT_EXTERNAL TOML_HEADER_ONLY=1)
 
-set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd uring)
+set(static_library_names lua5.1-cjson lua5.1-bitop lua5.1-c++ zstd)
 if(KEELKV_SANITIZERS)
   # The sanitizers replace malloc.
   target_compile_definitions(keelkv_dependencies INTERFACE KEELKV_USE_JEMALLOC=0)

@@ -64,7 +64,6 @@ std::future<std::unique_ptr<Statistics>> Worker::take_statistics() {
   return future;
 }
 
-// An io_uring instance must be created by the thread that uses it.
 void Worker::run_thread(const std::vector<ClientGroup>& groups, std::promise<void>& started) {
   io::EventLoopOptions loop_options = options_.event_loop;
   loop_options.should_pin_thread = true;

@@ -25,7 +25,6 @@ inline constexpr std::size_t kSiteCount = 3;
 inline constexpr std::uint16_t kLogNodePortCount = 2;
 
 enum class NodeRole { kLog, kData };
-enum class IoBackend { kEpoll, kIoUring };
 
 // One [[nodes]] table.
 struct NodeConfiguration {
@@ -54,9 +53,6 @@ struct NodeConfiguration {
 struct ClusterSettings {
   std::string name = "keelkv";
   LogLevel log_level = LogLevel::kInfo;
-  // io_uring was no faster on the measured machine, and Docker's default profile blocks it. Try it
-  // where entering the kernel is more expensive (journal/event-loop.md).
-  IoBackend io_backend = IoBackend::kEpoll;
   bool pin_threads = true;  // A busy event loop gets a core of its own.
   // "HOST:PORT" of the delay relay that carries traffic between sites. Empty: connect directly.
   std::string relay_address;
@@ -99,8 +95,6 @@ struct ServerSettings {
   // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,
   // and was slower on a contended host. Turn it on for dedicated cores (journal/input-batching.md).
   Duration busy_poll_duration{};
-  // A worker with frequent requests from many clients reads them in batches, at this interval.
-  Duration batch_interval = 200us;
 };
 
 // [snapshots]

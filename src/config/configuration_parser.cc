@@ -22,8 +22,6 @@ void read_cluster(TableReader& reader, ClusterSettings& settings) {
                       {"info", LogLevel::kInfo},
                       {"warning", LogLevel::kWarning},
                       {"error", LogLevel::kError}});
-  reader.read_choice("io_backend", settings.io_backend,
-                     {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}});
   reader.read_boolean("pin_threads", settings.pin_threads);
   reader.read_string("relay_address", settings.relay_address);
   if (const auto relay = io::parse_endpoint(settings.relay_address);
@@ -71,7 +69,6 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_boolean("read_committed_version", settings.read_committed_version);
   reader.read_boolean("spread_connections", settings.spread_connections);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
-  reader.read_duration("batch_interval", settings.batch_interval, 0s);
 }
 
 void read_snapshots(TableReader& reader, SnapshotSettings& settings) {

@@ -21,10 +21,7 @@ Backend::Backend() : epoll_(create_epoll()) {}
 
 Backend::~Backend() = default;
 
-void Backend::enable_urgent_polling(Duration batch_interval) {
-  urgent_epoll_ = create_epoll();
-  input_batcher_ = InputBatcher(batch_interval);
-}
+void Backend::enable_urgent_polling() { urgent_epoll_ = create_epoll(); }
 
 bool Backend::wait_for_epoll(const FileDescriptor& epoll, Duration timeout) {
   const timespec limit{timeout / 1s, (timeout % 1s).count()};
@@ -35,7 +32,7 @@ bool Backend::wait_for_epoll(const FileDescriptor& epoll, Duration timeout) {
   return event_count_ > 0;
 }
 
-void Backend::dispatch_watcher_events() {
+void Backend::dispatch_events() {
   for (const epoll_event& event : std::span(events_.data(), event_count_)) {
     if (event.data.ptr != nullptr) static_cast<Watcher*>(event.data.ptr)->callback_(event.events);
   }
@@ -64,14 +61,11 @@ void Backend::flush_sockets() {
   flush_urgent_sockets();
   while (flush_next_socket()) {
   }
-  submit_sends();
 }
 
 void Backend::flush_urgent_sockets() {
-  if (urgent_flush_queue_.empty()) return;
   for (Socket* socket : urgent_flush_queue_) socket->flush();
   urgent_flush_queue_.clear();
-  submit_sends();
 }
 
 bool Backend::flush_next_socket() {
@@ -81,8 +75,7 @@ bool Backend::flush_next_socket() {
   return true;
 }
 
-void Backend::finish_iteration() {
-  flush_sockets();
+void Backend::notify_sockets() {
   notifying_sockets_.swap(notify_queue_);
   for (Socket* socket : notifying_sockets_) socket->notify_handler();
   notifying_sockets_.clear();
@@ -91,18 +84,6 @@ void Backend::finish_iteration() {
 
 void Backend::retire_socket(std::unique_ptr<Socket> socket) {
   retired_sockets_.push_back(std::move(socket));
-}
-
-std::unique_ptr<Backend> make_backend(BackendKind kind) {
-  if (kind == BackendKind::kEpoll) return make_epoll_backend();
-  Result<std::unique_ptr<Backend>> backend = make_io_uring_backend();
-  KEELKV_CHECK(backend.has_value(), "{}", backend.error().message);
-  return *std::move(backend);
-}
-
-Status check_io_uring_support() {
-  KEELKV_RETURN_IF_ERROR(make_io_uring_backend());
-  return {};
 }
 
 }  // namespace keelkv::io

@@ -1,5 +1,5 @@
-// Internal to src/io: the system calls beneath an EventLoop. This base class watches descriptors
-// with epoll and keeps the sockets that need attention; subclasses move the sockets' bytes.
+// Internal to src/io: the system calls beneath an EventLoop. It watches descriptors with epoll,
+// and keeps the sockets that need attention.
 #pragma once
 
 #include <sys/epoll.h>
@@ -9,8 +9,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/types.h"
 #include "io/event_loop.h"
-#include "io/input_batcher.h"
 #include "io/socket_wait_sampler.h"
 
 namespace keelkv::io {
@@ -20,34 +20,34 @@ class Watcher;
 
 class Backend {
  public:
-  Backend();
-  virtual ~Backend();
+  static constexpr std::size_t kReceiveBufferBytes = 512 * kKiB;
 
-  virtual std::unique_ptr<Socket> make_socket() = 0;
+  Backend();
+  ~Backend();
 
   // Waits at most `timeout` and returns whether there are events. Runs no callback.
-  virtual bool wait_for_events(Duration timeout) { return wait_for_watchers(timeout); }
-  virtual void dispatch_events() { dispatch_watcher_events(); }
+  bool wait_for_events(Duration timeout) { return wait_for_epoll(epoll_, timeout); }
+  void dispatch_events();
   // This is valid between a wait and its dispatch.
   bool may_have_unreported_events() const { return event_count_ == kMaxEventsPerIteration; }
 
   // Permits wait_for_urgent_events(). Call it before any watcher exists.
-  void enable_urgent_polling(Duration batch_interval);
+  void enable_urgent_polling();
   // Acts like wait_for_events() for the urgent watchers alone.
   bool wait_for_urgent_events(Duration timeout) { return wait_for_epoll(urgent_epoll_, timeout); }
-  void dispatch_watcher_events();
 
   // These send the output of sockets passed to schedule_flush(), and run no callback.
   void flush_sockets();
   void flush_urgent_sockets();
-  // Returns false if no ordinary socket was waiting. flush_sockets() must follow.
+  // Returns false if no ordinary socket was waiting.
   bool flush_next_socket();
+  std::size_t get_unflushed_count() const { return flush_queue_.size(); }
 
-  InputBatcher& get_input_batcher() { return input_batcher_; }
+  char* get_receive_buffer() { return receive_buffer_.get(); }
   SocketWaitSampler& get_socket_wait_sampler() { return socket_wait_sampler_; }
 
-  // Flushes, runs the sockets' deferred callbacks and deletes retired sockets.
-  void finish_iteration();
+  // Runs the sockets' deferred callbacks and deletes retired sockets.
+  void notify_sockets();
   bool has_pending_work() const {
     return !urgent_flush_queue_.empty() || !flush_queue_.empty() || !notify_queue_.empty();
   }
@@ -59,22 +59,16 @@ class Backend {
   // Deletes `socket` once no callback, queue or kernel operation refers to it.
   void retire_socket(std::unique_ptr<Socket> socket);
 
- protected:
-  // Starts the sends that flushed sockets have queued.
-  virtual void submit_sends() {}
-
-  bool wait_for_watchers(Duration timeout) { return wait_for_epoll(epoll_, timeout); }
-  int get_epoll_descriptor() const { return epoll_.get(); }
-
+ private:
   // Bounds an iteration's length, and so the delay before its output is sent.
   static constexpr int kMaxEventsPerIteration = 128;
 
- private:
   bool wait_for_epoll(const FileDescriptor& epoll, Duration timeout);
 
   FileDescriptor epoll_;
   FileDescriptor urgent_epoll_;  // An urgent watcher is in both sets.
-  InputBatcher input_batcher_{Duration::zero()};
+  const std::unique_ptr<char[]> receive_buffer_ =
+      std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
   SocketWaitSampler socket_wait_sampler_;
   std::array<epoll_event, kMaxEventsPerIteration> events_{};
   int event_count_ = 0;
@@ -84,9 +78,5 @@ class Backend {
   std::vector<Socket*> notifying_sockets_;
   std::vector<std::unique_ptr<Socket>> retired_sockets_;
 };
-
-std::unique_ptr<Backend> make_backend(BackendKind kind);
-std::unique_ptr<Backend> make_epoll_backend();
-Result<std::unique_ptr<Backend>> make_io_uring_backend();
 
 }  // namespace keelkv::io

@@ -11,11 +11,15 @@
 namespace keelkv::io {
 namespace {
 
-constexpr Duration kLongIterationDuration = 250us;
 // A poll of the urgent streams costs about a microsecond.
 constexpr Duration kUrgentPollInterval = 40us;
-// This ends the sending of an iteration even if urgent input keeps producing output.
-constexpr int kMaxUrgentPollCount = 32;
+// After sending for this long, the loop reads input again. Otherwise clients that wait for their
+// replies form one group, which is read, committed and answered in turn while the other stages
+// idle.
+constexpr Duration kMaxSendDuration = 300us;
+// A single stall counts for at most this long toward the mean delay.
+constexpr Duration kMaxDelayWeight = 1ms;
+constexpr Duration kMaxDelay = 10ms;
 
 }  // namespace
 
@@ -60,15 +64,8 @@ void IterationHook::schedule_next_iteration() {
 EventLoop::EventLoop(const EventLoopOptions& options)
     : options_(options),
       mailbox_(std::make_shared<Mailbox>()),
-      backend_(make_backend(options.backend)) {
-  if (options.should_poll_urgent_streams) {
-    // io_uring cannot wait for the urgent streams alone, so a delay would apply to them too.
-    const bool can_batch = options.backend == BackendKind::kEpoll;
-    backend_->enable_urgent_polling(can_batch ? options.batch_interval : Duration::zero());
-    batch_timer_ = std::make_unique<WakeupTimer>(*backend_, [this](MonotonicTime deadline) {
-      backend_->get_input_batcher().handle_timer_expiry(deadline);
-    });
-  }
+      backend_(std::make_unique<Backend>()) {
+  if (options.should_poll_urgent_streams) backend_->enable_urgent_polling();
   // Edge-triggered, so the counter need not be read.
   wake_watcher_ = std::make_unique<Watcher>(
       *backend_, mailbox_->wake_event_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {},
@@ -114,6 +111,7 @@ void EventLoop::flush_streams() { backend_->flush_sockets(); }
 
 void EventLoop::run_iteration(MonotonicTime deadline) {
   ++iteration_index_;
+  flushed_count_ = 0;
   hooks_.splice(hooks_.end(), next_iteration_hooks_);
   const bool is_idle = !wait_for_events(deadline) && hooks_.empty() && !mailbox_->has_tasks_;
   const bool has_unreported_events = backend_->may_have_unreported_events();
@@ -125,7 +123,6 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   };
 
   backend_->dispatch_events();
-  if (has_polled_all_streams_) backend_->get_input_batcher().finish_poll(start_time);
   finish_phase(statistics_.receive_duration);
   run_posted_tasks();
   run_timers();
@@ -142,23 +139,31 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   }
   if (is_idle) return;
   iteration_durations_.record((now - start_time).count());
-  if (has_polled_all_streams_ && !is_overloaded) ++statistics_.cycle_count;
+  record_delay(start_time, now, is_overloaded);
+}
+
+void EventLoop::record_delay(MonotonicTime start_time, MonotonicTime end_time,
+                             bool has_input_left) {
+  const Duration duration = end_time - start_time;
+  const MonotonicTime cycle_start_time = std::min(backlog_start_time_, start_time);
+  backlog_start_time_ = has_input_left ? cycle_start_time : MonotonicTime::max();
+  const Duration output_delay =
+      duration * backend_->get_unflushed_count() / std::max<std::size_t>(flushed_count_, 1);
+  const Duration delay = std::min(end_time - cycle_start_time + output_delay, kMaxDelay);
+  statistics_.delay_integral += to_seconds(delay) * to_seconds(std::min(duration, kMaxDelayWeight));
 }
 
 bool EventLoop::wait_for_events(MonotonicTime deadline) {
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->deadline_);
   MonotonicTime now = MonotonicClock::now();
   Duration timeout{};
-  // After a long iteration, events are likely. Polling for them keeps the time in which io_uring
-  // receives their bytes from counting as idle.
-  const bool was_long_iteration = now - kLongIterationDuration > get_busy_since();
   if (hooks_.empty() && !backend_->has_pending_work() && now >= busy_poll_deadline_ &&
-      !was_long_iteration && !background_scheduler_.has_jobs()) {
+      !background_scheduler_.has_jobs()) {
     mailbox_->is_sleeping_ = true;
     if (!mailbox_->has_tasks_) timeout = std::clamp<Duration>(deadline - now, {}, 1h);
   }
   busy_since_.store(MonotonicTime::max(), std::memory_order_relaxed);
-  const bool has_events = poll_backend(now, timeout);
+  const bool has_events = backend_->wait_for_events(timeout);
   mailbox_->is_sleeping_.store(false, std::memory_order_relaxed);
   if (timeout > Duration::zero() || !has_events) {
     const MonotonicTime wait_start = std::exchange(now, MonotonicClock::now());
@@ -173,16 +178,6 @@ bool EventLoop::wait_for_events(MonotonicTime deadline) {
   busy_poll_deadline_ = now + std::max(options_.busy_poll_duration,
                                        is_pinned ? options_.pinned_poll_duration : Duration());
   return true;
-}
-
-bool EventLoop::poll_backend(MonotonicTime now, Duration timeout) {
-  const InputBatcher& batcher = backend_->get_input_batcher();
-  has_polled_all_streams_ = !hooks_.empty() || !batcher.should_delay_poll(now);
-  if (has_polled_all_streams_) return backend_->wait_for_events(timeout);
-  batch_timer_->start_at(batcher.get_next_poll_time(), now);
-  const bool has_events = backend_->wait_for_urgent_events(timeout);
-  has_polled_all_streams_ = !batcher.should_delay_poll(MonotonicClock::now());
-  return has_polled_all_streams_ ? backend_->wait_for_events({}) : has_events;
 }
 
 void EventLoop::run_posted_tasks() {
@@ -225,21 +220,23 @@ void EventLoop::run_hooks() {
 // Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
 // wait for the next iteration, and often share a send with their stream's other output.
 void EventLoop::send_output() {
-  if (options_.should_poll_urgent_streams) {
-    int poll_count = 0;
-    do {
-      backend_->flush_urgent_sockets();
-      const MonotonicTime now = MonotonicClock::now();
-      if (now - urgent_poll_time_ < kUrgentPollInterval || ++poll_count > kMaxUrgentPollCount) {
-        continue;
-      }
-      urgent_poll_time_ = now;
-      if (!backend_->wait_for_urgent_events({})) continue;
-      backend_->dispatch_watcher_events();
-      run_hooks();
-    } while (backend_->flush_next_socket());
+  if (!options_.should_poll_urgent_streams) backend_->flush_sockets();
+  backend_->flush_urgent_sockets();
+  MonotonicTime deadline = MonotonicTime::max();
+  while (backend_->flush_next_socket()) {
+    ++flushed_count_;
+    if (backend_->get_unflushed_count() == 0) break;
+    const MonotonicTime now = MonotonicClock::now();
+    deadline = std::min(deadline, now + kMaxSendDuration);
+    if (now >= deadline) break;
+    if (now - urgent_poll_time_ < kUrgentPollInterval) continue;
+    urgent_poll_time_ = now;
+    if (!backend_->wait_for_urgent_events({})) continue;
+    backend_->dispatch_events();
+    run_hooks();
+    backend_->flush_urgent_sockets();
   }
-  backend_->finish_iteration();
+  backend_->notify_sockets();
 }
 
 void EventLoop::run_background_jobs(bool is_idle) {

@@ -2,7 +2,7 @@
 // be destroyed before the loop, and may be destroyed inside any callback, its own included.
 //
 // An iteration: wait for I/O and run its handlers; run posted tasks; run due timers; run scheduled
-// hooks; send the output of all streams; run background jobs.
+// hooks; send the output of streams; run background jobs.
 #pragma once
 
 #include <atomic>
@@ -105,13 +105,7 @@ class IterationHook : public boost::intrusive::list_base_hook<
 // Pinned threads leave this part of a process's cores to interrupts and to its other threads.
 inline constexpr double kSharedCoreFraction = 0.25;
 
-enum class BackendKind { kEpoll, kIoUring };
-
-// BackendKind::kIoUring needs Linux 6.1, and Docker's default profile blocks it.
-Status check_io_uring_support();
-
 struct EventLoopOptions {
-  BackendKind backend = BackendKind::kEpoll;
   // After an iteration that handled I/O, poll for this long before sleeping.
   Duration busy_poll_duration{};
   // Makes run() give its thread a core of its own while it is busy. See CorePinner.
@@ -122,8 +116,6 @@ struct EventLoopOptions {
   // Also reads the urgent streams between the sends to other streams and between background jobs.
   // Hooks can then run several times in one iteration.
   bool should_poll_urgent_streams = false;
-  // This requires should_poll_urgent_streams. See InputBatcher.
-  Duration batch_interval{};
 };
 
 // These are totals since the loop's construction.
@@ -133,8 +125,9 @@ struct LoopStatistics {
   Duration execute_duration{};  // It ran tasks, timers and hooks.
   Duration send_duration{};     // It sent output, and served the urgent streams in between.
   Duration background_duration{};
-  // A cycle ends with an iteration that has served all ready streams and left no work over.
-  std::uint64_t cycle_count = 0;
+  // This is the integral over time of the loop's delay, which is how long it needs to serve every
+  // ready stream once. The unit is square seconds.
+  double delay_integral = 0;
 
   Duration get_foreground_duration() const {
     return receive_duration + execute_duration + send_duration;
@@ -186,11 +179,11 @@ class EventLoop {
   void run_iteration(MonotonicTime deadline);
   // Returns whether there are events.
   bool wait_for_events(MonotonicTime deadline);
-  bool poll_backend(MonotonicTime now, Duration timeout);
   void run_posted_tasks();
   void run_timers();
   void run_hooks();
   void send_output();
+  void record_delay(MonotonicTime start_time, MonotonicTime end_time, bool has_input_left);
   void run_background_jobs(bool is_idle);
 
   const EventLoopOptions options_;
@@ -200,7 +193,6 @@ class EventLoop {
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Backend> backend_;
   std::unique_ptr<class Watcher> wake_watcher_;
-  std::unique_ptr<class WakeupTimer> batch_timer_;
   BackgroundScheduler background_scheduler_;
   std::vector<Task> running_tasks_;
   std::atomic<MonotonicTime> busy_since_ = MonotonicTime::max();
@@ -208,7 +200,9 @@ class EventLoop {
   std::unique_ptr<CorePinner> core_pinner_;
 
   MonotonicTime urgent_poll_time_;
-  bool has_polled_all_streams_ = false;  // This describes the running iteration.
+  // Every iteration since this time has left input unread or unexecuted.
+  MonotonicTime backlog_start_time_ = MonotonicTime::max();
+  std::size_t flushed_count_ = 0;  // The running iteration has sent to this many ordinary streams.
 
   LoopStatistics statistics_;
   Histogram iteration_durations_;

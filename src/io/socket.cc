@@ -20,8 +20,8 @@ namespace {
 // idle connection. Urgent streams are few and keep more.
 constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
 constexpr std::size_t kMaxUrgentRetainedBytes = 4 * kMiB;
-// More input is likely to follow a receive of this size at once.
-constexpr std::size_t kLargeInputBytes = 32 * kKiB;
+// This bounds what one ordinary connection contributes to an iteration.
+constexpr std::size_t kMaxReceiveBytes = 64 * kKiB;
 
 void clear_buffer(std::string& buffer, bool is_urgent) {
   buffer.clear();
@@ -90,7 +90,7 @@ void Socket::release(std::move_only_function<void(ReleasedStream)> callback) {
 }
 
 void Socket::finish_release() {
-  stop_io();
+  watcher_.reset();
   handler_ = nullptr;
   std::exchange(release_callback_, nullptr)(
       {std::move(descriptor_), std::move(tls_), input_.substr(input_offset_), std::move(output_)});
@@ -105,7 +105,7 @@ void Socket::detach() {
 void Socket::close(Error error) {
   if (close_reason_) return;
   close_reason_ = std::move(error);
-  if (is_open()) stop_io();
+  if (is_open()) watcher_.reset();
   descriptor_.reset();
   if (handler_ != nullptr) schedule_notification();
 }
@@ -175,7 +175,7 @@ void Socket::flush() {
     sending_.swap(output_);
   }
   if (!sending_.empty()) {
-    is_sending_ = has_sent_since_input_ = true;
+    is_sending_ = true;
     last_send_time_ = MonotonicClock::now();
     start_sending();
   } else if (should_report_drain_ || should_close_after_flush_) {
@@ -196,16 +196,69 @@ void Socket::handle_sent(std::size_t byte_count) {
   }
 }
 
-void Socket::report_input(std::size_t byte_count) {
-  InputBatcher& batcher = backend_.get_input_batcher();
-  batcher.record_input(std::exchange(has_sent_since_input_, false)
-                           ? loop_->get_busy_since() - last_send_time_
-                           : Duration::max());
-  if (byte_count >= kLargeInputBytes) batcher.record_large_transfer();
+void Socket::update_receiving() {
+  std::uint32_t events = is_send_blocked_ ? std::uint32_t{EPOLLOUT} : 0;
+  if (should_receive()) events |= EPOLLIN;
+  if (!has_input_ended() && !has_peer_closed_) events |= EPOLLRDHUP;
+  if (watcher_) {
+    watcher_->set_events(events);
+  } else {
+    watcher_.emplace(
+        backend_, get_descriptor(), events,
+        [this](std::uint32_t ready_events) { handle_events(ready_events); }, is_urgent());
+  }
+}
+
+void Socket::start_sending() {
+  const std::string_view bytes = get_unsent();
+  const ssize_t result = send(get_descriptor(), bytes.data(),
+                              std::min(bytes.size(), get_max_send_bytes()), MSG_NOSIGNAL);
+  if (result < 0 && errno != EAGAIN) {
+    fail(errno, "send");
+    return;
+  }
+  if (result > 0) handle_sent(result);
+  const bool is_blocked = std::cmp_less(result, bytes.size());
+  if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) update_receiving();
+}
+
+void Socket::handle_events(std::uint32_t events) {
+  if ((events & EPOLLOUT) != 0 && is_send_blocked_) start_sending();
+  if (!is_open() || events == EPOLLOUT) return;
+  if (should_receive()) {
+    receive();
+  } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
+    fail(ECONNRESET, "receive");
+  } else {
+    if ((events & EPOLLRDHUP) != 0) handle_peer_close_while_paused();
+    update_receiving();
+  }
+}
+
+void Socket::receive() {
+  const std::span buffer(backend_.get_receive_buffer(),
+                         is_urgent() ? Backend::kReceiveBufferBytes : kMaxReceiveBytes);
+  SocketWaitSampler& sampler = backend_.get_socket_wait_sampler();
+  const ssize_t result = sampler.is_requested() && !is_urgent()
+                             ? sampler.receive_bytes(get_descriptor(), buffer)
+                             : recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (result > 0) {
+    handle_received(std::string_view(buffer.data(), result));
+  } else if (result == 0) {
+    handle_end_of_input();
+  } else if (errno != EAGAIN) {
+    fail(errno, "receive");
+  }
+}
+
+// Input before the end stays in the kernel until the handler resumes.
+void Socket::handle_peer_close_while_paused() {
+  has_peer_closed_ = true;
+  if (recv(get_descriptor(), backend_.get_receive_buffer(), 1, MSG_PEEK) == 0)
+    handle_end_of_input();
 }
 
 void Socket::handle_received(std::string_view bytes) {
-  if (!is_urgent_) report_input(bytes.size());
   if (should_close_after_flush_) return;
   if (is_handshake_running_) {
     waiting_ciphertext_.append(bytes);
@@ -279,13 +332,13 @@ void Socket::notify_handler() {
     return handler_ != nullptr && !close_reason_ && !is_handshake_running_;
   };
   if (is_active() && should_present_input_) present_buffered_input();
-  // A receive that was in flight when input was paused can deliver both bytes and the end.
+  // The handler gets the buffered input before its end.
   if (is_active() && !should_present_input_ && std::exchange(should_report_end_of_input_, false) &&
       !should_close_after_flush_ && !handler_->handle_end_of_input()) {
     close({ErrorCode::kUnavailable, "connection closed by the peer"});
   }
   if (is_active() && release_callback_) {
-    if (!is_sending_ && !has_pending_operation()) finish_release();
+    if (!is_sending_) finish_release();
   } else if (is_active() && !is_sending_) {
     if (get_queued_bytes() > 0 || (tls_ && tls_->has_output())) {
       if (!tls_ || tls_->is_established() || tls_->has_output()) schedule_flush();

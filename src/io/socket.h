@@ -1,5 +1,5 @@
-// Internal to src/io: the state behind a Stream. It buffers, encrypts and calls the handler; a
-// backend's subclass moves the bytes. It outlives its Stream until nothing refers to it.
+// Internal to src/io: the state behind a Stream. It receives, sends, buffers, encrypts and
+// calls the handler. It outlives its Stream until nothing refers to it.
 #pragma once
 
 #include <memory>
@@ -8,6 +8,7 @@
 
 #include "base/types.h"
 #include "io/stream.h"
+#include "io/watcher.h"
 
 namespace keelkv::io {
 
@@ -17,7 +18,7 @@ class Connector;
 class Socket {
  public:
   explicit Socket(Backend& backend);
-  virtual ~Socket();
+  ~Socket();
 
   // For Stream. `server` is null for an accepted connection.
   void configure(EventLoop& loop, StreamHandler& handler, const StreamOptions& options,
@@ -42,19 +43,16 @@ class Socket {
   void flush();
   void notify_handler();
   bool is_referenced() const {
-    return is_flush_scheduled_ || is_notification_scheduled_ || is_handshake_running_ ||
-           has_pending_operation();
+    return is_flush_scheduled_ || is_notification_scheduled_ || is_handshake_running_;
   }
 
- protected:
+ private:
   // Starts or stops receiving, to match should_receive().
-  virtual void update_receiving() = 0;
-  // Sends get_unsent(), and calls handle_sent() or fail() for each result, now or later.
-  virtual void start_sending() = 0;
-  // Stops all I/O. The descriptor is closed afterwards.
-  virtual void stop_io() = 0;
-  // Whether the kernel will still complete an operation of this socket.
-  virtual bool has_pending_operation() const { return false; }
+  void update_receiving();
+  void start_sending();
+  void handle_events(std::uint32_t events);
+  void receive();
+  void handle_peer_close_while_paused();
 
   // One send of several megabytes would hold the loop for milliseconds.
   std::size_t get_max_send_bytes() const { return is_urgent_ ? kGiB : 256 * kKiB; }
@@ -72,20 +70,18 @@ class Socket {
   void schedule_notification();
   void fail(int error_number, std::string_view operation);
 
-  Backend& backend_;
-
- private:
   void close(Error error);
-  void report_input(std::size_t byte_count);
   void start_handshake_step(std::string_view ciphertext);
   void handle_decrypted(Status status, bool has_new_input);
   void finish_release();
   void present_buffered_input();
   void schedule_flush();
 
+  Backend& backend_;
   EventLoop* loop_ = nullptr;
   StreamHandler* handler_ = nullptr;
   FileDescriptor descriptor_;
+  std::optional<Watcher> watcher_;
   std::string input_;    // Unconsumed plaintext, from input_offset_ on.
   std::string output_;   // Plaintext that the handler appends to.
   std::string sending_;  // Not modified while part of it is unsent.
@@ -93,7 +89,8 @@ class Socket {
   std::size_t sent_bytes_ = 0;
   std::uint64_t total_sent_bytes_ = 0;
   MonotonicTime last_send_time_;
-  bool has_sent_since_input_ = false;
+  bool is_send_blocked_ = false;
+  bool has_peer_closed_ = false;
   bool is_urgent_ = false;
   bool is_sending_ = false;
   bool is_flush_scheduled_ = false;

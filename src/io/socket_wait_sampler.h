@@ -13,7 +13,7 @@ namespace keelkv::io {
 
 class SocketWaitSampler {
  public:
-  // The next receive of an ordinary stream takes the sample. The io_uring backend takes none.
+  // The next receive of an ordinary stream takes the sample.
   void request_sample() { is_requested_ = true; }
   bool is_requested() const { return is_requested_; }
 

@@ -8,20 +8,20 @@ namespace keelkv::io {
 
 Stream::Stream(EventLoop& loop, FileDescriptor socket, StreamHandler& handler,
                const StreamOptions& options)
-    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+    : loop_(loop), socket_(std::make_unique<Socket>(loop.get_backend())) {
   socket_->configure(loop, handler, options, nullptr);
   socket_->open(std::move(socket));
 }
 
 Stream::Stream(EventLoop& loop, const Endpoint& endpoint, StreamHandler& handler,
                const StreamOptions& options)
-    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+    : loop_(loop), socket_(std::make_unique<Socket>(loop.get_backend())) {
   socket_->configure(loop, handler, options, &endpoint);
   socket_->connect(endpoint);
 }
 
 Stream::Stream(EventLoop& loop, ReleasedStream released, StreamHandler& handler, bool is_urgent)
-    : loop_(loop), socket_(loop.get_backend().make_socket()) {
+    : loop_(loop), socket_(std::make_unique<Socket>(loop.get_backend())) {
   socket_->configure(loop, handler, {.is_urgent = is_urgent}, nullptr);
   socket_->adopt(std::move(released));
 }

@@ -1,7 +1,6 @@
 #include "io/watcher.h"
 
 #include <sys/signalfd.h>
-#include <sys/timerfd.h>
 
 #include <csignal>
 
@@ -40,22 +39,6 @@ Watcher::~Watcher() { backend_.update_watcher(EPOLL_CTL_DEL, *this); }
 
 void Watcher::set_events(std::uint32_t events) {
   if (std::exchange(events_, events) != events) backend_.update_watcher(EPOLL_CTL_MOD, *this);
-}
-
-// The watcher is edge-triggered, and each start resets the counter, so it need not be read.
-WakeupTimer::WakeupTimer(Backend& backend, const std::function<void(MonotonicTime)>& callback)
-    : descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
-      watcher_(
-          backend, descriptor_.get(), EPOLLIN | EPOLLET,
-          [this, callback](std::uint32_t) { callback(std::exchange(deadline_, {})); },
-          /*is_urgent=*/true) {}
-
-void WakeupTimer::start_at(MonotonicTime deadline, MonotonicTime now) {
-  if (std::exchange(deadline_, deadline) == deadline) return;
-  const Duration delay = deadline - now;
-  const itimerspec setting{.it_value = {delay / 1s, (delay % 1s).count()}};
-  KEELKV_CHECK(timerfd_settime(descriptor_.get(), 0, &setting, nullptr) == 0,
-               "timerfd_settime failed with errno {}", errno);
 }
 
 void block_signals(std::initializer_list<int> signals) {

@@ -6,7 +6,6 @@
 #include <functional>
 #include <initializer_list>
 
-#include "base/clock.h"
 #include "io/file_descriptor.h"
 
 namespace keelkv::io {
@@ -36,21 +35,6 @@ class Watcher {
   std::uint32_t events_;
   const bool is_urgent_;
   Callback callback_;
-};
-
-// An urgent timer that the kernel keeps. The timeout of a wait would instead program the hardware
-// timer twice for every event that ends the wait early.
-class WakeupTimer {
- public:
-  WakeupTimer(Backend& backend, const std::function<void(MonotonicTime deadline)>& callback);
-
-  // `deadline` is after `now`. Repeating the pending deadline has no effect.
-  void start_at(MonotonicTime deadline, MonotonicTime now);
-
- private:
-  FileDescriptor descriptor_;
-  Watcher watcher_;
-  MonotonicTime deadline_;
 };
 
 // Blocks `signals` in this thread and the threads that it starts later. Call it first in main.

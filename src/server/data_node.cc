@@ -16,11 +16,11 @@
 #include "io/memory_holder.h"
 #include "io/tls.h"
 #include "io/watcher.h"
-#include "server/port_placement.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
 #include "server/memory/memory_monitor.h"
 #include "server/monitoring.h"
+#include "server/port_placement.h"
 #include "server/shared_state_editor.h"
 #include "store/heap.h"
 #include "store/types/key_hash.h"
@@ -82,16 +82,10 @@ std::uint64_t derive_hash_seed(const std::string& password, const std::string& c
   return seed;
 }
 
-Result<io::EventLoopOptions> make_loop_options(const config::Configuration& configuration) {
-  io::EventLoopOptions options{.busy_poll_duration = configuration.server.busy_poll_duration,
-                               .should_pin_thread = configuration.cluster.pin_threads,
-                               .should_poll_urgent_streams = true,
-                               .batch_interval = configuration.server.batch_interval};
-  if (configuration.cluster.io_backend == config::IoBackend::kIoUring) {
-    KEELKV_RETURN_IF_ERROR(io::check_io_uring_support());
-    options.backend = io::BackendKind::kIoUring;
-  }
-  return options;
+io::EventLoopOptions make_loop_options(const config::Configuration& configuration) {
+  return {.busy_poll_duration = configuration.server.busy_poll_duration,
+          .should_pin_thread = configuration.cluster.pin_threads,
+          .should_poll_urgent_streams = true};
 }
 
 // Owns the threads of the node, and connects the control thread with the workers.
@@ -260,7 +254,7 @@ Status run_data_node(const config::Configuration& configuration,
                    .commands = commands::CommandTable(collect_session_commands())};
   KEELKV_RETURN_IF_ERROR(load_credentials(node));
   store::key_hash_seed = derive_hash_seed(node.password, configuration.cluster.name);
-  KEELKV_ASSIGN_OR_RETURN(node.loop_options, make_loop_options(configuration));
+  node.loop_options = make_loop_options(configuration);
 
   node.snapshots = std::make_shared<SnapshotContext>(configuration.snapshots, node.peer_context);
   node.snapshots->max_memory_bytes = node.self.max_memory_bytes;

@@ -148,9 +148,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   }
 }
 
-void Worker::record_confirmation(MonotonicTime time) {
-  user_directory_.record_confirmation(time);
-}
+void Worker::record_confirmation(MonotonicTime time) { user_directory_.record_confirmation(time); }
 
 // The worker exists while its loop runs tasks.
 std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16_t port_index,
@@ -191,11 +189,14 @@ void Worker::balance_connections(MonotonicTime now) {
   const double busy_seconds =
       to_seconds(last_statistics_.get_foreground_duration() - previous.get_foreground_duration());
   const double period_seconds = to_seconds(now - std::exchange(last_tick_time_, now));
-  const auto cycle_count = std::max<double>(last_statistics_.cycle_count - previous.cycle_count, 1);
-  load_ = {.utilization = static_cast<float>(busy_seconds / period_seconds),
-           .cycle_seconds = static_cast<float>(busy_seconds / cycle_count)};
   const std::size_t active_local_count = exchange_.start_activity_period();
-  if (active_local_count == 0 && exchange_.get_offloaded_count() == 0) return;
+  const bool has_own_clients = active_local_count + exchange_.get_offloaded_count() > 0;
+  load_ = {.delay_seconds = static_cast<float>(
+               (last_statistics_.delay_integral - previous.delay_integral) / period_seconds),
+           .utilization_percent =
+               static_cast<std::uint8_t>(100 * std::min(1.0, busy_seconds / period_seconds)),
+           .has_own_clients = has_own_clients};
+  if (!has_own_clients) return;
   std::vector<LoopLoad> loads;
   loads.reserve(node_.workers.size());
   for (const Worker* worker : node_.workers) loads.push_back(worker->load_);

@@ -68,8 +68,7 @@ void add_server_fields(const Session& session, InfoText& info) {
   info.add_field("server_mode", "cluster");
   info.add_field("os", "Linux");
   info.add_field("arch_bits", 64);
-  info.add_field("multiplexing_api",
-                 node.loop_options.backend == io::BackendKind::kEpoll ? "epoll" : "io_uring");
+  info.add_field("multiplexing_api", "epoll");
   info.add_field("process_id", getpid());
   info.add_field("run_id", node.run_id);
   info.add_field("tcp_port", session.get_endpoint().port);

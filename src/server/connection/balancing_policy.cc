@@ -5,16 +5,14 @@
 namespace keelkv::server {
 namespace {
 
-// A worker offloads only above the first utilization, and reclaims everything below the second.
-constexpr double kBusyUtilization = 0.9;
-constexpr double kQuietUtilization = 0.5;
-// Another worker has spare capacity below this utilization.
-constexpr double kSpareUtilization = 0.75;
-// A request on an offloaded socket also waits for two cycles of the other worker. Without spare
-// capacity, that worker gets sockets while its cycle is shorter than the first fraction of the
-// owner's, and loses them above the second.
-constexpr double kOffloadCycleFraction = 0.3;
-constexpr double kReclaimCycleFraction = 0.6;
+// A worker offloads only above the first delay, and reclaims below the second.
+constexpr double kBusyDelaySeconds = 150e-6;
+constexpr double kQuietDelaySeconds = 50e-6;
+// Another worker gets sockets while its delay is below this multiple of the owner's, and loses them
+// above twice that. Every request waits for the owner, so a worker without clients of its own may
+// have the longer delay.
+constexpr double kMaxDelayRatioOfOwner = 0.3;
+constexpr double kMaxDelayRatioOfSpareWorker = 2;
 // With fewer connections, the two extra hops cost more than parallel system calls gain.
 constexpr std::size_t kMinConnectionCount = 16;
 // One step moves at most this fraction of the connections.
@@ -32,23 +30,24 @@ BalancingStep plan_balancing_step(const WorkerLoad& load) {
                                         std::max(scale, kSmallStepScale));
   };
   const bool may_offload =
-      own.utilization >= kBusyUtilization && connection_count >= kMinConnectionCount;
+      own.delay_seconds >= kBusyDelaySeconds && connection_count >= kMinConnectionCount;
   BalancingStep step{.reclaim_counts = std::vector<std::size_t>(load.loops.size())};
   for (std::size_t index = 0; index < load.loops.size(); ++index) {
     if (index == load.worker_index) continue;
     const LoopLoad& other = load.loops[index];
-    const bool has_spare_capacity = other.utilization < kSpareUtilization;
-    if (own.utilization < kQuietUtilization) {
-      step.reclaim_counts[index] = get_step_count(1 - own.utilization);
-    } else if (!has_spare_capacity &&
-               other.cycle_seconds > kReclaimCycleFraction * own.cycle_seconds) {
-      step.reclaim_counts[index] = get_step_count(other.utilization - own.utilization);
-    } else if (may_offload &&
-               (has_spare_capacity ||
-                other.cycle_seconds < kOffloadCycleFraction * own.cycle_seconds) &&
+    const double max_delay_seconds =
+        own.delay_seconds *
+        (other.has_own_clients ? kMaxDelayRatioOfOwner : kMaxDelayRatioOfSpareWorker);
+    const double utilization_difference =
+        (own.utilization_percent - other.utilization_percent) / 100.0;
+    if (own.delay_seconds < kQuietDelaySeconds) {
+      step.reclaim_counts[index] = get_step_count(1 - (own.utilization_percent / 50.0));
+    } else if (other.delay_seconds > std::max(2 * max_delay_seconds, kBusyDelaySeconds)) {
+      step.reclaim_counts[index] = get_step_count(-utilization_difference);
+    } else if (may_offload && other.delay_seconds < max_delay_seconds &&
                (step.offload_count == 0 ||
-                other.utilization < load.loops[step.offload_to_index].utilization)) {
-      step.offload_count = get_step_count(own.utilization - other.utilization);
+                other.delay_seconds < load.loops[step.offload_to_index].delay_seconds)) {
+      step.offload_count = get_step_count(utilization_difference);
       step.offload_to_index = index;
     }
   }

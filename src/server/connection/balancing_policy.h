@@ -1,18 +1,20 @@
 // Decides when a worker offloads sockets to another, and when it takes them back.
-// journal/threading-model.md has the measurements.
+// journal/saturated-shard.md has the measurements.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
 namespace keelkv::server {
 
-// Both values exclude background work. A loop that fills its spare time with smaller batches is
-// fully utilized long before it is saturated, so only `cycle_seconds` compares two busy loops.
+// A loop that fills its spare time with smaller batches is fully utilized long before it is
+// saturated, so the delay decides, and the utilization only sets the size of a step.
 struct alignas(8) LoopLoad {
-  float utilization = 0;
-  float cycle_seconds = 0;  // The mean time that the loop needed to serve all ready sockets once.
+  float delay_seconds = 0;               // See io::LoopStatistics::delay_integral.
+  std::uint8_t utilization_percent = 0;  // This excludes background work.
+  bool has_own_clients = false;
 };
 
 struct WorkerLoad {

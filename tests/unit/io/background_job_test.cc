@@ -64,7 +64,7 @@ TEST_F(BackgroundSchedulerTest, IdleTimeReplacesTheShareOnlyBriefly) {
 
 using BackgroundJobTest = LoopTest;
 
-TEST_P(BackgroundJobTest, ProceedsOnAnIdleLoopAndOnOneThatIsNeverIdle) {
+TEST_F(BackgroundJobTest, ProceedsOnAnIdleLoopAndOnOneThatIsNeverIdle) {
   int step_count = 0;
   BackgroundJob job(loop_->get_background_scheduler(), [&] {
     ++step_count;
@@ -76,8 +76,6 @@ TEST_P(BackgroundJobTest, ProceedsOnAnIdleLoopAndOnOneThatIsNeverIdle) {
   hook.schedule();
   EXPECT_TRUE(run_until([&] { return step_count > 20'000; }));
 }
-
-INSTANTIATE_TEST_SUITE_P(Backends, BackgroundJobTest, kBackends);
 
 }  // namespace
 }  // namespace keelkv::io

@@ -8,7 +8,7 @@ namespace {
 
 using EventLoopTest = LoopTest;
 
-TEST_P(EventLoopTest, RunsTimersInDeadlineOrderAndSkipsCancelledOnes) {
+TEST_F(EventLoopTest, RunsTimersInDeadlineOrderAndSkipsCancelledOnes) {
   std::string order;
   Timer cancelled(*loop_, [&] { order += 'x'; });
   Timer second(*loop_, [&] { order += '2'; });
@@ -38,7 +38,7 @@ TEST(EventLoop, MayBeDestroyedByItsThreadBeforeStopReturns) {
   }
 }
 
-TEST_P(EventLoopTest, RunsAHookOncePerIteration) {
+TEST_F(EventLoopTest, RunsAHookOncePerIteration) {
   int run_count = 0;
   IterationHook hook(*loop_, [&] {
     if (++run_count < 3) hook.schedule_next_iteration();
@@ -50,7 +50,7 @@ TEST_P(EventLoopTest, RunsAHookOncePerIteration) {
   EXPECT_TRUE(run_until([&] { return run_count == 3; }));
 }
 
-TEST_P(EventLoopTest, LosesNoWakeupBetweenThreads) {
+TEST_F(EventLoopTest, LosesNoWakeupBetweenThreads) {
   ThreadPool pool("test", 2);
   int remaining_count = 5000;
   std::function<void()> send_task = [&] {
@@ -59,8 +59,6 @@ TEST_P(EventLoopTest, LosesNoWakeupBetweenThreads) {
   send_task();
   EXPECT_TRUE(run_until([&] { return remaining_count == 0; }));
 }
-
-INSTANTIATE_TEST_SUITE_P(Backends, EventLoopTest, kBackends);
 
 }  // namespace
 }  // namespace keelkv::io

@@ -8,14 +8,8 @@
 
 namespace keelkv::io {
 
-// Runs a test on each backend.
-class LoopTest : public testing::TestWithParam<BackendKind> {
+class LoopTest : public testing::Test {
  protected:
-  void SetUp() override {
-    if (GetParam() == BackendKind::kIoUring && !check_io_uring_support()) GTEST_SKIP();
-    loop_.emplace(EventLoopOptions{.backend = GetParam()});
-  }
-
   bool run_until(const std::function<bool()>& condition) {
     return loop_->run_until(condition, MonotonicClock::now() + 60s);
   }
@@ -24,9 +18,7 @@ class LoopTest : public testing::TestWithParam<BackendKind> {
     loop_->run_until([] { return false; }, MonotonicClock::now() + duration);
   }
 
-  std::optional<EventLoop> loop_;
+  std::optional<EventLoop> loop_{std::in_place};
 };
-
-inline const auto kBackends = testing::Values(BackendKind::kEpoll, BackendKind::kIoUring);
 
 }  // namespace keelkv::io

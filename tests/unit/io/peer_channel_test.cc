@@ -124,14 +124,14 @@ class PeerChannelTest : public LoopTest {
   std::vector<std::unique_ptr<PeerChannel>> accepted_channels_;
 };
 
-TEST_P(PeerChannelTest, EchoesSmallAndLargeFrames) {
+TEST_F(PeerChannelTest, EchoesSmallAndLargeFrames) {
   start_echo_server();
   EXPECT_EQ(request_echo("").value(), "");
   const std::string payload = generate_random_hex(20 * kMiB);
   EXPECT_TRUE(request_echo(payload).value() == payload);
 }
 
-TEST_P(PeerChannelTest, RefusesAnotherServiceNodeOrCluster) {
+TEST_F(PeerChannelTest, RefusesAnotherServiceNodeOrCluster) {
   start_echo_server();
   EXPECT_THAT(request_echo("x", "other").error().message, HasSubstr("no service \"other\""));
   address_.node = "other";
@@ -141,7 +141,7 @@ TEST_P(PeerChannelTest, RefusesAnotherServiceNodeOrCluster) {
   EXPECT_TRUE(accepted_channels_.empty());
 }
 
-TEST_P(PeerChannelTest, AgreesOnTheNewestCommonVersionOrRefuses) {
+TEST_F(PeerChannelTest, AgreesOnTheNewestCommonVersionOrRefuses) {
   start_echo_server();
   const auto send_hello = [this](std::uint32_t oldest_version, std::uint32_t newest_version) {
     const std::string hello = encode(PeerHello{.oldest_version = oldest_version,
@@ -163,7 +163,7 @@ TEST_P(PeerChannelTest, AgreesOnTheNewestCommonVersionOrRefuses) {
   EXPECT_THAT(send_hello(0, kOldestProtocolVersion - 1).refusal, HasSubstr("protocol versions"));
 }
 
-TEST_P(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
+TEST_F(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
   const TlsOptions trusted = create_certificate("trusted");
   server_context_.tls = TlsContext::load(trusted).value();
   start_echo_server();
@@ -181,7 +181,7 @@ TEST_P(PeerChannelTest, MutualTlsAdmitsOnlyATrustedCertificate) {
   EXPECT_TRUE(request_echo(payload).value() == payload);
 }
 
-TEST_P(PeerChannelTest, TlsChecksTheHostAndReloadsCertificates) {
+TEST_F(PeerChannelTest, TlsChecksTheHostAndReloadsCertificates) {
   server_context_.tls = TlsContext::load(create_certificate("node", "127.0.0.2")).value();
   client_context_.tls = server_context_.tls;
   start_echo_server();
@@ -193,7 +193,7 @@ TEST_P(PeerChannelTest, TlsChecksTheHostAndReloadsCertificates) {
   EXPECT_EQ(request_echo("x").value(), "x");
 }
 
-TEST_P(PeerChannelTest, TlsRefusesInputAfterCloseNotify) {
+TEST_F(PeerChannelTest, TlsRefusesInputAfterCloseNotify) {
   TlsSession server = make_server_session();
   MemoryTlsClient client(server);
   const std::string last_record = client.encrypt("last");
@@ -203,7 +203,7 @@ TEST_P(PeerChannelTest, TlsRefusesInputAfterCloseNotify) {
   EXPECT_EQ(plaintext, "last");
 }
 
-TEST_P(PeerChannelTest, TlsIgnoresAnUnrelatedErrorInTheThreadsQueue) {
+TEST_F(PeerChannelTest, TlsIgnoresAnUnrelatedErrorInTheThreadsQueue) {
   TlsSession server = make_server_session();
   MemoryTlsClient client(server);
   const std::string record = client.encrypt("request");
@@ -213,7 +213,7 @@ TEST_P(PeerChannelTest, TlsIgnoresAnUnrelatedErrorInTheThreadsQueue) {
   EXPECT_EQ(plaintext, "request");
 }
 
-TEST_P(PeerChannelTest, LinkReconnectsAfterItsPeerStopsResponding) {
+TEST_F(PeerChannelTest, LinkReconnectsAfterItsPeerStopsResponding) {
   start_echo_server();
   int open_count = 0;
   std::optional<Error> close_reason;
@@ -229,8 +229,6 @@ TEST_P(PeerChannelTest, LinkReconnectsAfterItsPeerStopsResponding) {
   ASSERT_TRUE(run_until([&] { return open_count == 2; }));
   EXPECT_EQ(close_reason->code, ErrorCode::kTimeout);
 }
-
-INSTANTIATE_TEST_SUITE_P(Backends, PeerChannelTest, kBackends);
 
 }  // namespace
 }  // namespace keelkv::io

@@ -43,7 +43,7 @@ class StreamTest : public LoopTest {
   LineReceiver server_;
 };
 
-TEST_P(StreamTest, PresentsUnconsumedInputAgain) {
+TEST_F(StreamTest, PresentsUnconsumedInputAgain) {
   connect("localhost");
   client_.stream->write("one\ntw");
   ASSERT_TRUE(run_until([&] { return server_.received == "one\n"; }));
@@ -51,7 +51,30 @@ TEST_P(StreamTest, PresentsUnconsumedInputAgain) {
   EXPECT_TRUE(run_until([&] { return server_.received == "one\ntwo\n"; }));
 }
 
-TEST_P(StreamTest, PausedReceiverStopsTheSenderAndLosesNothing) {
+// 400 sends take longer than the limit of one iteration on any machine.
+TEST(SendLimitTest, WorkerLoopRunsTasksBetweenManySends) {
+  constexpr std::size_t kStreamCount = 400;
+  EventLoop loop({.should_poll_urgent_streams = true});
+  std::vector<LineReceiver> senders(kStreamCount);
+  std::vector<FileDescriptor> peers;
+  for (LineReceiver& sender : senders) {
+    std::array<int, 2> sockets{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+    peers.emplace_back(sockets[0]);
+    sender.stream.emplace(loop, FileDescriptor(sockets[1]), sender);
+    sender.stream->write(std::string(32 * kKiB, 'x'));
+  }
+  const auto has_sent = [](const LineReceiver& sender) {
+    return sender.stream->get_queued_bytes() == 0;
+  };
+  loop.run_until([&] { return loop.get_iteration_index() == 1; });
+  EXPECT_TRUE(has_sent(senders.front()));
+  EXPECT_FALSE(has_sent(senders.back()));
+  EXPECT_TRUE(loop.run_until([&] { return std::ranges::all_of(senders, has_sent); },
+                             MonotonicClock::now() + 60s));
+}
+
+TEST_F(StreamTest, PausedReceiverStopsTheSenderAndLosesNothing) {
   connect();
   server_.stream->pause_input();
   std::string expected;
@@ -71,7 +94,7 @@ TEST_P(StreamTest, PausedReceiverStopsTheSenderAndLosesNothing) {
   EXPECT_TRUE(server_.received == expected);
 }
 
-TEST_P(StreamTest, UnbufferedWritesKeepTheirOrderWhenTheKernelTakesOnlyAPart) {
+TEST_F(StreamTest, UnbufferedWritesKeepTheirOrderWhenTheKernelTakesOnlyAPart) {
   connect();
   std::string expected;
   for (const std::size_t size : {10 * kKiB, 4 * kMiB, 100 * kKiB}) {
@@ -90,7 +113,7 @@ TEST_P(StreamTest, UnbufferedWritesKeepTheirOrderWhenTheKernelTakesOnlyAPart) {
   EXPECT_TRUE(run_until([&] { return client_.stream->get_total_sent_bytes() == expected.size(); }));
 }
 
-TEST_P(StreamTest, CloseAfterFlushDeliversAllOutput) {
+TEST_F(StreamTest, CloseAfterFlushDeliversAllOutput) {
   connect();
   client_.stream->write(std::string(8 * kMiB, '\n'));
   client_.stream->close_after_flush();
@@ -98,7 +121,7 @@ TEST_P(StreamTest, CloseAfterFlushDeliversAllOutput) {
   EXPECT_EQ(server_.received.size(), 8 * kMiB);
 }
 
-TEST_P(StreamTest, HandlerMayDestroyItsStream) {
+TEST_F(StreamTest, HandlerMayDestroyItsStream) {
   connect();
   server_.should_destroy_on_input = true;
   client_.stream->write("line\nrest");
@@ -106,7 +129,7 @@ TEST_P(StreamTest, HandlerMayDestroyItsStream) {
   EXPECT_FALSE(server_.close_reason);
 }
 
-TEST_P(StreamTest, ReleasedConnectionKeepsItsUnconsumedInput) {
+TEST_F(StreamTest, ReleasedConnectionKeepsItsUnconsumedInput) {
   connect();
   client_.stream->write("one\ntw");
   ASSERT_TRUE(run_until([&] { return server_.received == "one\n"; }));
@@ -121,7 +144,7 @@ TEST_P(StreamTest, ReleasedConnectionKeepsItsUnconsumedInput) {
       run_until([&] { return successor.received == "two\n" && client_.received == "reply\n"; }));
 }
 
-TEST_P(StreamTest, ReportsARefusedConnection) {
+TEST_F(StreamTest, ReportsARefusedConnection) {
   connect();
   const Endpoint endpoint = listener_->get_endpoint();
   listener_.reset();
@@ -129,8 +152,6 @@ TEST_P(StreamTest, ReportsARefusedConnection) {
   ASSERT_TRUE(run_until([&] { return client_.close_reason.has_value(); }));
   EXPECT_EQ(client_.close_reason->code, ErrorCode::kUnavailable);
 }
-
-INSTANTIATE_TEST_SUITE_P(Backends, StreamTest, kBackends);
 
 TEST(EndpointTest, ParsesAndFormats) {
   for (const char* text : {"example.org:7000", "[::1]:1", "127.0.0.2:65535"}) {

@@ -12,14 +12,11 @@ namespace keelkv::server {
 namespace {
 
 // Two workers' loops, run in turn on the test's thread, and one connection that echoes its input.
-class ConnectionTest : public testing::TestWithParam<io::BackendKind>, public io::StreamHandler {
+class ConnectionTest : public testing::Test, public io::StreamHandler {
  protected:
   void SetUp() override {
-    if (GetParam() == io::BackendKind::kIoUring && !io::check_io_uring_support()) {
-      GTEST_SKIP() << "io_uring is not available";
-    }
     for (std::size_t index = 0; index < loops_.size(); ++index) {
-      loops_[index].emplace(io::EventLoopOptions{.backend = GetParam()});
+      loops_[index].emplace();
       peers_[index] = &exchanges_[index].emplace(*loops_[index], index, peers_);
     }
     std::array<int, 2> sockets{};
@@ -90,7 +87,7 @@ class ConnectionTest : public testing::TestWithParam<io::BackendKind>, public io
   bool is_client_closed_ = false;
 };
 
-TEST_P(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
+TEST_F(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
   std::mt19937 random(1);
   std::size_t offloaded_step_count = 0;
   for (int step = 0; step < 20'000; ++step) {
@@ -118,7 +115,7 @@ TEST_P(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
   EXPECT_GT(offloaded_step_count, 1000);
 }
 
-TEST_P(ConnectionTest, EndOfInputOnOffloadedSocketReachesTheHandler) {
+TEST_F(ConnectionTest, EndOfInputOnOffloadedSocketReachesTheHandler) {
   offload_socket();
   send_request("last");
   shutdown(client_.get(), SHUT_WR);
@@ -126,22 +123,20 @@ TEST_P(ConnectionTest, EndOfInputOnOffloadedSocketReachesTheHandler) {
   EXPECT_EQ(received_, sent_);
 }
 
-TEST_P(ConnectionTest, DestructionClosesOffloadedSocket) {
+TEST_F(ConnectionTest, DestructionClosesOffloadedSocket) {
   offload_socket();
   connection_.reset();
   run_until([this] { return is_client_closed_; });
 }
 
-TEST_P(ConnectionTest, LargeOutputBringsTheSocketBack) {
+TEST_F(ConnectionTest, LargeOutputBringsTheSocketBack) {
   offload_socket();
   connection_->append_output([](std::string& output) { output.append(4 * kMiB, 'x'); });
   run_until([this] { return !is_offloaded() && received_.size() == sent_.size() + (4 * kMiB); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Backends, ConnectionTest,
-                         testing::Values(io::BackendKind::kEpoll, io::BackendKind::kIoUring));
-
-constexpr LoopLoad kSaturated{.utilization = 1, .cycle_seconds = 0.001F};
+constexpr LoopLoad kSaturated{
+    .delay_seconds = 1e-3F, .utilization_percent = 100, .has_own_clients = true};
 
 BalancingStep plan_step(const std::vector<LoopLoad>& loops, std::size_t active_local_count,
                         std::size_t offloaded_count) {
@@ -149,14 +144,20 @@ BalancingStep plan_step(const std::vector<LoopLoad>& loops, std::size_t active_l
 }
 
 TEST(BalancingPolicyTest, SaturatedWorkerOffloadsToTheLeastBusy) {
-  const BalancingStep step = plan_step({kSaturated, {0.6F, 0}, {0.1F, 0}}, 1000, 0);
+  const BalancingStep step = plan_step({kSaturated, {1e-4F, 60}, {1e-5F, 10}}, 1000, 0);
   EXPECT_GT(step.offload_count, 0);
   EXPECT_EQ(step.offload_to_index, 2);
 }
 
-TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsCycleIsMuchShorter) {
-  EXPECT_GT(plan_step({kSaturated, {0.95F, 0.0001F}}, 1000, 0).offload_count, 0);
-  EXPECT_EQ(plan_step({kSaturated, {0.85F, 0.0005F}}, 1000, 0).offload_count, 0);
+TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsDelayIsMuchShorter) {
+  EXPECT_GT(plan_step({kSaturated, {1e-4F, 95, true}}, 1000, 0).offload_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {5e-4F, 85, true}}, 1000, 0).offload_count, 0);
+  EXPECT_GT(plan_step({kSaturated, {5e-4F, 85, false}}, 1000, 0).offload_count, 0);
+}
+
+TEST(BalancingPolicyTest, DelayDecidesInsteadOfUtilization) {
+  EXPECT_EQ(plan_step({{6e-5F, 99, true}, {}}, 1000, 0).offload_count, 0);
+  EXPECT_GT(plan_step({{1e-3F, 70, true}, {}}, 1000, 0).offload_count, 0);
 }
 
 TEST(BalancingPolicyTest, NothingIsOffloadedUnderEvenLoadOrWithFewConnections) {
@@ -165,10 +166,10 @@ TEST(BalancingPolicyTest, NothingIsOffloadedUnderEvenLoadOrWithFewConnections) {
 }
 
 TEST(BalancingPolicyTest, SocketsReturnFromBusierWorkerAndWhenLoadEnds) {
-  const BalancingStep step = plan_step({{0.7F, 0.0001F}, {0.5F, 0.0001F}, kSaturated}, 100, 900);
+  const BalancingStep step = plan_step({{1e-4F, 70}, {1e-4F, 50}, kSaturated}, 100, 900);
   EXPECT_EQ(step.reclaim_counts[1], 0);
   EXPECT_GT(step.reclaim_counts[2], 0);
-  EXPECT_GT(plan_step({{0.2F, 0}, {0.2F, 0}}, 0, 900).reclaim_counts[1], 0);
+  EXPECT_GT(plan_step({{1e-5F, 20}, {1e-5F, 20}}, 0, 900).reclaim_counts[1], 0);
 }
 
 }  // namespace
