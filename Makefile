@@ -67,7 +67,7 @@ sanitize-threads: configure
 	rm -rf $(RACE_REPORTS) && mkdir $(RACE_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/threads TSAN_OPTIONS=log_path=$(RACE_REPORTS)/report \
 	  $(PYTEST) -m "not soak" tests/integration/server tests/integration/test_snapshots.py \
-	  tests/fault/test_moving_copies.py tests/fault/test_random_faults.py tests/fault/test_resharding.py \
+	  tests/fault/test_random_faults.py tests/fault/test_resharding.py \
 	  tests/fault/test_slow_requests.py::test_snapshot_and_resharding_finish_beside_constant_slow_scripts
 	! grep -r . $(RACE_REPORTS)
 

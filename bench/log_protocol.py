@@ -1,4 +1,4 @@
-"""Compares the log protocol's settings, and times its failovers, on a local three-site cluster.
+"""Times the log protocol's writes and failovers on a local three-site cluster.
 
 Build the targets keelkv and latency_floor, then run, with numpy installed:
 
@@ -12,22 +12,13 @@ from contextlib import AbstractContextManager
 from typing import Any
 
 from comparison.game_cluster import CLIENT_OPTIONS, SHARD_COUNT
-from comparison.measuring import load_data, measure, measure_floor, measure_rates, start_bench
+from comparison.measuring import load_data, measure, measure_floor, start_bench
 from comparison.servers import SERVER_CORES, Server, start_keelkv
 from harness import Connection
 
 SECONDS = 2
 PLAYER_COUNT = 300_000
-RATES = (300_000, 900_000, 1_800_000)
-# Of log.min_append_interval, log.min_local_append_interval and log.feed_interval, in microseconds.
-PACING_INTERVALS = (
-    (0, 0, 0),
-    (0, 0, 2000),
-    (100, 0, 2000),
-    (250, 0, 2000),
-    (500, 0, 2000),
-    (0, 1000, 2000),
-)
+RATE = 300_000
 WRITES = {"workload": "strings", "write_fraction": 1, "skew": 0, "no_audit": True}
 
 
@@ -39,26 +30,6 @@ def format_latency(latency: Any) -> str:
     return f"{latency['p50_ms']:.2f}/{latency['p99_ms']:.2f}"
 
 
-def print_load_curve(label: str, settings: dict[str, str]) -> None:
-    """Prints p50/p99 in milliseconds of writes and reads, and the servers' cores, at each rate."""
-    with start_game_cluster(settings) as server:
-        runs = measure_rates(
-            server,
-            players=PLAYER_COUNT,
-            rate=",".join(map(str, RATES)),
-            duration=SECONDS,
-            no_audit=True,
-            **CLIENT_OPTIONS,
-        )
-    for run in runs:
-        print(
-            f"{label} {run['operations_per_second'] / 1000:.0f}k/s:"
-            f" w {format_latency(run['write'])} r {format_latency(run['read'])}"
-            f" cores {run['server_cores']:.1f}",
-            flush=True,
-        )
-
-
 def measure_single_write() -> None:
     with start_keelkv() as server:
         floor = measure_floor(server, SECONDS)
@@ -66,41 +37,8 @@ def measure_single_write() -> None:
     print(f"single write {format_latency(run['write'])} floor {format_latency(floor)}", flush=True)
 
 
-def list_pacing_settings() -> list[tuple[str, dict[str, str]]]:
-    names = ("log.min_append_interval", "log.min_local_append_interval", "log.feed_interval")
-    return [
-        ("/".join(map(str, values)), {name: f"{value}us" for name, value in zip(names, values)})
-        for values in PACING_INTERVALS
-    ]
-
-
-def measure_pacing() -> None:
-    for label, settings in list_pacing_settings():
-        print_load_curve(label, settings)
-
-
-def measure_one_shard_pacing() -> None:
-    """Unpipelined writes, at a fixed rate and then in a closed loop."""
-    for label, settings in list_pacing_settings():
-        with start_keelkv(settings=settings) as server:
-            options: dict[str, object] = {
-                "keys": 10_000,
-                "connections": 1000,
-                "threads": 2,
-                **WRITES,
-            }
-            runs = measure_rates(server, duration=SECONDS, rate="20000,0", **options)
-        for run in runs:
-            rate = run["operations_per_second"]
-            print(
-                f"{label} {rate / 1000:.0f}k/s: w {format_latency(run['write'])}"
-                f" CPU {1e6 * run['server_cores'] / rate:.1f} us/write",
-                flush=True,
-            )
-
-
 def print_fault(label: str, server: Server, inject_fault: Callable[[], object]) -> None:
-    options = {"players": PLAYER_COUNT, "rate": RATES[0], "duration": 1000, "timeout": 2}
+    options = {"players": PLAYER_COUNT, "rate": RATE, "duration": 1000, "timeout": 2}
     with start_bench(server, **options, **CLIENT_OPTIONS) as bench:
         bench.wait_until_measuring()
         time.sleep(0.5)
@@ -155,8 +93,6 @@ def measure_promotion() -> None:
 
 EXPERIMENTS = {
     "single-write": measure_single_write,
-    "pacing": measure_pacing,
-    "one-shard-pacing": measure_one_shard_pacing,
     "faults": measure_faults,
     "promotion": measure_promotion,
 }

@@ -63,20 +63,14 @@ struct LogSettings {
   ReadMode read_mode = ReadMode::kConfirmed;
   Duration min_confirmation_interval = 150us;  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
-  Duration min_lease_duration = 120ms;   // A node whose renewals are on time requests this.
-  Duration worker_stall_timeout = 5s;    // A worker that is stalled for longer loses its leases.
-  Duration min_append_interval{};        // A worker sends appends at most this often.
-  Duration min_local_append_interval{};  // The same, to the log node in its own site.
-  bool hedge_appends = true;             // Equally distant sites both get each entry at once.
-  Duration feed_interval = 2ms;          // A log node sends commits to replicas at most this often.
+  Duration min_lease_duration = 120ms;  // A node whose renewals are on time requests this.
+  Duration worker_stall_timeout = 5s;   // A worker that is stalled for longer loses its leases.
+  Duration min_append_interval{};       // A worker sends appends at most this often.
+  Duration feed_interval = 2ms;         // A log node sends commits to replicas at most this often.
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
   std::uint32_t max_concurrent_syncs = 2;
-  // Saves a fifth of a core per log node and about 0.5 ms of write p99 at the peak. It is off
-  // because completions wait for a kernel thread on the core of the disk's interrupt, which adds 3
-  // ms if that core is busy. Turn it on if no busy thread runs there. See journal/peak-latency.md.
-  bool async_journal_writes = false;
 };
 
 // [server]

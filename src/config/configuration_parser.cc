@@ -49,14 +49,11 @@ void read_log(TableReader& reader, LogSettings& settings) {
   }
   reader.read_duration("worker_stall_timeout", settings.worker_stall_timeout, 100ms);
   reader.read_duration("min_append_interval", settings.min_append_interval, 0ms);
-  reader.read_duration("min_local_append_interval", settings.min_local_append_interval, 0ms);
-  reader.read_boolean("hedge_appends", settings.hedge_appends);
   reader.read_duration("feed_interval", settings.feed_interval, 0ms);
   reader.read_byte_count("max_backlog_size", settings.max_backlog_bytes, 64 * kKiB);
   reader.read_byte_count("journal_size", settings.journal_bytes, 4 * kMiB);
   reader.read_byte_count("tail_cache_size", settings.tail_cache_bytes, kMiB);
   reader.read_integer("max_concurrent_syncs", settings.max_concurrent_syncs, 1, 16);
-  reader.read_boolean("async_journal_writes", settings.async_journal_writes);
 }
 
 void read_server(TableReader& reader, ServerSettings& settings) {

@@ -220,21 +220,24 @@ void EventLoop::run_hooks() {
 // Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
 // wait for the next iteration, and often share a send with their stream's other output.
 void EventLoop::send_output() {
-  if (!options_.should_poll_urgent_streams) backend_->flush_sockets();
+  if (!options_.should_poll_urgent_streams) {
+    backend_->flush_sockets();
+    return backend_->notify_sockets();
+  }
   backend_->flush_urgent_sockets();
-  MonotonicTime deadline = MonotonicTime::max();
-  while (backend_->flush_next_socket()) {
+  MonotonicTime now = MonotonicClock::now();
+  for (const MonotonicTime deadline = now + kMaxSendDuration; now < deadline;
+       now = MonotonicClock::now()) {
+    if (now - urgent_poll_time_ >= kUrgentPollInterval) {
+      urgent_poll_time_ = now;
+      if (backend_->wait_for_urgent_events({})) {
+        backend_->dispatch_events();
+        run_hooks();
+        backend_->flush_urgent_sockets();
+      }
+    }
+    if (!backend_->flush_next_socket()) break;
     ++flushed_count_;
-    if (backend_->get_unflushed_count() == 0) break;
-    const MonotonicTime now = MonotonicClock::now();
-    deadline = std::min(deadline, now + kMaxSendDuration);
-    if (now >= deadline) break;
-    if (now - urgent_poll_time_ < kUrgentPollInterval) continue;
-    urgent_poll_time_ = now;
-    if (!backend_->wait_for_urgent_events({})) continue;
-    backend_->dispatch_events();
-    run_hooks();
-    backend_->flush_urgent_sockets();
   }
   backend_->notify_sockets();
 }

@@ -43,7 +43,7 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
       listeners_(worker.get_loop(), worker.get_node().self.bind_host,
                  std::bind_front(&ClientPort::accept_connection, this)),
       deferred_work_hook_(worker.get_loop(), [this] { handle_deferred_work(); }),
- deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
+      deferred_work_timer_(worker.get_loop(), [this] { deferred_work_hook_.schedule(); }),
       period_start_(MonotonicClock::now()) {}
 
 ClientPort::~ClientPort() {

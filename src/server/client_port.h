@@ -74,7 +74,8 @@ class ClientPort final : public PortExecutor {
   std::uint64_t get_commands_per_second() const { return commands_per_second_; }
 
  private:
-  ClientPort(Worker& worker, std::uint16_t port_index, std::unique_ptr<OffloadThread> offload_thread);
+  ClientPort(Worker& worker, std::uint16_t port_index,
+             std::unique_ptr<OffloadThread> offload_thread);
 
   // PortExecutor
   MonotonicTime read_clock() const override { return MonotonicClock::now(); }

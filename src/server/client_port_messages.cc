@@ -21,7 +21,7 @@ void write_subscription_reply(Session& session, SubscriptionKind kind, bool is_s
 
 void ClientPort::subscribe(Session& session, SubscriptionKind kind, std::string_view name) {
   get_subscriptions().subscribe(session, kind, name);
-  worker_->set_has_subscribers(*this, true);
+  worker_.set_has_subscribers(*this, true);
   update_key_observer();
   write_subscription_reply(session, kind, true, name);
 }
@@ -29,14 +29,14 @@ void ClientPort::subscribe(Session& session, SubscriptionKind kind, std::string_
 void ClientPort::unsubscribe(Session& session, SubscriptionKind kind, std::string_view name) {
   const std::string stable_name(name);  // `name` may point into the subscription.
   get_subscriptions().unsubscribe(session, kind, stable_name);
-  worker_->set_has_subscribers(*this, !get_subscriptions().is_empty());
+  worker_.set_has_subscribers(*this, !get_subscriptions().is_empty());
   write_subscription_reply(session, kind, false, stable_name);
 }
 
 void ClientPort::unsubscribe_all(Session& session) {
   if (!session.has_subscriptions()) return;
   get_subscriptions().unsubscribe_all(session);
-  worker_->set_has_subscribers(*this, !get_subscriptions().is_empty());
+  worker_.set_has_subscribers(*this, !get_subscriptions().is_empty());
 }
 
 // The unsolicited confirmation makes a client subscribe again, at the slot's new owner.
@@ -61,7 +61,7 @@ void ClientPort::send_messages(std::vector<Message> messages) {
     if (message.scope == MessageScope::kPort || message.scope == MessageScope::kSitePorts) {
       deliver_message(message);
     } else {
-      worker_->broadcast_message(std::move(message));
+      worker_.broadcast_message(std::move(message));
     }
   }
 }

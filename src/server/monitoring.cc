@@ -262,8 +262,7 @@ std::string describe_readiness_problems(const Worker& worker) {
   std::string problems;
   for (const auto& [index, port] : worker.get_ports()) {
     if (!port->get_listener_problem().empty()) problems += port->get_listener_problem() + '\n';
-    if (port->find_copy() != nullptr &&
-        port->get_role() == shard::Role::kLoading) {
+    if (port->find_copy() != nullptr && port->get_role() == shard::Role::kLoading) {
       problems += fmt::format("shard {} is loading\n", port->find_shard()->get_id());
     } else if (port->find_copy() != nullptr &&
                !port->find_shard()->get_log_session().get_status().has_live_leader) {

@@ -24,7 +24,6 @@ class PortListeners {
   // Stops listening, and makes set_port() do nothing from now on.
   void close_all();
 
-
   // Returns why a port does not listen, or an empty string.
   std::string describe_problem() const;
 

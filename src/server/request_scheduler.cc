@@ -182,7 +182,6 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   if (std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
     session.get_port().refresh_shard_time();
   }
-  const MonotonicTime start_time = now;
   const MonotonicTime deadline = now + kMaxTurnDuration;
   if (session.trace) [[unlikely]] {
     RequestTracer::begin_turn(session, now);

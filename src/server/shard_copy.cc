@@ -10,7 +10,6 @@
 namespace keelkv::server {
 namespace {
 
-
 shard::ShardOptions make_shard_options(const ClientPort& port,
                                        const control::CopyAssignment& assignment) {
   return {.node_name = port.get_node().self.name,

@@ -32,7 +32,6 @@ class ShardCopy final : private shard::ShardHost {
   void tick(MonotonicTime now);
   void request_snapshot() { snapshots_.request_snapshot(); }
 
-
   // Current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
   control::CopyStatus get_status();

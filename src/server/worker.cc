@@ -23,8 +23,6 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,
           .min_append_interval = settings.min_append_interval,
-          .min_local_append_interval = settings.min_local_append_interval,
-          .should_hedge_appends = settings.hedge_appends,
           .max_backlog_bytes = settings.max_backlog_bytes};
 }
 

@@ -44,7 +44,6 @@ class Worker {
   // The state has every change of users that was acknowledged before `time`.
   void record_confirmation(MonotonicTime time);
 
-
   // Returns a thread-safe function that runs a task with a suspended session, if that still exists.
   using SessionTask = std::move_only_function<void(Session&)>;
   std::function<void(SessionTask)> make_session_poster(std::uint16_t port_index,
@@ -118,8 +117,7 @@ class Worker {
   std::unique_ptr<Shutdown> shutdown_;
 };
 
-// Runs `task` on every worker, and then `on_finished` on the last of them. The calls together
-// find each port exactly once, also while one is moving.
+// Runs `task` on every worker, and then `on_finished` on the last of them.
 void run_on_workers(
     NodeContext& node, const std::function<void(Worker&)>& task,
     const std::function<void()>& on_finished = [] {});

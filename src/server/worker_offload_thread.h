@@ -14,7 +14,6 @@ class WorkerOffloadThread final : public OffloadThread {
   explicit WorkerOffloadThread(io::EventLoop& loop);
   ~WorkerOffloadThread() override;
 
-
   void start_task(std::move_only_function<void()> task) override;
   void call_on_worker(absl::FunctionRef<void()> action) override;
   void run_exclusively(absl::FunctionRef<void()> action) override;

@@ -160,9 +160,8 @@ def test_random_faults_with_site_clients(start_cluster, start_load, seed, settin
     run_random_faults(cluster, start_load(cluster, has_site_clients=True), seed, 4, is_resharding)
 
 
-def test_random_faults_with_async_journal_writes(start_cluster, start_load):
-    settings = {"log.async_journal_writes": "true", "log.max_concurrent_syncs": 2}
-    cluster = start_cluster(shard_count=3, settings=SETTINGS | settings)
+def test_random_faults_with_default_log_settings(start_cluster, start_load):
+    cluster = start_cluster(shard_count=3, settings=SETTINGS)
     run_random_faults(cluster, start_load(cluster), 4, 4, False)
 
 

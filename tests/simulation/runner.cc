@@ -45,8 +45,6 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
   options.client.read_mode = kReadModes[random.draw_index(kReadModes.size())];
   options.client.lease_duration = random.draw_chance(0.6) ? 100ms : 300ms;
   options.client.min_append_interval = random.draw_chance(0.5) ? 0ms : 2ms;
-  options.client.min_local_append_interval = 2 * options.client.min_append_interval;
-  options.client.should_hedge_appends = seed % 2 == 0;
   options.client.worker_stall_timeout = 1s;
   options.client.max_backlog_bytes = random.draw_chance(0.5) ? 2 * kKiB : 1 * kMiB;
   options.client.max_retained_bytes = random.draw_chance(0.5) ? 1 * kKiB : 1 * kMiB;

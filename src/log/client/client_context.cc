@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::uint64_t kSharedFeedWindowBytes = 1 * kMiB;
 constexpr std::uint64_t kMinFeedWindowBytes = 64 * kKiB;
-constexpr Duration kMaxEarlyRelease = 300us;
 
 }  // namespace
 
@@ -57,7 +56,6 @@ void ClientContext::set_connected(ConnectionId connection, bool is_connected) {
   const auto iterator = connections_.find(connection);
   if (iterator == connections_.end()) return;
   iterator->second.is_connected = is_connected;
-  iterator->second.append_channel = {};
   // A node that has restarted would accept a claim whose binding has been replaced since.
   iterator->second.unsent_claims.clear();
   const auto channel = confirmation_channels_.find(connection);
@@ -69,20 +67,6 @@ MonotonicTime ClientContext::reserve_append_time(MonotonicTime now) {
   if (now > last_append_time_ && now < next_append_time) return next_append_time;
   last_append_time_ = now;
   return now;
-}
-
-MonotonicTime ClientContext::release_deferred_appends(MonotonicTime now,
-                                                      std::vector<ShardId>& shard_ids) {
-  // Appends that are nearly due join a pass that sends anyway. They then need no timer, and share a
-  // packet with the confirmation request.
-  const bool is_sending = last_append_time_ == now || last_confirmation_time_ == now;
-  const MonotonicTime due_time = is_sending ? now + kMaxEarlyRelease : now;
-  MonotonicTime deadline = MonotonicTime::max();
-  for (auto& [id, connection] : connections_) {
-    connection.append_channel.release_deferred_shards(now, due_time, shard_ids);
-    deadline = std::min(deadline, connection.append_channel.get_deadline());
-  }
-  return deadline;
 }
 
 void ClientContext::add_lease_claim(ConnectionId connection, const LeaseClaim& claim) {
@@ -130,7 +114,6 @@ MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
     // A request costs no system call if it shares a write with an append.
     if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
       send_confirmation_request(connection, channel);
-      last_confirmation_time_ = now;
     } else {
       deadline = std::min(deadline, send_time);
     }

@@ -6,7 +6,6 @@
 #include <random>
 #include <vector>
 
-#include "log/client/append_channel.h"
 #include "log/client/confirmation_channel.h"
 #include "log/client/log_client.h"
 #include "log/protocol/messages.h"
@@ -46,14 +45,6 @@ class ClientContext {
   // `now`, and otherwise the time when it will.
   MonotonicTime reserve_append_time(MonotonicTime now);
 
-  // The result is valid for as long as the connection is acquired.
-  AppendChannel& get_append_channel(ConnectionId connection) {
-    return connections_.at(connection).append_channel;
-  }
-  // Appends to `shard_ids` the shards whose deferred appends go out in this pass, and returns when
-  // the others are due.
-  MonotonicTime release_deferred_appends(MonotonicTime now, std::vector<ShardId>& shard_ids);
-
   // Collects the claims of all sessions into one LeaseRequest per connection.
   void add_lease_claim(ConnectionId connection, const LeaseClaim& claim);
   // Adds one request without claims for all sessions. Its result has the node's wall clock.
@@ -88,7 +79,6 @@ class ClientContext {
     bool is_connected = false;
     bool needs_clock_sample = false;
     std::vector<LeaseClaim> unsent_claims;
-    AppendChannel append_channel;
   };
 
   void send_confirmation_request(ConnectionId connection, ConfirmationChannel& channel);
@@ -103,7 +93,6 @@ class ClientContext {
   std::map<ConnectionId, Connection> connections_;
   MonotonicTime stopped_time_ = MonotonicTime::min();
   MonotonicTime last_append_time_;
-  MonotonicTime last_confirmation_time_;
   std::map<ConnectionId, ConfirmationChannel> confirmation_channels_;
   ReadRound read_round_ = 1;
   bool has_unsent_claims_ = false;

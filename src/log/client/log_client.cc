@@ -91,13 +91,9 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     if (now >= next_deadline_) schedule_due_sessions(now);
     const MonotonicTime task_deadline =
         std::min({poll_tasks(tasks_, now), poll_tasks(queries_, now)});
-    MonotonicTime send_deadline;
-    do {
-      poll_scheduled_sessions(now);
-      context_.send_lease_claims();
-      send_deadline = context_.poll_confirmation_requests(now);
-      send_deadline = std::min(send_deadline, schedule_deferred_appends(now));
-    } while (!scheduled_shards_.empty());
+    poll_scheduled_sessions(now);
+    context_.send_lease_claims();
+    const MonotonicTime send_deadline = context_.poll_confirmation_requests(now);
     is_polling_ = false;
     return std::min({next_deadline_, task_deadline, send_deadline});
   }
@@ -172,16 +168,6 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     scheduled_shards_.clear();
   }
 
-  // Returns when the appends that remain deferred are due.
-  MonotonicTime schedule_deferred_appends(MonotonicTime now) {
-    released_shards_.clear();
-    const MonotonicTime deadline = context_.release_deferred_appends(now, released_shards_);
-    for (const ShardId shard_id : released_shards_) {
-      if (Session* session = find_session(shard_id)) session->request_poll();
-    }
-    return deadline;
-  }
-
   void schedule_due_sessions(MonotonicTime now) {
     next_deadline_ = MonotonicTime::max();
     for (const auto& [shard_id, slot] : slots_) {
@@ -213,7 +199,6 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   std::map<ShardId, Slot> slots_;
   std::vector<ShardId> scheduled_shards_;
   std::vector<ShardId> confirmed_shards_;  // A buffer that handle_confirmation() reuses.
-  std::vector<ShardId> released_shards_;   // One that schedule_deferred_appends() reuses.
   std::list<AdministrationTask> tasks_;
   std::list<LogEndQuery> queries_;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.

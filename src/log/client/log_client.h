@@ -30,13 +30,6 @@ struct LogClientOptions {
   // saves about 5% of the log nodes' CPU time. Off because it adds up to as much latency; turn it
   // on where CPU time matters more. See journal/append-pacing.md.
   Duration min_append_interval{};
-  // The same for the member in the own site. Off because the client already batches those appends
-  // for half of the round trip between sites, up to 2 ms; set it only for more distant sites.
-  Duration min_local_append_interval{};
-  // Two members that are about equally slow both get each entry at once, and the first answer
-  // commits it. False batches the appends to one of them, which saves some of the log nodes' CPU
-  // time and raises write p99. See journal/append-pacing.md.
-  bool should_hedge_appends = true;
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.
   std::uint64_t max_retained_bytes = 8 * kMiB;

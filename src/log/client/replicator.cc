@@ -10,8 +10,6 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxAppendBytes = 256 * kKiB;
-// This much data is worth a packet of its own.
-constexpr std::size_t kMaxDeferredBytes = 32 * kKiB;
 // A slow or silent member holds at most this much of the sender's memory per connection.
 constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
 constexpr Duration kCongestionRetryDelay = 1ms;
@@ -21,14 +19,6 @@ constexpr Duration kMinRestartDelay = 2ms;
 constexpr int kMaxRestartDelayDoublings = 7;
 // A commit position travels with the next append, or alone after at most this long.
 constexpr Duration kAnnouncementInterval = 4ms;
-
-// Returns the index of the member whose site follows `site` in the cyclic order of names.
-std::size_t find_next_site_index(const Membership& membership, std::string_view site) {
-  const auto get_order = [site](const Member& member) {
-    return std::pair(member.node.site <= site, std::string_view(member.node.site));
-  };
-  return std::ranges::min_element(membership, {}, get_order) - membership.begin();
-}
 
 std::optional<std::size_t> find_site_index(const Membership& membership, std::string_view site) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -56,9 +46,6 @@ void Replicator::start_epoch(Epoch epoch, const Membership& membership,
   epoch_ = epoch;
   membership_ = membership;
   local_index_ = find_site_index(membership, context_.get_options().site);
-  if (!context_.get_options().should_hedge_appends) {
-    preferred_index_ = find_next_site_index(membership, context_.get_options().site);
-  }
   exclusion_ = exclusion;
   epoch_record_lsn_ = append({});
   history_.append_epoch({epoch, epoch_record_lsn_});
@@ -252,8 +239,6 @@ void Replicator::release_entries() {
 
 Replicator::Stream Replicator::make_stream(const NodeAddress& node, Incarnation incarnation) {
   Stream stream{.connection = ConnectionHandle(context_, node), .incarnation = incarnation};
-  stream.channel = &context_.get_append_channel(stream.connection.get_id());
-  stream.is_local = node.site == context_.get_options().site;
   stream.is_connected = context_.is_connected(stream.connection.get_id());
   return stream;
 }
@@ -262,7 +247,7 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
   if (stream.state == StreamState::kStreaming) {
     const bool has_timed_out = stream.durable_lsn < stream.sent_lsn && now >= stream.deadline;
     if (!has_timed_out && stream.sent_lsn >= buffer_.get_base().lsn) [[likely]] {
-      if (!send_due_entries(stream, now)) return now + kCongestionRetryDelay;
+      if (!send_entries(stream, now)) return now + kCongestionRetryDelay;
       return stream.durable_lsn < stream.sent_lsn ? stream.deadline : MonotonicTime::max();
     }
     reach_injection_point(has_timed_out ? "log_stream_timed_out" : "log_stream_left_buffer");
@@ -274,50 +259,13 @@ MonotonicTime Replicator::poll_stream(Stream& stream, MonotonicTime now) {
 }
 
 // Returns false if the connection is congested.
-bool Replicator::send_due_entries(Stream& stream, MonotonicTime now) {
-  if (stream.sent_lsn >= buffer_.get_sealed_end().lsn) return true;
-  const Duration interval = get_append_interval(stream, now);
-  const Duration min_interval =
-      stream.is_local ? context_.get_options().min_local_append_interval : Duration::zero();
-  if (!stream.channel->reserve_send(shard_id_, std::max(interval, min_interval), now)) return true;
-  return send_entries(stream, now,
-                      stream.channel->can_defer_sync(now) ? interval * 2 / 5 : Duration::zero());
-}
-
-Duration Replicator::get_append_interval(const Stream& stream, MonotonicTime now) const {
-  if (is_learner(stream) || commit_.lsn < epoch_record_lsn_ ||
-      buffer_.get_bytes_after(stream.sent_lsn) >= kMaxDeferredBytes) {
-    return {};
-  }
-  MemberLatencies latencies;
-  for (std::size_t index = 0; index < kMemberCount; ++index) {
-    const Stream& member = streams_[index];
-    std::optional<Duration>& latency = latencies[index];
-    if (member.state == StreamState::kStreaming) latency = member.channel->get_latency();
-    // A member whose acknowledgement is overdue by a third loses its rank before it answers.
-    if (latency && member.timed_lsn != 0) {
-      latency =
-          std::max(*latency, (now - member.timed_send_time - member.timed_sync_delay) * 3 / 4);
-    }
-  }
-  return compute_append_intervals(latencies, preferred_index_)[&stream - streams_.data()];
-}
-
-// Returns false if the connection is congested.
-bool Replicator::send_entries(Stream& stream, MonotonicTime now, Duration max_sync_delay) {
+bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
   const ConnectionId connection = stream.connection.get_id();
   while (stream.sent_lsn < buffer_.get_sealed_end().lsn) {
     if (context_.get_environment().get_queued_bytes(connection) > kMaxQueuedBytes) return false;
     if (stream.durable_lsn >= stream.sent_lsn) stream.deadline = now + kAcknowledgementTimeout;
     const EntryBuffer::Range range = buffer_.read_after(stream.sent_lsn, kMaxAppendBytes);
-    context_.send(connection, shard_id_,
-                  Append{epoch_, range.previous, commit_.lsn, max_sync_delay}, range.bytes);
-    // Only an append whose sync starts at once yields a sample.
-    if (stream.timed_lsn == 0 || (max_sync_delay == 0ns && stream.timed_sync_delay > 0ns)) {
-      stream.timed_sync_delay = max_sync_delay;
-      stream.timed_lsn = range.last_lsn;
-      stream.timed_send_time = now;
-    }
+    context_.send(connection, shard_id_, Append{epoch_, range.previous, commit_.lsn}, range.bytes);
     stream.sent_lsn = range.last_lsn;
     stream.announced_commit_lsn = commit_.lsn;
   }
@@ -347,7 +295,6 @@ void Replicator::send_lead(Stream& stream, MonotonicTime now) {
 void Replicator::start_streaming(Stream& stream, Lsn lsn, MonotonicTime now) {
   stream.state = StreamState::kStreaming;
   stream.sent_lsn = lsn;
-  stream.timed_lsn = 0;
   stream.announced_commit_lsn = 0;
   stream.deadline = now + kAcknowledgementTimeout;
 }
@@ -370,12 +317,6 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     if (!is_learner(stream) && std::ranges::any_of(members, is_ahead)) progress_time_ = now;
     stream.durable_lsn = result.durable_lsn;
     stream.restart_count = 0;
-    if (stream.timed_lsn != 0 && stream.timed_lsn <= stream.durable_lsn) {
-      if (stream.timed_sync_delay == 0ns) {
-        stream.channel->record_latency(now - stream.timed_send_time);
-      }
-      stream.timed_lsn = 0;
-    }
     if (stream.state == StreamState::kStreaming) stream.deadline = now + kAcknowledgementTimeout;
   }
   // A member that restarts loses what it had matched but not synced.

@@ -102,7 +102,6 @@ class Replicator {
     // It receives each Lead until the member votes, so that the member can catch up from it.
     std::optional<ConnectionHandle> predecessor_connection;
     Incarnation incarnation = 0;
-    bool is_local = false;  // In the leader's site.
     bool is_excluded = false;
     bool is_connected = false;  // Never true for an excluded member, which receives nothing.
     std::optional<Lsn> acknowledged_lsn;  // See Lead::acknowledged_lsn.
@@ -116,19 +115,12 @@ class Replicator {
     // While streaming, when the unacknowledged entries count as lost. Otherwise, the next Lead.
     MonotonicTime deadline = MonotonicTime::min();
     int restart_count = 0;  // Since the last progress.
-    AppendChannel* channel = nullptr;
-    // One append at a time is timed until its acknowledgement. `timed_lsn` is 0 if none is.
-    Lsn timed_lsn = 0;
-    MonotonicTime timed_send_time;
-    Duration timed_sync_delay{};
   };
 
   bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
   Stream make_stream(const NodeAddress& node, Incarnation incarnation);
   MonotonicTime poll_stream(Stream& stream, MonotonicTime now);
-  bool send_due_entries(Stream& stream, MonotonicTime now);
-  Duration get_append_interval(const Stream& stream, MonotonicTime now) const;
-  bool send_entries(Stream& stream, MonotonicTime now, Duration max_sync_delay = {});
+  bool send_entries(Stream& stream, MonotonicTime now);
   bool needs_announcement(const Stream& stream) const;
   void send_announcement(Stream& stream);
   void send_lead(Stream& stream, MonotonicTime now);
@@ -149,8 +141,6 @@ class Replicator {
   Lsn offered_lsn_ = 0;
   std::optional<std::size_t> local_index_;  // It selects the member in the leader's site.
   Membership membership_;
-  // Without hedging, each site prefers the next, so a log node syncs at once for only one site.
-  std::optional<std::size_t> preferred_index_;
   std::optional<Exclusion> exclusion_;
   EpochHistory history_;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;

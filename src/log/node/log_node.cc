@@ -50,8 +50,7 @@ class LogNode final : private Endpoint {
         node_(node),
         context_(std::move(context)),
         loop_({.should_pin_thread = configuration.cluster.pin_threads}),
-        executor_(loop_,
-                  {configuration.log.max_concurrent_syncs, configuration.log.async_journal_writes}),
+        executor_(loop_, {configuration.log.max_concurrent_syncs}),
         environment_(loop_, context_),
         tick_timer_(loop_, [this] { tick(); }),
         signal_watcher_(loop_, {SIGTERM, SIGINT, SIGHUP},
@@ -99,9 +98,9 @@ class LogNode final : private Endpoint {
 
   MonotonicTime poll() override {
     // The sync runs while the service feeds the replicas.
-    if (service_->is_flush_due()) storage_->flush();
+    storage_->flush();
     const MonotonicTime deadline = service_->poll();
-    if (service_->is_flush_due()) storage_->flush();
+    storage_->flush();
     return deadline;
   }
 

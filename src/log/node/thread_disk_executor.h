@@ -3,6 +3,7 @@
 #include "base/histogram.h"
 #include "io/thread_pool.h"
 #include "log/node/async_writer.h"
+#include "log/node/journal_path_policy.h"
 #include "log/storage/disk_executor.h"
 
 namespace keelkv::log {
@@ -12,8 +13,8 @@ class ThreadDiskExecutor final : public DiskExecutor {
  public:
   struct Options {
     std::size_t max_concurrent_syncs = 1;
-    // The loop submits a journal write itself, unless the kernel might block it or refuses AIO.
-    bool uses_async_io = false;
+    // The loop submits journal writes itself, unless the kernel might block it or refuses AIO.
+    bool uses_async_io = true;
   };
 
   ThreadDiskExecutor(io::EventLoop& loop, const Options& options);
@@ -29,6 +30,7 @@ class ThreadDiskExecutor final : public DiskExecutor {
   io::EventLoop& loop_;
   Histogram sync_latency_;
   std::unique_ptr<AsyncWriter> async_writer_;
+  JournalPathPolicy path_policy_;
   Duration journal_modification_time_{};
   std::array<io::ThreadPool, kDiskQueueCount> pools_;
 };

@@ -8,12 +8,9 @@
 #include "base/logging.h"
 #include "log/protocol/catch_up.h"
 #include "log/protocol/hosted_log.h"
-#include "log/protocol/sync_scheduler.h"
 
 namespace keelkv::log {
 namespace {
-
-constexpr Duration kMaxSyncDelay = 1ms;
 
 class LogServiceImplementation final : public LogService {
  public:
@@ -59,11 +56,7 @@ class LogServiceImplementation final : public LogService {
     } else {
       if (const auto* watch = std::get_if<Watch>(&message->body)) check_sync_mark(watch->sync_mark);
       const std::shared_ptr<HostedLog>& log = activate_log(message->shard_id).log;
-      const std::uint64_t previous_sequence = context_.storage.get_write_sequence();
       log->handle_message(connection, *message);
-      if (const auto* append = std::get_if<Append>(&message->body)) {
-        defer_sync(previous_sequence, append->max_sync_delay);
-      }
       if (std::holds_alternative<Lead>(message->body)) catch_up_.handle_lead(message->shard_id);
       if (log->is_behind()) catch_up_.add_log(log);
     }
@@ -98,14 +91,8 @@ class LogServiceImplementation final : public LogService {
     });
     context_.acknowledgement_reporter.send_reports(context_.sender);
     if (has_fed) next_feed_time_ = now + context_.options.feed_interval;
-    return std::min({lease_check_time_, catch_up_time, sync_scheduler_.get_deadline(),
+    return std::min({lease_check_time_, catch_up_time,
                      has_unsent_commits ? next_feed_time_ : MonotonicTime::max()});
-  }
-
-  bool is_flush_due() override {
-    return sync_scheduler_.update_due_sequence(context_.storage.get_write_sequence(),
-                                               context_.storage.get_synced_sequence(),
-                                               context_.environment.get_time());
   }
 
   void handle_snapshot_stored(ShardId shard_id) override {
@@ -187,14 +174,6 @@ class LogServiceImplementation final : public LogService {
     if (!slot.log) slot.log = std::make_shared<HostedLog>(context_, shard_id);
     activate_slot(slot);
     return slot;
-  }
-
-  void defer_sync(std::uint64_t previous_sequence, Duration max_delay) {
-    if (max_delay <= Duration::zero()) return;
-    reach_injection_point("log_sync_deferred");
-    sync_scheduler_.defer_mutations(
-        previous_sequence, context_.storage.get_write_sequence(),
-        context_.environment.get_time() + std::min(max_delay, kMaxSyncDelay));
   }
 
   void check_sync_mark(const SyncMark& mark) {
@@ -281,7 +260,6 @@ class LogServiceImplementation final : public LogService {
   std::map<ShardId, Slot> slots_;
   std::vector<Slot*> active_slots_;
   CatchUp catch_up_;
-  SyncScheduler sync_scheduler_;
   MonotonicTime lease_check_time_ = MonotonicTime::max();
   MonotonicTime next_feed_time_;
   SpaceLevel reported_space_level_ = SpaceLevel::kAvailable;

@@ -56,10 +56,6 @@ class LogService : public Endpoint {
   static Result<std::unique_ptr<LogService>> create(LogServiceOptions options, LogStorage& storage,
                                                     Environment& environment);
 
-  // Returns false while all unsynced mutations may wait, so that the storage need not be flushed.
-  // poll() returns the end of that wait.
-  virtual bool is_flush_due() = 0;
-
   // Call after a snapshot was stored or the log was trimmed.
   virtual void handle_snapshot_stored(ShardId shard_id) = 0;
 

@@ -179,7 +179,7 @@ struct Append {
   Epoch epoch = 0;
   Position previous;
   Lsn commit_lsn = 0;
-  Duration max_sync_delay{};  // The member may wait this long for a sync that it needs anyway.
+  Duration max_sync_delay{};  // Version 0.2 sets this hint, and members ignore it.
 };
 
 enum class AppendOutcome : std::uint8_t {

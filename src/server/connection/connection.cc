@@ -56,9 +56,9 @@ void Connection::offload_socket(io::ReleasedStream released) {
   output_bytes_since_input_ = 0;
   exchange_.offloaded_connections_.emplace(id_, this);
   exchange_.send_event(io_worker_index_,
-                        {.type = EventType::kOffload,
-                         .connection_id = id_,
-                         .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
+                       {.type = EventType::kOffload,
+                        .connection_id = id_,
+                        .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
 std::string& Connection::get_remote_output() {

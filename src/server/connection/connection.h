@@ -56,15 +56,12 @@ class Connection {
   }
   void close_after_flush();
 
-
  private:
   friend class ConnectionExchange;
 
   enum class State : std::uint8_t { kLocal, kReleasing, kOffloaded, kReturning };
 
-  bool needs_local_socket() const {
-    return is_input_paused_ || needs_drain_ || needs_close_;
-  }
+  bool needs_local_socket() const { return is_input_paused_ || needs_drain_ || needs_close_; }
   void apply_requests();
   void report_activity();
   void offload_socket(io::ReleasedStream released);

@@ -3,8 +3,8 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/peer_link.h"
-#include "server/port_placement.h"
 #include "server/client_port.h"
+#include "server/port_placement.h"
 
 namespace keelkv::server {
 namespace {

@@ -56,7 +56,6 @@ class SnapshotAgent {
   // Sets snapshot_time, load_percent and is_taking_snapshot, and `problem` if that is empty.
   void fill_status(control::CopyStatus& status) const;
 
-
  private:
   TransferOptions make_transfer_options(TransferLimiter::Permit permit) const;
   void consider_snapshot();

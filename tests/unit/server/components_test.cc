@@ -1,8 +1,8 @@
 // The parts of the server that need no worker.
 #include <gmock/gmock.h>
 
-#include "server/port_placement.h"
 #include "server/hot_keys.h"
+#include "server/port_placement.h"
 #include "server/request_buffer.h"
 #include "server/runtime_settings.h"
 #include "server/slow_log.h"
