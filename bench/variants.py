@@ -71,9 +71,9 @@ SCENARIOS = {
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
 }
-# For example, peak-direct and peak-site.
+# For example, peak-direct and peak-site. Direct clients saturate the default three relay threads.
 SCENARIOS |= {
-    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind}"
+    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS=6"
     for name in ("single", "density", "peak", "hot")
     for kind in ("direct", "site")
 }
@@ -111,9 +111,10 @@ def read_steal_seconds() -> float:
 def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
     old_pid = cluster.get_status()["relay"]["pid"]
     arguments = Path(f"/proc/{old_pid}/cmdline").read_text().split("\0")[1:-1]
+    environment = Path(f"/proc/{old_pid}/environ").read_text().split("\0")[:-1]
     os.kill(old_pid, signal.SIGKILL)
     wait_until(lambda: not is_process_running(old_pid), "the relay exits")
-    with run_process(executable, *arguments) as pid:
+    with run_process("env", *environment, executable, *arguments) as pid:
         cluster.run_cluster("snapshot")
         cluster.wait_until_healthy()
         cluster.run_cluster("rebalance")
@@ -207,7 +208,7 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         details = measure_stages(server.cluster, bench, seconds) if has_stages else ""
         if client_kind and not has_stages and not fault_kind:
             bench.wait_until_measuring()
-            details = f"|{measure_site_traffic(server.cluster, max(seconds - 2, 0.1)):.0f}"
+            details = f"|{measure_site_traffic(server.cluster, seconds / 3):.0f}"
         if fault_kind:
             bench.wait_until_measuring()
             time.sleep(max(seconds / 2 - 1, 0))

@@ -84,8 +84,16 @@ void add_client_fields(const Session& session, InfoText& info) {
   ClientPort& port = session.get_port();
   info.add_field("connected_clients", port.get_sessions().size());
   info.add_field("maxclients", port.get_node().configuration.server.max_clients);
-  info.add_field("blocked_clients",
-                 port.get_blocked_commands().get_command_count() + port.count_paused_clients());
+  // The primary's own registry already has the commands that its gateway has forwarded.
+  const std::size_t forwarded_count =
+      port.get_role() == shard::Role::kPrimary
+          ? 0
+          : std::ranges::count_if(port.get_sessions(), [](const auto& entry) {
+              return entry.second->is_blocked_on_primary();
+            });
+  info.add_field("blocked_clients", forwarded_count +
+                                        port.get_blocked_commands().get_command_count() +
+                                        port.count_paused_clients());
   info.add_field("total_blocking_keys", port.get_blocked_commands().count_keys());
   info.add_field("total_blocking_keys_on_nokey",
                  port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
