@@ -20,6 +20,7 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .node_name = node.self.name,
           .site = node.self.site,
           .reads_committed_version = node.configuration.server.read_committed_version,
+          .offers_early_replies = node.configuration.server.early_replies,
           .offload_thread = &offload_thread};
 }
 

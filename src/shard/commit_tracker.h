@@ -74,8 +74,11 @@ class CommitTracker {
   void advance_commit(Lsn lsn);
   // Wakes the replies whose rounds have been confirmed.
   void advance_confirmation();
-  // Wakes the replies that may now be offered to a gateway.
-  void advance_offer() { wake_all(offer_waiters_); }
+  // The records up to `lsn` may now be offered to gateways.
+  void advance_offer(Lsn lsn) {
+    latest_term_.offerable_lsn = lsn;
+    wake_up_to(offer_waiters_, static_cast<std::int64_t>(lsn));
+  }
   void end_term();
   // The latest term's records above its commit position will never commit.
   void seal_term();
@@ -94,6 +97,7 @@ class CommitTracker {
   ExecutionStamp refresh_confirmation();
   ExecutionStamp make_stamp() const;
   TermId get_active_term_id() const { return active_term_id_; }
+  Lsn get_offerable_lsn() const { return latest_term_.offerable_lsn; }
   bool is_committed(const Dependency& dependency) const;
   // Returns how far the records of the term are known to have committed.
   Lsn get_commit_lsn(TermId term_id) const;
@@ -126,6 +130,7 @@ class CommitTracker {
   struct Term {
     TermId id = 0;
     Lsn commit_lsn = 0;
+    Lsn offerable_lsn = 0;
     ReadRound confirmed_round = 0;
     ReadRound requested_round = 0;
     bool is_sealed = false;

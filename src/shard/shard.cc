@@ -81,6 +81,11 @@ Admission Shard::wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime
 
 store::TransactionMode Shard::select_mode(const ReplyGate& gate, const Request& request) const {
   if (role_ != Role::kPrimary) return store::TransactionMode::kReplica;
+  // A client of a gateway may already know of an offered record, so no read may precede that.
+  if (session_->get_offered_lsn() > applied_lsn_ &&
+      !reach_injection_point("bug_read_before_offered_record")) {
+    return store::TransactionMode::kLatest;
+  }
   return request.may_read_committed && !gate.holds_uncommitted_reply()
              ? store::TransactionMode::kCommitted
              : store::TransactionMode::kLatest;

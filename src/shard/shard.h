@@ -303,6 +303,10 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   void handle_leadership_started() override;
   void handle_commit(Lsn commit_lsn) override;
   void handle_confirmation() override;
+  void handle_offer_available(Lsn lsn) override { tracker_->advance_offer(lsn); }
+  void handle_member_acknowledgement() override {
+    if (receipt_listener_ != nullptr) receipt_listener_->handle_member_acknowledgement();
+  }
   void handle_leadership_ended() override;
   void handle_snapshot_required(bool has_diverged) override;
   void handle_clock_sample() override;

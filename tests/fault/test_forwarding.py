@@ -234,3 +234,19 @@ def test_gateway_without_a_primary_tells_sent_writes_from_unsent_ones(cluster):
         assert [reply.code for reply in replies] == ["CLUSTERDOWN", "UNCERTAIN"]
         with pytest.raises(ReplyError, match="CLUSTERDOWN"):
             connection.execute("INCR", "key")
+
+
+def test_early_reply_is_visible_at_once_and_needs_the_gateways_member(start_cluster):
+    cluster = start_cluster(site_delay_ms=10)
+    site = list_replica_sites(cluster)[0]
+    with Connection(find_gateway(cluster, site)) as client, cluster.connect_to_primary() as reader:
+
+        def count_early_replies():
+            first_count = read_gateway_counter(cluster, site, "early_replies")
+            for _ in range(10):
+                assert client.execute("INCR", "key") == int(reader.execute("GET", "key"))
+            return read_gateway_counter(cluster, site, "early_replies") - first_count
+
+        wait_until(count_early_replies, "a reply leaves before the primary reports its commit")
+        cluster.kill_nodes(f"log-{site}1")
+        assert count_early_replies() == 0

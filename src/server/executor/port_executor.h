@@ -37,6 +37,7 @@ struct ExecutorContext {
   std::string_view node_name;
   std::string_view site = {};
   bool reads_committed_version = true;
+  bool offers_early_replies = true;
   // Without this thread, every request runs on the caller's, however long it takes.
   OffloadThread* offload_thread = nullptr;
 };

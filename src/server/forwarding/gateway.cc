@@ -65,7 +65,7 @@ bool Gateway::is_stream_outdated() const {
 }
 
 void Gateway::open_stream() {
-  const shard::Shard* const shard = port_.find_shard();
+  shard::Shard* const shard = port_.find_shard();
   if (shard == nullptr || shard->get_primary_node().empty()) return;
   primary_node_ = shard->get_primary_node();
   link_ = port_.find_link(primary_node_);
@@ -74,6 +74,8 @@ void Gateway::open_stream() {
   stream_number_ = link_->open_stream(
       shard->get_id(), {std::string(context.node_name), std::string(context.site)}, *this);
   state_ = State::kOpening;
+  shard->get_log_session().set_needs_acknowledgements(context.offers_early_replies &&
+                                                      primary_node_ != context.node_name);
 }
 
 void Gateway::try_activate_stream() {
@@ -95,6 +97,8 @@ void Gateway::try_activate_stream() {
 void Gateway::end_stream() {
   if (link_ != nullptr) std::exchange(link_, nullptr)->close_stream(stream_number_);
   state_ = State::kClosed;
+  offer_ = {};
+  port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
   room_waiters_.clear();
   durability_waiters_.clear();
   bool has_request = false;
@@ -191,13 +195,24 @@ bool Gateway::handle_event(std::string_view payload) {
   return true;
 }
 
-bool Gateway::handle_offer(std::string_view /*payload*/) { return true; }
+bool Gateway::handle_offer(std::string_view payload) {
+  const Result<log::Offer> offer = decode<log::Offer>(payload);
+  if (!offer) return false;
+  offer_ = *offer;
+  handle_member_acknowledgement();
+  return true;
+}
 
-void Gateway::handle_member_acknowledgement() {}
+void Gateway::handle_member_acknowledgement() {
+  if (offer_.lsn <= durable_lsn_) return;
+  advance_durable_lsn(port_.find_shard()->get_log_session().get_durable_lsn(offer_));
+}
 
 void Gateway::wait_for_durability(SessionIndex index) {
   durability_waiters_.push_back(index);
-  if (next_update_time_ == MonotonicTime::max()) port_.schedule_deferred_work();
+  if (next_update_time_ != MonotonicTime::max()) return;
+  next_update_time_ = port_.read_clock() + kIdleRetryInterval;
+  port_.schedule_next_timeout();
 }
 
 void Gateway::advance_durable_lsn(Lsn lsn) {

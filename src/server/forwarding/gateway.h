@@ -116,6 +116,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   Lsn active_fence_lsn_ = 0;
   Lsn durable_lsn_ = 0;
   Lsn commit_lsn_ = 0;
+  log::Offer offer_;  // This is the latest offer of the stream, which covers the earlier ones.
 
   std::vector<SessionEntry> sessions_;
   std::vector<SessionIndex> free_indexes_;

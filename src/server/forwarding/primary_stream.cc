@@ -13,7 +13,9 @@ PrimaryStream::PrimaryStream(PortExecutor& port, Link& link, StreamNumber number
       tracker_(port.find_shard()->get_commit_tracker()),
       link_(&link),
       number_(number),
-      request_(std::move(request)) {
+      request_(std::move(request)),
+      may_offer_(port.get_context().offers_early_replies &&
+                 request_.site != port.get_context().site) {
   link.attach_receiver(number, *this);
 }
 
@@ -47,7 +49,6 @@ bool PrimaryStream::update() {
     if (find_client(index) == nullptr || !clients_[index]->is_aborted()) continue;
     clients_[index].reset();
   }
-  if (reported_commit_lsn_ < offered_lsn_) report_commit();
   return true;
 }
 
@@ -59,7 +60,14 @@ void PrimaryStream::advance_fence() {
   send_item({.type = ItemType::kStreamOpened, .value = fence_.lsn});
 }
 
-void PrimaryStream::wake() { port_.schedule_deferred_work(); }
+// The gateway's member may be slow or down, so the commit of every offered record is reported too.
+void PrimaryStream::wake() {
+  if (!is_open_ || link_ == nullptr || tracker_.get_active_term_id() != fence_.term_id)
+    return port_.schedule_deferred_work();
+  report_commit();
+  if (reported_commit_lsn_ < offered_lsn_)
+    tracker_.wait_for_commit(*this, reported_commit_lsn_ + 1);
+}
 
 void PrimaryStream::report_commit() {
   const Lsn commit_lsn = tracker_.get_commit_lsn(fence_.term_id);
@@ -68,7 +76,21 @@ void PrimaryStream::report_commit() {
   send_item({.type = ItemType::kCommit, .value = commit_lsn});
 }
 
-bool PrimaryStream::try_offer(Lsn lsn) { return lsn <= offered_lsn_; }
+bool PrimaryStream::try_offer(Lsn lsn) {
+  if (lsn <= offered_lsn_) return true;
+  const Lsn available_lsn = tracker_.get_offerable_lsn();
+  if (lsn > available_lsn) return false;
+  const std::optional<log::Offer> offer =
+      port_.find_shard()->get_log_session().make_offer(request_.site, available_lsn);
+  if (!offer || offer->lsn < lsn) return false;
+  offered_lsn_ = offer->lsn;
+  offer_buffer_.clear();
+  ByteWriter writer(offer_buffer_);
+  encode_value(writer, *offer);
+  send_item({.type = ItemType::kOffer, .payload = offer_buffer_});
+  if (!is_linked()) tracker_.wait_for_commit(*this, lsn);
+  return true;
+}
 
 bool PrimaryStream::handle_item(const Item& item) {
   if (item.type == ItemType::kCloseStream) {

@@ -71,11 +71,12 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   Link* link_;
   const StreamNumber number_;
   const StreamRequest request_;
+  const bool may_offer_;
   shard::Dependency fence_;
   bool is_open_ = false;
-  bool may_offer_ = false;
   Lsn reported_commit_lsn_ = 0;
   Lsn offered_lsn_ = 0;
+  std::string offer_buffer_;
   std::vector<std::unique_ptr<ForwardedClient>> clients_;  // By session index.
   std::vector<SessionIndex> room_waiters_;
   std::vector<SessionIndex> aborted_indexes_;
