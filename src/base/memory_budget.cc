@@ -11,13 +11,7 @@ namespace {
 
 // No machine has this much memory, and sums of such sizes cannot overflow.
 constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 52;
-
-// Resident memory may exceed the limit by 10%. These margins leave the rest of that for the writes
-// that are in flight when the data reaches the limit.
-std::int64_t get_margin_bytes(std::int64_t limit_bytes, MemoryUse use) {
-  constexpr std::array kPercentages = {2, 3, 5, 6};
-  return std::max<std::int64_t>(limit_bytes / 100, kMiB) * kPercentages.at(std::to_underlying(use));
-}
+constexpr std::int64_t kEmptyProcessBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -27,11 +21,19 @@ MemoryBudget::MemoryBudget(std::uint64_t limit_bytes, const std::atomic<std::int
 
 std::uint64_t MemoryBudget::get_used_bytes() const { return data_bytes_ + overhead_bytes_; }
 
+// Resident memory may exceed the limit by 10%. These margins leave the rest of that for the writes
+// that are in flight when the data reaches the limit.
+std::int64_t MemoryBudget::get_margin_bytes(MemoryUse use) const {
+  constexpr std::array kPercentages = {2, 4, 6, 7};
+  return std::max<std::int64_t>(limit_bytes_ / 100, kMiB) *
+         kPercentages.at(std::to_underlying(use));
+}
+
 std::int64_t MemoryBudget::get_available_bytes(MemoryUse use) const {
   // A node whose data has passed the limit keeps its margins, so that it can be read and emptied.
   const std::int64_t free_bytes = limit_bytes_ - static_cast<std::int64_t>(get_used_bytes());
-  return std::max<std::int64_t>(free_bytes, 0) + get_margin_bytes(limit_bytes_, use) -
-         reserved_bytes_;
+  return std::max<std::int64_t>(free_bytes, 0) + get_margin_bytes(use) - reserved_bytes_ -
+         (use == MemoryUse::kRead ? demanded_bytes_.load() : 0);
 }
 
 std::int64_t MemoryBudget::get_preemptable_bytes() const {
@@ -41,8 +43,7 @@ std::int64_t MemoryBudget::get_preemptable_bytes() const {
 // The data can exceed the resident memory, because it counts a shared value for each of its keys.
 void MemoryBudget::record_resident_bytes(std::uint64_t resident_bytes) {
   const auto sample_bytes = static_cast<std::int64_t>(resident_bytes);
-  if (initial_resident_bytes_ < 0) initial_resident_bytes_ = sample_bytes;
-  overhead_bytes_ = std::max<std::int64_t>(initial_resident_bytes_,
+  overhead_bytes_ = std::max<std::int64_t>(std::min(sample_bytes, kEmptyProcessBytes),
                                            sample_bytes - peak_reserved_bytes_ - data_bytes_);
 }
 

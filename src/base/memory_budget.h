@@ -3,6 +3,7 @@
 // into it, the budget is exhausted and the holders give way. See journal/memory-budget.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -27,15 +28,17 @@ class MemoryBudget {
   // Returns the memory outside all reservations: the data, its fragmentation and the process
   // itself.
   std::uint64_t get_used_bytes() const;
+  std::int64_t get_margin_bytes(MemoryUse use) const;
   // Returns how much more `use` may reserve. A negative result is what its holders must release.
   std::int64_t get_available_bytes(MemoryUse use) const;
   bool is_exhausted(MemoryUse use) const { return get_available_bytes(use) < 0; }
   // Returns what would be available to MemoryUse::kWrite if all other uses released their memory.
   std::int64_t get_preemptable_bytes() const;
+  // Adds to the memory that large writes are waiting for, which MemoryUse::kRead must release.
+  void add_demand(std::int64_t byte_count) { demanded_bytes_ += byte_count; }
   std::uint64_t get_refusal_count() const { return refusal_count_; }
   void record_refusal() { ++refusal_count_; }
 
-  // The first sample is taken as the size of the process without data.
   void record_resident_bytes(std::uint64_t resident_bytes);
 
   // Released memory stays resident until the allocator returns it, so it is not counted as used
@@ -51,10 +54,10 @@ class MemoryBudget {
 
   const std::int64_t limit_bytes_;
   const std::atomic<std::int64_t>& data_bytes_;
-  std::atomic<std::int64_t> initial_resident_bytes_ = -1;
   std::atomic<std::int64_t> overhead_bytes_ = 0;
   std::atomic<std::int64_t> reserved_bytes_ = 0;
   std::atomic<std::int64_t> write_bytes_ = 0;  // This part of `reserved_bytes_` is for kWrite.
+  std::atomic<std::int64_t> demanded_bytes_ = 0;
   std::atomic<std::int64_t> peak_reserved_bytes_ = 0;
   std::atomic<std::uint64_t> refusal_count_ = 0;
 };
@@ -74,6 +77,9 @@ class MemoryReservation {
   [[nodiscard]] bool try_resize(std::uint64_t size_bytes);
   // Sets the size even if that exhausts the budget, for memory that is already allocated.
   void resize(std::uint64_t size_bytes);
+  void release_bytes(std::uint64_t byte_count) {
+    resize(size_bytes_ - std::min(byte_count, size_bytes_));
+  }
 
  private:
   MemoryBudget* const budget_;

@@ -171,8 +171,10 @@ void execute_bitop(CommandContext& context) {
     operands.push_back(open_key(context, name, ValueType::kString).get_string());
     context.add_byte_work(2 * operands.back().size());
   }
-  std::string result(std::ranges::max(operands, {}, &std::string_view::size).size(),
-                     operation->identity);
+  const std::size_t result_bytes = std::ranges::max(operands, {}, &std::string_view::size).size();
+  reserve_result_memory(context, result_bytes);
+  announce_allocation(2 * result_bytes);
+  std::string result(result_bytes, operation->identity);
   for (const std::string_view operand : operands) operation->combine(result, operand);
 
   Key destination = context.transaction.open(context.arguments[2]);

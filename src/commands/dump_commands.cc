@@ -21,6 +21,8 @@ void execute_dump(CommandContext& context) {
   const Key key = context.transaction.open(context.arguments[1]);
   if (!key.exists()) return context.reply.write_null();
   context.add_work(key.get_memory_bytes() / kEncodedBytesPerWorkUnit);
+  // The payload is smaller than the value, but its buffer doubles as it grows.
+  announce_allocation((key.has_hidden_data() ? 3 : 2) * key.get_memory_bytes());
   rdb::ValueView value = rdb::make_view(key);
   store::Hash live_hash;
   if (key.has_hidden_data()) {
@@ -121,6 +123,7 @@ void execute_restore(CommandContext& context) {
     delete_key_and_notify(context, key);
   } else {
     put_value(context.transaction, key, *value, deadline);
+    if (key.exists()) reserve_result_memory(context, key.get_memory_bytes());
     context.notify_event(kGenericEvent, "restore", key.get_name());
   }
   context.reply.write_ok();

@@ -110,8 +110,9 @@ class Environment {
   virtual bool is_memory_limit_reached() const = 0;
   // Returns the level that limits writes; see log_space.h. It is constant during one request.
   virtual SpaceLevel get_log_space_level() const { return SpaceLevel::kAvailable; }
-  // Returns how much the data may still grow.
-  virtual std::size_t get_available_memory_bytes() const { return SIZE_MAX; }
+  // Announces that every copy needs `byte_count` more bytes to apply the request. Throws a
+  // RequestInterruption if they cannot be reserved on this thread.
+  virtual void reserve_result_memory(std::size_t /*byte_count*/) {}
 
   // Drops the events and messages that the current command or script queued, because it was undone.
   virtual void discard_command_messages() {}

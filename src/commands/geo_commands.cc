@@ -237,7 +237,7 @@ std::vector<Match> find_matches(const CommandContext& context, const Search& sea
       if (entry.score >= range.end || matches.size() == max_count) return false;
       context.add_work(kSortingWork);
       if (const auto meters = search.area.find_distance_meters(decode_geo_score(entry.score))) {
-        matches.push_back({entry, *meters / search.meters_per_unit});
+        announce_insertion(matches).push_back({entry, *meters / search.meters_per_unit});
       }
       return true;
     });
@@ -278,7 +278,7 @@ void run_search(CommandContext& context, const Search& search, std::string_view 
   sort_and_limit(matches, search);
   if (!search.destination) return write_matches(context.reply, matches, search);
   std::vector<ScoredMember> members;
-  members.reserve(matches.size());
+  reserve_announced(members, matches.size());
   for (const auto& [entry, distance] : matches) {
     members.push_back({search.stores_distance ? distance : entry.score, entry.member});
   }

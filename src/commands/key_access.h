@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/work_monitor.h"
 #include "commands/command_context.h"
 #include "commands/command_error.h"
 #include "commands/work_costs.h"
@@ -60,22 +61,31 @@ void add_element_work(const CommandContext& context, const Container& container,
                    count * (container.get_memory_bytes() / container.size()) / kBytesPerWorkUnit);
 }
 
+// Call this before the data grows by more than the size of the arguments.
+inline void reserve_result_memory(const CommandContext& context, std::size_t byte_count) {
+  if (byte_count >= 4 * kKiB) context.environment.reserve_result_memory(byte_count);
+}
+
+// Works like add_element_work(), before a removal. Until that commits, it needs memory for its undo
+// records, and on a fork for a layer of changes.
+template <typename Container>
+void add_removal_work(const CommandContext& context, const Container& container, std::size_t count,
+                      std::size_t work_per_element) {
+  add_element_work(context, container, count, work_per_element);
+  if (count == 0 || context.environment.is_inline()) return;
+  const std::size_t byte_count = count * (container.get_memory_bytes() / container.size());
+  reserve_result_memory(context, byte_count);
+  announce_allocation(2 * byte_count);
+}
+
 // Like Transaction::write_string_range(), after adding the work of copying or padding the string.
 inline void write_padded_range(CommandContext& context, Key& key, std::size_t offset,
                                std::string_view bytes) {
   constexpr std::size_t kFilledBytesPerWorkUnit = 64;
-  context.add_work(key.get_bytes_filled_by_write(offset, bytes.size()) / kFilledBytesPerWorkUnit);
+  const std::size_t filled_bytes = key.get_bytes_filled_by_write(offset, bytes.size());
+  context.add_work(filled_bytes / kFilledBytesPerWorkUnit);
+  reserve_result_memory(context, filled_bytes);
   context.transaction.write_string_range(key, offset, bytes);
-}
-
-// Throws OOM if a new value of `byte_count` bytes is large and would exceed the memory limit.
-inline void check_available_memory(const CommandContext& context, std::size_t byte_count) {
-  if (byte_count < 1 * kMiB) return;
-  const std::size_t available_bytes = context.environment.get_available_memory_bytes();
-  if (byte_count > available_bytes) {
-    throw_error("OOM the result needs {} bytes, and {} are left below 'maxmemory'", byte_count,
-                available_bytes);
-  }
 }
 
 // Reports `event`, and then "del" if it removed the key's last element.

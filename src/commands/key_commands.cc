@@ -93,9 +93,9 @@ void execute_copy(CommandContext& context) {
   Key destination = context.transaction.open(context.arguments[2]);
   const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());
   if (is_allowed) {
-    check_available_memory(context, source.get_memory_bytes());
     constexpr std::size_t kClonedBytesPerWorkUnit = 16;
     context.add_work(source.get_bytes_cloned_by_copy() / kClonedBytesPerWorkUnit);
+    reserve_result_memory(context, source.get_memory_bytes());
     context.transaction.copy_key(source, destination);
     context.notify_event(kGenericEvent, "copy_to", destination.get_name());
   }

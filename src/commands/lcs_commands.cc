@@ -48,6 +48,7 @@ LcsOptions parse_lcs_options(Arguments arguments) {
 // Returns the runs of the subsequence, last first.
 std::vector<Match> find_matches(std::string_view first, std::string_view second) {
   const std::size_t column_count = second.size() + 1;
+  announce_allocation((first.size() + 1) * column_count * sizeof(std::uint32_t));
   std::vector<std::uint32_t> table((first.size() + 1) * column_count);
   const auto get_length = [&](std::size_t row, std::size_t column) -> std::uint32_t& {
     return table[(row * column_count) + column];

@@ -58,7 +58,7 @@ void remove_from_end(CommandContext& context, Key& key, ListEnd end, std::size_t
 // Writes and removes `count` elements, which exist.
 void pop_elements(CommandContext& context, Key& key, ListEnd end, std::size_t count) {
   if (count == 0) return;
-  context.add_work(count);
+  if (count > 1) add_removal_work(context, *key.get_list(), count, 1);
   std::size_t remaining_count = count;
   visit_from_end(*key.get_list(), end, [&](std::size_t /*index*/, std::string_view element) {
     context.reply.write_bulk_string(element);
@@ -218,7 +218,7 @@ void execute_ltrim(CommandContext& context) {
   if (kept.empty()) {
     context.transaction.delete_key(key);
   } else {
-    add_element_work(context, *key.get_list(), length - kept.size(), 1);
+    add_removal_work(context, *key.get_list(), length - kept.size(), 1);
     if (kept.end < length) context.transaction.remove_elements(key, kept.end, length - kept.end);
     if (kept.begin > 0) context.transaction.remove_elements(key, 0, kept.begin);
   }
@@ -244,7 +244,7 @@ std::vector<std::size_t> find_element(const CommandContext& context, const Key& 
     // A comparison of short elements takes a fraction of a unit.
     if (comparison_count % 8 == 7) context.add_work(1 + element.size() / 32);
     if (other == element && match_count++ >= options.skipped_match_count) {
-      indexes.push_back(index);
+      announce_insertion(indexes).push_back(index);
       if (indexes.size() == options.max_match_count) return false;
     }
     return ++comparison_count != options.max_comparison_count;
@@ -274,7 +274,7 @@ void execute_lrem(CommandContext& context) {
       find_element(context, key, context.arguments[3],
                    {.start = count < 0 ? kBack : kFront,
                     .max_match_count = static_cast<std::size_t>(std::abs(count))});
-  context.add_work(indexes.size() * kChangeWork);
+  if (key.exists()) add_removal_work(context, *key.get_list(), indexes.size(), kChangeWork);
   // Removes each run of adjacent matches at once, from the back so that indexes stay valid.
   if (count >= 0) std::ranges::reverse(indexes);
   std::size_t run_length = 0;

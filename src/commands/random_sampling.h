@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/work_monitor.h"
 #include "commands/command_context.h"
 #include "commands/work_costs.h"
 
@@ -52,7 +53,8 @@ void visit_sample(const CommandContext& context, const SampleRequest& request,
       visit(element);
     });
   } else {
-    absl::flat_hash_set<std::string_view> selected_names(missing_count);
+    absl::flat_hash_set<std::string_view> selected_names;
+    reserve_announced(selected_names, missing_count);
     while (selected_names.size() < missing_count) {
       const auto element = select(generate_sample_random());
       if (selected_names.insert(get_name(element)).second) visit(element);

@@ -94,8 +94,9 @@ void execute_smismember(CommandContext& context) {
 void execute_smembers(CommandContext& context) { write_members(context, read_first_set(context)); }
 
 void pop_members(CommandContext& context, Key& key, std::size_t count) {
-  context.add_work(count * (kLookupWork + kChangeWork));
+  add_removal_work(context, *key.get_set(), count, kLookupWork + kChangeWork);
   for (std::size_t index = 0; index < count; ++index) {
+    poll_work_monitor();
     const std::string_view member = key.get_set()->select_member(generate_sample_random());
     context.reply.write_bulk_string(member);
     context.transaction.remove_member(key, member);
@@ -176,6 +177,7 @@ void visit_intersection(const CommandContext& context, Operands operands, Set::V
   sort_by_size(operands);
   add_element_work(context, *operands[0], operands[0]->size(), operands.size() * kLookupWork);
   operands[0]->for_each([&](std::string_view member) {
+    poll_work_monitor();
     if (is_in_all_others(operands, member)) visit(member);
   });
 }
@@ -190,8 +192,9 @@ void visit_union(const CommandContext& context, Operands operands, Set::Visitor 
   absl::flat_hash_set<std::string_view> visited;
   for (const Set* set : operands) {
     set->for_each([&](std::string_view member) {
+      poll_work_monitor();
       if (largest.contains(member)) return;
-      if (operands.size() == 1 || visited.insert(member).second) visit(member);
+      if (operands.size() == 1 || announce_insertion(visited).insert(member).second) visit(member);
     });
   }
 }
@@ -207,10 +210,11 @@ void visit_difference(const CommandContext& context, Operands operands, Set::Vis
     if (set->size() >= operands[0]->size() / 2) {
       probed_sets.push_back(set);
     } else {
-      set->for_each([&](std::string_view member) { excluded.insert(member); });
+      set->for_each([&](std::string_view member) { announce_insertion(excluded).insert(member); });
     }
   }
   operands[0]->for_each([&](std::string_view member) {
+    poll_work_monitor();
     const auto contains_member = [&](const Set* set) { return set->contains(member); };
     if (!excluded.contains(member) && std::ranges::none_of(probed_sets, contains_member)) {
       visit(member);
@@ -236,11 +240,11 @@ void store_set_operation(CommandContext& context, SetOperation operation, std::s
   std::size_t byte_count = 0;
   operation(context, read_operands(context, context.arguments.subspan(2)),
             [&](std::string_view member) {
-              members.push_back(member);
+              announce_insertion(members).push_back(member);
               byte_count += kMinOverheadBytes + member.size();
             });
   context.add_work(members.size() * kLookupWork);
-  check_available_memory(context, byte_count);
+  reserve_result_memory(context, byte_count);
   Set result;
   result.reserve(members.size());
   for (const std::string_view member : members) result.insert(member);

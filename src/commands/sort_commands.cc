@@ -114,14 +114,18 @@ std::vector<SortItem> read_items(const CommandContext& context, const Key& key) 
     items.push_back({.element = element});
     return true;
   };
+  const auto prepare_items = [&](const auto& container) {
+    add_element_work(context, container, container.size(), kSortingWork);
+    reserve_announced(items, container.size());
+  };
   if (const store::List* list = key.get_list()) {
-    add_element_work(context, *list, list->size(), kSortingWork);
+    prepare_items(*list);
     list->visit_forward(0, add_item);
   } else if (const store::Set* set = key.get_set()) {
-    add_element_work(context, *set, set->size(), kSortingWork);
+    prepare_items(*set);
     set->for_each(add_item);
   } else if (const store::SortedSet* sorted_set = key.get_sorted_set()) {
-    add_element_work(context, *sorted_set, sorted_set->size(), kSortingWork);
+    prepare_items(*sorted_set);
     sorted_set->visit_forward(0, [&](const auto& scored) { return add_item(scored.member); });
   } else if (key.exists()) {
     throw_wrong_type_error();
@@ -157,6 +161,7 @@ void sort_items(CommandContext& context, const SortOptions& options, std::vector
     }
   }
   const auto is_ordered = [&](const SortItem& left, const SortItem& right) {
+    poll_work_monitor();
     const auto order = std::tie(left.score, left.text, left.element) <=>
                        std::tie(right.score, right.text, right.element);
     return options.is_descending ? order > 0 : order < 0;
@@ -186,7 +191,9 @@ std::vector<SortItem> select_items(CommandContext& context, SortOptions options)
   } else if (options.is_descending && !is_set) {
     std::ranges::reverse(items);
   }
-  return {items.begin() + begin, items.begin() + end};
+  items.resize(end);
+  items.erase(items.begin(), items.begin() + begin);
+  return items;
 }
 
 template <bool kAllowsStore>
@@ -213,12 +220,15 @@ void execute_sort(CommandContext& context) {
                                     ? SIZE_MAX
                                     : context.environment.get_settings().max_effects_bytes;
   std::size_t byte_count = 0;
+  std::size_t reserved_bytes = 0;
   visit_results([&](std::optional<std::string_view> result) {
     byte_count += 1 + result.value_or("").size();
     if (byte_count > max_bytes)
       throw_error("ERR the result exceeds the limit of {} bytes", max_bytes);
     context.add_work(1 + result.value_or("").size() / kBytesPerWorkUnit);
-    check_available_memory(context, byte_count);
+    if (byte_count - reserved_bytes >= 64 * kKiB) {
+      reserve_result_memory(context, byte_count - std::exchange(reserved_bytes, byte_count));
+    }
     list.push_back(result.value_or(""));
   });
   Key destination = context.transaction.open(*options.destination);

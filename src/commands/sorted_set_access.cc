@@ -7,7 +7,7 @@ namespace keelkv::commands {
 void remove_ranks(CommandContext& context, Key& key, std::size_t first_rank, std::size_t count) {
   // The transaction copies the remaining members instead if those are fewer.
   const store::SortedSet& sorted_set = *key.get_sorted_set();
-  add_element_work(context, sorted_set, std::min(count, sorted_set.size() - count), kChangeWork);
+  add_removal_work(context, sorted_set, std::min(count, sorted_set.size() - count), kChangeWork);
   context.transaction.remove_ranks(key, first_rank, count);
 }
 
@@ -21,21 +21,19 @@ void store_members(CommandContext& context, std::string_view destination, std::s
   constexpr std::size_t kMinOverheadBytes = 24;
   constexpr std::size_t kCheckIntervalBytes = 64 * kKiB;
   const auto produce_within_limits = [&](store::SortedSet::Visitor visit) {
-    std::size_t checked_bytes = count * kMinOverheadBytes;
     std::size_t unchecked_bytes = 0;
     produce([&](const ScoredMember& entry) {
       unchecked_bytes += entry.member.size();
       if (unchecked_bytes >= kCheckIntervalBytes) {
         context.add_byte_work(unchecked_bytes);
-        checked_bytes += std::exchange(unchecked_bytes, 0);
-        check_available_memory(context, checked_bytes);
+        reserve_result_memory(context, std::exchange(unchecked_bytes, 0));
       }
       return visit(entry);
     });
   };
 
   context.add_byte_work(count * kMinOverheadBytes);
-  check_available_memory(context, count * kMinOverheadBytes);
+  reserve_result_memory(context, count * kMinOverheadBytes);
   Key key = context.transaction.open(destination);
   if (count == 0) {
     delete_key_and_notify(context, key);

@@ -40,11 +40,16 @@ struct Source {
   }
 
   std::optional<double> find_score(std::string_view member) const {
+    poll_work_monitor();
     if (sorted_set != nullptr) return sorted_set->find_score(member);
     return set != nullptr && set->contains(member) ? std::optional(1.0) : std::nullopt;
   }
 
-  void visit_members(store::SortedSet::Visitor visit) const {
+  void visit_members(store::SortedSet::Visitor visit_member) const {
+    const auto visit = [visit_member](const ScoredMember& entry) {
+      poll_work_monitor();
+      return visit_member(entry);
+    };
     if (sorted_set != nullptr) return sorted_set->visit_forward(0, visit);
     if (set == nullptr) return;
     constexpr std::size_t kBatchSize = 256;
@@ -137,7 +142,7 @@ class Union {
       streamed_ = collected.back();
       collected = collected.first(collected.size() - 1);
     }
-    if (!collected.empty()) totals_.reserve(collected.back().get_size());
+    if (!collected.empty()) reserve_announced(totals_, collected.back().get_size());
     for (const Source& source : collected) add_source(source);
     size_ = totals_.size() + streamed_.get_size();
     for (auto& [member, total] : totals_) {
@@ -153,7 +158,7 @@ class Union {
   // The order is ascending, except between members whose weighted scores round to the same value.
   void visit_members(store::SortedSet::Visitor visit) const {
     std::vector<ScoredMember> collected;
-    collected.reserve(totals_.size());
+    reserve_announced(collected, totals_.size());
     for (const auto& [member, score] : totals_) collected.push_back({score, member});
     std::ranges::sort(collected);
     auto next = collected.cbegin();
@@ -170,7 +175,7 @@ class Union {
   void add_source(const Source& source) {
     source.visit_members([&](const ScoredMember& entry) {
       const double score = replace_nan(entry.score * source.weight);
-      const auto [total, is_new] = totals_.try_emplace(entry.member, score);
+      const auto [total, is_new] = announce_insertion(totals_).try_emplace(entry.member, score);
       if (!is_new) total->second = combine_scores(aggregate_, total->second, score);
       return true;
     });
@@ -212,7 +217,7 @@ void visit_difference(const CommandContext& context, const Request& request,
       continue;
     }
     source.visit_members([&](const ScoredMember& entry) {
-      excluded.insert(entry.member);
+      announce_insertion(excluded).insert(entry.member);
       return true;
     });
   }
@@ -229,7 +234,7 @@ std::vector<ScoredMember> compute_members(const CommandContext& context, const R
                                           Operation operation) {
   std::vector<ScoredMember> members;
   const auto collect = [&](const ScoredMember& entry) {
-    members.push_back(entry);
+    announce_insertion(members).push_back(entry);
     return true;
   };
   if (operation == kUnion) Union(context, request).visit_members(collect);

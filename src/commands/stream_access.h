@@ -41,7 +41,7 @@ class Stream final : public store::StreamWriter {
     context_.transaction.set_score(key_, bytes, score);
   }
   void erase_records(std::size_t first_rank, std::size_t count) override {
-    add_element_work(context_, *key_.get_stream(), count, kChangeWork);
+    add_removal_work(context_, *key_.get_stream(), count, kChangeWork);
     context_.transaction.remove_ranks(key_, first_rank, count);
   }
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/work_monitor.h"
+
 namespace keelkv::rdb {
 namespace {
 
@@ -94,6 +96,7 @@ std::string Decoder::read_compressed_string() {
 }
 
 std::string Decoder::read_string() {
+  poll_work_monitor();
   charge_bytes(kStringOverheadBytes);
   const std::uint8_t first = is_at_end() ? 0 : static_cast<std::uint8_t>(remaining_.front());
   if (first >= kFirstIntegerString && first <= kCompressedString) {

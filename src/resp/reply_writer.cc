@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/work_monitor.h"
 #include "resp/numbers.h"
 
 namespace keelkv::resp {
@@ -53,7 +54,13 @@ void ReplyWriter::insert_map_header(std::size_t position, std::size_t pair_count
 
 void ReplyWriter::throw_limit_error() { throw ReplyLimitError(); }
 
-void ReplyWriter::grow_buffer(std::size_t capacity) { buffer_->reserve(capacity); }
+void ReplyWriter::grow_buffer(std::size_t capacity) {
+  // A small buffer must be able to grow where no exception is expected, as for an error reply.
+  constexpr std::size_t kMinAnnouncedBytes = std::size_t{256} << 10;
+  if (capacity >= kMinAnnouncedBytes)
+    announce_allocation(std::max(capacity, 2 * buffer_->capacity()));
+  buffer_->reserve(capacity);
+}
 
 void ReplyWriter::write_line(char type, std::string_view text) {
   append_with(1 + text.size() + 2, [=](char* output) {

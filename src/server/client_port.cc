@@ -21,7 +21,8 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .site = node.self.site,
           .reads_committed_version = node.configuration.server.read_committed_version,
           .offers_early_replies = node.configuration.server.early_replies,
-          .offload_thread = &offload_thread};
+          .offload_thread = &offload_thread,
+          .memory_budget = &node.memory_budget};
 }
 
 control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_index) {
@@ -166,6 +167,7 @@ void ClientPort::tick(MonotonicTime now) {
   for (const control::SiteView& view : get_topology().site_views) {
     if (get_router().is_gateway(view.id)) view_usage_.record_service(view.id, now);
   }
+  evict_stalled_sessions(now);
   if (now - period_start_ >= kPeriodicWorkInterval) run_periodic_work(now);
 }
 

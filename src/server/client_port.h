@@ -84,6 +84,8 @@ class ClientPort final : public PortExecutor {
     deferred_work_timer_.start_at(time);
   }
   void handle_write() override { copy_->update_memory_accounting(); }
+  std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override;
+  std::unique_ptr<RemoteReservation> open_log_reservation() override;
   void send_messages(std::vector<Message> messages) override;
   Link* find_link(const std::string& node_name) override;
   std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
@@ -97,6 +99,7 @@ class ClientPort final : public PortExecutor {
   void accept_connection(control::ViewId view, io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
+  void evict_stalled_sessions(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
   void close_subscribers() const;
   void unsubscribe_from_moved_channels();

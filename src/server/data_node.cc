@@ -14,6 +14,7 @@
 #include "config/peer_context.h"
 #include "io/cores.h"
 #include "io/memory_holder.h"
+#include "io/reservation_client.h"
 #include "io/tls.h"
 #include "io/watcher.h"
 #include "server/client_port.h"
@@ -101,6 +102,7 @@ class DataNode final : public control::DataNodeHost {
         workers_stopped_(node.self.worker_count) {
     node_.lease_table = &lease_thread_.get_lease_table();
     node_.placement = &placement_;
+    node_.reservations = &reservations_;
     node_.workers.resize(node.self.worker_count);
     node_.exchanges.resize(node.self.worker_count);
     for (std::size_t index = 0; index < node.self.worker_count; ++index) {
@@ -195,7 +197,19 @@ class DataNode final : public control::DataNodeHost {
   }
 
   std::map<std::string, io::PeerListener::Service> make_peer_services() override {
-    return make_forwarding_services(node_);
+    auto services = make_forwarding_services(node_);
+    services.emplace(io::kReservationServiceName,
+                     io::make_reservation_service([this] { return get_reservable_memory(); }));
+    return services;
+  }
+
+  // What the open groups have built is part of their reservations, so it must not count twice.
+  ReservationLedger::Capacity get_reservable_memory() const {
+    const MemoryBudget& budget = node_.memory_budget;
+    return {.free_bytes =
+                static_cast<std::int64_t>(budget.get_limit_bytes() - budget.get_used_bytes()) +
+                node_.open_group_bytes,
+            .removal_margin_bytes = budget.get_margin_bytes(MemoryUse::kWrite)};
   }
 
   void deliver_broadcast(std::string payload) override {
@@ -224,6 +238,7 @@ class DataNode final : public control::DataNodeHost {
   SharedState state_;  // Belongs to the control thread.
   PortPlacement placement_;
   log::LeaseThread lease_thread_;
+  io::ReservationClient reservations_{node_.peer_context};
   std::latch workers_created_;
   std::latch may_run_workers_{1};
   std::latch workers_stopped_;

@@ -186,6 +186,13 @@ void add_node_metrics(const NodeContext& node, Scrape& scrape) {
                     io::read_resident_bytes());
   metrics.add_gauge("keelkv_resident_memory_limit_bytes",
                     "Growth is refused at this resident size.", node.self.max_memory_bytes);
+  metrics.add_gauge("keelkv_used_memory_bytes", "Memory that counts toward max_memory.",
+                    node.memory_budget.get_used_bytes());
+  metrics.add_gauge("keelkv_reserved_memory_bytes", "Memory of client buffers and large commands.",
+                    node.memory_budget.get_reserved_bytes());
+  metrics.add_counter("keelkv_reservation_refusals_total",
+                      "Large commands and client buffers that were refused memory or log space.",
+                      node.memory_budget.get_refusal_count());
   metrics.add_gauge("keelkv_fragmented_bytes", "Free memory between the allocations of the data.",
                     node.fragmented_bytes);
   metrics.add_gauge("keelkv_defragmenting_workers", "Workers that are defragmenting their copies.",

@@ -11,9 +11,14 @@
 #include "base/random.h"
 #include "commands/command_table.h"
 #include "config/configuration.h"
+#include "io/fair_thread_pool.h"
 #include "io/peer_channel.h"
 #include "io/thread_pool.h"
 #include "log/client/lease_table.h"
+
+namespace keelkv::io {
+class ReservationClient;
+}
 
 namespace keelkv::control {
 class ControlPlane;
@@ -39,20 +44,19 @@ struct NodeContext {
   MonotonicTime start_time = MonotonicClock::now();
   std::string run_id = generate_random_hex(40);
   log::LeaseTable* lease_table = nullptr;
+  io::ReservationClient* reservations = nullptr;
   control::ControlPlane* control_plane = nullptr;
   PortPlacement* placement = nullptr;
   std::vector<Worker*> workers = {};
   std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
-  // These run the tasks of shard::ShardHost::run_task().
-  io::ThreadPool long_task_pool{"long-task", std::max<std::size_t>(self.worker_count, 4),
-                                io::ThreadPriority::kBackground};
-  io::ThreadPool short_task_pool{"short-task", 4, io::ThreadPriority::kBackground};
 
   // Read by every write command, so it has its own cache line.
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;
   alignas(64) MemoryBudget memory_budget{self.max_memory_bytes, data_bytes};
+  std::atomic<std::int64_t> open_group_bytes =
+      0;  // This part of `data_bytes` is in open record groups.
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
   std::atomic<bool> is_near_memory_limit = false;
@@ -63,6 +67,10 @@ struct NodeContext {
   // Of the sessions whose buffers exceed Session::kLargeBufferBytes.
   std::atomic<std::int64_t> large_buffer_bytes = 0;
   std::atomic<std::int64_t> large_buffer_count = 0;
+
+  // These run the tasks of shard::ShardHost::run_task(), which use the members above.
+  io::FairThreadPool long_task_pool{"long-task", std::max<std::size_t>(self.worker_count, 4)};
+  io::FairThreadPool short_task_pool{"short-task", 4};
 };
 
 }  // namespace keelkv::server

@@ -21,7 +21,7 @@ Session::Session(ClientPort& port, std::uint64_t id) : ClientExecutor(port, id),
 
 Session::~Session() {
   port_.unsubscribe_all(*this);
-  account_buffers(0);
+  count_large_buffers(0);
 }
 
 void Session::reset() {
@@ -128,8 +128,8 @@ void Session::update_flow_control(bool is_input_exhausted) {
                                    get_watches().get_memory_bytes() + get_subscription_bytes() +
                                    get_forwarding_bytes() +
                                    (find_command_queue() ? find_command_queue()->memory_bytes : 0);
-  if (buffer_bytes > kLargeBufferBytes || accounted_buffer_bytes_ > 0) [[unlikely]] {
-    account_buffers(buffer_bytes > kLargeBufferBytes ? buffer_bytes : 0);
+  if (buffer_bytes > kUnreservedBufferBytes || buffer_memory_.get_size_bytes() > 0) [[unlikely]] {
+    account_buffers(buffer_bytes);
   }
 }
 
@@ -157,32 +157,6 @@ void Session::watch_output_stall() {
 // Changes whenever the client reads or sends.
 std::pair<std::uint64_t, std::size_t> Session::measure_progress() const {
   return {connection_->get_total_sent_bytes(), input_.get_size()};
-}
-
-// At the node's limit, a session that grows is disconnected unless it is smaller than the mean.
-void Session::account_buffers(std::size_t buffer_bytes) {
-  const auto new_bytes = static_cast<std::int64_t>(buffer_bytes);
-  const auto old_bytes =
-      static_cast<std::int64_t>(std::exchange(accounted_buffer_bytes_, buffer_bytes));
-  if (new_bytes == old_bytes) return;
-  NodeContext& node = port_.get_node();
-  const std::int64_t total_bytes = node.large_buffer_bytes += new_bytes - old_bytes;
-  const std::int64_t count = node.large_buffer_count += int{new_bytes > 0} - int{old_bytes > 0};
-  const std::uint64_t max_bytes = node.configuration.server.max_client_buffer_bytes;
-  if (new_bytes > old_bytes && std::cmp_greater(total_bytes, max_bytes) &&
-      new_bytes * count >= total_bytes) {
-    abort_at_limit(fmt::format("it buffers {} bytes, and the node is at max_client_buffer_size {}",
-                               new_bytes, max_bytes));
-  } else if (new_bytes > 0 && socket_queued_bytes_ > 0) {
-    connection_->request_drain_notification();
-  }
-}
-
-void Session::abort_at_limit(std::string_view cause) {
-  if (is_aborted_) return;
-  log_warning("disconnecting client {} at {}: {}", get_id(), get_info().address, cause);
-  ++port_.get_statistics().buffer_limit_disconnection_count;
-  abort();
 }
 
 void Session::reject_input() {

@@ -41,6 +41,10 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   static constexpr std::size_t kMaxStalledInputBytes = 512 * kMiB;
   // Buffers above this size count toward the node's max_client_buffer_bytes.
   static constexpr std::size_t kLargeBufferBytes = 256 * kKiB;
+  // Buffers above this size count toward the node's MemoryBudget. While that is exhausted, a client
+  // that neither reads nor sends for the timeout is disconnected.
+  static constexpr std::size_t kUnreservedBufferBytes = 32 * kKiB;
+  static constexpr Duration kStallTimeoutAtLimit = 250ms;
 
   Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket);
   // Makes the executor of a forwarded client, which has no connection.
@@ -79,6 +83,11 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void close_after_replies();
   // Discards the pending replies. The session is destroyed after the running callback.
   void abort() override;
+  // Also logs `cause`, and counts the disconnection.
+  void abort_at_limit(std::string_view cause);
+  // Returns the memory of the buffers if the client has not moved them for kStallTimeoutAtLimit, as
+  // far as earlier calls have seen, and 0 otherwise.
+  std::size_t measure_stalled_buffers(MonotonicTime now);
   void append_input(std::string_view bytes) override { handle_input(bytes); }
 
   // Follows a change of the user or of the port's settings.
@@ -134,7 +143,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void watch_output_stall();
   std::pair<std::uint64_t, std::size_t> measure_progress() const;
   void account_buffers(std::size_t buffer_bytes);
-  void abort_at_limit(std::string_view cause);
+  void count_large_buffers(std::size_t buffer_bytes);
+  void reserve_buffer_memory(std::size_t allocated_bytes);
 
   ClientPort& port_;
   bool is_closing_ = false;
@@ -142,10 +152,15 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   bool has_input_ended_ = false;
   bool has_waiting_requests_ = false;
   std::size_t socket_queued_bytes_ = 0;  // As of the last release of replies.
-  std::size_t accounted_buffer_bytes_ = 0;
+  MemoryReservation buffer_memory_{get_port_executor().get_context().memory_budget,
+                                   MemoryUse::kOutput};
   RequestBuffer input_;
   std::optional<Connection> connection_;
   std::unique_ptr<io::Timer> output_stall_timer_;
+  std::size_t large_buffer_bytes_ = 0;
+  std::size_t peak_socket_bytes_ = 0;  // This is the maximum since the socket's queue was empty.
+  std::pair<std::uint64_t, std::size_t> last_progress_;
+  MonotonicTime last_progress_time_;
 };
 
 }  // namespace keelkv::server

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "control/control_plane.h"
 #include "server/client_port.h"
+#include "store/database_state.h"
 #include "store/heap.h"
 
 namespace keelkv::server {
@@ -156,16 +157,23 @@ void ShardCopy::send_to_shard(ShardId shard_id, std::string message) {
   port_.get_node().control_plane->send_to_shard(shard_id, std::move(message));
 }
 
-void ShardCopy::run_task(shard::TaskLength length, store::BackgroundTask task) {
-  NodeContext& node = port_.get_node();
-  io::ThreadPool& pool =
-      length == shard::TaskLength::kLong ? node.long_task_pool : node.short_task_pool;
-  pool.submit([task = std::move(task), mailbox = port_.get_worker().get_loop().get_mailbox(),
-               self = std::weak_ptr(self_)]() mutable {
-    task();
+std::function<void()> ShardCopy::make_background_waker() const {
+  return [mailbox = port_.get_worker().get_loop().get_mailbox(), self = std::weak_ptr(self_)] {
     mailbox->post([self] {
       if (const auto copy = self.lock()) (*copy)->schedule_background_work();
     });
+  };
+}
+
+void ShardCopy::run_task(shard::TaskLength length, store::BackgroundTask task) {
+  NodeContext& node = port_.get_node();
+  io::FairThreadPool& pool =
+      length == shard::TaskLength::kShort ? node.short_task_pool : node.long_task_pool;
+  const std::uint64_t queue_id =
+      2 * port_.get_index() + (length == shard::TaskLength::kLongRead ? 1 : 0);
+  pool.submit(queue_id, [task = std::move(task), wake = make_background_waker()]() mutable {
+    task();
+    wake();
   });
 }
 
@@ -194,6 +202,12 @@ void ShardCopy::run_background_step() {
 }
 
 void ShardCopy::account_memory(std::int64_t bytes) {
+  const auto group_bytes =
+      static_cast<std::int64_t>(bytes == 0 ? 0 : shard_.get_database().get_state().fork_bytes);
+  if (group_bytes != accounted_group_bytes_) {
+    port_.get_node().open_group_bytes +=
+        group_bytes - std::exchange(accounted_group_bytes_, group_bytes);
+  }
   if (bytes == accounted_bytes_) return;
   port_.get_node().data_bytes += bytes - std::exchange(accounted_bytes_, bytes);
 }

@@ -30,6 +30,8 @@ class ShardCopy final : private shard::ShardHost {
   void apply_assignment(const control::CopyAssignment& assignment);
   // Call every shard::Shard::kTickInterval.
   void tick(MonotonicTime now);
+  // Returns a thread-safe function that schedules the shard's background work, if it still exists.
+  std::function<void()> make_background_waker() const;
   void request_snapshot() { snapshots_.request_snapshot(); }
 
   // Current if no write is in flight, and otherwise as of an earlier call.
@@ -82,6 +84,7 @@ class ShardCopy final : private shard::ShardHost {
   io::BackgroundJob background_job_;
   io::Timer background_timer_;
   std::int64_t accounted_bytes_ = 0;
+  std::int64_t accounted_group_bytes_ = 0;
   DataStatistics committed_statistics_;
   std::optional<std::uint64_t> last_digest_;
   Lsn last_change_lsn_ = 0;  // The LSN at which last_digest_ was first seen.

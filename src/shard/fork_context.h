@@ -6,8 +6,8 @@
 
 namespace keelkv::shard {
 
-// Short tasks never wait behind long ones.
-enum class TaskLength : std::uint8_t { kShort, kLong };
+// Short tasks never wait behind long ones, and no other task waits behind a long read.
+enum class TaskLength : std::uint8_t { kShort, kLong, kLongRead };
 
 // What forked requests need from their Shard.
 class ForkContext {

@@ -30,7 +30,7 @@ void ForkScheduler::start_request(const ForkKeys& keys, std::shared_ptr<ForkedRe
   // A record that deleted an expired key confirms the leadership, but is not the request's own.
   jobs_.push_back({execution, {dependency.lsn, dependency.term_id}, !keys.locked.empty()});
   if (jobs_.back().is_write) writer_.emplace(context_, keys, execution, now);
-  context_.make_task_runner(TaskLength::kLong)(
+  context_.make_task_runner(jobs_.back().is_write ? TaskLength::kLong : TaskLength::kLongRead)(
       [execution = std::move(execution)] { execute_request(*execution); });
 }
 
@@ -58,7 +58,10 @@ bool ForkScheduler::run_step(MonotonicTime now) {
 }
 
 std::optional<ForkOutcome> ForkScheduler::advance_job(Job& job, MonotonicTime now) {
-  const ForkExecution& execution = *job.execution;
+  ForkExecution& execution = *job.execution;
+  if (!job.is_write && !execution.is_finished && execution.request->is_abandoned()) {
+    execution.is_cancelled = true;
+  }
   if (execution.is_cancelled) return ForkOutcome::kInterrupted;
   if (!job.is_write) {
     if (!execution.is_finished) return std::nullopt;

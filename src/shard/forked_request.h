@@ -12,9 +12,18 @@ namespace keelkv::shard {
 enum class ForkOutcome : std::uint8_t {
   kExecuted,
   kInterrupted,      // The term ended, or the transaction had to wait. Execute the request again.
-  kOutOfMemory,      // The result exceeds ForkedRequest::get_available_bytes().
+  kOutOfSpace,       // ForkedRequest::reserve_space() has refused.
   kElementTooLarge,  // One element of the result exceeds store::kMaxEffectsBytes.
 };
+
+// What a write has consumed so far.
+struct SpaceUsage {
+  std::uint64_t built_bytes = 0;  // This is 0 until the execution has finished.
+  std::uint64_t logged_bytes = 0;
+};
+
+// Of two decisions, the later one prevails.
+enum class SpaceDecision : std::uint8_t { kGranted, kPending, kOutOfMemory, kOutOfLogSpace };
 
 // A request that takes too long for a worker, and so executes on a store::Fork.
 class ForkedRequest {
@@ -25,12 +34,17 @@ class ForkedRequest {
   // Runs on another thread. It may use only the shared keys, and write only the locked ones.
   virtual void execute(store::Transaction& transaction) = 0;
 
-  // Returns how much more memory the data may use.
-  virtual std::size_t get_available_bytes() const { return SIZE_MAX; }
+  // Precedes each fragment and the commit of a record group. After kPending, the request schedules
+  // the shard's background work once it has a decision. After a refusal, execute() must end soon.
+  virtual SpaceDecision reserve_space(const SpaceUsage& /*usage*/) {
+    return SpaceDecision::kGranted;
+  }
 
   // Adds small writes of locked keys to the transaction that commits a record group.
   virtual void extend_commit(store::Transaction& /*transaction*/) {}
 
+  // Returns whether a read should stop, because nobody waits for its reply.
+  virtual bool is_abandoned() { return false; }
   // Returns whether the record group must abort although the execution has succeeded.
   virtual bool is_cancelled() const { return false; }
   // Appends the receipt, if any, of the record that commits the group.
@@ -45,10 +59,11 @@ class ForkedRequest {
 struct ForkExecution {
   ForkExecution(store::Database& database, const ForkKeys& keys, std::size_t fragment_bytes,
                 std::shared_ptr<ForkedRequest> forked_request)
-      : fork(database, keys.shared, fragment_bytes), request(std::move(forked_request)) {}
+      : request(std::move(forked_request)), fork(database, keys.shared, fragment_bytes) {}
 
-  store::Fork fork;
+  // The request has reserved the memory of the fork, so it is destroyed later.
   const std::shared_ptr<ForkedRequest> request;
+  store::Fork fork;
   std::atomic<bool> is_cancelled = false;
   // The executing task owns `fork` and `is_complete` until it sets this.
   std::atomic<bool> is_finished = false;

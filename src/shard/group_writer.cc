@@ -42,12 +42,14 @@ std::optional<ForkOutcome> GroupWriter::run_step(MonotonicTime now) {
   if (!min_commit_time_ && execution_.is_finished) {
     if (const auto failure = check_result(now)) return abort_group(*failure);
   }
-  has_work_ = log_next_fragment();
+  const bool has_space = reserve_space();
+  has_work_ = has_space && log_next_fragment();
   // An outcome must not be reported while the request is still executing.
   if (!min_commit_time_) return std::nullopt;
   if (execution_.request->is_cancelled()) return abort_group(ForkOutcome::kInterrupted);
+  if (is_out_of_space_) return abort_group(ForkOutcome::kOutOfSpace);
   if (encoder_->has_failed()) return abort_group(ForkOutcome::kElementTooLarge);
-  if (!encoder_->is_complete() || now < *min_commit_time_ ||
+  if (!has_space || !encoder_->is_complete() || now < *min_commit_time_ ||
       reach_injection_point("shard_keep_group_open")) {
     return std::nullopt;
   }
@@ -61,11 +63,22 @@ std::optional<ForkOutcome> GroupWriter::check_result(MonotonicTime now) {
     KEELKV_CHECK(std::ranges::count(group_->get_locked_keys(), key) > 0,
                  "a forked request has written key {:?} without a lock", key.name);
   }
-  const std::size_t built_bytes = execution_.fork.get_built_bytes();
-  if (built_bytes > execution_.request->get_available_bytes()) return ForkOutcome::kOutOfMemory;
-  group_->set_fork_bytes(built_bytes);
+  usage_.built_bytes = execution_.fork.get_built_bytes();
   min_commit_time_ = now + estimate_replica_delay(execution_.fork, now - begin_time_);
   return std::nullopt;
+}
+
+// Returns whether the group may log its next record.
+bool GroupWriter::reserve_space() {
+  if (is_out_of_space_) return false;
+  const SpaceDecision decision = execution_.request->reserve_space(usage_);
+  if (decision == SpaceDecision::kGranted) group_->set_fork_bytes(usage_.built_bytes);
+  if (decision > SpaceDecision::kPending) {
+    reach_injection_point("shard_group_out_of_space");
+    is_out_of_space_ = true;
+    execution_.fork.abandon_fragments();
+  }
+  return decision == SpaceDecision::kGranted;
 }
 
 // Returns false if no fragment may be logged now.
@@ -82,6 +95,7 @@ bool GroupWriter::log_next_fragment() {
   if (!record) return false;
   uncommitted_fragments_.push_back({session.append(*record), record->size()});
   uncommitted_bytes_ += record->size();
+  usage_.logged_bytes += record->size();
   return true;
 }
 

@@ -37,6 +37,7 @@ class GroupWriter {
   };
 
   std::optional<ForkOutcome> check_result(MonotonicTime now);
+  bool reserve_space();
   bool log_next_fragment();
   ForkOutcome commit_group();
   ForkOutcome abort_group(ForkOutcome outcome);
@@ -52,6 +53,8 @@ class GroupWriter {
   std::optional<FragmentEncoder> encoder_;
   std::deque<LoggedFragment> uncommitted_fragments_;
   std::size_t uncommitted_bytes_ = 0;
+  SpaceUsage usage_;
+  bool is_out_of_space_ = false;
   bool has_work_ = false;
   Lsn closing_lsn_ = 0;
 };

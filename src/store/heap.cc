@@ -251,6 +251,17 @@ void release_free_buffer_pages() {
   for (unsigned arena = 0; arena < automatic_arena_count; ++arena) purge_arena(arena);
 }
 
+void set_immediate_buffer_release(bool is_enabled) {
+  ssize_t decay_ms = is_enabled ? 0 : kDecayMs;
+  write_control("arenas.dirty_decay_ms", decay_ms);
+  const auto automatic_arena_count = read_control<unsigned>("opt.narenas");
+  for (unsigned arena = 0; arena < automatic_arena_count; ++arena) {
+    // This fails for an arena that no thread has used yet, which will get the default above.
+    const std::string name = fmt::format("arena.{}.dirty_decay_ms", arena);
+    mallctl(name.c_str(), nullptr, nullptr, &decay_ms, sizeof(decay_ms));
+  }
+}
+
 void release_thread_pages() {
   purge_arena(read_control<unsigned>("thread.arena"));
   purge_arena(get_data_cache().get_arena());
@@ -314,6 +325,7 @@ std::jthread start_heap_maintenance() { return {}; }
 HeapUsage measure_heap() { return {}; }
 void release_free_pages() {}
 void release_free_buffer_pages() {}
+void set_immediate_buffer_release(bool /*is_enabled*/) {}
 void release_thread_pages() {}
 std::int64_t measure_thread_allocations() { return 0; }
 void update_huge_page_advice() {}

@@ -63,6 +63,8 @@ HeapUsage measure_heap();
 void release_free_pages();
 // Returns the free pages of buffers now, instead of within a second.
 void release_free_buffer_pages();
+// While this is enabled, freeing a buffer returns its pages, at the cost of a system call.
+void set_immediate_buffer_release(bool is_enabled);
 // Returns the free pages, of buffers and of data, in the arenas that the calling thread uses.
 void release_thread_pages();
 // See HugePagePool::update_advice(). Call it about once a second.

@@ -1,6 +1,8 @@
 #include "store/value_stream.h"
 
 #include "base/slot.h"
+#include "base/work_monitor.h"
+#include "store/types/memory.h"
 
 namespace keelkv::store {
 namespace {
@@ -36,6 +38,9 @@ void ValueStream::publish_sections() {
     section_count_ += finished_.sections.size();
   }
   finished_ = {};
+  if (WorkMonitor::current != nullptr) {
+    WorkMonitor::current->record_remote_free(std::exchange(taken_bytes_, 0));
+  }
 }
 
 std::optional<std::string> ValueStream::take_section() {
@@ -44,6 +49,7 @@ std::optional<std::string> ValueStream::take_section() {
   std::string effects = std::move(published_.sections.front().effects);
   published_.sections.pop_front();
   published_.size_bytes -= effects.size();
+  taken_bytes_ += get_size_class(effects.capacity() + 1);
   has_capacity_.notify_one();
   return effects;
 }

@@ -55,6 +55,7 @@ class ValueStream {
   std::mutex mutex_;  // This guards the members below.
   std::condition_variable has_capacity_;
   SectionQueue published_;
+  std::size_t taken_bytes_ = 0;  // The writing thread has yet to report these to its WorkMonitor.
   bool is_closed_ = false;
 };
 

@@ -9,8 +9,8 @@ import subprocess
 
 import pytest
 
-from harness.command_syntax import expand_syntax
-from harness.paths import BUILD_DIRECTORY, REPOSITORY_ROOT
+from harness.command_requests import generate_requests, read_syntax_lines
+from harness.paths import BUILD_DIRECTORY
 from harness.resp import encode_command
 
 # The meter allows a request 1,024 units of work. One pass over a large value takes several times as
@@ -125,25 +125,6 @@ COMMANDS_WITHOUT_VALID_REQUEST = {
 OTHER_SECTIONS = {"Transactions", "Pub/Sub", "Connections", "Server and cluster"}
 
 
-def read_syntax_lines():
-    text = (REPOSITORY_ROOT / "docs/developers/commands.md").read_text().replace("\\|", "|")
-    sections = {
-        section.partition("\n")[0]: re.findall(r"^\| `(.*?)` \|", section, re.MULTILINE)
-        for section in text.split("\n## ")[1:]
-    }
-    return {title: lines for title, lines in sections.items() if lines}
-
-
-def generate_requests(syntax, overrides):
-    values = {
-        name: choices
-        for table in (DEFAULT_VALUES, overrides)
-        for names, choices in table.items()
-        for name in names.split()
-    }
-    return expand_syntax(syntax, lambda name: values.get(name, ["1"]), max_choice_count=2)
-
-
 def measure_requests(directory, preparation, pipelines, *options):
     """Returns the outcome and the instruction count of the last request of each pipeline."""
     commands = [("PREPARE", *command) for command in preparation]
@@ -182,7 +163,7 @@ def test_no_command_stalls_the_worker(tmp_path, family):
     cases = [
         (syntax, [request])
         for syntax in read_syntax_lines()[family]
-        for request in generate_requests(syntax, overrides)
+        for request in generate_requests(syntax, [DEFAULT_VALUES, overrides], max_choice_count=2)
     ]
     pipelines = [pipeline for _, pipeline in cases]
     results = measure_requests(tmp_path, preparation, pipelines)

@@ -10,6 +10,7 @@
 #include "config/peer_context.h"
 #include "io/http_server.h"
 #include "io/prometheus.h"
+#include "io/reservation_service.h"
 #include "io/tls.h"
 #include "log/client/peer_environment.h"
 #include "log/node/bulk_server.h"
@@ -208,6 +209,12 @@ class LogNode final : private Endpoint {
     listener_->add_service(std::string(kLogNodeStatusService), [this](const auto&, auto channel) {
       accept_status_channel(std::move(channel));
     });
+    const auto get_capacity = [this] {
+      const std::uint64_t free_bytes = storage_->get_statistics().reservable_bytes;
+      return ReservationLedger::Capacity{static_cast<std::int64_t>(free_bytes)};
+    };
+    listener_->add_service(std::string(io::kReservationServiceName),
+                           io::make_reservation_service(get_capacity));
     if (node_.metrics_port == 0) return {};
     KEELKV_ASSIGN_OR_RETURN(
         http_server_,

@@ -89,6 +89,13 @@ void ClientEnvironment::handle_work_limit(std::size_t /*unit_count*/) {
     throw commands::WorkLimitExceeded();
 }
 
+// A worker cannot wait for the other copies, so a request that needs a reservation leaves it.
+void ClientEnvironment::reserve_result_memory(std::size_t byte_count) {
+  if (is_inline() && !get_port_executor().try_use_growth_allowance(byte_count)) {
+    throw commands::WorkLimitExceeded();
+  }
+}
+
 void ClientEnvironment::publish_keyspace_event(commands::EventClass /*event_class*/,
                                                std::string_view event, std::string_view key) {
   get_port_executor().get_outbox().add_keyspace_event(event, key);

@@ -36,11 +36,11 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
                                                   commands::Arguments arguments) final;
   std::optional<std::string> check_permissions(const commands::CommandSpec& spec,
                                                commands::Arguments arguments) final;
-  bool is_memory_limit_reached() const final { return get_available_memory_bytes() == 0; }
-  SpaceLevel get_log_space_level() const final;
-  std::size_t get_available_memory_bytes() const final {
-    return get_port_executor().get_available_memory_bytes();
+  bool is_memory_limit_reached() const final {
+    return get_port_executor().get_available_memory_bytes() == 0;
   }
+  SpaceLevel get_log_space_level() const final;
+  void reserve_result_memory(std::size_t byte_count) final;
   void discard_command_messages() final;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
                               store::Transaction* transaction) final;

@@ -48,6 +48,8 @@ class ClientExecutor : public ClientEnvironment {
 
   RequestState get_request_state() const { return state_.get_state(); }
   bool is_waiting() const { return state_.is_in(RequestState::kWaiting); }
+  // Returns whether the last reply is from another thread, which has reserved its memory.
+  bool has_finished_slow_request() const { return slow_request_duration_.has_value(); }
   bool is_blocked() const { return state_.is_in(RequestState::kBlocked); }
   bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
   // Returns whether another thread or component has the request, and will call back.

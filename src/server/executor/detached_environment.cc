@@ -17,11 +17,13 @@ constexpr Duration kMinWorkUnitDuration = 5ns;
 
 }  // namespace
 
-DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& thread)
+DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& thread,
+                                         RequestResources& resources)
     : RequestEnvironment(settings_),
       settings_(client.get_settings()),
       port_(client.get_port_executor()),
       thread_(thread),
+      resources_(resources),
       slots_(port_.find_shard()->get_slot_ownership()),
       is_blocking_retry_(client.is_blocking_retry()),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
@@ -92,6 +94,7 @@ void DetachedEnvironment::handle_work_limit(std::size_t unit_count) {
 
 void DetachedEnvironment::check_limits(Duration expected_duration) {
   if (is_cancelled_) throw RequestStopped();
+  announce_allocation(0);
   if (!has_time_limit_) return;
   const MonotonicTime now = port_.read_clock();
   if (!deadline_) deadline_ = now + settings_.script_timeout;
@@ -222,6 +225,7 @@ void DetachedEnvironment::notify_client(Notification notification) {
 }
 
 bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+  const WorkMonitor::Scope unmonitored_scope(nullptr);
   bool has_client = false;
   thread_.run_exclusively([&] {
     has_client = client_ != nullptr;

@@ -10,6 +10,7 @@
 #include "server/acl/user.h"
 #include "server/executor/atomic_request.h"
 #include "server/executor/offload_thread.h"
+#include "server/executor/request_resources.h"
 #include "server/subscription_registry.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
@@ -33,7 +34,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
  public:
   // --- On the worker ---
 
-  DetachedEnvironment(ClientExecutor& client, OffloadThread& thread);
+  DetachedEnvironment(ClientExecutor& client, OffloadThread& thread, RequestResources& resources);
 
   // Stops the request at its next check.
   void cancel() { is_cancelled_ = true; }
@@ -65,6 +66,9 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                                                commands::Arguments arguments) override;
   bool is_memory_limit_reached() const override { return is_memory_limit_reached_; }
   SpaceLevel get_log_space_level() const override { return log_space_level_; }
+  void reserve_result_memory(std::size_t byte_count) override {
+    resources_.reserve_result_memory(byte_count);
+  }
   void discard_command_messages() override;
   void use_session(absl::FunctionRef<void(Environment&)> action) override;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -99,6 +103,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   const commands::CommandSettings settings_;
   PortExecutor& port_;
   OffloadThread& thread_;
+  RequestResources& resources_;
   const shard::SlotOwnership slots_;
   const bool is_blocking_retry_;
   const bool is_memory_limit_reached_;

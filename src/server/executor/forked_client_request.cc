@@ -23,8 +23,18 @@ constexpr std::size_t kMaxKeyBytes = 64 * kKiB;
 // for a few milliseconds, which is shorter than the locks of a record group would last.
 constexpr std::size_t kMinBatchArgumentCount = 2048;
 constexpr std::size_t kMaxBatchArgumentCount = 65'536;
+constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
 
 constexpr std::size_t kWorkPerInterruptionCheck = 4096;
+constexpr Duration kClosedClientTimeout = 200ms;
+
+// Returns false for a command that can store or remove a large value with few arguments.
+bool may_be_in_batch(const CommandSpec& spec, Arguments arguments) {
+  constexpr std::size_t kMinBulkArgumentCount = 16;
+  return !spec.has_flag(commands::kWritesFirstKey | commands::kWritesSecondKey) &&
+         (spec.has_flag(commands::kFast) || (spec.categories & commands::kStringCategory) != 0 ||
+          arguments.size() >= kMinBulkArgumentCount);
+}
 
 }  // namespace
 
@@ -36,9 +46,13 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
     if (may_write) locked.insert(key);
   };
   std::size_t argument_count = 0;
+  std::size_t argument_bytes = 0;
+  bool may_be_batch = true;
   const auto add_command = [&](const CommandSpec& spec, Arguments arguments) {
     if (!commands::uses_only_declared_keys(spec, arguments)) return false;
     argument_count += arguments.size();
+    for (const std::string_view argument : arguments) argument_bytes += argument.size();
+    may_be_batch = may_be_batch && may_be_in_batch(spec, arguments);
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(spec, arguments)) {
       if (shared.size() == kMaxKeyCount || arguments[index].size() > kMaxKeyBytes) return false;
       add_key(arguments[index], commands::may_write_key(spec, position++));
@@ -61,7 +75,8 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
     if (!add_command(*command.spec, command.arguments.get())) return std::nullopt;
   }
   if (shared.empty() ||
-      (argument_count >= kMinBatchArgumentCount && argument_count <= kMaxBatchArgumentCount)) {
+      (may_be_batch && argument_bytes <= kMaxBatchBytes &&
+       argument_count >= kMinBatchArgumentCount && argument_count <= kMaxBatchArgumentCount)) {
     return std::nullopt;
   }
   if (request.token != nullptr) {
@@ -77,6 +92,7 @@ ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
                                          const shard::Request& shard_request,
                                          const AtomicRequest& request)
     : RequestEnvironment(settings_),
+      resources_(client.get_port_executor(), request),
       port_(client.get_port_executor()),
       client_id_(client.get_id()),
       is_forwarded_(client.find_forwarded_client() != nullptr),
@@ -84,7 +100,6 @@ ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
       request_(request),
       settings_(client.get_settings()),
       command_table_(client.get_command_table()),
-      initial_available_bytes_(port_.get_available_memory_bytes()),
       start_time_(port_.read_clock()),
       reply_(reply_buffer_, client.get_reply().get_protocol()) {
   set_remaining_work(kWorkPerInterruptionCheck);
@@ -93,7 +108,7 @@ ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
 void ForkedClientRequest::execute(store::Transaction& transaction) {
   const AtomicRequest& request = request_.get();
   try {
-    run_atomic_request(request, transaction, reply_, *this);
+    resources_.run_monitored([&] { run_atomic_request(request, transaction, reply_, *this); });
   } catch (const commands::RequestInterruption&) {
     return;
   }
@@ -111,7 +126,7 @@ void ForkedClientRequest::execute_nested_command(const CommandSpec& spec, Argume
 }
 
 void ForkedClientRequest::handle_work_limit(std::size_t /*unit_count*/) {
-  if (is_interrupted_) throw commands::RequestInterruption();
+  announce_allocation(0);
   set_remaining_work(kWorkPerInterruptionCheck);
 }
 
@@ -124,9 +139,13 @@ void ForkedClientRequest::publish_keyspace_event(commands::EventClass /*event_cl
   events_.push_back({std::string(event), std::string(key)});
 }
 
-// The resident memory now includes the result, so it counts as of the start.
-std::size_t ForkedClientRequest::get_available_bytes() const {
-  return std::min(initial_available_bytes_, port_.get_available_data_bytes());
+// A client that has closed its connection looks like one that has only finished sending, and may
+// still expect replies. So it gets some time, and then an error.
+bool ForkedClientRequest::is_abandoned() {
+  const ClientExecutor* const client = port_.find_client(client_id_);
+  is_abandoned_ = client == nullptr || (client->is_leaving() &&
+                                        port_.read_clock() - start_time_ >= kClosedClientTimeout);
+  return is_abandoned_;
 }
 
 void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
@@ -163,24 +182,27 @@ void ForkedClientRequest::report_execution() {
 void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) {
   using enum shard::ForkOutcome;
   ClientExecutor* const client = port_.find_client(client_id_);
-  if (outcome == kInterrupted) {
-    is_interrupted_ = true;
+  std::string error(resources_.get_error());
+  if (outcome == kElementTooLarge) {
+    error = fmt::format(
+        "ERR an element of the result exceeds the limit of {} bytes; nothing was changed",
+        store::kMaxEffectsBytes);
+  } else if (is_abandoned_) {
+    error = "ERR the read was cancelled, because the client has closed its connection";
+  }
+  const bool has_succeeded = outcome == kExecuted && error.empty();
+  has_succeeded ? resources_.mark_committed() : resources_.interrupt_request();
+  resources_.finish_request(has_succeeded ? reply_buffer_.capacity() : 0);
+  if (outcome == kInterrupted && !is_abandoned_) {
     if (client != nullptr) client->repeat_slow_request();
     return;
   }
-  if (outcome == kExecuted) {
-    report_execution();
-  } else {
-    reply_.truncate(0);
-    reply_.write_error(
-        outcome == kOutOfMemory
-            ? "OOM the result would exceed 'maxmemory'; nothing was changed"
-            : fmt::format(
-                  "ERR an element of the result exceeds the limit of {} bytes; nothing was changed",
-                  store::kMaxEffectsBytes));
-  }
+  // After an interruption, the other thread may still be writing to `reply_buffer_`.
+  std::string error_reply;
+  has_succeeded ? report_execution() : resp::ReplyWriter(error_reply).write_error(error);
   if (client != nullptr) {
-    client->finish_slow_request({shard_request_, request_.get(), reply_buffer_,
+    client->finish_slow_request({shard_request_, request_.get(),
+                                 has_succeeded ? reply_buffer_ : error_reply,
                                  port_.read_clock() - start_time_, dependency});
   } else if (!port_.get_outbox().is_empty()) {
     port_.publish_messages(dependency);

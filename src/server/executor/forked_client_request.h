@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/executor/owned_request.h"
+#include "server/executor/request_resources.h"
 #include "shard/shard.h"
 
 namespace keelkv::server {
@@ -35,7 +36,10 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
 
   // shard::ForkedRequest
   void execute(store::Transaction& transaction) override;
-  std::size_t get_available_bytes() const override;
+  shard::SpaceDecision reserve_space(const shard::SpaceUsage& usage) override {
+    return resources_.reserve_space(usage);
+  }
+  bool is_abandoned() override;
   void extend_commit(store::Transaction& transaction) override;
   bool is_cancelled() const override;
   void write_receipt(std::string& output) override;
@@ -57,7 +61,9 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
     return std::nullopt;
   }
   bool is_memory_limit_reached() const override { return false; }
-  std::size_t get_available_memory_bytes() const override { return initial_available_bytes_; }
+  void reserve_result_memory(std::size_t byte_count) override {
+    resources_.reserve_result_memory(byte_count);
+  }
   void discard_command_messages() override { events_.resize(first_command_event_index_); }
   void handle_work_limit(std::size_t unit_count) override;
   void execute_nested_command(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -72,6 +78,7 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
 
   void report_execution();
 
+  RequestResources resources_;  // This covers the other members, so it is destroyed last.
   // Only the worker uses the port.
   PortExecutor& port_;
   const std::uint64_t client_id_;
@@ -80,9 +87,8 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
   const OwnedRequest request_;
   const commands::CommandSettings settings_;
   const commands::CommandTable& command_table_;
-  const std::size_t initial_available_bytes_;
   const MonotonicTime start_time_;
-  std::atomic<bool> is_interrupted_ = false;
+  bool is_abandoned_ = false;
 
   // The worker uses these only after execute() has returned.
   std::string reply_buffer_;

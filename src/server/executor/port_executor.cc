@@ -54,6 +54,20 @@ void PortExecutor::handle_shard_state_change() {
   schedule_retry_of_blocked_commands();
 }
 
+// The nodes report their memory well within a second. The factor 2 covers two adjacent periods.
+bool PortExecutor::try_use_growth_allowance(std::uint64_t byte_count) {
+  if (const MonotonicTime now = read_clock(); now >= allowance_renewal_time_) {
+    allowance_renewal_time_ = now + 1s;
+    used_allowance_bytes_ = 0;
+  }
+  const std::size_t copy_count = std::max<std::size_t>(get_topology().local_copies.size(), 1);
+  if (used_allowance_bytes_ + byte_count > get_available_memory_bytes() / (2 * copy_count)) {
+    return false;
+  }
+  used_allowance_bytes_ += byte_count;
+  return true;
+}
+
 ClientExecutor* PortExecutor::find_client(std::uint64_t id) const {
   const auto entry = clients_.find(id);
   return entry == clients_.end() ? nullptr : entry->second;

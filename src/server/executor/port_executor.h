@@ -7,6 +7,8 @@
 #include <map>
 #include <vector>
 
+#include "base/memory_budget.h"
+#include "base/remote_reservation.h"
 #include "commands/command_table.h"
 #include "commands/script_engine.h"
 #include "server/acl/acl_log.h"
@@ -40,6 +42,7 @@ struct ExecutorContext {
   bool offers_early_replies = true;
   // Without this thread, every request runs on the caller's, however long it takes.
   OffloadThread* offload_thread = nullptr;
+  MemoryBudget* memory_budget = nullptr;  // Without it, slow requests may allocate any amount.
 };
 
 class PortExecutor : private store::KeyObserver {
@@ -68,6 +71,15 @@ class PortExecutor : private store::KeyObserver {
     return max_bytes -
            std::min<std::size_t>(context_.data_bytes.load(std::memory_order_relaxed), max_bytes);
   }
+  // Each second, a shard may grow by its share of the available memory without asking the other
+  // copies. Returns false if `byte_count` exceeds what is left of that.
+  bool try_use_growth_allowance(std::uint64_t byte_count);
+  // These two return null if the cluster does not support reservations. Each decision schedules the
+  // shard's background work.
+  virtual std::unique_ptr<RemoteReservation> open_memory_reservation(bool /*is_removal*/) {
+    return nullptr;
+  }
+  virtual std::unique_ptr<RemoteReservation> open_log_reservation() { return nullptr; }
 
   // --- The shard copy ---
 
@@ -175,6 +187,8 @@ class PortExecutor : private store::KeyObserver {
 
   const ExecutorContext context_;
   std::uint64_t memory_headroom_bytes_ = UINT64_MAX;
+  std::uint64_t used_allowance_bytes_ = 0;
+  MonotonicTime allowance_renewal_time_ = MonotonicTime::min();
   Router router_;
   ClientPause pause_;
   SubscriptionRegistry subscriptions_;

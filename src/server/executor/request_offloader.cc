@@ -1,5 +1,7 @@
 #include "server/executor/request_offloader.h"
 
+#include <thread>
+
 #include "base/injection.h"
 #include "base/logging.h"
 #include "server/executor/client_executor.h"
@@ -15,6 +17,7 @@ namespace {
 constexpr int kPauseDivisor = 8;
 constexpr Duration kMaxPause = 100ms;
 constexpr Duration kMinLoggedDuration = 100ms;
+constexpr Duration kReservationPollInterval = 250us;
 
 }  // namespace
 
@@ -27,8 +30,9 @@ class RequestOffloader::Execution {
         thread_(*port_.get_context().offload_thread),
         shard_(*port_.find_shard()),
         shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+        resources_(port_, request),
         request_(request),
-        environment_(client, thread_),
+        environment_(client, thread_, resources_),
         client_description_(client.describe_for_log()),
         start_time_(port_.read_clock()),
         transaction_(
@@ -40,14 +44,17 @@ class RequestOffloader::Execution {
   // because that can take as long as the request.
   void run() {
     try {
-      environment_.run_request(request_.get(), transaction_);
+      resources_.run_monitored([&] { environment_.run_request(request_.get(), transaction_); });
       if (transaction_.must_wait()) transaction_.roll_back();
       is_oversized_ = shard::exceeds_record(transaction_);
       if (is_oversized_)
         shard::refuse_oversized_transaction(transaction_, environment_.get_reply_buffer(), 0);
+      if (transaction_.get_effects_bytes() > 0) wait_for_reservations();
     } catch (const RequestStopped& stop) {
       if (!reach_injection_point("bug_keep_writes_of_stopped_request")) transaction_.roll_back();
       stop_cause_ = stop.cause;
+    } catch (const commands::RequestInterruption&) {
+      transaction_.roll_back();
     }
     bool is_finished = false;
     thread_.call_on_worker([&] { is_finished = try_finish(); });
@@ -57,6 +64,18 @@ class RequestOffloader::Execution {
   }
 
  private:
+  // Throws a RequestInterruption if a copy has no room for the result.
+  void wait_for_reservations() {
+    if (!resources_.has_large_result()) return;
+    shard::SpaceDecision decision = shard::SpaceDecision::kPending;
+    while (true) {
+      thread_.call_on_worker([&] { decision = resources_.reserve_space({}); });
+      if (decision == shard::SpaceDecision::kGranted) return;
+      if (decision != shard::SpaceDecision::kPending) throw commands::RequestInterruption();
+      std::this_thread::sleep_for(kReservationPollInterval);
+    }
+  }
+
   bool try_finish() {
     ClientExecutor* const client = environment_.find_client();
     const bool was_cancelled = stop_cause_ && stop_cause_->empty();
@@ -65,13 +84,18 @@ class RequestOffloader::Execution {
     std::vector<Message> messages = environment_.take_messages();
     if (stop_cause_) {
       report_stop(*stop_cause_);
+    } else if (!resources_.get_error().empty()) {
+      std::string().swap(environment_.get_reply_buffer());
+      environment_.get_reply().write_error(resources_.get_error());
     } else {
+      resources_.mark_committed();
       if (!is_oversized_) port_.get_outbox().set_messages(std::move(messages));
       if (duration >= kMinLoggedDuration) {
         log_warning("shard {}: {} of {} delayed the shard for {} ms", shard_.get_id(),
                     describe_request(request_.get()), client_description_, duration / 1ms);
       }
     }
+    resources_.finish_request(environment_.get_reply_buffer().capacity());
     reach_injection_point("offload_finished");
     offloader_.finish_execution(duration);
     client->finish_slow_request(
@@ -108,6 +132,7 @@ class RequestOffloader::Execution {
   OffloadThread& thread_;
   shard::Shard& shard_;
   const shard::Request shard_request_;
+  RequestResources resources_;
   const OwnedRequest request_;
   DetachedEnvironment environment_;
   const std::string client_description_;

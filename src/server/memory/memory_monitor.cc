@@ -41,12 +41,20 @@ void MemoryMonitor::sample_memory() {
   const std::uint64_t total_bytes = std::max(used_bytes, resident_bytes);
   node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
 
+  // Buffers that grow or are released leave about their own size of free, resident pages behind.
+  const std::uint64_t recent_bytes =
+      node_.memory_budget.get_reserved_bytes() + node_.memory_budget.get_released_bytes();
+  const std::uint64_t possible_bytes = std::max(total_bytes, used_bytes + 3 * recent_bytes);
+  needs_immediate_release_ =
+      recent_bytes >= kReportedChangeRatio * limit_bytes && possible_bytes >= limit_bytes;
+
   const Duration time_to_limit =
-      1ms * ((limit_bytes - std::min(total_bytes, limit_bytes)) / kMaxGrowthBytesPerMillisecond);
+      1ms * ((limit_bytes - std::min(possible_bytes, limit_bytes)) / kMaxGrowthBytesPerMillisecond);
   timer_.start_after(std::clamp(time_to_limit, kMinSampleInterval, kMaxSampleInterval));
   const MonotonicTime now = MonotonicClock::now();
-  if (now - last_reclaim_time_ >=
-          std::clamp(time_to_limit, kMinReclaimInterval, kMaxReclaimInterval) &&
+  const bool is_reclaim_due = now - last_reclaim_time_ >=
+                              std::clamp(time_to_limit, kMinReclaimInterval, kMaxReclaimInterval);
+  if ((is_reclaim_due || needs_immediate_release_ != has_immediate_release_) &&
       !is_reclaiming_.exchange(true)) {
     last_reclaim_time_ = now;
     reclaim_pool_.submit([this] { reclaim_memory(); });
@@ -55,6 +63,10 @@ void MemoryMonitor::sample_memory() {
 
 void MemoryMonitor::reclaim_memory() {
   const std::uint64_t released_bytes = node_.memory_budget.get_released_bytes();
+  if (const bool is_needed = needs_immediate_release_; is_needed != has_immediate_release_) {
+    store::set_immediate_buffer_release(is_needed);
+    has_immediate_release_ = is_needed;
+  }
   const bool is_defragmenting = node_.defragmenting_worker_count > 0;
   const store::HeapUsage usage = store::measure_heap();
   const MonotonicTime now = MonotonicClock::now();
@@ -65,10 +77,6 @@ void MemoryMonitor::reclaim_memory() {
   }
   if (HeapPolicy::should_release_pages(usage, node_.is_near_memory_limit)) {
     store::release_free_pages();
-  }
-  if (node_.is_near_memory_limit &&
-      released_bytes >= kReportedChangeRatio * node_.self.max_memory_bytes) {
-    store::release_free_buffer_pages();
   }
   returned_bytes_ = released_bytes;
   if (now >= next_advice_time_) {

@@ -26,6 +26,9 @@ class MemoryMonitor {
   std::atomic<bool> is_reclaiming_ = false;
   // The last reclaim_memory() has returned this much of the memory that reservations had released.
   std::atomic<std::uint64_t> returned_bytes_ = 0;
+  // See store::set_immediate_buffer_release().
+  std::atomic<bool> needs_immediate_release_ = false;
+  std::atomic<bool> has_immediate_release_ = false;
 
   // These belong to the thread of `reclaim_pool_`.
   HeapPolicy policy_;

@@ -29,10 +29,10 @@ TEST_F(MemoryBudgetTest, RefusalKeepsTheOldSizeAndTheOtherReservations) {
 TEST_F(MemoryBudgetTest, ReadsLeaveRoomForRepliesAndRequests) {
   ASSERT_TRUE(read_.try_resize(budget_.get_available_bytes(MemoryUse::kRead)));
   MemoryReservation output(&budget_, MemoryUse::kOutput);
-  EXPECT_TRUE(output.try_resize(30 * kMiB));
+  EXPECT_TRUE(output.try_resize(40 * kMiB));
   EXPECT_TRUE(budget_.is_exhausted(MemoryUse::kRead));
   EXPECT_EQ(budget_.get_available_bytes(MemoryUse::kInput), 10 * kMiB);
-  EXPECT_EQ(budget_.get_preemptable_bytes(), 630 * kMiB);
+  EXPECT_EQ(budget_.get_preemptable_bytes(), 640 * kMiB);
 }
 
 TEST_F(MemoryBudgetTest, GrowingDataExhaustsTheBudgetButLeavesTheMargin) {
@@ -45,11 +45,11 @@ TEST_F(MemoryBudgetTest, GrowingDataExhaustsTheBudgetButLeavesTheMargin) {
 
 TEST_F(MemoryBudgetTest, ReservedAndReleasedMemoryIsNotCountedAsUsed) {
   read_.resize(600 * kMiB);
-  budget_.record_resident_bytes(1010 * kMiB);
-  EXPECT_EQ(budget_.get_used_bytes(), 410 * kMiB);
+  budget_.record_resident_bytes(1040 * kMiB);
+  EXPECT_EQ(budget_.get_used_bytes(), 440 * kMiB);
   read_.resize(0);
-  budget_.record_resident_bytes(1010 * kMiB);
-  EXPECT_EQ(budget_.get_used_bytes(), 410 * kMiB);
+  budget_.record_resident_bytes(1040 * kMiB);
+  EXPECT_EQ(budget_.get_used_bytes(), 440 * kMiB);
   budget_.forget_released_bytes(budget_.get_released_bytes());
   budget_.record_resident_bytes(450 * kMiB);
   EXPECT_EQ(budget_.get_used_bytes(), 450 * kMiB);

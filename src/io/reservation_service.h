@@ -1,0 +1,24 @@
+// Serves a node's ReservationLedger on its peer port. Peers use it from ClusterVersion::k2 on.
+#pragma once
+
+#include <functional>
+
+#include "base/reservation_ledger.h"
+#include "io/peer_listener.h"
+
+namespace keelkv::io {
+
+inline constexpr std::string_view kReservationServiceName = "reservations";
+
+struct ReservationReply {
+  static constexpr std::string_view kSchema = "keelkv.schema.ReservationReply";
+  std::uint64_t id = 0;
+  std::uint64_t total_bytes = 0;  // This repeats the request.
+  ReservationDecision decision = ReservationDecision::kGranted;
+};
+
+// `get_capacity` runs on the event loop of the listener.
+PeerListener::Service make_reservation_service(
+    std::function<ReservationLedger::Capacity()> get_capacity);
+
+}  // namespace keelkv::io

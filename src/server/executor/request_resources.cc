@@ -1,0 +1,260 @@
+#include "server/executor/request_resources.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <thread>
+
+#include "base/injection.h"
+#include "commands/interruption.h"
+#include "server/executor/access_policy.h"
+#include "server/executor/port_executor.h"
+#include "store/heap.h"
+
+namespace keelkv::server {
+
+using shard::SpaceDecision;
+
+namespace {
+
+// A request that needs less than this is never refused, and reservations change in such steps.
+constexpr std::uint64_t kStepBytes = 256 * kKiB;
+// Freed pages stay resident for a moment, so they stay reserved. From this part of the memory limit
+// on, the request returns them to the kernel instead.
+constexpr std::uint64_t kPurgeDivisor = 128;
+// A write's argument is copied into the request, the value and the effects.
+constexpr std::uint64_t kCopiesPerArgument = 3;
+constexpr std::uint64_t kOverheadBytesPerArgument = 48;
+// A write waits this long for reads and stalled clients to release memory.
+constexpr int kMaxPreemptionMilliseconds = 1000;
+// A larger result takes too long to build for the port's growth allowance to cover it.
+constexpr std::uint64_t kMaxAllowanceBytes = 4 * kMiB;
+// The margin of a log node covers this much of every shard's group.
+constexpr std::uint64_t kUnreservedLogBytes = 512 * kKiB;
+
+std::uint32_t merge_flags(const AtomicRequest& request) {
+  std::uint32_t flags = request.is_block() ? 0 : request.spec->flags;
+  for (const QueuedCommand& command : request.block) flags |= command.spec->flags;
+  // A read with a token stores its reply.
+  const bool stores_reply = request.token != nullptr && (flags & kWriteFlags) == 0;
+  return stores_reply ? commands::kWrite | commands::kDenyOom : flags;
+}
+
+// A script may write anything, so it does not count as a removal.
+bool is_removal(std::uint32_t flags) {
+  return (flags & (kWriteFlags | commands::kDenyOom)) == commands::kWrite;
+}
+
+std::uint64_t count_argument_bytes(const AtomicRequest& request) {
+  std::uint64_t byte_count = 0;
+  const auto add_arguments = [&byte_count](commands::Arguments arguments) {
+    for (const std::string_view word : arguments) {
+      byte_count += word.size() + kOverheadBytesPerArgument;
+    }
+  };
+  if (!request.is_block()) add_arguments(request.arguments);
+  for (const QueuedCommand& command : request.block) add_arguments(command.arguments.get());
+  return byte_count;
+}
+
+SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t needed_bytes,
+                           SpaceDecision refusal) {
+  if (reservation.is_refused()) return refusal;
+  return reservation.get_granted_bytes() >= needed_bytes ? SpaceDecision::kGranted
+                                                         : SpaceDecision::kPending;
+}
+
+}  // namespace
+
+RequestResources::RequestResources(PortExecutor& port, const AtomicRequest& request)
+    : port_(port),
+      budget_(reach_injection_point("bug_skip_memory_reservation")
+                  ? nullptr
+                  : port.get_context().memory_budget),
+      flags_(merge_flags(request)),
+      argument_bytes_(count_argument_bytes(request)),
+      max_result_bytes_(is_removal(flags_) ? UINT64_MAX : port.get_available_memory_bytes()),
+      local_memory_(budget_, (flags_ & kWriteFlags) != 0 ? MemoryUse::kWrite : MemoryUse::kRead) {}
+
+RequestResources::~RequestResources() {
+  if (budget_ != nullptr &&
+      local_memory_.get_size_bytes() > budget_->get_limit_bytes() / kPurgeDivisor) {
+    store::release_free_pages();
+    store::release_free_buffer_pages();
+  }
+}
+
+void RequestResources::run_monitored(absl::FunctionRef<void()> execute) {
+  // The worker has already made the first copy of the arguments.
+  initial_allocated_bytes_ =
+      store::measure_thread_allocations() - static_cast<std::int64_t>(argument_bytes_);
+  const Scope scope(this);
+  const absl::Cleanup account_final_size = [this] {
+    const std::uint64_t allocated_bytes = measure_allocations();
+    shrink_reservation(allocated_bytes);
+    local_memory_.resize(allocated_bytes);
+  };
+  check_work((flags_ & kWriteFlags) != 0 ? (kCopiesPerArgument - 1) * argument_bytes_ : 0);
+  if ((flags_ & commands::kDenyOom) != 0) result_bytes_ = argument_bytes_;
+  execute();
+}
+
+std::uint64_t RequestResources::measure_allocations() const {
+  return std::max<std::int64_t>(store::measure_thread_allocations() - initial_allocated_bytes_, 0);
+}
+
+void RequestResources::record_remote_free(std::size_t byte_count) {
+  initial_allocated_bytes_ += static_cast<std::int64_t>(byte_count);
+}
+
+void RequestResources::check_work(std::size_t byte_count) {
+  if (is_interrupted_) throw commands::RequestInterruption();
+  const std::uint64_t needed_bytes = (measure_allocations() + byte_count) / kStepBytes * kStepBytes;
+  shrink_reservation(needed_bytes);
+  if (budget_ == nullptr || needed_bytes == 0) return;
+  const std::uint64_t size_bytes = std::max(needed_bytes, local_memory_.get_size_bytes());
+  if (try_reserve(size_bytes) ||
+      (local_memory_.get_use() == MemoryUse::kWrite && preempt_other_uses(size_bytes))) {
+    return;
+  }
+  record_refusal(SpaceDecision::kOutOfMemory);
+  throw commands::RequestInterruption();
+}
+
+void RequestResources::shrink_reservation(std::uint64_t needed_bytes) {
+  if (budget_ == nullptr ||
+      local_memory_.get_size_bytes() <= needed_bytes + budget_->get_limit_bytes() / kPurgeDivisor) {
+    return;
+  }
+  store::release_thread_pages();
+  local_memory_.resize(needed_bytes);
+}
+
+// Makes large reads fail and stalled clients leave, and waits for their memory. Returns false if
+// that cannot help, or has not helped.
+bool RequestResources::preempt_other_uses(std::uint64_t needed_bytes) {
+  const auto added_bytes = static_cast<std::int64_t>(needed_bytes - local_memory_.get_size_bytes());
+  if (added_bytes > budget_->get_preemptable_bytes()) return false;
+  budget_->add_demand(added_bytes);
+  const absl::Cleanup remove_demand = [&] { budget_->add_demand(-added_bytes); };
+  for (int count = 0; count < kMaxPreemptionMilliseconds && !is_interrupted_ &&
+                      added_bytes <= budget_->get_preemptable_bytes();
+       ++count) {
+    std::this_thread::sleep_for(1ms);
+    if (try_reserve(needed_bytes)) return true;
+  }
+  return false;
+}
+
+// A reservation that does not grow still fails if the data has grown into it.
+bool RequestResources::try_reserve(std::uint64_t needed_bytes) {
+  return local_memory_.try_resize(needed_bytes) && !budget_->is_exhausted(local_memory_.get_use());
+}
+
+void RequestResources::reserve_result_memory(std::size_t byte_count) {
+  result_bytes_ += byte_count;
+  if (result_bytes_ > std::max(max_result_bytes_, kStepBytes) &&
+      !reach_injection_point("bug_skip_memory_reservation")) {
+    record_refusal(SpaceDecision::kOutOfMemory);
+  }
+  check_work(byte_count);
+}
+
+bool RequestResources::has_large_result() const { return result_bytes_ > kStepBytes; }
+
+void RequestResources::record_refusal(SpaceDecision refusal) {
+  SpaceDecision no_refusal = SpaceDecision::kGranted;
+  if (refusal_.compare_exchange_strong(no_refusal, refusal) && budget_ != nullptr) {
+    budget_->record_refusal();
+  }
+  interrupt_request();
+}
+
+std::string_view RequestResources::get_error() const {
+  if (refusal_ == SpaceDecision::kGranted) return {};
+  if (refusal_ == SpaceDecision::kOutOfLogSpace) {
+    return "OOM the disks of the log nodes have no room for the result; nothing was changed";
+  }
+  return is_removal(flags_) ? "OOM a removal of this size needs more memory than 'maxmemory' "
+                              "leaves; nothing was changed. Remove fewer elements at a time."
+                            : "OOM the request would exceed 'maxmemory'; nothing was changed";
+}
+
+SpaceDecision RequestResources::reserve_space(const shard::SpaceUsage& usage) {
+  if (refusal_ != SpaceDecision::kGranted) return refusal_;
+  const std::uint64_t result_bytes = std::max<std::uint64_t>(result_bytes_, usage.built_bytes);
+  const SpaceDecision decision = std::max(reserve_copy_memory(result_bytes),
+                                          reserve_log_space(usage.logged_bytes, result_bytes));
+  if (decision > SpaceDecision::kPending) {
+    record_refusal(decision);
+  } else if (decision == SpaceDecision::kGranted && usage.built_bytes > built_bytes_) {
+    // From now on, the built values count as data.
+    built_bytes_ = usage.built_bytes;
+    local_memory_.release_bytes(built_bytes_);
+  }
+  return decision;
+}
+
+SpaceDecision RequestResources::reserve_copy_memory(std::uint64_t needed_bytes) {
+  if (needed_bytes <= allowance_bytes_ || reach_injection_point("bug_skip_memory_reservation")) {
+    return SpaceDecision::kGranted;
+  }
+  // Ordinary writes do not wait for a reservation, and can use up the memory that it was promised.
+  if (needed_bytes > kStepBytes && !is_removal(flags_) &&
+      (needed_bytes > max_result_bytes_ || port_.get_available_memory_bytes() == 0)) {
+    return SpaceDecision::kOutOfMemory;
+  }
+  if (!copy_memory_ && needed_bytes <= kMaxAllowanceBytes &&
+      port_.try_use_growth_allowance(needed_bytes - allowance_bytes_)) {
+    allowance_bytes_ = needed_bytes;
+    return SpaceDecision::kGranted;
+  }
+  if (needed_bytes <= kStepBytes) return SpaceDecision::kGranted;
+  if (!copy_memory_) copy_memory_ = port_.open_memory_reservation(is_removal(flags_));
+  if (!copy_memory_) return SpaceDecision::kGranted;
+  // The surplus spares a result that outgrows its estimate a round trip for each step.
+  if (needed_bytes > copy_memory_->get_requested_bytes()) {
+    copy_memory_->request_bytes(
+        std::max(needed_bytes, copy_memory_->get_requested_bytes() / 16 * 17));
+  }
+  return get_decision(*copy_memory_, needed_bytes, SpaceDecision::kOutOfMemory);
+}
+
+// The log can be trimmed only after a snapshot, which holds the result a second time. Compression
+// usually halves a result, so its memory is the first estimate of both.
+SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
+                                                  std::uint64_t result_bytes) {
+  const std::uint64_t estimated_bytes =
+      std::max(is_removal(flags_) ? 0 : result_bytes, 2 * logged_bytes);
+  if (logged_bytes == 0 || estimated_bytes <= kUnreservedLogBytes ||
+      reach_injection_point("bug_skip_log_reservation")) {
+    return SpaceDecision::kGranted;
+  }
+  const bool is_small = logged_bytes <= kUnreservedLogBytes;
+  if (!is_small &&
+      port_.find_shard()->get_log_session().get_status().space_level != SpaceLevel::kAvailable) {
+    return SpaceDecision::kOutOfLogSpace;
+  }
+  if (!log_space_) log_space_ = port_.open_log_reservation();
+  if (!log_space_) return SpaceDecision::kGranted;
+  log_space_->set_used_bytes(logged_bytes);
+  // An extension is requested early, so that it is granted before the fragments need it.
+  const std::uint64_t surplus_bytes = 4 * kUnreservedLogBytes + estimated_bytes / 32;
+  if (estimated_bytes + surplus_bytes > log_space_->get_requested_bytes()) {
+    log_space_->request_bytes(estimated_bytes + 2 * surplus_bytes);
+  }
+  return is_small ? SpaceDecision::kGranted
+                  : get_decision(*log_space_, 2 * logged_bytes, SpaceDecision::kOutOfLogSpace);
+}
+
+void RequestResources::mark_committed() {
+  if (copy_memory_) copy_memory_->mark_committed();
+  if (log_space_) log_space_->mark_committed();
+}
+
+void RequestResources::finish_request(std::size_t reply_bytes) {
+  copy_memory_.reset();
+  log_space_.reset();
+  if (reply_bytes > 0) local_memory_.release_bytes(reply_bytes);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,203 @@
+"""Work that needs much memory or log space reserves it, and only that work fails at the limit."""
+
+import random
+import socket
+import time
+
+import pytest
+
+from harness import SITES, Connection, ReplyError, encode_command, wait_until
+from harness.large_values import fill_key, fill_sorted_set
+from harness.limits import (
+    MIB,
+    check_peak_memory,
+    execute_concurrently,
+    is_out_of_memory,
+    record_write_failures,
+)
+from harness.metrics import get_metrics_address, read_metrics
+
+MAX_MEMORY_BYTES = 192 * MIB
+SETTINGS = {"data_nodes.max_memory": "192MiB"}
+
+
+def connect_to_primaries(cluster, shard_count):
+    """Returns a connection and a hash tag for each shard."""
+    return [
+        (cluster.connect_to_primary(shard_id), f"{{{cluster.find_key_in_shard(shard_id)}}}")
+        for shard_id in range(shard_count)
+    ]
+
+
+def fill_hash(connection, key, field_count, value_bytes=1000):
+    fill_key(connection, "HSET", key, field_count, lambda index: (index, "x" * value_bytes))
+
+
+def wait_until_nothing_is_reserved(cluster):
+    addresses = [get_metrics_address(cluster, f"data-{site}1") for site in SITES]
+    wait_until(
+        lambda: not any(read_metrics(node)["keelkv_reserved_memory_bytes"] for node in addresses),
+        "every reservation is released",
+    )
+
+
+def open_stalled_readers(address, key, connection_count):
+    readers = [Connection(address) for _ in range(connection_count)]
+    for reader in readers:
+        reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        reader.socket.sendall(encode_command("READONLY") + encode_command("GET", key) * 100)
+    return readers
+
+
+def test_concurrent_stores_cannot_fill_the_log_disks(start_cluster):
+    cluster = start_cluster(
+        shard_count=6, settings={"log_nodes.max_disk_size": "192MiB", "log.journal_size": "16MiB"}
+    )
+    primaries = connect_to_primaries(cluster, 6)
+    generator = random.Random(1)
+    for connection, tag in primaries:
+        fill_key(connection, "SADD", tag, 60_000, lambda _: [generator.randbytes(200)])
+    with record_write_failures(cluster.connect_to_primary(), primaries[0][1] + "probe") as failures:
+        replies = execute_concurrently(
+            [(connection, ("SUNIONSTORE", tag + "new", tag)) for connection, tag in primaries]
+        )
+    assert not failures
+    assert 60_000 in replies and any(map(is_out_of_memory, replies))
+    for (connection, tag), reply in zip(primaries, replies):
+        assert reply == 60_000 or "disks of the log nodes" in reply.message
+        assert connection.execute("SCARD", tag + "new") == (60_000 if reply == 60_000 else 0)
+    log_nodes = [f"log-{site}1" for site in SITES]
+    cluster.kill_nodes(*log_nodes)
+    cluster.start_nodes(*log_nodes)
+    with cluster.create_client() as client:
+        for _, tag in primaries:
+            assert client.execute("DEL", tag) == 1
+
+
+def test_stalled_readers_make_no_write_fail(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "{t}value", "x" * 256 * 1024)
+        fill_sorted_set(connection, "{t}board", 400_000)
+        shard = cluster.wait_until_replicated()["shards"][0]
+        with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+            readers = [
+                reader
+                for copy in (shard["primary"], shard["replicas"][0])
+                for reader in open_stalled_readers(copy["address"], "{t}value", 400)
+            ]
+            time.sleep(1.5)
+            assert connection.execute("SET", "{t}other", "y" * 256 * 1024) == "OK"
+            assert connection.execute("GET", "{t}other") == "y" * 256 * 1024
+            assert connection.execute("ZUNIONSTORE", "{t}new", 1, "{t}board") == 400_000
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+    for reader in readers:
+        reader.close()
+    wait_until_nothing_is_reserved(cluster)
+
+
+def test_request_that_does_not_fit_is_refused(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+        with cluster.connect_to_primary() as connection:
+            with pytest.raises(ConnectionError):
+                connection.send_command("SET", "key", b"x" * 300 * MIB)
+            assert is_out_of_memory(connection.read_reply())
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
+def test_sort_space_and_results_of_a_block_are_reserved(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    connections = [cluster.connect_to_primary() for _ in range(4)]
+    fill_sorted_set(connections[0], "{t}board", 1_000_000)
+    sort = ("SORT_RO", "{t}board", "ALPHA", "LIMIT", 0, 1)
+    stores = [("ZUNIONSTORE", f"{{t}}{index}", 1, "{t}board") for index in range(20)]
+    with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+        replies = execute_concurrently([(connection, sort) for connection in connections])
+        assert ["p00000000000"] in replies
+        assert all(reply == ["p00000000000"] or is_out_of_memory(reply) for reply in replies)
+        assert is_out_of_memory(
+            connections[0].execute_pipeline([("MULTI",), *stores, ("EXEC",)])[-1]
+        )
+        assert connections[0].execute("EXISTS", "{t}0") == 0
+    assert not failures
+    wait_until(lambda: connections[0].execute_pipeline(stores[:1]) == [1_000_000], "one store fits")
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+    wait_until_nothing_is_reserved(cluster)
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [("COPY",), ("EVAL", "return redis.call('COPY', KEYS[1], KEYS[2])", 2)],
+    ids=["command", "script"],
+)
+def test_concurrent_copies_reserve_their_eventual_cost_on_every_node(start_cluster, prefix):
+    cluster = start_cluster(shard_count=3, settings=SETTINGS)
+    primaries = connect_to_primaries(cluster, 3)
+    for connection, tag in primaries:
+        fill_hash(connection, tag, 26_000)
+    cluster.wait_until_replicated()
+    with record_write_failures(cluster.connect_to_primary(), primaries[0][1] + "probe") as failures:
+        replies = execute_concurrently(
+            [(connection, (*prefix, tag, tag + "copy")) for connection, tag in primaries]
+        )
+        assert {"OOM" if is_out_of_memory(reply) else reply for reply in replies} == {1, "OOM"}
+        connection, tag = primaries[replies.index(1)]
+        assert connection.execute("HDEL", tag + "copy", 0) == 1
+        time.sleep(0.5)
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
+def test_silent_site_only_delays_a_reservation(cluster):
+    with cluster.connect_to_primary() as connection:
+        fill_sorted_set(connection, "{t}board", 300_000)
+        cluster.pause_nodes(cluster.get_site(cluster.get_shard()["replicas"][0]["node"]))
+        assert connection.execute("ZUNIONSTORE", "{t}new", 1, "{t}board") == 300_000
+
+
+def test_large_store_in_a_block_with_a_batch_has_no_size_limit(cluster):
+    members = [word for index in range(1030) for word in (index, index)]
+    block = [("BITOP", "NOT", "{t}new", "{t}bits"), ("ZADD", "{t}board", *members)]
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SETRANGE", "{t}bits", 40 * MIB - 1, "x")
+        replies = connection.execute_pipeline([("MULTI",), *[block[0]] * 2, *block, ("EXEC",)])
+        assert replies[-1] == [40 * MIB] * 3 + [1030]
+
+
+def test_large_pop_with_a_token_works_at_the_limit(cluster):
+    with cluster.connect_to_primary() as connection:
+        fill_key(connection, "RPUSH", "{t}list", 40_000, lambda index: [f"{index:030}"])
+        connection.execute("CONFIG", "SET", "maxmemory", 1)
+        wait_until(
+            lambda: isinstance(connection.execute_pipeline([("SET", "key", 1)])[0], ReplyError),
+            "SET is refused",
+        )
+        expected = [f"{index:030}" for index in range(20_000)]
+        for _ in range(2):
+            assert connection.execute("IDEMPOTENT", "{t}1", "LPOP", "{t}list", 20_000) == expected
+
+
+def test_long_reads_delay_no_other_work_and_end_with_their_clients(start_cluster):
+    cluster = start_cluster(shard_count=6)
+    shards = cluster.get_status()["shards"]
+    node_name = shards[0]["primary"]["node"]
+    primaries = connect_to_primaries(cluster, 6)
+    local_primaries = [primaries[s["id"]] for s in shards if s["primary"]["node"] == node_name]
+    for connection, tag in local_primaries:
+        fill_sorted_set(connection, tag, 300_000)
+    # Each of these reads would take minutes.
+    intersection = ("ZINTERCARD", 70_000, *[local_primaries[0][1]] * 70_000)
+    readers = [cluster.connect_to_primary() for _ in range(8)]
+    for reader in readers:
+        reader.send_command(*intersection)
+    time.sleep(0.2)
+    for connection, tag in local_primaries:
+        assert connection.execute("ZREMRANGEBYRANK", tag, 0, 19_999) == 20_000
+    assert len(local_primaries[1][0].execute("ZRANGE", local_primaries[1][1], 0, 49_999)) == 50_000
+    for reader in readers:
+        reader.socket.shutdown(socket.SHUT_WR)
+    assert all("was cancelled" in reader.read_reply().message for reader in readers)
+    assert len(local_primaries[0][0].execute("ZRANGE", local_primaries[0][1], 0, 49_999)) == 50_000
