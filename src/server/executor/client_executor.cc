@@ -51,6 +51,12 @@ void ClientExecutor::use_gateway() {
   gateway_client_ = std::make_unique<GatewayClient>(get_port_executor().get_gateway(), *this);
 }
 
+void ClientExecutor::wait_for_current_users() {
+  state_.enter_state(kExecuting);
+  state_.enter_state(kAuthorizing);
+  get_port_executor().confirm_users(get_id(), get_shard().get_options().reply_timeout);
+}
+
 bool ClientExecutor::require_current_users(const CommandSpec& spec, Arguments arguments) {
   using Decision = ClientAuthorization::Decision;
   std::optional<std::uint32_t> transaction_flags;

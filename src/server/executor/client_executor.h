@@ -74,6 +74,8 @@ class ClientExecutor : public ClientEnvironment {
     if (gateway_client_) return gateway_client_->get_buffered_bytes();
     return forwarded_client_ == nullptr ? 0 : forwarded_client_->get_buffered_bytes();
   }
+  // Delays the next request until this node's users are current. Precondition: the state is kIdle.
+  void wait_for_current_users();
   // Takes RESP bytes as if they had been read from a socket.
   virtual void append_input(std::string_view bytes) = 0;
   // Disconnects the client, and discards its pending replies.

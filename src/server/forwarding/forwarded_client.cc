@@ -65,6 +65,9 @@ bool ForwardedClient::apply_state(const Item& item) {
   user_name_ = std::move(state->user_name);
   user_id_ = state->user_id;
   apply_users();
+  // The gateway may have learned of a new user before this node.
+  if (executor_->get_user() == nullptr && !executor_->has_pending_request())
+    executor_->wait_for_current_users();
   executor_->get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3
                                                       : resp::Protocol::kResp2);
   executor_->set_view(state->view);
