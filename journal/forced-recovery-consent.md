@@ -32,3 +32,11 @@ A 0.2.0 data node ignores the names.
 The permission lasted 10 s even if another copy won an ordinary election meanwhile, and without limit while the copy
 waited for a snapshot. A second failure in that time was then forced although nobody had been asked. The request now
 ends when the copy has applied a record of a live leader's epoch.
+
+## An epoch that only copies remembered
+
+One of 2,000 new seeds left two copies on lost records for good. A candidate had won epoch 71530 just as two members were wiped, and
+those copies had heard of it. The forced recovery then chose epoch 68091. A copy recognizes no leader below the highest epoch that it knows, so they never rebuilt.
+
+Letting a copy forget the epoch would not have been enough, because routes never go back to a lower epoch either. A copy now names that epoch in its `Watch`,
+members pass it on, and a candidate or leader goes above it.

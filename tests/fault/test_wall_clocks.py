@@ -8,10 +8,15 @@ import pytest
 
 from harness import Connection, ReplyError, wait_until
 from harness.metrics import get_metrics_address, read_metrics
+from harness.paths import KEELKV_INSTRUMENTED
 
 HOUR_S = 3600
 # Covers rounding, and the delay of a clock sample on a busy machine.
 CLOCK_ERROR_MS = 1000
+SHORT_DEADLINE_BUG = {
+    "executable": KEELKV_INSTRUMENTED,
+    "environment": {"KEELKV_ENABLE": "bug_keep_short_deadlines"},
+}
 
 
 def read_time_ms():
@@ -32,8 +37,8 @@ def list_clock_problems(cluster):
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(has_clock_shim=True)
+def cluster(start_cluster, request):
+    return start_cluster(has_clock_shim=True, **getattr(request, "param", {}))
 
 
 @pytest.mark.parametrize("role", ["data", "log"])
@@ -109,7 +114,7 @@ def suspend_primary(cluster):
     return suspend
 
 
-def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, suspend_primary):
+def check_lifetimes_after_suspension(cluster, suspend_primary):
     lifetime_ms = 1_800_000
     writes = [
         ("SET", "{a}session", 1, "PX", lifetime_ms),
@@ -135,6 +140,21 @@ def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, susp
             client.execute(*write)
         wait_until(lambda: min(read_deadlines()) >= min_deadline_ms, "no deadline is early", 10)
         assert client.execute("PEXPIRETIME", "{a}earlier") == earlier_deadline_ms
+
+
+def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, suspend_primary):
+    check_lifetimes_after_suspension(cluster, suspend_primary)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("cluster", [SHORT_DEADLINE_BUG], indirect=True)
+def test_lifetime_check_catches_deliberate_bug(cluster, suspend_primary):
+    with pytest.raises(TimeoutError, match="no deadline is early"):
+        # A clock sample can arrive before the writes, which then need no extension.
+        for _ in range(20):
+            check_lifetimes_after_suspension(cluster, suspend_primary)
+            with cluster.create_client() as client:
+                client.execute("DEL", "{a}copy")
 
 
 def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster, suspend_primary):

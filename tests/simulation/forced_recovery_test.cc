@@ -84,6 +84,25 @@ TEST_P(ForcedRecovery, RequestEndsOnceAnotherCopyServes) {
 
 INSTANTIATE_TEST_SUITE_P(, ForcedRecovery, testing::Bool(), ForcedRecovery::get_run_name);
 
+// Promises of members that were wiped since can elect a leader that only one copy hears of.
+TEST_F(LogScenario, LeaderRaisesEpochAboveOneThatOnlyCopyRemembers) {
+  start();
+  constexpr Epoch kForgottenEpoch = 5000;
+  cluster_->get_network().cut_path("log-c1", "data-a1");
+  run_for(2s);
+  const log::Lead lead{kForgottenEpoch, 1, "data-b1", *cluster_->find_membership(kShardId)};
+  get_log_node(kSiteC).get_service()->handle_message(
+      /*connection=*/0, encode(kShardId) + encode(log::MessageBody(lead)));
+  run_for(100ms);
+  ASSERT_EQ(get_session(kSiteC).get_epoch(), kForgottenEpoch);
+  get_log_node(kSiteC).wipe_disk();
+  get_log_node(kSiteC).start();
+  cluster_->get_network().restore_path("log-c1", "data-a1");
+  run_for(4s);
+  EXPECT_EQ(get_session(kSiteC).get_status().leader_name, "data-a1");
+  EXPECT_TRUE(get_session(kSiteC).get_status().has_live_leader);
+}
+
 // Sites a and b fail after log-c1 has missed a commit, and site b returns with a rebooted log node.
 // The parameter says whether its disk was rolled back too, which no running node can tell.
 class RebootAfterLossOfTwoSites : public LogScenario, public testing::WithParamInterface<bool> {};

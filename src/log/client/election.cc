@@ -134,8 +134,8 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     for (MemberReports* statuses : {&reports, &predecessor_reports}) {
       const LogStatus*& status = (*statuses)[index];
       if (status == nullptr) continue;
-      highest_epoch =
-          std::max({highest_epoch, status->state.promised_epoch, status->latest_commit.epoch});
+      highest_epoch = std::max({highest_epoch, status->state.promised_epoch,
+                                status->latest_commit.epoch, status->watcher_epoch});
       if (is_leased_to_other(*status, input)) {
         status = nullptr;
         has_foreign_lease = true;

@@ -176,7 +176,7 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
     }
     needs_reconfiguration |= status->incarnation != member.incarnation ||
                              status->state.promised_epoch > epoch ||
-                             status->latest_commit.epoch > epoch;
+                             status->latest_commit.epoch > epoch || status->watcher_epoch > epoch;
   }
   next_exclusion_ =
       exclusion_policy_.choose_exclusion(exclusion_, membership_, get_reports(membership_), now);

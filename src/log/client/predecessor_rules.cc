@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/injection.h"
-
 namespace keelkv::log {
 namespace {
 
@@ -30,11 +28,8 @@ Electorate select_electorate(const Membership& membership, const MemberReports& 
     const Member& successor = membership[index];
     const LogStatus* status = predecessor_reports[index];
     if (status == nullptr || !can_vote_for(status->state, status->incarnation, successor) ||
+        !has_never_voted(successor, reports[index]) ||
         is_predecessor_disputed(successor, reports)) {
-      continue;
-    }
-    if (!has_never_voted(successor, reports[index]) &&
-        !reach_injection_point("bug_count_predecessor_alone")) {
       continue;
     }
     Member& voter = electorate.membership[index];

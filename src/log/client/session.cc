@@ -277,6 +277,7 @@ Watch Session::make_watch(const MemberTracker::Peer& peer) const {
     watch.tie_breaker = {options.node_name, proposer_};
   }
   watch.machine_id = options.machine_id;
+  watch.leader_epoch = status_.leader_epoch;
   watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
   return watch;
 }

@@ -203,6 +203,7 @@ void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});
   watcher->watch_time = context_.environment.get_time();
   watcher->is_member = watch.is_member;
+  watcher->leader_epoch = watch.leader_epoch;
   watcher->needs_acknowledgements = watch.needs_acknowledgements && watch.is_member;
   // A copy on this machine would not outlast a reboot.
   if (are_different_machines(watch.machine_id, context_.options.machine_id)) {
@@ -337,6 +338,7 @@ LogStatus HostedLog::make_status() {
   LogStatus status = acceptor_.get_status(now);
   status.sequence = context_.make_status_sequence(now);
   for (const Watcher& watcher : watchers_) {
+    status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);
     // The choice must not depend on the order in which the watchers have connected.
     if (watcher.tie_breaker.proposer > status.tie_breaker.proposer) {
       status.tie_breaker = watcher.tie_breaker;

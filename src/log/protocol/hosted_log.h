@@ -66,6 +66,7 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     MonotonicTime watch_time;
     bool is_member = false;
     bool needs_acknowledgements = false;
+    Epoch leader_epoch = 0;
     TieBreaker tie_breaker;
   };
   struct CatchUpRead {

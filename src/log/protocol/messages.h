@@ -74,6 +74,7 @@ struct LogStatus {
   std::uint64_t synced_sequence = 0;
   TieBreaker tie_breaker;  // One of the watchers that have offered to be one.
   SpaceLevel space_level = SpaceLevel::kAvailable;
+  Epoch watcher_epoch = 0;  // The highest Watch::leader_epoch among its watchers.
 };
 
 // Asks for the status once.
@@ -111,6 +112,8 @@ struct Watch {
   TieBreaker tie_breaker;    // The copy itself, if it is eligible and in the node's site.
   MachineId machine_id = 0;  // The copy runs on this machine.
   bool needs_acknowledgements = false;  // The copy asks for an AcknowledgementReport per sync.
+  // The highest epoch that the copy knows to have been won. It recognizes no leader of a lower one.
+  Epoch leader_epoch = 0;
 };
 
 struct Unwatch {

@@ -1,0 +1,62 @@
+// A site fails while the member of site a moves from log-a1 to log-a2.
+#include "simulation/log_scenario.h"
+
+namespace keelkv::simulation {
+namespace {
+
+class MemberMove : public LogScenario {
+ protected:
+  SimulatedLogNode& get_successor() { return cluster_->find_log_node("log-a2"); }
+
+  void run_until(const std::function<bool()>& condition) {
+    ASSERT_TRUE(cluster_->get_scheduler().run_until(1s, condition, 100us));
+  }
+};
+
+TEST_F(MemberMove, CompletesWhileSiteIsSilent) {
+  start({.log_nodes_per_site = 2});
+  cluster_->set_site_isolated("b", true);
+  get_session(kSiteA).replace_member(get_successor().get_address());
+  run_for(3s);
+  EXPECT_TRUE(get_successor().get_service()->is_voting(kShardId));
+  EXPECT_TRUE(commits_within(50ms));
+  EXPECT_LT(get_outage_milliseconds(), 10);
+  cluster_->set_site_isolated("b", false);
+}
+
+TEST_F(MemberMove, NamesNoPredecessorBeforeUpgradeIsFinalized) {
+  start({.log_nodes_per_site = 2});
+  get_data_node(kSiteA).get_log_client().set_cluster_version(ClusterVersion::k1);
+  get_session(kSiteA).replace_member(get_successor().get_address());
+  run_until([this] { return get_successor().get_service()->is_voting(kShardId); });
+  const log::LogStatus status = *get_log_node(kSiteB).get_service()->get_status(kShardId);
+  EXPECT_EQ(status.state.membership[kSiteA].node.name, "log-a2");
+  EXPECT_FALSE(status.state.membership[kSiteA].predecessor);
+}
+
+TEST_F(MemberMove, SuccessorReadsLastCommitsFromPredecessor) {
+  start({.log_nodes_per_site = 2});
+  get_data_node(kSiteA).get_application().start_handover(kShardId, "data-b1");
+  run_for(1s);
+  get_session(kSiteB).replace_member(get_successor().get_address());
+  run_until([this] {
+    const log::DiskLog* log = get_successor().find_log(kShardId);
+    return log != nullptr && log->get_end().lsn >= get_history().get_commit_lsn();
+  });
+  Network& network = cluster_->get_network();
+  for (const char* name : {"log-a2", "log-c1"}) network.cut_path("data-b1", name);
+  run_until([this] { return !get_log_node(kSiteA).get_service()->is_voting(kShardId); });
+  cluster_->set_site_isolated("b", true);
+  ASSERT_GT(get_session(kSiteA).get_commit_lsn(),
+            get_successor().find_log(kShardId)->get_end().lsn);
+
+  network.cut_path("log-a1", "log-a2");
+  EXPECT_FALSE(commits_within(800ms));
+  network.restore_path("log-a1", "log-a2");
+  EXPECT_TRUE(commits_within(2s));
+  cluster_->set_site_isolated("b", false);
+  for (const char* name : {"log-a2", "log-c1"}) network.restore_path("data-b1", name);
+}
+
+}  // namespace
+}  // namespace keelkv::simulation
