@@ -8,6 +8,7 @@
 #include "shard/shard.h"
 #include "simulation/forked_operation.h"
 #include "simulation/simulated_links.h"
+#include "store/database_state.h"
 #include "store/defragmenter.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -19,6 +20,19 @@ SlotRange get_initial_slots(const Cluster& cluster, ShardId shard_id) {
   const std::size_t shard_count = cluster.get_options().shard_count;
   return {static_cast<Slot>(shard_id * kSlotCount / shard_count),
           static_cast<Slot>((shard_id + 1) * kSlotCount / shard_count - 1)};
+}
+
+// A request that waits for the merge of such a value would never continue.
+bool has_layer_that_is_never_merged(store::Database& database) {
+  const store::Keyspace& keyspace = database.get_state().keyspace;
+  std::vector<store::Entry*> entries;
+  for (std::size_t id = 0; (id = keyspace.find_nonempty_table(id, kSlotCount)) < kSlotCount; ++id)
+    keyspace.find_table(id)->keys.scan(0, SIZE_MAX / 2, entries);
+  return std::ranges::any_of(entries, [](const store::Entry* entry) {
+    store::Value* const value = entry->get_value();
+    return value != nullptr && !value->is_queued_for_merge() &&
+           value->merge_changes(0) != store::Value::MergeState::kComplete;
+  });
 }
 
 }  // namespace
@@ -433,6 +447,8 @@ bool ShardApplication::has_converged() {
           shard.get_database().get_digest() != primary.get_database().get_digest()) {
         return false;
       }
+      if (has_layer_that_is_never_merged(shard.get_database()))
+        report(*node, "a value has changes that nothing merges");
       if (uses_gateways()) gateway_client_count += copy.get_port().get_gateway().get_client_count();
     }
     // A session that has outlived its client could consume elements.

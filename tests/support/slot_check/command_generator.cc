@@ -49,7 +49,8 @@ const std::array kFamilies{
         .full_reads = {"HMGET $key a b c d e f g h", "HPEXPIRETIME $key FIELDS 8 a b c d e f g h"},
         .reads = {"HMGET $key a b c d e f g h", "HGET $key $member", "HLEN $key",
                   "HPEXPIRETIME $key FIELDS 2 a $member"},
-        .additions = {"HSET $key a $unique",
+        .additions = {"HSETEX $key PXAT $deadline FIELDS 2 a $unique $member $unique",
+                      "HSET $key a $unique",
                       "HSET $key $member $unique $member $unique $member $unique",
                       "HPEXPIREAT $key $deadline FIELDS 3 a $member $member"},
         .writes = {"HINCRBY $key $member 1", "HINCRBY $key a 1", "HDEL $key $member $member",
@@ -107,9 +108,8 @@ Command CommandGenerator::generate_read() {
   return expand_any(draw_index(6) == 0 ? kGenericReads : draw_family().reads, key_index);
 }
 
-Command CommandGenerator::generate_write(UnixMilliseconds now_ms) {
+Command CommandGenerator::generate_write(std::size_t key_index, UnixMilliseconds now_ms) {
   now_ms_ = now_ms;
-  const std::size_t key_index = draw_index(kKeyCount);
   const CommandFamily& family = draw_family();
   // A command that is already blocked ignores a key of another type, which the model does not.
   if (families_.size() == 1 && !family.blocking_writes.empty() && draw_index(10) == 0)

@@ -20,7 +20,8 @@ class CommandGenerator {
                    std::set<UnixMilliseconds>& deadlines);
 
   Command generate_read();
-  Command generate_write(UnixMilliseconds now_ms);
+  // Most writes change only the key at `key_index`.
+  Command generate_write(std::size_t key_index, UnixMilliseconds now_ms);
   // Returns commands that read the whole value and the deadline of a key.
   std::vector<Command> make_full_read(std::size_t key_index);
   std::string get_key_name(std::size_t key_index) const;

@@ -93,10 +93,16 @@ void SlotClient::start_operation() {
 std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t count,
                                                    bool is_write) {
   std::vector<Command> commands;
+  // A block that writes one key leaves the keys that it reads unlocked.
+  const bool writes_one_key = workload_.draw_index(3) > 0;
+  std::size_t key_index = 0;
   while (commands.size() < count) {
-    commands.push_back(is_write && (commands.empty() || workload_.draw_index(3) > 0)
-                           ? group.generator.generate_write(workload_.make_timestamp().time_ms)
-                           : group.generator.generate_read());
+    if (commands.empty() || !writes_one_key)
+      key_index = workload_.draw_index(CommandGenerator::kKeyCount);
+    commands.push_back(
+        is_write && (commands.empty() || workload_.draw_index(3) > 0)
+            ? group.generator.generate_write(key_index, workload_.make_timestamp().time_ms)
+            : group.generator.generate_read());
   }
   return commands;
 }
