@@ -64,7 +64,8 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   void open() {
     progress_ = {};
     expects_authentication_reply_ =
-        open_stream(stream_, pool_.loop_, pool_.endpoint_, *this, pool_.options_);
+        client::open_stream(stream_, pool_.loop_, pool_.endpoint_, *this,
+                            make_connection_options(pool_.endpoint_, pool_.options_)) > 0;
   }
 
   std::size_t handle_input(std::string_view input) override {

@@ -1,36 +1,15 @@
 #include "bench/topology.h"
 
 #include "io/peer_handshake.h"
-#include "resp/reply_parser.h"
-#include "resp/reply_writer.h"
 
 namespace keelkv::bench {
 namespace {
 
-Result<Topology> parse_topology(const resp::Reply& reply, const io::Endpoint& server) {
-  if (reply.is_error() && reply.text.contains("cluster support disabled")) {
-    return Topology{{{0, kSlotCount - 1}, {server}}};
-  }
-  const auto make_reply_error = [&] {
-    return make_error(ErrorCode::kUnavailable, "no slot map in the reply {:.200}",
-                      resp::format_reply(reply));
-  };
-  Topology topology;
-  for (const resp::Reply& row : reply.elements) {
-    if (row.elements.size() < 3) return make_reply_error();
-    const std::uint64_t first = row.elements[0].integer;
-    const std::uint64_t last = row.elements[1].integer;
-    if (first > last || last >= kSlotCount) return make_reply_error();
-    SlotOwners& owners = topology.emplace_back(SlotRange(first, last));
-    for (const resp::Reply& node : std::span(row.elements).subspan(2)) {
-      if (node.elements.size() < 2) return make_reply_error();
-      // An empty host stands for the host that answered.
-      const std::string& host = node.elements[0].text;
-      owners.endpoints.emplace_back(host.empty() ? server.host : host, node.elements[1].integer);
-    }
-  }
-  if (topology.empty()) return make_reply_error();
-  return topology;
+Result<Topology> parse_topology(const Result<resp::Reply>& reply, const io::Endpoint& server) {
+  if (reply) return client::parse_slot_map(*reply, server);
+  if (!reply.error().message.contains("cluster support disabled"))
+    return std::unexpected(reply.error());
+  return Topology{{{0, kSlotCount - 1}, {server}}};
 }
 
 // Returns the site of the node whose port range holds `endpoint`, or the client's if none does.
@@ -43,54 +22,25 @@ const std::string& find_server_site(const io::Endpoint& endpoint, const Options&
 
 }  // namespace
 
-bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                 const io::Endpoint& endpoint, io::StreamHandler& handler, const Options& options) {
-  const io::Credentials& credentials = options.connection;
-  io::StreamOptions stream_options{.tls = credentials.tls};
+client::ConnectionOptions make_connection_options(const io::Endpoint& endpoint,
+                                                  const Options& options) {
+  client::ConnectionOptions connection{.credentials = options.connection};
   const std::string& server_site = find_server_site(endpoint, options);
-  const bool is_relayed = options.relay && server_site != options.client_site;
-  if (is_relayed) {
-    stream_options.preamble = io::encode_relay_frame({options.client_site, server_site, endpoint});
+  if (options.relay && server_site != options.client_site) {
+    connection.relay = options.relay;
+    connection.relay_preamble =
+        io::encode_relay_frame({options.client_site, server_site, endpoint});
   }
-  stream.emplace(loop, is_relayed ? *options.relay : endpoint, handler, std::move(stream_options));
-  if (credentials.password.empty()) return false;
-  resp::ReplyWriter(stream->get_output())
-      .write_bulk_string_array(
-          std::array<std::string_view, 3>{"AUTH", credentials.user, credentials.password});
-  return true;
+  return connection;
 }
 
 TopologyQuery::TopologyQuery(io::EventLoop& loop, const io::Endpoint& endpoint,
                              const Options& options, Callback callback)
-    : endpoint_(endpoint),
-      callback_(std::move(callback)),
-      expects_authentication_reply_(open_stream(stream_, loop, endpoint, *this, options)) {
-  stream_->write("*2\r\n$7\r\nCLUSTER\r\n$5\r\nSLOTS\r\n");
-}
-
-std::size_t TopologyQuery::handle_input(std::string_view input) {
-  std::size_t consumed_bytes = 0;
-  while (stream_) {
-    resp::Reply reply;
-    const resp::ParseResult result = resp::parse_reply(input.substr(consumed_bytes), reply);
-    if (result.status == resp::ParseStatus::kIncomplete) break;
-    if (result.status == resp::ParseStatus::kError) {
-      finish_query(make_error(ErrorCode::kInvalidArgument, "the reply is not valid RESP"));
-      break;
-    }
-    consumed_bytes += result.byte_count;
-    if (!std::exchange(expects_authentication_reply_, false) || reply.is_error()) {
-      finish_query(parse_topology(reply, endpoint_));
-    }
-  }
-  return consumed_bytes;
-}
-
-void TopologyQuery::handle_close(const Error& error) { finish_query(std::unexpected(error)); }
-
-void TopologyQuery::finish_query(const Result<Topology>& topology) {
-  stream_.reset();
-  callback_(topology);
+    : connection_(loop, endpoint, make_connection_options(endpoint, options)) {
+  connection_.send_command({"CLUSTER", "SLOTS"}, reply_);
+  connection_.call_when_idle([this, endpoint, callback = std::move(callback)] {
+    callback(parse_topology(reply_, endpoint));
+  });
 }
 
 namespace {
@@ -105,8 +55,9 @@ Result<Topology> fetch_topology(const Options& options) {
     loop.run_until([&answer] { return answer.has_value(); },
                    MonotonicClock::now() + options.request_timeout);
     if (answer && answer->has_value()) return *answer;
-    failures.push_back(fmt::format("{}: {}", io::format_endpoint(endpoint),
-                                   answer ? answer->error().message : "timed out"));
+    failures.push_back(
+        fmt::format("{}: {}", io::format_endpoint(endpoint),
+                    answer ? client::get_cause(answer->error(), endpoint) : "timed out"));
   }
   return make_error(ErrorCode::kUnavailable, "CLUSTER SLOTS failed on {}",
                     fmt::join(failures, "; "));

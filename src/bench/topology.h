@@ -6,17 +6,13 @@
 #include "base/result.h"
 #include "base/slot.h"
 #include "bench/options.h"
-#include "io/stream.h"
+#include "client/connection.h"
+#include "client/slot_map.h"
 
 namespace keelkv::bench {
 
-struct SlotOwners {
-  SlotRange slots;
-  // The primary, then the replicas.
-  std::vector<io::Endpoint> endpoints;
-};
-
-using Topology = std::vector<SlotOwners>;
+using client::SlotOwners;
+using Topology = client::SlotMap;
 
 // The clients in one site, or all clients if they have no sites.
 struct ClientGroup {
@@ -24,12 +20,12 @@ struct ClientGroup {
   Topology topology;
 };
 
-// Opens a connection and sends AUTH if `options` has a password. Returns whether it did.
-bool open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                 const io::Endpoint& endpoint, io::StreamHandler& handler, const Options& options);
+// A connection to another site goes through the relay, if there is one.
+client::ConnectionOptions make_connection_options(const io::Endpoint& endpoint,
+                                                  const Options& options);
 
 // Asks one server for CLUSTER SLOTS. A server without cluster support owns every slot.
-class TopologyQuery final : private io::StreamHandler {
+class TopologyQuery {
  public:
   using Callback = std::function<void(const Result<Topology>& topology)>;
 
@@ -38,14 +34,8 @@ class TopologyQuery final : private io::StreamHandler {
                 Callback callback);
 
  private:
-  std::size_t handle_input(std::string_view input) override;
-  void handle_close(const Error& error) override;
-  void finish_query(const Result<Topology>& topology);
-
-  const io::Endpoint endpoint_;
-  const Callback callback_;
-  std::optional<io::Stream> stream_;
-  bool expects_authentication_reply_;
+  Result<resp::Reply> reply_;
+  client::Connection connection_;
 };
 
 // Each group gets the first answer of its seeds, which are asked in order.

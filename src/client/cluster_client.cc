@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "client/slot_map.h"
+
 namespace keelkv::client {
 namespace {
 
@@ -25,8 +27,8 @@ ClusterClient::~ClusterClient() = default;
 Connection& ClusterClient::get_connection(const io::Endpoint& endpoint) {
   std::unique_ptr<Connection>& connection = connections_[endpoint];
   if (connection == nullptr || connection->is_closed()) {
-    connection =
-        std::make_unique<Connection>(loop_, endpoint, options_.credentials, options_.database);
+    connection = std::make_unique<Connection>(
+        loop_, endpoint, ConnectionOptions{options_.credentials, options_.database});
   }
   return *connection;
 }
@@ -83,19 +85,12 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   wait_for_replies(kTopologyTimeout);
   if (!reply) return std::unexpected(reply.error());
 
-  // Each element is [first slot, last slot, [host, port, ...] of the primary, then of replicas].
+  KEELKV_ASSIGN_OR_RETURN(const SlotMap slot_map, parse_slot_map(*reply, endpoint));
   std::vector<io::Endpoint> primaries(kSlotCount);
-  for (const resp::Reply& range : reply->elements) {
-    for (std::size_t index = 2; index < range.elements.size(); ++index) {
-      const std::vector<resp::Reply>& fields = range.elements[index].elements;
-      if (fields.size() < 2) break;
-      const io::Endpoint node{fields[0].text.empty() ? endpoint.host : fields[0].text,
-                              static_cast<std::uint16_t>(fields[1].integer)};
+  for (const auto& [slots, nodes] : slot_map) {
+    std::fill(&primaries[slots.first], &primaries[slots.last] + 1, nodes.front());
+    for (const io::Endpoint& node : nodes) {
       if (std::ranges::count(known_endpoints_, node) == 0) known_endpoints_.push_back(node);
-      const std::size_t end = std::min<std::size_t>(range.elements[1].integer, kSlotCount - 1) + 1;
-      for (std::size_t slot = range.elements[0].integer; index == 2 && slot < end; ++slot) {
-        primaries[slot] = node;
-      }
     }
   }
   if (const auto missing = std::ranges::find(primaries, io::Endpoint());

@@ -21,13 +21,33 @@ Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& e
 
 }  // namespace
 
-Connection::Connection(io::EventLoop& loop, const io::Endpoint& endpoint,
-                       const io::Credentials& credentials, std::uint64_t database)
-    : endpoint_(endpoint), stream_(loop, endpoint, *this, {.tls = credentials.tls}) {
+std::size_t open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
+                        const io::Endpoint& endpoint, io::StreamHandler& handler,
+                        const ConnectionOptions& options) {
+  const io::Credentials& credentials = options.credentials;
+  stream.emplace(loop, options.relay.value_or(endpoint), handler,
+                 io::StreamOptions{.tls = credentials.tls, .preamble = options.relay_preamble});
+  std::vector<Command> handshake;
   if (!credentials.password.empty()) {
-    send_command({"AUTH", credentials.user, credentials.password}, handshake_reply_);
+    Command& command = handshake.emplace_back(options.authentication_command);
+    command.insert(command.end(), {credentials.user, credentials.password});
   }
-  if (database != 0) send_command({"SELECT", std::to_string(database)}, handshake_reply_);
+  if (options.database != 0) handshake.push_back({"SELECT", std::to_string(options.database)});
+  for (const Command& command : handshake)
+    resp::ReplyWriter(stream->get_output()).write_bulk_string_array(command);
+  return handshake.size();
+}
+
+std::string_view get_cause(const Error& error, const io::Endpoint& endpoint) {
+  const std::string prefix = io::format_endpoint(endpoint) + ": ";
+  return std::string_view(error.message)
+      .substr(error.message.starts_with(prefix) ? prefix.size() : 0);
+}
+
+Connection::Connection(io::EventLoop& loop, const io::Endpoint& endpoint,
+                       const ConnectionOptions& options)
+    : endpoint_(endpoint) {
+  destinations_.assign(open_stream(stream_, loop, endpoint, *this, options), &handshake_reply_);
 }
 
 void Connection::send_command(const Command& command, Result<resp::Reply>& destination) {
@@ -36,13 +56,14 @@ void Connection::send_command(const Command& command, Result<resp::Reply>& desti
 }
 
 void Connection::send_without_reply(const Command& command) {
-  resp::ReplyWriter(stream_.get_output()).write_bulk_string_array(command);
+  resp::ReplyWriter(stream_->get_output()).write_bulk_string_array(command);
 }
 
 void Connection::fail_requests(const Error& error) {
   for (Result<resp::Reply>* destination : destinations_) *destination = std::unexpected(error);
   destinations_.clear();
   if (status_) status_ = std::unexpected(error);
+  if (idle_callback_) std::exchange(idle_callback_, nullptr)();
 }
 
 void Connection::handle_close(const Error& error) {
@@ -71,6 +92,7 @@ std::size_t Connection::handle_input(std::string_view input) {
   consumed_bytes_ += offset;
   buffered_bytes_ = input.size() - offset;
   if (!is_idle()) return offset;
+  if (idle_callback_) std::exchange(idle_callback_, nullptr)();
   if (raw_input_handler_ && !is_closed()) raw_input_handler_(input.substr(offset));
   return input.size();
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,24 +16,45 @@ namespace keelkv::client {
 
 using Command = std::vector<std::string>;
 
+struct ConnectionOptions {
+  io::Credentials credentials;
+  std::uint64_t database = 0;
+  // The user and the password follow these words.
+  Command authentication_command = {"AUTH"};
+  // The socket connects to the relay instead, and first sends it the preamble.
+  std::optional<io::Endpoint> relay = {};
+  std::string relay_preamble = {};
+};
+
+// Connects and writes the handshake. Returns the number of replies to that. This is for a caller
+// that reads replies without allocating them, which a Connection cannot do.
+std::size_t open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
+                        const io::Endpoint& endpoint, io::StreamHandler& handler,
+                        const ConnectionOptions& options);
+
+// Returns the message of an error without the `endpoint` with which a Connection starts it.
+std::string_view get_cause(const Error& error, const io::Endpoint& endpoint);
+
 // Error replies are returned as errors. ErrorCode::kUnavailable means that the command may or may
 // not have been applied, and that repeating it later may succeed.
 class Connection final : private io::StreamHandler {
  public:
-  Connection(io::EventLoop& loop, const io::Endpoint& endpoint, const io::Credentials& credentials,
-             std::uint64_t database = 0);
+  Connection(io::EventLoop& loop, const io::Endpoint& endpoint, const ConnectionOptions& options);
 
   bool is_closed() const { return !status_; }
   // Returns the error that closed the connection, if any.
   const Status& get_status() const { return status_; }
   bool is_idle() const { return destinations_.empty(); }
   std::uint64_t get_transferred_bytes() const {
-    return stream_.get_total_sent_bytes() + consumed_bytes_ + buffered_bytes_;
+    return stream_->get_total_sent_bytes() + consumed_bytes_ + buffered_bytes_;
   }
 
   // `destination` must stay valid until is_idle().
   void send_command(const Command& command, Result<resp::Reply>& destination);
   void send_without_reply(const Command& command);
+  // Calls `callback` once, when all outstanding requests have their results. It must not destroy
+  // the connection.
+  void call_when_idle(std::function<void()> callback) { idle_callback_ = std::move(callback); }
   // `handler` gets the input that arrives while no reply is expected, such as a replication stream.
   void set_raw_input_handler(std::function<void(std::string_view)> handler) {
     raw_input_handler_ = std::move(handler);
@@ -45,11 +67,12 @@ class Connection final : private io::StreamHandler {
   void fail_requests(const Error& error);
 
   io::Endpoint endpoint_;
-  io::Stream stream_;
+  std::optional<io::Stream> stream_;
   resp::ReplyFramer framer_;
   Result<resp::Reply> handshake_reply_;
   std::deque<Result<resp::Reply>*> destinations_;
   std::function<void(std::string_view)> raw_input_handler_;
+  std::function<void()> idle_callback_;
   std::uint64_t consumed_bytes_ = 0;
   std::size_t buffered_bytes_ = 0;
   Status status_;

@@ -27,7 +27,7 @@ ReplicationLink::ReplicationLink(const Options& options, const io::Endpoint& pri
     : options_(options),
       primary_(primary),
       stop_token_(std::move(stop_token)),
-      connection_(loop_, primary, options.source.credentials) {}
+      connection_(loop_, primary, {options.source.credentials}) {}
 
 Result<ReplicationInfo> ReplicationLink::connect() {
   spool_file_ = io::FileDescriptor(
