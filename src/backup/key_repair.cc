@@ -4,6 +4,7 @@
 
 #include "backup/token_repair.h"
 #include "base/random.h"
+#include "base/slot_tags.h"
 #include "transfer/cluster_contents.h"
 #include "transfer/cluster_target.h"
 
@@ -16,8 +17,7 @@ constexpr std::size_t kDeletionsPerBatch = 4096;
 using KeyNames = std::set<std::string>;
 
 client::Command make_token_command(Slot slot) {
-  return {"IDEMPOTENT", transfer::get_hash_tag(slot) + generate_random_hex(24), "EX",
-          kTokenSeconds};
+  return {"IDEMPOTENT", get_slot_tag(slot) + generate_random_hex(24), "EX", kTokenSeconds};
 }
 
 // Gives each replacement of a key an idempotency token. Without one, a request that is repeated

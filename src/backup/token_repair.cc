@@ -1,7 +1,7 @@
 #include "backup/token_repair.h"
 
+#include "base/slot_tags.h"
 #include "commands/token_value.h"
-#include "transfer/cluster_contents.h"
 #include "transfer/cluster_target.h"
 
 namespace keelkv::backup {
@@ -49,9 +49,8 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
   }
   std::string cursor = "0";
   do {
-    KEELKV_ASSIGN_OR_RETURN(
-        const resp::Reply page,
-        client_.execute_on_key({"TOKENSCAN", transfer::get_hash_tag(slot), cursor}));
+    KEELKV_ASSIGN_OR_RETURN(const resp::Reply page,
+                            client_.execute_on_key({"TOKENSCAN", get_slot_tag(slot), cursor}));
     if (page.elements.size() != 2) {
       return make_error(ErrorCode::kInvalidArgument, "the reply to TOKENSCAN is not a page");
     }
@@ -76,7 +75,7 @@ void TokenRepair::examine_token(Slot slot, const std::string& name, std::string_
     return scope.tag_hash == repaired_tag_hash_ || repaired_hashes.contains(hash);
   };
   if (std::ranges::none_of(scope.key_hashes, is_repaired)) return;
-  requests_.push_back({slot, {"TOKENDEL", transfer::get_hash_tag(slot), name}});
+  requests_.push_back({slot, {"TOKENDEL", get_slot_tag(slot), name}});
   if (std::ranges::all_of(scope.key_hashes, is_repaired)) {
     ++counts_.deleted_count;
   } else {

@@ -5,6 +5,8 @@
 
 #include <memory>
 
+#include "base/types.h"
+
 namespace keelkv {
 namespace {
 
@@ -22,6 +24,16 @@ spdlog::level::level_enum convert_level(LogLevel level) {
   return static_cast<spdlog::level::level_enum>(spdlog::level::debug + static_cast<int>(level));
 }
 
+// The log's code treats all shards alike, and so prints their IDs. Client data starts at a quote.
+std::string name_system_shard(std::string message) {
+  static_assert(kSystemShardId == 4294967295);
+  constexpr std::string_view kNumberedName = "shard 4294967295";
+  for (std::size_t index = 0; (index = message.find(kNumberedName)) < message.find('"');) {
+    message.replace(index, kNumberedName.size(), "system shard");
+  }
+  return message;
+}
+
 }  // namespace
 
 void set_log_level(LogLevel level) { get_logger().set_level(convert_level(level)); }
@@ -29,9 +41,8 @@ void set_log_level(LogLevel level) { get_logger().set_level(convert_level(level)
 bool is_log_level_enabled(LogLevel level) { return get_logger().should_log(convert_level(level)); }
 
 void write_log_message(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
-  if (is_log_level_enabled(level)) {
-    get_logger().log(convert_level(level), fmt::vformat(format, arguments));
-  }
+  if (!is_log_level_enabled(level)) return;
+  get_logger().log(convert_level(level), name_system_shard(fmt::vformat(format, arguments)));
 }
 
 }  // namespace keelkv

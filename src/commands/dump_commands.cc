@@ -122,6 +122,7 @@ void execute_restore(CommandContext& context) {
   if (deadline != kNoDeadline && context.transaction.has_reached(deadline)) {
     delete_key_and_notify(context, key);
   } else {
+    if (key.exists()) context.notify_event(kNewKeyEvent, "new", key.get_name());
     put_value(context.transaction, key, *value, deadline);
     if (key.exists()) reserve_result_memory(context, key.get_memory_bytes());
     context.notify_event(kGenericEvent, "restore", key.get_name());
@@ -129,13 +130,18 @@ void execute_restore(CommandContext& context) {
   context.reply.write_ok();
 }
 
+constexpr CommandSpec make_restore_row(std::string_view name) {
+  return RowFactory{kKeyspaceCategory | kDangerousCategory}(
+      name, -4, kWrite | kDenyOom, kOneKey, execute_restore,
+      "key ttl payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ frequency]");
+}
+
 constexpr CommandSpec kCommands[] = {
     RowFactory{kKeyspaceCategory}("dump", 2, kReadOnly, kOneKey, execute_dump, "key"),
     RowFactory{kKeyspaceCategory}("dumpscan", 3, kReadOnly | kNoScript | kNoMulti | kNoFork,
                                   kOneKey, execute_dumpscan, "key cursor"),
-    RowFactory{kKeyspaceCategory | kDangerousCategory}(
-        "restore", -4, kWrite | kDenyOom, kOneKey, execute_restore,
-        "key ttl payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ frequency]"),
+    make_restore_row("restore"),
+    make_restore_row("restore-asking"),
 };
 
 }  // namespace

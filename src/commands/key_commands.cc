@@ -50,6 +50,7 @@ bool rename_first_key(CommandContext& context, bool replaces_destination) {
   if (context.arguments[1] == context.arguments[2]) return false;
   Key destination = context.transaction.open(context.arguments[2]);
   if (destination.exists() && !replaces_destination) return false;
+  if (destination.exists()) context.notify_event(kNewKeyEvent, "new", destination.get_name());
   context.transaction.rename_key(source, destination);
   context.notify_event(kGenericEvent, "rename_from", context.arguments[1]);
   context.notify_event(kGenericEvent, "rename_to", context.arguments[2]);
@@ -96,6 +97,7 @@ void execute_copy(CommandContext& context) {
     constexpr std::size_t kClonedBytesPerWorkUnit = 16;
     context.add_work(source.get_bytes_cloned_by_copy() / kClonedBytesPerWorkUnit);
     reserve_result_memory(context, source.get_memory_bytes());
+    if (destination.exists()) context.notify_event(kNewKeyEvent, "new", destination.get_name());
     context.transaction.copy_key(source, destination);
     context.notify_event(kGenericEvent, "copy_to", destination.get_name());
   }
@@ -185,19 +187,25 @@ void execute_dbsize(CommandContext& context) {
   context.reply.write_integer(store::KeyspaceReader(context.transaction).count_keys());
 }
 
+// An attempt that has to wait is undone, and repeated later.
+void log_flush(const CommandContext& context, std::string_view name) {
+  if (context.transaction.must_wait()) return;
+  context.environment.use_session([name](Environment& session) { session.log_command(name); });
+}
+
 void execute_flushall(CommandContext& context) {
   ArgumentReader reader(context.arguments, 1);
   if (!reader.accept_keyword("sync")) reader.accept_keyword("async");
   reader.expect_end();
-  context.environment.use_session([](Environment& session) { session.log_command("FLUSHALL"); });
   context.transaction.delete_all_keys();
+  log_flush(context, "FLUSHALL");
   count_shard_event(context.transaction, ShardEvent::kKeyFlush);
   context.reply.write_ok();
 }
 
 void execute_flushtokens(CommandContext& context) {
-  context.environment.use_session([](Environment& session) { session.log_command("FLUSHTOKENS"); });
   context.transaction.delete_all_tokens();
+  log_flush(context, "FLUSHTOKENS");
   context.reply.write_ok();
 }
 

@@ -11,6 +11,8 @@ namespace {
 
 // Without LIMIT, approximate trimming removes at most this many batches.
 constexpr std::size_t kDefaultTrimBatchCount = 100;
+// Approximate trimming is exact if it would otherwise keep more than this beyond the threshold.
+constexpr std::size_t kMaxSurplusBytes = 64 * kKiB;
 
 struct TrimOptions {
   std::optional<std::size_t> max_length;
@@ -74,7 +76,9 @@ std::size_t trim_stream(CommandContext& context, Stream& stream, const TrimOptio
     if (limit != 0) count = std::min(count, limit);
     // Batches are counted from the first entry ever added, like the nodes of a Valkey stream.
     const std::uint64_t removed_count = stream.get_metadata().added_count - length;
-    if (count < length) count -= std::min(count, (removed_count + count) % batch_entries);
+    const std::size_t surplus_count = std::min(count, (removed_count + count) % batch_entries);
+    if (count < length && surplus_count * (stream.get_memory_bytes() / length) <= kMaxSurplusBytes)
+      count -= surplus_count;
   }
   stream.trim_oldest_entries(count);
   if (count > 0) stream.notify_event("xtrim");

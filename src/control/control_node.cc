@@ -206,14 +206,19 @@ void ControlNode::send_to_shard(ShardId shard_id, std::string message) {
   }
 }
 
+void ControlNode::refresh_node(const std::string& node, std::function<void()> callback) {
+  send_request(node, PublishMap{}, kRefreshTimeout,
+               [callback = std::move(callback)](const auto&) { callback(); });
+}
+
 void ControlNode::refresh_view(std::function<void()> callback) {
   const std::vector<NodeRecord> nodes = list_nodes();
   const auto pending_count = std::make_shared<std::size_t>(nodes.size());
-  const auto count_reply = [pending_count, callback = std::move(callback)](const auto&) {
+  const auto count_reply = [pending_count, callback = std::move(callback)] {
     if (--*pending_count == 0) callback();
   };
   for (const NodeRecord& node : nodes) {
-    send_request(node.name, PublishMap{}, kRefreshTimeout, count_reply);
+    refresh_node(node.name, count_reply);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "control/control_service.h"
 #include "control/member_lag_monitor.h"
 #include "control/peer_connections.h"
+#include "control/replica_waiter.h"
 #include "control/slow_copy_monitor.h"
 #include "control/system_shard.h"
 #include "log/client/network_log_client.h"
@@ -43,6 +44,8 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   // Calls `callback` once every reachable node has sent fresh status, or a short timeout passes.
   void refresh_view(std::function<void()> callback);
 
+  void wait_for_replicas(ReplicaWait wait) { replica_waiter_.add_wait(std::move(wait)); }
+
   // See SystemShard.
   void submit_request(const ControllerRequest& request, const RequestCallback& callback) {
     system_shard_.submit_request(request, callback);
@@ -77,6 +80,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
     service_.send_status(subscribers, std::move(status));
   }
 
+  void refresh_node(const std::string& node, std::function<void()> callback);
   void poll_system_shard();
   bool has_unpublished_map() const;
   void schedule_update();
@@ -109,6 +113,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   io::Timer poll_timer_;
   io::IterationHook poll_hook_;
   ConditionWaiter waiter_;
+  ReplicaWaiter replica_waiter_{loop_, view_, std::bind_front(&ControlNode::refresh_node, this)};
   ControlService service_;
   PeerConnections peers_;
   log::NetworkLogClient log_client_;

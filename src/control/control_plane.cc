@@ -53,6 +53,10 @@ class ControlThread final : public ControlPlane {
     post(&ControlNode::confirm_map, timeout, std::move(callback));
   }
 
+  void wait_for_replicas(ReplicaWait wait) override {
+    post(&ControlNode::wait_for_replicas, std::move(wait));
+  }
+
   void broadcast(std::string payload) override {
     if (pending_broadcast_bytes_ >= kMaxPendingBroadcastBytes) return;
     const std::size_t size_bytes = payload.size() + kBroadcastOverheadBytes;

@@ -13,6 +13,7 @@
 #include "config/configuration.h"
 #include "control/copy_status.h"
 #include "control/memory_headroom.h"
+#include "control/replica_wait.h"
 #include "control/shared_state_policy.h"
 #include "control/topology.h"
 #include "io/peer_listener.h"
@@ -98,6 +99,8 @@ class ControlPlane {
   // Calls `callback` with true after a DataNodeHost::apply_confirmation for a time after this call,
   // or with false if that takes longer than `timeout`.
   virtual void confirm_topology(Duration timeout, std::function<void(bool)> callback) = 0;
+
+  virtual void wait_for_replicas(ReplicaWait wait) = 0;
 
   // Sends `payload` to every other connected data node, in order and at most once.
   virtual void broadcast(std::string payload) = 0;

@@ -5,9 +5,9 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/random.h"
+#include "base/slot_tags.h"
 #include "rdb/dump_payload.h"
 #include "resp/numbers.h"
-#include "transfer/cluster_contents.h"
 
 namespace keelkv::migration {
 namespace {
@@ -70,7 +70,7 @@ std::uint64_t compute_scope(std::span<const Slot> slots, std::uint64_t database)
 
 client::Request make_slot_request(std::string_view subcommand, Slot slot,
                                   std::initializer_list<std::uint64_t> numbers) {
-  client::Command command{"MIGRATION", std::string(subcommand), transfer::get_hash_tag(slot)};
+  client::Command command{"MIGRATION", std::string(subcommand), get_slot_tag(slot)};
   for (const std::uint64_t number : numbers) command.push_back(std::to_string(number));
   return {slot, std::move(command)};
 }

@@ -31,6 +31,11 @@ constexpr std::array kParameters{
               "commandlog-execution-slower-than"},
     Parameter{"slowlog-max-len", "128", 0, ParameterType::kInteger,
               "commandlog-slow-execution-max-len"},
+    Parameter{"commandlog-request-larger-than", "1048576", -1},
+    Parameter{"commandlog-reply-larger-than", "1048576", -1},
+    Parameter{"commandlog-large-request-max-len", "128"},
+    Parameter{"commandlog-large-reply-max-len", "128"},
+    Parameter{"latency-monitor-threshold", "0"},
     Parameter{"timeout", "0"},
     Parameter{"script-timeout", "", 1},
     Parameter{"stream-node-max-entries", "100"},
@@ -184,6 +189,13 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   const std::int64_t threshold_us = get_integer("slowlog-log-slower-than");
   settings.slow_log_threshold = threshold_us < 0 ? Duration::max() : Duration(threshold_us * 1us);
   settings.slow_log_max_entry_count = get_integer("slowlog-max-len");
+  // The threshold -1 converts to the largest size.
+  settings.large_request_bytes = get_integer("commandlog-request-larger-than");
+  settings.large_reply_bytes = get_integer("commandlog-reply-larger-than");
+  settings.large_request_max_entry_count = get_integer("commandlog-large-request-max-len");
+  settings.large_reply_max_entry_count = get_integer("commandlog-large-reply-max-len");
+  if (const std::int64_t threshold_ms = get_integer("latency-monitor-threshold"); threshold_ms > 0)
+    settings.latency_monitor_threshold = threshold_ms * 1ms;
   settings.idle_timeout = get_integer("timeout") * 1s;
   settings.max_request_bytes = get_integer("client-query-buffer-limit");
   return settings;

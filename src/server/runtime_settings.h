@@ -25,6 +25,11 @@ struct RuntimeSettings {
   bool publishes_keyevent_channel = false;  // E in notify-keyspace-events.
   Duration slow_log_threshold{};
   std::size_t slow_log_max_entry_count = 0;
+  Duration latency_monitor_threshold = Duration::max();
+  std::size_t large_request_bytes = SIZE_MAX;
+  std::size_t large_request_max_entry_count = 0;
+  std::size_t large_reply_bytes = SIZE_MAX;
+  std::size_t large_reply_max_entry_count = 0;
   Duration idle_timeout{};  // 0: none.
   std::uint64_t max_memory_bytes = 0;
   std::uint64_t max_request_bytes = 0;

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "server/client_port.h"
+#include "server/executor/client_tracker.h"
 
 namespace keelkv::server {
 
@@ -20,12 +21,15 @@ Session::Session(ClientPort& port, std::uint64_t id) : ClientExecutor(port, id),
 }
 
 Session::~Session() {
+  port_.get_recorder().remove_monitor(get_id());
   port_.unsubscribe_all(*this);
   count_large_buffers(0);
 }
 
 void Session::reset() {
   port_.unsubscribe_all(*this);
+  set_tracker(nullptr);
+  port_.get_recorder().remove_monitor(get_id());
   reset_execution_state();
 }
 
@@ -200,13 +204,18 @@ void Session::receive_message(const Message& message, const std::string* pattern
 std::string Session::describe(MonotonicTime now) const {
   const ClientInfo& info = get_info();
   const CommandQueue* const queue = find_command_queue();
+  const ClientTracker* const tracker = find_tracker();
   std::string flags;
-  const std::pair<bool, char> flag_letters[] = {{has_subscriptions(), 'P'},
-                                                {queue != nullptr, 'x'},
-                                                {is_blocked() || is_blocked_on_primary(), 'b'},
-                                                {get_watches().is_invalid(), 'd'},
-                                                {is_closing_, 'c'},
-                                                {is_read_only(), 'r'}};
+  const std::pair<bool, char> flag_letters[] = {
+      {has_subscriptions(), 'P'},
+      {queue != nullptr, 'x'},
+      {is_blocked() || is_blocked_on_primary(), 'b'},
+      {tracker != nullptr, 't'},
+      {tracker != nullptr && tracker->is_redirect_broken(), 'R'},
+      {tracker != nullptr && tracker->get_options().is_broadcast, 'B'},
+      {get_watches().is_invalid(), 'd'},
+      {is_closing_, 'c'},
+      {is_read_only(), 'r'}};
   for (const auto& [is_set, letter] : flag_letters) {
     if (is_set) flags += letter;
   }
@@ -214,17 +223,20 @@ std::string Session::describe(MonotonicTime now) const {
   const std::size_t output_bytes =
       get_output().get_gate().get_held_bytes() + connection_->get_queued_bytes();
   return fmt::format(
-      "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} db=0 sub={} psub={} ssub={} "
-      "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir=-1 resp={} "
+      "id={} addr={} laddr={}:{} name={} age={} idle={} flags={} capa={} db=0 sub={} psub={} "
+      "ssub={} "
+      "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir={} resp={} "
       "lib-name={} lib-ver={}",
       get_id(), info.address, port_.get_self().host, get_endpoint().port, info.name,
       (now - info.created_at) / 1s, (now - get_last_request_time()) / 1s,
-      flags.empty() ? "N" : flags, get_subscriptions(SubscriptionKind::kChannel).size(),
+      flags.empty() ? "N" : flags, info.has_redirect_capability ? "r" : "",
+      get_subscriptions(SubscriptionKind::kChannel).size(),
       get_subscriptions(SubscriptionKind::kPattern).size(),
       get_subscriptions(SubscriptionKind::kShardChannel).size(),
       queue ? std::ssize(queue->commands) : -1, get_watches().get_keys().size(), input_.get_size(),
       queued_bytes, output_bytes, sizeof(Session) + input_.get_size() + queued_bytes + output_bytes,
       get_last_command() == nullptr ? "NULL" : get_last_command()->name, get_user_name(),
+      tracker == nullptr ? -1 : static_cast<std::int64_t>(tracker->get_options().redirect_id),
       std::to_underlying(get_reply().get_protocol()), info.library_name, info.library_version);
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -11,10 +14,15 @@
 namespace keelkv::server {
 
 struct CommandStatistics {
+  static constexpr Duration kFirstBucketLimit = 1us;
+
   std::uint64_t call_count = 0;
   Duration total_duration{};
   std::uint64_t rejected_count = 0;  // Refused before execution.
   std::uint64_t failed_count = 0;    // Executed, with an error reply.
+  // Element i counts the calls of up to kFirstBucketLimit * 2^i that exceed half of that. Element 0
+  // stays 0, so that fast calls do not touch the array.
+  std::array<std::uint64_t, 26> slow_call_counts = {};
 };
 
 // The counters of one client port.
@@ -38,6 +46,11 @@ struct PortStatistics {
     ++command_count;
     ++command.call_count;
     command.total_duration += duration;
+    if (duration > CommandStatistics::kFirstBucketLimit) {
+      const std::size_t index =
+          std::bit_width<std::uint64_t>((duration - 1ns) / CommandStatistics::kFirstBucketLimit);
+      ++command.slow_call_counts[std::min(index, command.slow_call_counts.size() - 1)];
+    }
     if (reply.starts_with('-')) [[unlikely]] {
       record_failure(command_index, reply);
     }
@@ -50,6 +63,8 @@ struct PortStatistics {
 
   std::vector<CommandStatistics> commands;  // Indexed by CommandSpec::index.
   std::uint64_t command_count = 0;
+  std::uint64_t read_key_count = 0;
+  std::uint64_t missing_key_count = 0;
   std::uint64_t input_bytes = 0;
   std::uint64_t output_bytes = 0;
   std::uint64_t accepted_connection_count = 0;

@@ -15,23 +15,7 @@ std::string_view find_text(const resp::Reply& pairs, std::string_view name) {
   return {};
 }
 
-std::vector<std::string> compute_hash_tags() {
-  std::vector<std::string> tags(kSlotCount);
-  for (std::size_t number = 0, tag_count = 0; tag_count < kSlotCount; ++number) {
-    std::string& tag = tags[get_key_slot(std::to_string(number))];
-    if (!tag.empty()) continue;
-    tag = fmt::format("{{{}}}", number);
-    ++tag_count;
-  }
-  return tags;
-}
-
 }  // namespace
-
-const std::string& get_hash_tag(Slot slot) {
-  static const std::vector<std::string> tags = compute_hash_tags();
-  return tags[slot];
-}
 
 Result<std::vector<std::string>> read_libraries(client::ClusterClient& client) {
   KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> lists,

@@ -7,9 +7,6 @@
 
 namespace keelkv::transfer {
 
-// Returns a prefix, such as "{3560}", that puts a key into `slot`.
-const std::string& get_hash_tag(Slot slot);
-
 // Returns the source of every function library. Fails if shards have different code under one name.
 Result<std::vector<std::string>> read_libraries(client::ClusterClient& client);
 

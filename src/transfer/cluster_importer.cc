@@ -6,11 +6,11 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "base/slot_tags.h"
 #include "base/types.h"
 #include "rdb/dump_payload.h"
 #include "rdb/stream_codec.h"
 #include "resp/numbers.h"
-#include "transfer/cluster_contents.h"
 
 namespace keelkv::transfer {
 namespace {
@@ -34,7 +34,7 @@ std::size_t get_memory_bytes(const rdb::ValueView& value) {
 }
 
 std::string make_temporary_name(Slot slot) {
-  return fmt::format("{}keelkv-import:{}", get_hash_tag(slot), generate_random_hex(16));
+  return fmt::format("{}keelkv-import:{}", get_slot_tag(slot), generate_random_hex(16));
 }
 
 std::string format_id(store::StreamId id) {

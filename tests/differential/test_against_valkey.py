@@ -17,6 +17,8 @@ UNTESTED_COMMANDS = {
     "dump",
     "restore",
     "restore-asking",
+    # Its cursors differ.
+    "clusterscan",
     # They would keep the data set nearly empty.
     "flushall",
     "flushdb",

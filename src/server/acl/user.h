@@ -59,6 +59,7 @@ class User {
                                       commands::Arguments arguments) const;
 
   // A subscription pattern must equal one of the user's patterns; a channel must match one.
+  bool may_read_key(std::string_view key) const { return may_use_key(key, /*is_write=*/false); }
   bool may_use_channel(std::string_view channel, bool is_pattern) const;
 
  private:

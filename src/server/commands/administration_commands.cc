@@ -1,4 +1,4 @@
-// CONFIG, SLOWLOG, LATENCY, HOTKEYS and KEELKV.
+// CONFIG, HOTKEYS and KEELKV.
 #include "base/glob.h"
 #include "server/commands/control_requests.h"
 #include "server/commands/session_commands.h"
@@ -33,42 +33,6 @@ void execute_config_set(Session& session, Arguments arguments, ReplyWriter& /*re
 void execute_config_resetstat(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   session.get_port().reset_statistics();
   reply.write_ok();
-}
-
-void execute_slowlog_get(Session& session, Arguments arguments, ReplyWriter& reply) {
-  if (arguments.size() > 3) throw_syntax_error();
-  const std::deque<SlowLog::Entry>& entries = session.get_port().get_slow_log().get_entries();
-  // The count -1 converts to the largest size, and selects all entries.
-  const std::size_t max_count =
-      arguments.size() == 2
-          ? kDefaultEntryCount
-          : parse_integer_in_range(arguments[2], -1, std::numeric_limits<std::int64_t>::max(),
-                                   "ERR count should be greater than or equal to -1");
-  const std::size_t count = std::min(max_count, entries.size());
-  reply.write_array_header(count);
-  for (std::size_t index = 0; index < count; ++index) {
-    const SlowLog::Entry& entry = entries[index];
-    reply.write_array_header(6);
-    reply.write_integer(entry.id);
-    reply.write_integer(entry.time / 1000);
-    reply.write_integer(entry.duration / 1us);
-    reply.write_bulk_string_array(entry.arguments);
-    reply.write_bulk_string(entry.client_address);
-    reply.write_bulk_string(entry.client_name);
-  }
-}
-
-void execute_slowlog_len(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_integer(session.get_port().get_slow_log().get_entries().size());
-}
-
-void execute_slowlog_reset(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
-  session.get_port().get_slow_log().clear();
-  reply.write_ok();
-}
-
-void execute_latency_histogram(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
-  reply.write_map_header(0);
 }
 
 void execute_hotkeys(Session& session, Arguments arguments, ReplyWriter& reply) {
@@ -109,14 +73,6 @@ constexpr std::array kCommands{
     make_session_row<execute_config_resetstat>("config|resetstat", 2, kFlags, 0),
     make_session_row<reply_ok>("config|rewrite", 2, kFlags, 0),
     make_help_command("config|help", 0),
-    make_session_row<execute_slowlog_get>("slowlog|get", -2, kFlags, 0, "[count]"),
-    make_session_row<execute_slowlog_len>("slowlog|len", 2, kFlags, 0),
-    make_session_row<execute_slowlog_reset>("slowlog|reset", 2, kFlags, 0),
-    make_help_command("slowlog|help", 0),
-    make_session_row<reply_empty_array>("latency|latest", 2, kFlags, 0),
-    make_session_row<execute_latency_histogram>("latency|histogram", -2, kFlags, 0,
-                                                "[command ...]"),
-    make_help_command("latency|help", 0),
     make_session_row<reject_save>("save", 1, kFlags | kNoMulti, 0),
     make_session_row<reject_save>("bgsave", -1, kFlags, 0),
     make_session_row<reject_save>("bgrewriteaof", 1, kFlags, 0),

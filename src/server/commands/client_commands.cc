@@ -32,29 +32,45 @@ SessionFilter parse_id_filter(ArgumentReader& reader) {
   return [ids](Session& session) { return ids.contains(session.get_id()); };
 }
 
-SessionFilter parse_filter(ArgumentReader& reader) {
-  if (reader.accept_keyword("id", 1)) return parse_id_filter(reader);
-  if (reader.accept_keyword("type", 1)) return parse_type_filter(reader.read_next());
-  if (reader.accept_keyword("user", 1)) {
-    return [name = reader.read_next()](Session& session) {
-      return session.get_user() != nullptr && session.get_user()->get_name() == name;
+// Returns the value of a field in the session's line of CLIENT LIST, which has no other spaces.
+std::string read_field(const Session& session, std::string_view name) {
+  const std::string line = session.describe(MonotonicClock::now());
+  const std::size_t begin = line.find(fmt::format(" {}=", name)) + name.size() + 2;
+  return line.substr(begin, line.find(' ', begin) - begin);
+}
+
+SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
+  if (is_keyword(name.substr(0, 4), "not-") && !is_keyword(name.substr(4, 4), "not-"))
+    return std::not_fn(parse_filter(name.substr(4), reader));
+  if (is_keyword(name, "id")) return parse_id_filter(reader);
+  const std::string_view value = reader.read_next();
+  if (is_keyword(name, "type")) return parse_type_filter(value);
+  if (is_keyword(name, "user")) {
+    return [value](Session& session) {
+      return session.get_user() != nullptr && session.get_user()->get_name() == value;
     };
   }
-  if (reader.accept_keyword("maxage", 1)) {
-    return [seconds = reader.read_integer(), now = MonotonicClock::now()](Session& session) {
-      return (now - session.get_info().created_at) / 1s >= seconds;
+  if (is_keyword(name, "maxage") || is_keyword(name, "idle")) {
+    return [field = is_keyword(name, "idle") ? "idle" : "age",
+            seconds = parse_integer(value)](Session& session) {
+      return resp::parse_int64(read_field(session, field)) >= seconds;
     };
   }
-  constexpr std::pair<std::string_view, std::string ClientInfo::*> kAttributes[] = {
-      {"addr", &ClientInfo::address},
-      {"name", &ClientInfo::name},
-      {"lib-name", &ClientInfo::library_name},
-      {"lib-ver", &ClientInfo::library_version}};
-  for (const auto& [keyword, attribute] : kAttributes) {
-    if (!reader.accept_keyword(keyword, 1)) continue;
-    return [member = attribute, value = reader.read_next()](Session& session) {
-      return session.get_info().*member == value;
+  if (is_keyword(name, "ip")) {
+    return [value](Session& session) {
+      const Result<io::Endpoint> endpoint = io::parse_endpoint(session.get_info().address);
+      return endpoint && endpoint->host == value;
     };
+  }
+  for (const std::string_view field : {"flags", "capa"}) {
+    if (!is_keyword(name, field)) continue;
+    return [field, value](Session& session) {
+      return value.find_first_not_of(read_field(session, field)) == std::string_view::npos;
+    };
+  }
+  for (const std::string_view field : {"addr", "laddr", "name", "lib-name", "lib-ver", "db"}) {
+    if (is_keyword(name, field))
+      return [field, value](Session& session) { return read_field(session, field) == value; };
   }
   throw_syntax_error();
 }
@@ -67,7 +83,7 @@ std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bo
       skips_caller = reader.accept_keyword("yes");
       if (!skips_caller && !reader.accept_keyword("no")) throw_syntax_error();
     } else {
-      filters.push_back(parse_filter(reader));
+      filters.push_back(parse_filter(reader.read_next(), reader));
     }
   }
   std::vector<Session*> sessions;
@@ -176,14 +192,15 @@ void execute_unpause(Session& session, Arguments /*arguments*/, ReplyWriter& rep
   reply.write_ok();
 }
 
-// There is no eviction, so these switches change nothing.
-void execute_ignored_switch(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
-  if (!is_keyword(arguments[2], "on") && !is_keyword(arguments[2], "off")) throw_syntax_error();
+void execute_capa(Session& session, Arguments arguments, ReplyWriter& reply) {
+  for (const std::string_view capability : arguments.subspan(2))
+    session.get_info().has_redirect_capability |= is_keyword(capability, "redirect");
   reply.write_ok();
 }
 
-void execute_tracking(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
-  if (!is_keyword(arguments[2], "off")) throw_error("ERR client-side caching is not supported");
+// There is no eviction, so these switches change nothing.
+void execute_ignored_switch(Session& /*session*/, Arguments arguments, ReplyWriter& reply) {
+  if (!is_keyword(arguments[2], "on") && !is_keyword(arguments[2], "off")) throw_syntax_error();
   reply.write_ok();
 }
 
@@ -200,10 +217,10 @@ constexpr std::array kCommands{
                                       "LIB-NAME name | LIB-VER version"),
     make_session_row<execute_reply>("client|reply", 3, kOwn | kNoMulti, kCategory,
                                     "ON | OFF | SKIP"),
-    make_session_row<reply_ok>("client|capa", -3, kOwn, kCategory, "capability [capability ...]"),
+    make_session_row<execute_capa>("client|capa", -3, kOwn, kCategory,
+                                   "capability [capability ...]"),
     make_session_row<execute_ignored_switch>("client|no-evict", 3, kOthers, kCategory, "ON | OFF"),
     make_session_row<execute_ignored_switch>("client|no-touch", 3, kOwn, kCategory, "ON | OFF"),
-    make_session_row<execute_tracking>("client|tracking", -3, kOwn, kCategory, "OFF"),
     make_session_row<execute_list>("client|list", -2, kOthers, kCategory, "[filter value ...]"),
     make_session_row<execute_kill>("client|kill", -3, kOthers, kCategory,
                                    "address | filter value [filter value ...]"),

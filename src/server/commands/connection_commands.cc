@@ -138,29 +138,51 @@ void reject_http_request(Session& session, Arguments /*arguments*/, ReplyWriter&
   session.close_after_replies();
 }
 
-// Every write is durable in two sites before its reply, and every replica will apply it. So these
-// two wait only for the writes in flight, and report the replicas that follow the log.
-std::size_t wait_for_writes(CommandContext& context) {
+// Every write is durable in two sites before its reply. WAIT and WAITAOF also wait until replicas
+// have applied the writes so far, so that their reads include those.
+template <bool kReportsLocalCopy>
+void execute_wait(CommandContext& context) {
+  static constexpr std::int64_t kMaxTimeoutMs = 30'000;
   for (const std::string_view argument : context.arguments.subspan(1)) parse_integer(argument);
-  if (parse_integer(context.arguments.back()) < 0) throw_error("ERR timeout is negative");
+  const std::int64_t replica_count = parse_integer(context.arguments.last(2).front());
+  const std::int64_t timeout_ms = parse_integer(context.arguments.back());
+  if (timeout_ms < 0) throw_error("ERR timeout is negative");
   if (context.transaction.is_read_only()) {
     throw_error("ERR {} cannot be used with replica instances", context.arguments[0]);
   }
-  // A script continues before its own writes have reached any other node.
-  if (context.is_script_call) return 0;
+  const auto write_counts = [is_durable = !context.is_script_call](ReplyWriter& reply,
+                                                                   std::size_t applied_count) {
+    if (kReportsLocalCopy) {
+      reply.write_array_header(2);
+      reply.write_integer(is_durable ? 1 : 0);
+    }
+    reply.write_integer(applied_count);
+  };
+  // A script or a transaction continues before its own writes have reached any other node.
+  if (context.is_script_call) return write_counts(context.reply, 0);
   context.transaction.depend_on_all_writes();
-  return query_port(context, list_replicas).size();
-}
-
-void execute_wait(CommandContext& context) {
-  context.reply.write_integer(wait_for_writes(context));
-}
-
-void execute_waitaof(CommandContext& context) {
-  const std::size_t replica_count = wait_for_writes(context);
-  context.reply.write_array_header(2);
-  context.reply.write_integer(context.is_script_call ? 0 : 1);
-  context.reply.write_integer(replica_count);
+  bool is_waiting = false;
+  context.environment.use_session([&](Environment& environment) {
+    auto& session = static_cast<Session&>(environment);
+    is_waiting =
+        session.get_request_state() == RequestState::kExecuting && !session.is_in_nested_command();
+    if (!is_waiting) return;
+    const ClientPort& port = session.get_port();
+    control::ReplicaWait wait{
+        .shard_id = port.find_shard()->get_id(),
+        .lsn = port.find_shard()->get_applied_lsn(),
+        .replica_count = static_cast<std::size_t>(std::max<std::int64_t>(replica_count, 0)),
+        .deadline =
+            MonotonicClock::now() +
+            (timeout_ms == 0 || timeout_ms > kMaxTimeoutMs ? kMaxTimeoutMs : timeout_ms) * 1ms};
+    for (const control::Endpoint* replica : list_replicas(port))
+      wait.nodes.push_back(replica->node_name);
+    wait.callback = [resume = session.suspend(), write_counts](std::size_t applied_count) {
+      resume([=](Session&, ReplyWriter& reply) { write_counts(reply, applied_count); });
+    };
+    port.get_node().control_plane->wait_for_replicas(std::move(wait));
+  });
+  if (!is_waiting) write_counts(context.reply, 0);
 }
 
 constexpr std::uint32_t kHandshake = kAnyRole | kFast | kNoAuth | kNoScript;
@@ -189,8 +211,8 @@ constexpr std::array kCommands{
     make_session_row<reply_ok>("asking", 1, kFast, kCategory),
     make_session_row<reject_http_request>("post", -1, kAlwaysAllowed, 0),
     make_session_row<reject_http_request>("host:", -1, kAlwaysAllowed, 0),
-    make_row("wait", 3, 0, kNoKeys, execute_wait, "numreplicas timeout"),
-    make_row("waitaof", 4, 0, kNoKeys, execute_waitaof, "numlocal numreplicas timeout"),
+    make_row("wait", 3, 0, kNoKeys, execute_wait<false>, "numreplicas timeout"),
+    make_row("waitaof", 4, 0, kNoKeys, execute_wait<true>, "numlocal numreplicas timeout"),
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
-// INFO and ROLE. They show only committed state, so they need no gate and work during an outage.
+// INFO, ROLE, LASTSAVE and MEMORY STATS. They show only committed state, so they need no gate and
+// work during an outage.
 #include "server/commands/info_commands.h"
 
 #include <sys/resource.h>
@@ -99,6 +100,7 @@ void add_client_fields(const Session& session, InfoText& info) {
                  port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
   info.add_field("total_watched_keys", port.get_watches().count_keys());
   info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_offloaded_count());
+  info.add_field("tracking_clients", port.get_tracking().get_tracker_count());
   info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
 }
 
@@ -160,6 +162,7 @@ void add_statistics_fields(const Session& session, InfoText& info) {
   info.add_field("pubsub_channels", count_names(SubscriptionKind::kChannel));
   info.add_field("pubsub_patterns", count_names(SubscriptionKind::kPattern));
   info.add_field("pubsubshard_channels", count_names(SubscriptionKind::kShardChannel));
+  info.add_field("tracking_total_items", port.get_tracking().get_item_count());
   info.add_field("total_error_replies", statistics.error_count);
   info.add_field("client_output_buffer_limit_disconnections",
                  statistics.buffer_limit_disconnection_count);
@@ -296,7 +299,31 @@ void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply)
   }
 }
 
+// Every acknowledged write is on disk, so the saved state is that of the present time.
+void execute_lastsave(Session& /*session*/, Arguments /*arguments*/, ReplyWriter& reply) {
+  reply.write_integer(get_unix_milliseconds() / 1000);
+}
+
+void execute_memory_stats(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
+  const ShardCopy::DataStatistics data = get_data_statistics(session.get_port());
+  const std::size_t script_bytes = session.get_port().get_script_statistics().heap_bytes;
+  const std::size_t dataset_bytes =
+      data.memory_bytes - std::min(data.memory_bytes, data.database.token_bytes);
+  reply.write_map_header(7);
+  write_field(reply, "total.allocated", data.memory_bytes + script_bytes);
+  write_field(reply, "lua.caches", script_bytes);
+  write_field(reply, "overhead.total", data.memory_bytes + script_bytes - dataset_bytes);
+  write_field(reply, "keys.count", data.database.key_count);
+  write_field(reply, "keys.bytes-per-key",
+              data.database.key_count == 0 ? 0 : dataset_bytes / data.database.key_count);
+  write_field(reply, "dataset.bytes", dataset_bytes);
+  write_field(reply, "allocator.resident", io::read_resident_bytes());
+}
+
 constexpr std::array kCommands{
+    make_session_row<execute_lastsave>("lastsave", 1, kAnyRole | kFast | kNoScript,
+                                       kAdminCategory | kDangerousCategory),
+    make_session_row<execute_memory_stats>("memory|stats", 2, kAnyRole | kNoScript, 0),
     make_session_row<execute_info>("info", -1, kAnyRole, kDangerousCategory, "[section ...]"),
     make_session_row<execute_role>("role", 1, kAnyRole | kFast | kNoScript, kDangerousCategory),
 };

@@ -16,6 +16,4 @@ bool is_shown_as_replica(const Session& session);
 // Returns the other copies of the port's shard that are serving.
 std::vector<const control::Endpoint*> list_replicas(const ClientPort& port);
 
-// Returns the resident set size of this process, or 0 if it is unknown.
-
 }  // namespace keelkv::server

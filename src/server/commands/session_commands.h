@@ -56,8 +56,11 @@ std::span<const CommandSpec> get_administration_commands();
 std::span<const CommandSpec> get_client_commands();
 std::span<const CommandSpec> get_cluster_commands();
 std::span<const CommandSpec> get_connection_commands();
+std::span<const CommandSpec> get_diagnostic_commands();
 std::span<const CommandSpec> get_info_commands();
 std::span<const CommandSpec> get_pubsub_commands();
+std::span<const CommandSpec> get_slot_commands();
+std::span<const CommandSpec> get_tracking_commands();
 
 std::vector<CommandSpec> collect_session_commands();
 

@@ -1,6 +1,30 @@
 #include "server/executor/call_recorder.h"
 
+#include <absl/strings/escaping.h>
+
 namespace keelkv::server {
+namespace {
+
+constexpr std::size_t kMaxLatencySampleCount = 160;
+constexpr std::size_t kMaxMonitoredBytes = 64 * kKiB;
+
+// The arguments of a command flagged kSkipSlowLog can hold a password.
+commands::Arguments hide_secrets(const commands::CommandSpec& spec, commands::Arguments arguments) {
+  return spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments;
+}
+
+}  // namespace
+
+void LatencyHistory::add_event(std::int64_t duration_ms) {
+  const std::int64_t time_seconds = get_unix_milliseconds() / 1000;
+  if (samples.empty() || samples.back().time_seconds != time_seconds)
+    samples.push_back({time_seconds});
+  if (samples.size() > kMaxLatencySampleCount) samples.pop_front();
+  samples.back().duration_ms = std::max(samples.back().duration_ms, duration_ms);
+  max_duration_ms = std::max(max_duration_ms, duration_ms);
+  total_duration_ms += duration_ms;
+  ++event_count;
+}
 
 void CallRecorder::record_rejection(const commands::CommandSpec* spec, std::string_view error) {
   statistics_.record_error(error);
@@ -24,16 +48,40 @@ void CallRecorder::move_nested_calls() {
   discard_nested_calls();
 }
 
-void CallRecorder::add_slow_log_entry(const commands::CommandSpec& spec,
-                                      commands::Arguments arguments, Duration duration,
-                                      const ClientInfo& client) {
-  // The arguments of a command flagged kSkipSlowLog can hold a password.
-  slow_log_.add_entry({.time = get_unix_milliseconds(),
-                       .duration = duration,
-                       .client_address = client.address,
-                       .client_name = client.name},
-                      spec.has_flag(commands::kSkipSlowLog) ? arguments.first(1) : arguments,
-                      settings_.slow_log_max_entry_count);
+void CallRecorder::add_log_entries(const commands::CommandSpec& spec, commands::Arguments arguments,
+                                   CallCost cost, const ClientInfo& client) {
+  using enum CommandLogType;
+  const auto add_entry = [&](CommandLogType type, std::int64_t value, std::size_t max_entry_count) {
+    get_log(type).add_entry({.time = get_unix_milliseconds(),
+                             .value = value,
+                             .client_address = client.address,
+                             .client_name = client.name},
+                            hide_secrets(spec, arguments), max_entry_count);
+  };
+  if (cost.duration >= settings_.slow_log_threshold)
+    add_entry(kSlow, cost.duration / 1us, settings_.slow_log_max_entry_count);
+  if (cost.request_bytes > settings_.large_request_bytes)
+    add_entry(kLargeRequest, cost.request_bytes, settings_.large_request_max_entry_count);
+  if (cost.reply_bytes > settings_.large_reply_bytes)
+    add_entry(kLargeReply, cost.reply_bytes, settings_.large_reply_max_entry_count);
+  if (cost.duration >= settings_.latency_monitor_threshold)
+    latency_history_.add_event(cost.duration / 1ms);
+}
+
+void CallRecorder::report_to_monitors(const commands::CommandSpec& spec,
+                                      commands::Arguments arguments,
+                                      const ClientInfo& client) const {
+  if (spec.has_flag(commands::kAdmin)) return;
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  std::string line = fmt::format("{}.{:06} [0 {}]", time / 1s, time % 1s / 1us, client.address);
+  for (const std::string_view argument : hide_secrets(spec, arguments)) {
+    if (line.size() + argument.size() > kMaxMonitoredBytes) {
+      line += " ...";
+      break;
+    }
+    line += fmt::format(" \"{}\"", absl::CHexEscape({argument.data(), argument.size()}));
+  }
+  for (const auto& [client_id, send_line] : monitors_) send_line(line);
 }
 
 }  // namespace keelkv::server

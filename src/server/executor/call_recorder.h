@@ -1,11 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "commands/command_spec.h"
+#include "server/command_log.h"
 #include "server/runtime_settings.h"
-#include "server/slow_log.h"
 #include "server/statistics.h"
 
 namespace keelkv::server {
@@ -17,9 +18,33 @@ struct ClientInfo {
   std::string library_name = {};
   std::string library_version = {};
   MonotonicTime created_at;
+  bool has_redirect_capability = false;
 };
 
-// Keeps the statistics and the slow log of one port.
+enum class CommandLogType : std::uint8_t { kSlow, kLargeRequest, kLargeReply };
+
+// The commands that have exceeded latency-monitor-threshold. A sample is the slowest of its second.
+struct LatencyHistory {
+  struct Sample {
+    std::int64_t time_seconds = 0;
+    std::int64_t duration_ms = 0;
+  };
+
+  void add_event(std::int64_t duration_ms);
+
+  std::deque<Sample> samples;
+  std::int64_t max_duration_ms = 0;
+  std::int64_t total_duration_ms = 0;
+  std::int64_t event_count = 0;
+};
+
+struct CallCost {
+  Duration duration{};
+  std::size_t request_bytes = 0;
+  std::size_t reply_bytes = 0;
+};
+
+// Keeps the statistics and the command logs of one port.
 class CallRecorder {
  public:
   CallRecorder(const RuntimeSettings& settings, std::size_t command_count) : settings_(settings) {
@@ -27,14 +52,28 @@ class CallRecorder {
   }
 
   PortStatistics& get_statistics() { return statistics_; }
-  SlowLog& get_slow_log() { return slow_log_; }
+  CommandLog& get_log(CommandLogType type) { return logs_[std::to_underlying(type)]; }
+  LatencyHistory& get_latency_history() { return latency_history_; }
 
-  void record_duration(const commands::CommandSpec& spec, commands::Arguments arguments,
-                       Duration duration, const ClientInfo& client) {
-    if (duration >= settings_.slow_log_threshold) [[unlikely]] {
-      add_slow_log_entry(spec, arguments, duration, client);
+  void record_cost(const commands::CommandSpec& spec, commands::Arguments arguments, CallCost cost,
+                   const ClientInfo& client) {
+    if (cost.duration >= settings_.slow_log_threshold ||
+        cost.duration >= settings_.latency_monitor_threshold ||
+        cost.request_bytes > settings_.large_request_bytes ||
+        cost.reply_bytes > settings_.large_reply_bytes) [[unlikely]] {
+      add_log_entries(spec, arguments, cost, client);
     }
   }
+
+  // A monitor gets one line for each call of report_to_monitors().
+  void add_monitor(std::uint64_t client_id, std::function<void(std::string_view)> send_line) {
+    monitors_[client_id] = std::move(send_line);
+  }
+  void remove_monitor(std::uint64_t client_id) { monitors_.erase(client_id); }
+  bool has_monitors() const { return !monitors_.empty(); }
+  void report_to_monitors(const commands::CommandSpec& spec, commands::Arguments arguments,
+                          const ClientInfo& client) const;
+
   // `spec` is null for an unknown command.
   void record_rejection(const commands::CommandSpec* spec, std::string_view error);
 
@@ -47,15 +86,17 @@ class CallRecorder {
   void discard_nested_calls();
 
  private:
-  void add_slow_log_entry(const commands::CommandSpec& spec, commands::Arguments arguments,
-                          Duration duration, const ClientInfo& client);
+  void add_log_entries(const commands::CommandSpec& spec, commands::Arguments arguments,
+                       CallCost cost, const ClientInfo& client);
   void move_nested_calls();
 
   const RuntimeSettings& settings_;
   std::vector<std::uint32_t> nested_calls_;  // These are command indexes.
   PortStatistics statistics_;
   std::vector<std::pair<std::uint32_t, std::string>> nested_failures_;
-  SlowLog slow_log_;
+  std::array<CommandLog, 3> logs_;
+  LatencyHistory latency_history_;
+  std::map<std::uint64_t, std::function<void(std::string_view)>> monitors_;
 };
 
 }  // namespace keelkv::server

@@ -3,6 +3,7 @@
 #include "commands/command_error.h"
 #include "commands/interruption.h"
 #include "commands/log_space.h"
+#include "server/executor/client_tracker.h"
 
 namespace keelkv::server {
 
@@ -45,6 +46,10 @@ ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : ClientEnv
 ClientExecutor::~ClientExecutor() {
   get_port_executor().get_offloader().detach_client(*this);
   get_port_executor().clients_.erase(get_id());
+}
+
+void ClientExecutor::set_tracker(std::unique_ptr<ClientTracker> tracker) {
+  tracker_ = std::move(tracker);
 }
 
 void ClientExecutor::use_gateway() {
@@ -90,11 +95,16 @@ std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot)
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
                                      const store::KeyLocation* first_key, MonotonicTime& now,
                                      std::string_view request_bytes) {
-  if (slow_request_duration_) [[unlikely]] {
-    get_port_executor().get_recorder().record_duration(
-        *spec, arguments, *std::exchange(slow_request_duration_, {}), get_info());
+  CallRecorder& recorder = get_port_executor().get_recorder();
+  if (slow_request_cost_) [[unlikely]] {
+    slow_request_cost_->request_bytes = request_bytes.size();
+    recorder.record_cost(*spec, arguments, *std::exchange(slow_request_cost_, {}), get_info());
+    if (recorder.has_monitors()) report_to_monitors(*spec, arguments);
     get_port_executor().serve_blocked_clients();
     return true;
+  }
+  if (tracker_ && spec != nullptr) [[unlikely]] {
+    tracker_->begin_request(*spec, arguments);
   }
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
@@ -111,11 +121,15 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (was_executed) [[likely]] {
     const Duration duration = now - get_last_request_time();
     get_port_executor().get_statistics().record_call(spec->index, reply, duration);
-    get_port_executor().get_recorder().record_duration(*spec, arguments, duration, get_info());
+    recorder.record_cost(*spec, arguments, {duration, request_bytes.size(), reply.size()},
+                         get_info());
   } else if (reply.starts_with('-')) {
-    get_port_executor().get_recorder().record_rejection(spec, reply.substr(1));
+    recorder.record_rejection(std::exchange(spec, nullptr), reply.substr(1));
   }
   finish_request(reply_begin);
+  if (recorder.has_monitors() && spec != nullptr) [[unlikely]] {
+    report_to_monitors(*spec, arguments);
+  }
   get_port_executor().serve_blocked_clients();
   return true;
 }
@@ -300,6 +314,12 @@ void ClientExecutor::execute_atomically(const shard::Request& shard_request,
   }
 }
 
+// On the primary, the requests of a gateway's client arrive again through a forwarded client.
+void ClientExecutor::report_to_monitors(const CommandSpec& spec, Arguments arguments) {
+  if (gateway_client_ && get_port_executor().get_role() == shard::Role::kPrimary) return;
+  get_port_executor().get_recorder().report_to_monitors(spec, arguments, get_info());
+}
+
 void ClientExecutor::discard_attempt() {
   discard_side_effects();
   blocking_request_.reset();
@@ -332,7 +352,8 @@ void ClientExecutor::finish_slow_request(const SlowResult& result) {
   if (blocked_command_) {
     conclude_retry(reply_begin);
   } else if (state_.is_in(kExecuting)) {
-    slow_request_duration_ = result.duration;
+    slow_request_cost_ = {.duration = result.duration,
+                          .reply_bytes = get_reply().get_position() - reply_begin};
     get_port_executor().get_statistics().record_call(
         last_command_->index, get_reply().get_bytes_since(reply_begin), result.duration);
     if (result.request.is_block()) {
@@ -406,11 +427,14 @@ inline void ClientExecutor::finish_request(std::size_t reply_begin) {
     discard_muted_reply(reply_begin);
     if (state_.is_in(kIdle)) get_output().advance_mode();
   }
-  if (reply_begin == get_reply().get_position()) return;
   if (forwarded_client_ != nullptr) {
+    if (reply_begin == get_reply().get_position()) return;
     forwarded_client_->finish_request(last_command_, get_reply().get_bytes_since(reply_begin));
   } else if (gateway_client_) {
     gateway_client_->hold_local_reply(reply_begin);
+  }
+  if (tracker_ && state_.is_in(kIdle)) [[unlikely]] {
+    tracker_->finish_request();
   }
 }
 

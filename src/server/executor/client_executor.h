@@ -19,6 +19,8 @@
 
 namespace keelkv::server {
 
+class ClientTracker;
+
 class ClientExecutor : public ClientEnvironment {
  public:
   // The constructor of a subclass calls reset_execution_state().
@@ -49,13 +51,17 @@ class ClientExecutor : public ClientEnvironment {
   RequestState get_request_state() const { return state_.get_state(); }
   bool is_waiting() const { return state_.is_in(RequestState::kWaiting); }
   // Returns whether the last reply is from another thread, which has reserved its memory.
-  bool has_finished_slow_request() const { return slow_request_duration_.has_value(); }
+  bool has_finished_slow_request() const { return slow_request_cost_.has_value(); }
   bool is_blocked() const { return state_.is_in(RequestState::kBlocked); }
   bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
   // Returns whether another thread or component has the request, and will call back.
   bool expects_callback() const {
     return has_pending_request() && !is_blocked() && !state_.is_in(RequestState::kExecuting);
   }
+
+  // The tracker is null unless the client has enabled CLIENT TRACKING.
+  ClientTracker* find_tracker() const { return tracker_.get(); }
+  void set_tracker(std::unique_ptr<ClientTracker> tracker);
 
   // --- Forwarding ---
 
@@ -164,6 +170,8 @@ class ClientExecutor : public ClientEnvironment {
   // Ends a retry of the blocked command whose reply, if any, starts at `reply_begin`.
   BlockedCommand::RetryResult conclude_retry(std::size_t reply_begin);
 
+  [[gnu::cold]] void report_to_monitors(const commands::CommandSpec& spec,
+                                        commands::Arguments arguments);
   void discard_attempt();
   // Returns false if the shard has undone the request, which then waits or was refused.
   bool finish_transaction(const shard::Dependency& dependency);
@@ -177,12 +185,13 @@ class ClientExecutor : public ClientEnvironment {
   // At most one of these two is set.
   std::unique_ptr<GatewayClient> gateway_client_;
   ForwardedClient* forwarded_client_ = nullptr;
+  std::unique_ptr<ClientTracker> tracker_;
   WaitLimit wait_limit_;
   std::unique_ptr<BlockedCommand> blocked_command_;
   // The running handler sets this if it wants to block.
   std::unique_ptr<commands::BlockingRequest> blocking_request_;
   // This is set from the end of a slow request until it is submitted again.
-  std::optional<Duration> slow_request_duration_;
+  std::optional<CallCost> slow_request_cost_;
 };
 
 inline constexpr std::string_view kCrossSlotError =

@@ -308,7 +308,7 @@ constexpr KeySpec kNestedKeys{
     .first = kKeyIndex, .last = kKeyIndex, .step = 1, .find_keys = find_nested_keys<kFirstIndex>};
 
 constexpr std::uint32_t kFlags = kAdmin | kNoScript | kNoMulti | kNoFork;
-constexpr RowFactory make_row{kKeyspaceCategory};
+constexpr RowFactory make_row{};
 
 constexpr std::array kCommands{
     make_row("migration|swap", 5, kFlags | kWrite, kSubcommandKey, execute_swap,

@@ -42,6 +42,7 @@ void PortExecutor::set_shard(shard::Shard* shard) {
   router_.set_shard(shard);
   is_primary_ = false;
   watches_.invalidate_all_keys();
+  tracking_.handle_discontinuity();
   update_key_observer();
 }
 
@@ -51,6 +52,7 @@ void PortExecutor::handle_shard_state_change() {
   if (was_primary && !is_primary_) demotion_time_ = read_clock();
   // Keys change without notice in a rollback, and while their slot is in another shard.
   watches_.invalidate_all_keys();
+  tracking_.handle_discontinuity();
   schedule_retry_of_blocked_commands();
 }
 
@@ -100,15 +102,15 @@ void PortExecutor::update_key_observer() {
   if (find_shard() == nullptr) return;
   const bool needs_expiry_events =
       get_settings().commands.enabled_event_classes != 0 && subscriptions_.has_event_receivers();
-  const bool is_needed =
-      needs_expiry_events || !watches_.is_empty() || !blocked_commands_.is_empty();
+  const bool is_needed = needs_expiry_events || !watches_.is_empty() ||
+                         !blocked_commands_.is_empty() || tracking_.has_trackers();
   find_shard()->set_key_observer(is_needed ? this : nullptr);
 }
 
 void PortExecutor::schedule_next_timeout() {
-  const MonotonicTime time =
-      std::min({pause_.get_deadline(), blocked_commands_.get_next_deadline(),
-                offloader_.get_next_deadline(), gateway_.get_next_deadline()});
+  const MonotonicTime time = std::min(
+      {pause_.get_deadline(), blocked_commands_.get_next_deadline(), offloader_.get_next_deadline(),
+       tracking_.get_next_deadline(), gateway_.get_next_deadline()});
   if (time != MonotonicTime::max()) schedule_deferred_work_at(time);
 }
 
@@ -117,6 +119,7 @@ void PortExecutor::run_deferred_work() {
   if (pause_.get_deadline() <= now) resume_clients();
   if (offloader_.get_next_deadline() <= now) offloader_.wake_waiting_clients();
   blocked_commands_.expire_commands(now);
+  if (tracking_.has_trackers()) tracking_.send_invalidations();
   primary_streams_.update_streams();
   gateway_.update_stream();
   schedule_next_timeout();
@@ -157,6 +160,7 @@ std::size_t PortExecutor::publish_messages(const shard::Dependency& dependency) 
 }
 
 void PortExecutor::on_key_changed(std::string_view name) {
+  if (tracking_.has_trackers()) tracking_.add_change(name);
   if (!watches_.is_empty() && !reach_injection_point("bug_skip_watch_invalidation")) {
     watches_.invalidate_key(name);
   }
@@ -167,6 +171,7 @@ void PortExecutor::on_key_changed(std::string_view name) {
 }
 
 void PortExecutor::on_all_keys_changed() {
+  if (tracking_.has_trackers()) tracking_.add_change_of_all_keys();
   watches_.invalidate_existing_keys();
   schedule_retry_of_blocked_commands();
 }

@@ -20,6 +20,7 @@
 #include "server/executor/offload_thread.h"
 #include "server/executor/request_offloader.h"
 #include "server/executor/router.h"
+#include "server/executor/tracking_registry.h"
 #include "server/executor/watch_registry.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/primary_stream.h"
@@ -113,6 +114,8 @@ class PortExecutor : private store::KeyObserver {
   void resume_clients();
   std::size_t count_paused_clients() const;
 
+  TrackingRegistry& get_tracking() { return tracking_; }
+  void schedule_invalidations() { schedule_deferred_work(); }
   WatchRegistry& get_watches() { return watches_; }
   BlockingRegistry& get_blocked_commands() { return blocked_commands_; }
   void serve_blocked_clients() {
@@ -157,7 +160,6 @@ class PortExecutor : private store::KeyObserver {
   };
   // While another thread has the engine, this repeats the previous result.
   const ScriptStatistics& get_script_statistics();
-  SlowLog& get_slow_log() { return recorder_.get_slow_log(); }
   HotKeys& get_hot_keys() { return hot_keys_; }
   AclLog& get_acl_log() { return acl_log_; }
 
@@ -197,6 +199,7 @@ class PortExecutor : private store::KeyObserver {
   HotKeys hot_keys_;
   BlockingRegistry blocked_commands_;
   WatchRegistry watches_;
+  TrackingRegistry tracking_{*this};
   commands::ScriptEngine script_engine_;
   ScriptStatistics script_statistics_;
   RequestOffloader offloader_{*this};

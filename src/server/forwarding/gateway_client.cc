@@ -54,7 +54,7 @@ bool GatewayClient::must_wait(const CommandSpec& spec) {
                                ? client_.needs_keyspace(*queue)
                                : is_forwarded(spec) || is_transaction_command(spec) ||
                                      (queue != nullptr && !spec.has_flag(kNotQueued)) ||
-                                     spec.name == "ping";
+                                     spec.name == "ping" || spec.name == "client|caching";
   if (keeps_order) [[likely]] {
     return requests_.size() >= kMaxForwardedRequestCount ||
            request_bytes_.size() + local_replies_.size() >= kMaxForwardedRequestBytes;

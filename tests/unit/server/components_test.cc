@@ -1,11 +1,11 @@
 // The parts of the server that need no worker.
 #include <gmock/gmock.h>
 
+#include "server/command_log.h"
 #include "server/hot_keys.h"
 #include "server/port_placement.h"
 #include "server/request_buffer.h"
 #include "server/runtime_settings.h"
-#include "server/slow_log.h"
 
 namespace keelkv::server {
 namespace {
@@ -61,13 +61,13 @@ TEST(HotKeysTest, FindsFrequentKeyAmongManyAndForgetsIt) {
   EXPECT_THAT(hot_keys.get_estimates(1, start + (2 * HotKeys::kWindow)), testing::IsEmpty());
 }
 
-TEST(SlowLogTest, BoundsEntriesAndArguments) {
-  SlowLog log;
+TEST(CommandLogTest, BoundsEntriesAndArguments) {
+  CommandLog log;
   const std::string word(200, 'x');
   const std::vector<std::string_view> arguments(40, word);
   for (int index = 0; index < 3; ++index) log.add_entry({}, arguments, 2);
   ASSERT_EQ(log.get_entries().size(), 2);
-  const SlowLog::Entry& entry = log.get_entries().front();
+  const CommandLog::Entry& entry = log.get_entries().front();
   EXPECT_EQ(entry.id, 2);
   EXPECT_THAT(entry.arguments.front(), testing::EndsWith("x... (72 more bytes)"));
   EXPECT_EQ(entry.arguments.back(), "... (9 more arguments)");

@@ -1,4 +1,4 @@
-#include "server/slow_log.h"
+#include "server/command_log.h"
 
 #include <fmt/format.h>
 
@@ -6,14 +6,14 @@ namespace keelkv::server {
 namespace {
 
 std::string abbreviate_argument(std::string_view argument) {
-  if (argument.size() <= SlowLog::kMaxArgumentBytes) return std::string(argument);
-  return fmt::format("{}... ({} more bytes)", argument.substr(0, SlowLog::kMaxArgumentBytes),
-                     argument.size() - SlowLog::kMaxArgumentBytes);
+  if (argument.size() <= CommandLog::kMaxArgumentBytes) return std::string(argument);
+  return fmt::format("{}... ({} more bytes)", argument.substr(0, CommandLog::kMaxArgumentBytes),
+                     argument.size() - CommandLog::kMaxArgumentBytes);
 }
 
 }  // namespace
 
-void SlowLog::add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count) {
+void CommandLog::add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count) {
   entry.id = next_id_++;
   const std::size_t kept_count =
       arguments.size() > kMaxArgumentCount ? kMaxArgumentCount - 1 : arguments.size();

@@ -10,8 +10,8 @@
 
 namespace keelkv::server {
 
-// The most recent commands whose execution exceeded a threshold. Not thread-safe.
-class SlowLog {
+// The most recent commands whose duration or size exceeded a threshold. Not thread-safe.
+class CommandLog {
  public:
   static constexpr std::size_t kMaxArgumentCount = 32;
   static constexpr std::size_t kMaxArgumentBytes = 128;
@@ -19,7 +19,7 @@ class SlowLog {
   struct Entry {
     std::uint64_t id = 0;
     UnixMilliseconds time = 0;
-    Duration duration{};
+    std::int64_t value = 0;  // This is in microseconds or bytes.
     std::vector<std::string> arguments;
     std::string client_address;
     std::string client_name;

@@ -1,0 +1,163 @@
+// CLUSTERSCAN and CLUSTER SLOT-STATS.
+#include <absl/strings/str_split.h>
+
+#include "base/checksum.h"
+#include "base/slot_tags.h"
+#include "commands/scan.h"
+#include "server/commands/session_commands.h"
+#include "store/keyspace_reader.h"
+#include "store/types/key_hash.h"
+
+namespace keelkv::server {
+namespace {
+
+using namespace commands;
+
+SlotSet get_served_slots(const CommandContext& context) {
+  return query_port(context, [](const ClientPort& port) {
+    return port.find_shard()->get_slot_ownership().get_served_slots();
+  });
+}
+
+Slot read_slot(ArgumentReader& reader) {
+  return parse_integer_in_range(reader.read_next(), 0, kSlotCount - 1,
+                                "ERR Invalid or out of range slot");
+}
+
+// A cursor is "fingerprint-{tag}-position". Its tag routes it like a key. The position is valid
+// only in the process with that fingerprint, so any other scans the slot from its start.
+struct ClusterCursor {
+  std::size_t slot = 0;
+  std::uint64_t position = 0;
+};
+
+std::string get_fingerprint() {
+  return fmt::format("{:08x}", compute_checksum("fingerprint", store::key_hash_seed) >> 32);
+}
+
+ClusterCursor parse_cluster_cursor(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '-');
+  if (parts.size() != 3 || !resp::parse_int64(parts[2])) throw_error("ERR Invalid cursor");
+  return {get_key_slot(text), parts[0] == get_fingerprint() ? parse_scan_cursor(parts[2]) : 0};
+}
+
+void write_page(const CommandContext& context, std::optional<ClusterCursor> cursor,
+                std::span<const std::string_view> names = {}) {
+  context.reply.write_array_header(2);
+  context.reply.write_bulk_string(
+      cursor ? fmt::format("{}-{}-{}", cursor->position == 0 ? "0" : get_fingerprint(),
+                           get_slot_tag(cursor->slot), cursor->position)
+             : "0");
+  context.reply.write_bulk_string_array(names);
+}
+
+void execute_clusterscan(CommandContext& context) {
+  std::optional<Slot> selected_slot;
+  std::vector<std::string_view> scan_arguments;
+  for (ArgumentReader reader(context.arguments, 2); reader.has_next();) {
+    if (reader.accept_keyword("slot", 1)) {
+      selected_slot = read_slot(reader);
+    } else {
+      scan_arguments.insert(scan_arguments.end(), {reader.read_next(), reader.read_next()});
+    }
+  }
+  const ScanOptions options = parse_scan_options(scan_arguments, ValueType::kNone);
+  const std::optional<Slot> only_slot =
+      selected_slot || !options.pattern ? selected_slot : find_pattern_slot(*options.pattern);
+  if (context.arguments[1] == "0") return write_page(context, ClusterCursor{only_slot.value_or(0)});
+  ClusterCursor cursor = parse_cluster_cursor(context.arguments[1]);
+  if (only_slot && cursor.slot != *only_slot) {
+    if (selected_slot) throw_error("ERR Cursor slot mismatch with SLOT argument");
+    return write_page(context, cursor.slot < *only_slot ? std::optional(ClusterCursor{*only_slot})
+                                                        : std::nullopt);
+  }
+
+  const SlotSet served_slots = get_served_slots(context);
+  const std::size_t end_slot = only_slot ? *only_slot + 1U : kSlotCount;
+  store::KeyspaceReader keyspace(context.transaction);
+  context.add_work(std::min<std::size_t>(options.count, keyspace.count_keys()));
+  std::vector<store::ScannedKey> keys;
+  while (keys.size() < options.count && cursor.slot < end_slot && served_slots[cursor.slot]) {
+    cursor.position =
+        keyspace.scan_keys(cursor.position, options.count - keys.size(), keys, cursor.slot);
+    if (cursor.position == 0) ++cursor.slot;
+    context.add_work(1);
+  }
+  std::vector<std::string_view> names;
+  for (const store::ScannedKey& key : keys) {
+    context.add_work(2 +
+                     (key.name.size() * options.pattern.value_or("").size() / kBytesPerWorkUnit));
+    if (options.type.value_or(key.type) == key.type && options.matches_pattern(key.name))
+      names.push_back(key.name);
+  }
+  write_page(context, cursor.slot < end_slot ? std::optional(cursor) : std::nullopt, names);
+}
+
+void find_cursor_key(Arguments arguments, KeyIndexes& indexes) {
+  if (arguments[1] != "0") indexes.push_back(1);
+}
+
+// Valkey reports further metrics only if cluster-slot-stats-enabled is set.
+void execute_slot_stats(CommandContext& context) {
+  ArgumentReader reader(context.arguments, 2);
+  SlotRange range{0, kSlotCount - 1};
+  std::size_t max_count = kSlotCount;
+  std::optional<bool> is_descending;
+  if (reader.accept_keyword("slotsrange", 2)) {
+    range = {read_slot(reader), read_slot(reader)};
+    if (range.first > range.last)
+      throw_error("ERR Start slot number {} is greater than end slot number {}", range.first,
+                  range.last);
+    reader.expect_end();
+  } else if (reader.accept_keyword("orderby", 1)) {
+    if (!reader.accept_keyword("key-count"))
+      throw_error("ERR Unrecognized sort metric for ORDERBY.");
+    constexpr std::size_t kDefaultCount = 16;
+    max_count = kDefaultCount;
+    for (is_descending = true; reader.has_next();) {
+      if (reader.accept_keyword("limit", 1)) {
+        max_count = parse_integer_in_range(reader.read_next(), 1, kSlotCount);
+      } else if (is_descending = reader.accept_keyword("desc");
+                 !*is_descending && !reader.accept_keyword("asc")) {
+        throw_syntax_error();
+      }
+    }
+  } else {
+    throw_syntax_error();
+  }
+
+  const SlotSet served_slots = get_served_slots(context);
+  std::vector<std::pair<Slot, std::int64_t>> counts;
+  for (Slot slot = range.first; slot <= range.last; ++slot) {
+    if (served_slots[slot])
+      counts.emplace_back(slot,
+                          store::KeyspaceReader(context.transaction).count_keys_in_slot(slot));
+  }
+  if (is_descending) {
+    std::ranges::stable_sort(counts, {}, [&](const auto& count) {
+      return *is_descending ? -count.second : count.second;
+    });
+  }
+  counts.resize(std::min(counts.size(), max_count));
+  context.reply.write_array_header(counts.size());
+  for (const auto& [slot, key_count] : counts) {
+    context.reply.write_array_header(2);
+    context.reply.write_integer(slot);
+    context.reply.write_map_header(1);
+    write_field(context.reply, "key-count", key_count);
+  }
+}
+
+constexpr std::array kCommands{
+    RowFactory{kKeyspaceCategory}("clusterscan", -2, kReadOnly | kNoFork,
+                                  {.find_keys = find_cursor_key}, execute_clusterscan,
+                                  "cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]"),
+    RowFactory{}("cluster|slot-stats", -4, kAllowStale, kNoKeys, execute_slot_stats,
+                 "SLOTSRANGE first last | ORDERBY KEY-COUNT [LIMIT count] [ASC | DESC]"),
+};
+
+}  // namespace
+
+std::span<const CommandSpec> get_slot_commands() { return kCommands; }
+
+}  // namespace keelkv::server

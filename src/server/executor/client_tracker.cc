@@ -1,0 +1,139 @@
+#include "server/executor/client_tracker.h"
+
+#include "base/injection.h"
+#include "server/executor/client_executor.h"
+
+namespace keelkv::server {
+
+using commands::Arguments;
+using commands::CommandSpec;
+
+namespace {
+
+// The worker registers this much in a few milliseconds.
+constexpr std::size_t kMaxRequestKeyBytes = 1 * kMiB;
+constexpr std::size_t kKeyOverheadBytes = 64;
+constexpr std::size_t kMaxDelayedBytes = 1 * kMiB;
+
+bool is_script(const CommandSpec& spec) {
+  return (spec.categories & commands::kScriptingCategory) != 0;
+}
+
+}  // namespace
+
+ClientTracker::ClientTracker(ClientExecutor& client, TrackingOptions options)
+    : client_(client),
+      registry_(client.get_port_executor().get_tracking()),
+      options_(std::move(options)),
+      id_(registry_.add_tracker(*this)) {}
+
+ClientTracker::~ClientTracker() { registry_.remove_tracker(id_); }
+
+void ClientTracker::set_options(TrackingOptions options) {
+  options_ = std::move(options);
+  is_redirect_broken_ = false;
+}
+
+bool ClientTracker::may_run(const CommandSpec& spec, Arguments arguments) const {
+  const User* const user = client_.get_user();
+  return user != nullptr && (user->is_unrestricted() || !user->check_request(spec, arguments));
+}
+
+void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) {
+  registry_.set_last_requester(id_);
+  if (options_.is_broadcast) return;
+  const bool is_cached = options_.is_opt_in == is_default_inverted();
+  std::vector<std::string_view> read_keys;
+  std::vector<std::string> written_keys;
+  std::size_t key_bytes = 0;
+  const auto add_command = [&](const CommandSpec& command, Arguments words) {
+    const bool reads = is_cached && (command.has_flag(commands::kReadOnly) || is_script(command));
+    const bool writes = command.may_write() && !options_.ignores_own_writes;
+    if ((!reads && !writes) || command.has_flag(commands::kChannelKeys) || !may_run(command, words))
+      return;
+    for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(command, words)) {
+      key_bytes += kKeyOverheadBytes + words[index].size();
+      if (key_bytes > kMaxRequestKeyBytes) return;
+      if (reads) read_keys.push_back(words[index]);
+      if (writes && may_write_key(command, position++) && registry_.remove_key(words[index], id_))
+        written_keys.emplace_back(words[index]);
+    }
+  };
+  if (const CommandQueue* const queue = client_.find_command_queue(); queue == nullptr) {
+    add_command(spec, arguments);
+  } else if (spec.has_flag(kExecutesQueue)) {
+    for (const QueuedCommand& command : queue->commands)
+      add_command(*command.spec, command.arguments.get());
+  }
+  // A client must not find its own write's old value in its cache after the reply. This message
+  // reveals nothing but the client's own request, so it need not wait for the commit.
+  if (!written_keys.empty()) send_invalidation(written_keys);
+  for (const std::string_view key : read_keys) registry_.add_key(key, id_);
+  must_invalidate_all_ |= key_bytes > kMaxRequestKeyBytes;
+}
+
+void ClientTracker::finish_request() {
+  if (client_.find_command_queue() == nullptr && inverted_request_count_ > 0)
+    --inverted_request_count_;
+  if (!delayed_messages_.empty()) send_behind_replies(std::exchange(delayed_messages_, {}));
+  if (std::exchange(must_invalidate_all_, false)) send_invalidation(std::nullopt);
+}
+
+bool ClientTracker::ignores_current_change() const {
+  return options_.ignores_own_writes && client_.get_request_state() == RequestState::kExecuting;
+}
+
+bool ClientTracker::is_subscribed_to(std::string_view key) const {
+  const auto next = options_.prefixes.upper_bound(key);
+  if (next == options_.prefixes.begin() || !key.starts_with(*std::prev(next))) return false;
+  return client_.get_user() != nullptr && client_.get_user()->may_read_key(key);
+}
+
+void ClientTracker::send_invalidation(std::optional<std::span<const std::string>> keys) {
+  ClientExecutor* const receiver =
+      options_.redirect_id == 0 ? &client_
+                                : client_.get_port_executor().find_client(options_.redirect_id);
+  std::string message;
+  resp::ReplyWriter writer(message, (receiver ? *receiver : client_).get_reply().get_protocol());
+  if (receiver == nullptr) {
+    if (std::exchange(is_redirect_broken_, true) || !writer.is_resp3()) return;
+    writer.write_push_header(2);
+    writer.write_bulk_string("tracking-redir-broken");
+    writer.write_integer(options_.redirect_id);
+    return send_behind_replies(message);
+  }
+  if (writer.is_resp3()) {
+    writer.write_push_header(2);
+    writer.write_bulk_string("invalidate");
+  } else if (receiver->has_subscriptions()) {
+    writer.write_array_header(3);
+    writer.write_bulk_string("message");
+    writer.write_bulk_string("__redis__:invalidate");
+  } else {
+    return;
+  }
+  keys ? writer.write_bulk_string_array(*keys) : writer.write_null();
+  if (receiver == &client_) return send_behind_replies(message);
+  receiver->get_reply().write_raw(message);
+  receiver->wake();
+}
+
+// An invalidation ends the registration, so it must follow the reply of every read that has been
+// registered. A blocked command may wait forever, so its client gets the message before it too.
+void ClientTracker::send_behind_replies(std::string_view message) {
+  resp::ReplyWriter& output = client_.get_reply();
+  client_.wake();
+  if (reach_injection_point("bug_invalidate_before_reply")) return output.write_raw(message);
+  if (client_.is_blocked() || client_.is_blocked_on_primary()) output.write_raw(message);
+  if (client_.has_pending_request()) {
+    must_invalidate_all_ |= delayed_messages_.size() + message.size() > kMaxDelayedBytes;
+    if (!must_invalidate_all_) delayed_messages_ += message;
+    return;
+  }
+  const std::size_t message_begin = output.get_position();
+  output.write_raw(message);
+  if (GatewayClient* gateway = client_.find_gateway_client())
+    gateway->hold_local_reply(message_begin);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,72 @@
+// The state of one client after CLIENT TRACKING ON.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+
+#include "commands/command_spec.h"
+
+namespace keelkv::server {
+
+class ClientExecutor;
+class TrackingRegistry;
+
+struct TrackingOptions {
+  // This is the client that gets the invalidations, or 0 for the tracking client itself.
+  std::uint64_t redirect_id = 0;
+  bool is_broadcast = false;
+  bool is_opt_in = false;
+  bool is_opt_out = false;
+  bool ignores_own_writes = false;
+  // None of these is a prefix of another.
+  std::set<std::string, std::less<>> prefixes;
+};
+
+class ClientTracker {
+ public:
+  ClientTracker(ClientExecutor& client, TrackingOptions options);
+  ClientTracker(const ClientTracker&) = delete;
+  ClientTracker& operator=(const ClientTracker&) = delete;
+  ~ClientTracker();
+
+  const TrackingOptions& get_options() const { return options_; }
+  // Precondition: `options.is_broadcast` is unchanged.
+  void set_options(TrackingOptions options);
+  bool is_redirect_broken() const { return is_redirect_broken_; }
+  // CLIENT CACHING inverts the default of OPTIN or OPTOUT for the next command or transaction.
+  void invert_next_default() { inverted_request_count_ = 2; }
+  bool is_default_inverted() const { return inverted_request_count_ > 0; }
+
+  // --- For the executor ---
+
+  // Call this before each attempt to execute or forward a request.
+  void begin_request(const commands::CommandSpec& spec, commands::Arguments arguments);
+  // Call this once the request's reply has its position in the output.
+  void finish_request();
+
+  // --- For the registry ---
+
+  bool ignores_current_change() const;
+  bool is_subscribed_to(std::string_view key) const;
+  // Without `keys`, it invalidates everything.
+  void send_invalidation(std::optional<std::span<const std::string>> keys);
+
+ private:
+  bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
+  void send_behind_replies(std::string_view message);
+
+  ClientExecutor& client_;
+  TrackingRegistry& registry_;
+  TrackingOptions options_;
+  const std::uint64_t id_;
+  // This counts CLIENT CACHING itself.
+  int inverted_request_count_ = 0;
+  bool is_redirect_broken_ = false;
+  // The current request has too many keys to register.
+  bool must_invalidate_all_ = false;
+  std::string delayed_messages_;
+};
+
+}  // namespace keelkv::server

@@ -1,0 +1,143 @@
+#include "server/executor/tracking_registry.h"
+
+#include "base/injection.h"
+#include "server/executor/client_tracker.h"
+#include "server/executor/port_executor.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr std::size_t kItemOverheadBytes = 64;
+// More changes at once invalidate all keys, so that their lookups cannot stall the worker.
+constexpr std::size_t kMaxBatchBytes = 1 * kMiB;
+constexpr Duration kCommitPollInterval = 250us;
+
+}  // namespace
+
+std::uint64_t TrackingRegistry::add_tracker(ClientTracker& tracker) {
+  trackers_.emplace(++last_tracker_id_, &tracker);
+  if (tracker.get_options().is_broadcast) broadcast_trackers_.emplace(last_tracker_id_, &tracker);
+  port_.update_key_observer();
+  return last_tracker_id_;
+}
+
+void TrackingRegistry::remove_tracker(std::uint64_t tracker_id) {
+  trackers_.erase(tracker_id);
+  broadcast_trackers_.erase(tracker_id);
+  if (has_trackers()) return;
+  items_.clear();
+  item_bytes_ = 0;
+  open_batch_ = {};
+  uncommitted_batches_.clear();
+  next_poll_time_ = MonotonicTime::max();
+}
+
+void TrackingRegistry::add_key(std::string_view key, std::uint64_t tracker_id) {
+  if (items_.contains(ItemView(key, tracker_id))) return;
+  items_.emplace(key, tracker_id);
+  item_bytes_ += kItemOverheadBytes + key.size();
+  if (item_bytes_ > kMaxTableBytes) port_.schedule_invalidations();
+}
+
+bool TrackingRegistry::remove_key(std::string_view key, std::uint64_t tracker_id) {
+  const auto item = items_.find(ItemView(key, tracker_id));
+  if (item == items_.end()) return false;
+  erase_item(item);
+  return true;
+}
+
+TrackingRegistry::ItemSet::iterator TrackingRegistry::erase_item(ItemSet::iterator item) {
+  item_bytes_ -= kItemOverheadBytes + item->first.size();
+  return items_.erase(item);
+}
+
+// The key is looked up only after the commit, because a read until then may return the old version.
+void TrackingRegistry::add_change(std::string_view key) {
+  if (open_batch_.has_all_keys) return;
+  port_.schedule_invalidations();
+  const auto requester = trackers_.find(last_requester_id_);
+  const bool is_own = requester != trackers_.end() && requester->second->ignores_current_change();
+  const ItemView change(key, is_own ? last_requester_id_ : 0);
+  if (!open_batch_.changes.empty() && ItemView(open_batch_.changes.back()) == change) return;
+  open_batch_.size_bytes += kItemOverheadBytes + key.size();
+  if (open_batch_.size_bytes > kMaxBatchBytes) return add_change_of_all_keys();
+  open_batch_.changes.emplace_back(change);
+}
+
+void TrackingRegistry::handle_discontinuity() {
+  if (!has_trackers()) return;
+  port_.schedule_invalidations();
+  // A primary that continues its term can still commit the changes.
+  if (port_.get_role() != shard::Role::kPrimary) {
+    open_batch_ = {};
+    uncommitted_batches_.clear();
+  }
+  uncommitted_batches_.push_front({.has_all_keys = true});
+}
+
+void TrackingRegistry::send_invalidations() {
+  const shard::Shard* const shard = port_.find_shard();
+  // A request on the offload thread reports changes before it has a record.
+  if ((open_batch_.has_all_keys || !open_batch_.changes.empty()) && !shard->is_offloaded()) {
+    if (shard->get_role() == shard::Role::kPrimary &&
+        !reach_injection_point("bug_invalidate_before_commit")) {
+      open_batch_.lsn = shard->get_applied_lsn();
+    }
+    uncommitted_batches_.push_back(std::exchange(open_batch_, {}));
+  }
+  const Lsn commit_lsn = shard == nullptr ? Lsn() : shard->get_committed_state_lsn();
+  while (!uncommitted_batches_.empty() && uncommitted_batches_.front().lsn <= commit_lsn) {
+    send_batch(uncommitted_batches_.front());
+    uncommitted_batches_.pop_front();
+  }
+  evict_keys();
+  const bool is_waiting =
+      !uncommitted_batches_.empty() || open_batch_.has_all_keys || !open_batch_.changes.empty();
+  next_poll_time_ = is_waiting ? port_.read_clock() + kCommitPollInterval : MonotonicTime::max();
+}
+
+void TrackingRegistry::send_batch(const Batch& batch) {
+  if (batch.has_all_keys) {
+    items_.clear();
+    item_bytes_ = 0;
+    for (const auto& [id, tracker] : trackers_) tracker->send_invalidation(std::nullopt);
+    return;
+  }
+  KeysByTracker keys;
+  for (const auto& [key, writer_id] : batch.changes) {
+    for (auto item = items_.lower_bound(ItemView(key, 0));
+         item != items_.end() && item->first == key;) {
+      if (item->second == writer_id) {
+        ++item;
+      } else {
+        keys[item->second].push_back(key);
+        item = erase_item(item);
+      }
+    }
+    for (const auto& [id, tracker] : broadcast_trackers_) {
+      if (id != writer_id && tracker->is_subscribed_to(key)) keys[id].push_back(key);
+    }
+  }
+  send_keys(keys);
+}
+
+void TrackingRegistry::send_keys(const KeysByTracker& keys) const {
+  for (const auto& [id, names] : keys) {
+    if (const auto tracker = trackers_.find(id); tracker != trackers_.end()) {
+      tracker->second->send_invalidation(names);
+    }
+  }
+}
+
+void TrackingRegistry::evict_keys() {
+  if (item_bytes_ <= kMaxTableBytes) return;
+  KeysByTracker keys;
+  for (auto item = items_.lower_bound(ItemView(eviction_cursor_, 0)); item_bytes_ > kMaxTableBytes;
+       item = erase_item(item)) {
+    if (item == items_.end()) item = items_.begin();
+    eviction_cursor_ = keys[item->second].emplace_back(item->first);
+  }
+  send_keys(keys);
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,92 @@
+// The keys and prefixes that the clients of one port cache. It learns of changes from the port's
+// own copy, and reports each only after it has committed. Not thread-safe. See
+// journal/client-tracking.md.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/types.h"
+
+namespace keelkv::server {
+
+class ClientTracker;
+class PortExecutor;
+
+class TrackingRegistry {
+ public:
+  // Above this size, the registry invalidates keys that have not changed.
+  static constexpr std::size_t kMaxTableBytes = 32 * kMiB;
+
+  explicit TrackingRegistry(PortExecutor& port) : port_(port) {}
+
+  bool has_trackers() const { return !trackers_.empty(); }
+  std::size_t get_tracker_count() const { return trackers_.size(); }
+  // Each client counts once for each of its keys.
+  std::size_t get_item_count() const { return items_.size(); }
+
+  // --- For ClientTracker ---
+
+  // Returns the tracker's ID, which is never reused.
+  std::uint64_t add_tracker(ClientTracker& tracker);
+  void remove_tracker(std::uint64_t tracker_id);
+  void add_key(std::string_view key, std::uint64_t tracker_id);
+  // Returns whether the tracker had the key.
+  bool remove_key(std::string_view key, std::uint64_t tracker_id);
+  // Changes are attributed to this tracker while its client is executing.
+  void set_last_requester(std::uint64_t tracker_id) { last_requester_id_ = tracker_id; }
+
+  // --- For the port. The first three only queue work for send_invalidations(). ---
+
+  void add_change(std::string_view key);
+  void add_change_of_all_keys() { open_batch_ = {.has_all_keys = true}; }
+  // The copy may have missed changes, or undone some that it has reported.
+  void handle_discontinuity();
+
+  void send_invalidations();
+  // Returns when send_invalidations() must be called again.
+  MonotonicTime get_next_deadline() const { return next_poll_time_; }
+
+ private:
+  using Item = std::pair<std::string, std::uint64_t>;
+  using ItemView = std::pair<std::string_view, std::uint64_t>;
+  struct ItemOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(ItemView left, ItemView right) const { return left < right; }
+  };
+  using ItemSet = absl::btree_set<Item, ItemOrder>;
+  using KeysByTracker = std::map<std::uint64_t, std::vector<std::string>>;
+
+  struct Batch {
+    // Each change has its key, and the ID of the tracker that made it or 0.
+    std::vector<Item> changes = {};
+    std::size_t size_bytes = 0;
+    bool has_all_keys = false;
+    Lsn lsn = 0;
+  };
+
+  void send_batch(const Batch& batch);
+  void send_keys(const KeysByTracker& keys) const;
+  void evict_keys();
+  ItemSet::iterator erase_item(ItemSet::iterator item);
+
+  PortExecutor& port_;
+  std::map<std::uint64_t, ClientTracker*> trackers_;
+  std::map<std::uint64_t, ClientTracker*> broadcast_trackers_;
+  std::uint64_t last_tracker_id_ = 0;
+  std::uint64_t last_requester_id_ = 0;
+  // The items of a removed tracker stay until their keys change or are evicted.
+  ItemSet items_;
+  std::size_t item_bytes_ = 0;
+  std::string eviction_cursor_;
+  Batch open_batch_;
+  std::deque<Batch> uncommitted_batches_;
+  MonotonicTime next_poll_time_ = MonotonicTime::max();
+};
+
+}  // namespace keelkv::server

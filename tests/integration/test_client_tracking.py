@@ -1,0 +1,248 @@
+"""CLIENT TRACKING sends Valkey's invalidations, only for committed writes, and misses none."""
+
+import json
+import random
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from harness import Connection, ReplyError, wait_until
+from harness.client_sites import find_gateway
+from harness.paths import KEELKV_INSTRUMENTED, REPOSITORY_ROOT
+
+ALL_KEYS = None
+
+
+class TrackingClient(Connection):
+    """Separates the invalidations from the replies, and caches the values that it reads."""
+
+    def __init__(self, address, *options):
+        super().__init__(address)
+        self.invalidations = []
+        self.cache = {}
+        self.execute("HELLO", 3)
+        self.execute("CLIENT", "TRACKING", "ON", *options)
+
+    def read_reply(self):
+        while isinstance(reply := super().read_reply(), list) and reply[:1] == ["invalidate"]:
+            self.invalidations += reply[1] or [ALL_KEYS]
+            for key in reply[1] or list(self.cache):
+                self.cache.pop(key, None)
+        return reply
+
+    def read_key(self, command, key, *arguments):
+        reply = self.execute(command, key, *arguments)
+        self.cache[key] = reply
+
+    def take_invalidations_until(self, key):
+        wait_until(lambda: self.execute("PING") and key in self.invalidations, f"{key} is invalid")
+        invalidations, self.invalidations = self.invalidations, []
+        return set(invalidations) - {key}
+
+
+def find_gateway_address(cluster):
+    primary_site = cluster.get_site(cluster.wait_for_primary()["node"])
+    return find_gateway(cluster, "b" if primary_site == "a" else "a")
+
+
+@pytest.fixture(params=["valkey", "primary", "gateway"])
+def address(request):
+    if request.param == "valkey":
+        return request.getfixturevalue("valkey").address
+    cluster = request.getfixturevalue("cluster")
+    cluster.wait_until_healthy()
+    if request.param == "gateway":
+        return find_gateway_address(cluster)
+    return cluster.wait_for_primary()["address"]
+
+
+def test_modes_select_the_invalidated_keys(address):
+    script = "return redis.call('GET', KEYS[1])"
+    yes, no = ("CLIENT", "CACHING", "YES"), ("CLIENT", "CACHING", "NO")
+    block = [("MULTI",), ("PTTL", "b"), ("GET", "b"), ("EXEC",)]
+    scenarios = [
+        ([], [("GET", "a"), *block, ("EVAL", script, 1, "c"), ("GET", "z")], "abc"),
+        (["OPTIN"], [("GET", "a"), yes, *block, ("GET", "c"), yes, ("GET", "z")], "b"),
+        (["OPTOUT"], [("GET", "a"), no, *block, ("GET", "c"), ("GET", "z")], "ac"),
+        (["BCAST"], [], "abcd"),
+        (["BCAST", "PREFIX", "c", "PREFIX", "z"], [("GET", "a")], "c"),
+    ]
+    with ExitStack() as cleanup:
+        writer = cleanup.enter_context(Connection(address))
+        for options, reads, expected_keys in scenarios:
+            client = cleanup.enter_context(TrackingClient(address, *options))
+            assert not any(
+                isinstance(reply, ReplyError) for reply in client.execute_pipeline(reads)
+            )
+            writer.execute_pipeline([("INCR", key) for key in "abcdz"])
+            assert client.take_invalidations_until("z") == set(expected_keys), options
+
+        client = cleanup.enter_context(TrackingClient(address))
+        client.execute("GET", "a")
+        writer.execute("INCR", "a")
+        client.take_invalidations_until("a")
+        # A key is reported once for each read, also when it expires.
+        client.execute_pipeline([("SET", "z", 1, "PX", 300), ("GET", "z")])
+        writer.execute("INCR", "a")
+        assert client.take_invalidations_until("z") == set()
+        writer.execute("FLUSHALL")
+        client.take_invalidations_until(ALL_KEYS)
+
+
+def test_redirection_and_invalid_options(address):
+    with Connection(address) as receiver, TrackingClient(address, "OPTIN") as client:
+        for options, message in [
+            (["REDIRECT", 10**9], "does not exist"),
+            (["PREFIX", "a"], "requires BCAST"),
+            (["BCAST"], "can't switch BCAST"),
+            (["OPTOUT"], "can't switch OPTIN"),
+            (["OPTIN", "OPTOUT"], "both"),
+            (["LOOP"], "syntax"),
+        ]:
+            with pytest.raises(ReplyError, match=message):
+                client.execute("CLIENT", "TRACKING", "ON", *options)
+        client.execute_pipeline([("RESET",), ("HELLO", 3)])
+        assert client.execute("CLIENT", "GETREDIR") == -1
+        with pytest.raises(ReplyError, match="overlaps"):
+            client.execute("CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", "a", "PREFIX", "ab")
+
+        receiver_id = receiver.execute("CLIENT", "ID")
+        receiver.execute("SUBSCRIBE", "__redis__:invalidate")
+        client.execute("CLIENT", "TRACKING", "ON", "REDIRECT", receiver_id)
+        info = client.execute("CLIENT", "TRACKINGINFO")
+        assert (list(info["flags"]), info["redirect"], info["prefixes"]) == (
+            ["on"],
+            receiver_id,
+            [],
+        )
+        assert f"redir={receiver_id}" in client.execute("CLIENT", "INFO")
+        client.execute_pipeline([("GET", "a"), ("SET", "a", 1)])
+        assert receiver.read_reply() == ["message", "__redis__:invalidate", ["a"]]
+
+        def is_broken():
+            with Connection(address) as writer:
+                client.execute("GET", "a")
+                writer.execute("INCR", "a")
+                return "flags=tR" in writer.execute("CLIENT", "LIST")
+
+        receiver.close()
+        wait_until(is_broken, "the redirection is broken")
+
+
+def test_noloop_permissions_and_limits(cluster):
+    cluster.wait_until_healthy()
+    address = cluster.wait_for_primary()["address"]
+    with Connection(address) as writer:
+        writer.execute("ACL", "SETUSER", "limited", "on", "nopass", "+@all", "~public*")
+        with TrackingClient(address, "BCAST", "NOLOOP") as client:
+            client.execute_pipeline([("AUTH", "limited", ""), ("SET", "public:own", 1)])
+            writer.execute_pipeline([("SET", "secret", 1), ("SET", "public:other", 1)])
+            assert client.take_invalidations_until("public:other") == set()
+        with TrackingClient(address) as client:
+            for index in range(400):
+                client.read_key("GET", f"{index:0100000}")
+            wait_until(lambda: client.execute("PING") and len(client.cache) <= 336, "eviction")
+            assert f"tracking_total_items:{len(client.cache)}\r" in writer.execute("INFO")
+            client.execute("MGET", *(f"{{a}}{index}" for index in range(50_000)))
+            client.take_invalidations_until(ALL_KEYS)
+
+
+@pytest.mark.parametrize("bug", ["", "bug_invalidate_before_commit"])
+def test_uncommitted_write_invalidates_nothing(start_cluster, bug):
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug}, site_delay_ms=25
+    )
+    address = cluster.wait_for_primary()["address"]
+    with Connection(address) as writer, TrackingClient(address, "BCAST") as client:
+        delays = []
+        for _ in range(10):
+            start_time = time.monotonic()
+            writer.send_command("INCR", "a")
+            while Connection.read_reply(client) != ["invalidate", ["a"]]:
+                pass
+            delays.append(time.monotonic() - start_time)
+            writer.read_reply()
+    # A commit takes a round trip between two sites.
+    assert (min(delays) < 0.05) == bool(bug)
+
+
+@pytest.mark.parametrize("bug", ["", "bug_invalidate_before_reply"])
+def test_caches_end_equal_to_the_server(start_cluster, bug):
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug})
+    addresses = [cluster.wait_for_primary()["address"], find_gateway_address(cluster)]
+    addresses.append(cluster.wait_until_replicated()["shards"][0]["replicas"][0]["address"])
+    # The second read runs on a fork, so a write can commit before its reply exists.
+    reads = [("GET", "{a}counter"), ("SORT_RO", "{a}list", "DESC", "LIMIT", 0, 1)]
+    with ExitStack() as cleanup:
+        writer = cleanup.enter_context(Connection(addresses[0]))
+        writer.execute("RPUSH", "{a}list", *range(-300_000, 0))
+        clients = [cleanup.enter_context(TrackingClient(address)) for address in addresses]
+        clients[-1].execute("READONLY")
+
+        def read_key_later(client, read):
+            time.sleep(random.uniform(0, 0.004))
+            client.read_key(*read)
+
+        stale_count = 0
+        for index in range(30):
+            read, marker = reads[index % 2], f"{{a}}marker{index}"
+            for client in clients:
+                client.execute("GET", marker)
+            threads = [
+                threading.Thread(target=read_key_later, args=(each, read)) for each in clients
+            ]
+            for thread in threads:
+                thread.start()
+            time.sleep(0.002)
+            writer.execute_pipeline([("INCR", "{a}counter"), ("RPUSH", "{a}list", index)])
+            for thread in threads:
+                thread.join()
+            _, expected = writer.execute_pipeline([("SET", marker, 1), read])
+            for client in clients:
+                client.cache[marker] = None
+                wait_until(
+                    lambda: client.execute("PING")
+                    and (marker not in client.cache or ALL_KEYS in client.invalidations),
+                    "the marker is invalid",
+                )
+                client.invalidations.clear()
+                stale_count += client.cache.get(read[1], expected) != expected
+    assert (stale_count > 0) == bool(bug)
+
+
+def test_slot_move_and_isolation_invalidate_everything(cluster):
+    primary = cluster.wait_for_primary()
+    with TrackingClient(primary["address"]) as direct, TrackingClient(
+        find_gateway_address(cluster)
+    ) as forwarded:
+        cluster.wait_until_healthy()
+        for change_cluster in [
+            lambda: cluster.run_cluster("reshard", "--shards", 2),
+            lambda: cluster.isolate_site(cluster.get_site(primary["node"])),
+        ]:
+            for client in (direct, forwarded):
+                client.execute("PING")
+                client.invalidations.clear()
+            change_cluster()
+            for client in (direct, forwarded):
+                client.take_invalidations_until(ALL_KEYS)
+
+
+def test_node_redis_caches_and_sees_changes(cluster):
+    command = ["node", REPOSITORY_ROOT / "tests/clients/caching_client.mjs"]
+    with cluster.connect_to_primary() as writer:
+        for address in (cluster.address, find_gateway_address(cluster)):
+            writer.execute_pipeline([("SET", "counter", 0), ("CONFIG", "RESETSTAT")])
+            with subprocess.Popen([*command, address, "20"], stdout=subprocess.PIPE) as process:
+                try:
+                    for value in range(20):
+                        assert json.loads(process.stdout.readline()) == value
+                        writer.execute("INCR", "counter")
+                finally:
+                    process.kill()
+            # The client reads each value 20 times before it reports that.
+            statistics = writer.execute("INFO", "commandstats")
+            assert int(statistics.split("cmdstat_get:calls=")[1].split(",")[0]) < 100
