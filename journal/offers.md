@@ -26,6 +26,12 @@ leader concludes from *not* having an acknowledgement can break, and it does tha
 
 A member reports only to a copy that has asked in its `Watch`. A 0.2.0 log node drops that field, and the gateway then waits for commits.
 
+## Cost after a reboot
+
+A leader notices a silent member only after about a second, and makes offers to its site until then. A member that has lost power must therefore
+read that second of the log from a peer before it votes, where it used to vote at once. In the simulator it needed LSN 8,477 instead of at most 6,014.
+The leader cannot do better, because it does not know which of those records the member has acknowledged to the gateway.
+
 ## Checks
 
 Each rule has a deliberate bug. The figures are the states that Spin searched, and the first simulator seed that exposed it.

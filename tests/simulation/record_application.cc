@@ -195,6 +195,7 @@ class RecordApplication::Copy final : public log::SessionListener {
   }
 
   void handle_offer_available(Lsn lsn) override {
+    if (!application_.workload_.uses_early_replies) return;
     EarlyReply reply{.state = state_};
     for (const Write& write : writes_) {
       if (write.position.lsn > lsn) break;
