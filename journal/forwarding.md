@@ -47,6 +47,11 @@ which is common for a client that shares one connection.
 So the gateway executes the read on its own copy, directly before the record. An ordinary replica read would fail here for the most common key, a session with a TTL, because it waits for a second
 clock. This read needs no clock: the primary has executed it, and has logged the expiry of whatever it found expired.
 
+The first version repeated every such read, and that gave wrong answers. In the pipeline `GET k`, `EVAL_RO` of `k`, `SET x`, the `GET` was repeated in the state before the `SET`, while the receipt carried
+the script's original and older reply. The connection saw `k` move backwards. Checked histories of running clusters showed it in 3 of 128 fault tests. The simulator had missed it, because only one client wrote
+each of its counters. A search for siblings found that a forked write has the same fault: it reads its keys at its begin record, but its receipt is in the commit record.
+The primary now keeps every unacknowledged reply, and a receipt carries all of them up to the last that cannot be repeated, or all of them for a forked write. That costs one more copy of each reply, and no log space in the usual case.
+
 ## What the tests found
 
 The simulator's existing checks were reused with gateway clients, and a client with exact counters was added.

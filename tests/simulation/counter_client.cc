@@ -13,6 +13,10 @@ std::string get_counter_name(std::size_t index) {
   return fmt::format("{{{}}}counter{}", get_key_name(index % kGroupCount), index);
 }
 
+std::int64_t parse_value(const resp::Reply& reply) {
+  return reply.type == resp::ReplyType::kBulkString ? std::stoll(reply.text) : reply.integer;
+}
+
 }  // namespace
 
 CounterClient::CounterClient(CommandWorkload& workload, SimulatedDataNode& node,
@@ -38,7 +42,7 @@ void CounterClient::schedule_batch() {
 
 void CounterClient::send_request() {
   const std::string name = get_counter_name(counter_index_);
-  switch (scheduler_.draw_index(8)) {
+  switch (scheduler_.draw_index(10)) {
     case 0:
     case 1:
       return send_command({Kind::kIncrement}, {"INCR", name});
@@ -50,6 +54,9 @@ void CounterClient::send_request() {
       return send_command({Kind::kRead}, {"GETEX", name});
     case 5:
       return send_command({}, {"PING"});
+    case 6:
+    case 7:
+      return send_group_reads();
     default:
       return send_shared_read(workload_.last_shown_counter_index);
   }
@@ -58,8 +65,30 @@ void CounterClient::send_request() {
 // A READONLY read need not see what the clients of other gateways have seen.
 void CounterClient::send_shared_read(std::size_t counter_index) {
   if (counter_index_ % 4 == 3) return;
-  send_command({Kind::kSharedRead, counter_index, workload_.shown_counter_values[counter_index]},
-               {"GET", get_counter_name(counter_index)});
+  const std::string name = get_counter_name(counter_index);
+  const Request request{Kind::kSharedRead, counter_index,
+                        workload_.shown_counter_values[counter_index]};
+  send_command(request, {"GET", name});
+}
+
+// After an interruption, these replies come from different sources: the gateway repeats the first
+// read, and a receipt carries the second. The block is large enough to run on a fork.
+void CounterClient::send_group_reads() {
+  const std::string tag = fmt::format("{{{}}}", get_key_name(counter_index_ % kGroupCount));
+  const std::string name = tag + "group";
+  send_command({Kind::kGroupCounter}, {"GET", name});
+  if (scheduler_.draw_chance(0.8)) {
+    send_command({Kind::kGroupCounter}, {"GETEX", name});
+    if (scheduler_.draw_chance(0.5)) send_command({Kind::kGroupCounter}, {"INCR", name});
+    return;
+  }
+  server::TestConnection::Command long_read(60, name);
+  long_read[0] = "EXISTS";
+  send_command({}, {"MULTI"});
+  send_command({}, long_read);
+  send_command({}, {"INCR", tag + "forks"});
+  send_command({}, {"GET", name});
+  send_command({Kind::kGroupCounter}, {"EXEC"});
 }
 
 void CounterClient::send_command(const Request& request, server::TestConnection::Command command) {
@@ -77,8 +106,16 @@ void CounterClient::handle_reply(const resp::Reply& reply) {
     if (is_uncertain && request.kind == Kind::kIncrement) ++uncertain_count_;
     if (node_.get_site() == workload_.unaffected_site ||
         !(is_uncertain || reply.text.starts_with("CLUSTERDOWN") ||
+          reply.text.ends_with("because of previous errors.") ||
           reply.text.contains("disks of the log nodes are full"))) {
       scheduler_.report_violation("a client of {} got {:?}", node_.get_name(), reply.text);
+    }
+    return;
+  }
+  if (request.kind == Kind::kGroupCounter) {
+    const std::int64_t value = parse_value(reply.elements.empty() ? reply : reply.elements.back());
+    if (value < std::exchange(group_value_, value)) {
+      scheduler_.report_violation("a connection saw a shared counter move backwards");
     }
     return;
   }
@@ -89,8 +126,7 @@ void CounterClient::handle_reply(const resp::Reply& reply) {
     return scheduler_.report_violation("the replies of a pipeline are out of order");
   }
   if (is_status) return;
-  std::int64_t value = reply.integer;
-  if (!is_integer && !reply.text.empty()) value = std::stoll(reply.text);
+  const std::int64_t value = parse_value(reply);
   if (request.kind == Kind::kSharedRead) {
     if (value < request.min_value) {
       scheduler_.report_violation("a read shows {} after a reply showed {}", value,

@@ -16,7 +16,7 @@ class CounterClient {
   bool is_idle() const { return requests_.empty(); }
 
  private:
-  enum class Kind : std::uint8_t { kIncrement, kRead, kSharedRead, kOther };
+  enum class Kind : std::uint8_t { kIncrement, kRead, kSharedRead, kGroupCounter, kOther };
 
   struct Request {
     Kind kind = Kind::kOther;
@@ -28,6 +28,7 @@ class CounterClient {
   void schedule_batch();
   void send_request();
   void send_shared_read(std::size_t counter_index);
+  void send_group_reads();
   void send_command(const Request& request, server::TestConnection::Command command);
   void handle_reply(const resp::Reply& reply);
 
@@ -38,6 +39,8 @@ class CounterClient {
   server::TestConnection connection_;
   std::deque<Request> requests_;
   std::int64_t value_ = 0;
+  // Several clients increment the counter of a key group.
+  std::int64_t group_value_ = 0;
   // This many increments were answered with UNCERTAIN, and have not been seen since.
   std::int64_t uncertain_count_ = 0;
 };

@@ -133,6 +133,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values("bug_resend_before_fence", "bug_keep_stream_across_terms",
                     "bug_keep_replaced_stream", "bug_skip_final_replies", "bug_forget_lost_watch",
                     "bug_refuse_sent_write", "bug_keep_disconnected_session",
+                    "bug_repeat_read_before_carried_reply", "bug_repeat_read_before_forked_write",
                     "bug_release_early_reply_at_once", "bug_read_before_offered_record",
                     "bug_repeat_read_too_early", "bug_read_before_released_write"),
     [](const auto& test) { return test.param; });

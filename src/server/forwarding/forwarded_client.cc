@@ -110,36 +110,47 @@ void ForwardedClient::take_messages(const shard::Dependency& dependency) {
 // --- Receipts ---
 
 void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
-  if (!std::exchange(has_logged_request_, false) &&
-      (spec == nullptr || !is_repeatable_read(*spec) || reply.starts_with('-')) &&
-      !reach_injection_point("bug_omit_unlogged_replies")) {
-    const bool fits = unlogged_replies_.size() + reply.size() <= kMaxLoggedReplyBytes / 2;
-    ByteWriter writer(unlogged_replies_.get_tail());
-    writer.write_varint(executing_sequence_);
-    writer.write_string(fits ? reply : "");
+  const SequenceNumber sequence = executing_sequence_++;
+  if (std::exchange(has_logged_request_, false)) return;
+  const bool is_repeatable =
+      spec != nullptr && is_repeatable_read(*spec) && !reply.starts_with('-');
+  if (is_repeatable && reach_injection_point("bug_repeat_read_before_carried_reply")) return;
+  const std::size_t max_bytes = kMaxLoggedReplyBytes / (is_repeatable ? 4 : 2);
+  const bool fits = unlogged_replies_.size() + reply.size() <= max_bytes;
+  ByteWriter writer(unlogged_replies_.get_tail());
+  writer.write_varint(sequence);
+  writer.write_string(fits ? reply : "");
+  if (!is_repeatable && !reach_injection_point("bug_omit_unlogged_replies")) {
+    carried_bytes_ = unlogged_replies_.size();
   }
-  ++executing_sequence_;
 }
 
 void ForwardedClient::drop_acknowledged_replies(SequenceNumber end_sequence) {
-  while (!unlogged_replies_.empty()) {
+  std::size_t byte_count = unlogged_replies_.size();
+  if (end_sequence < executing_sequence_) {
     ByteReader reader({unlogged_replies_.data(), unlogged_replies_.size()});
-    if (reader.read_varint() >= end_sequence) return;
-    reader.read_string();
-    unlogged_replies_.remove_prefix(unlogged_replies_.size() - reader.get_remaining().size());
+    for (byte_count = 0; !reader.is_at_end() && reader.read_varint() < end_sequence;) {
+      reader.read_string();
+      byte_count = unlogged_replies_.size() - reader.get_remaining().size();
+    }
   }
+  unlogged_replies_.remove_prefix(byte_count);
+  carried_bytes_ -= std::min(carried_bytes_, byte_count);
 }
 
 void ForwardedClient::write_receipt(std::string_view reply, std::string& output) {
+  // A forked write has read its keys long before this record, and earlier reads must precede that.
+  if (executor_->get_request_state() == RequestState::kRunning &&
+      !reach_injection_point("bug_repeat_read_before_forked_write")) {
+    carried_bytes_ = unlogged_replies_.size();
+  }
   has_logged_request_ = true;
   ByteWriter writer(receipt_body_);
   writer.write_varint(index_);
   writer.write_varint(executing_sequence_);
-  writer.write_string(unlogged_replies_.size() + reply.size() <= kMaxLoggedReplyBytes ? reply : "");
-  if (!unlogged_replies_.empty()) {
-    writer.write_bytes({unlogged_replies_.data(), unlogged_replies_.size()});
-    unlogged_replies_.clear();
-  }
+  writer.write_string(carried_bytes_ + reply.size() <= kMaxLoggedReplyBytes ? reply : "");
+  writer.write_bytes({unlogged_replies_.data(), std::exchange(carried_bytes_, 0)});
+  unlogged_replies_.clear();
   shard::append_receipt(output, {stream_.get_fence_lsn(), receipt_body_});
   receipt_body_.clear();
   if (receipt_body_.capacity() > 4 * kKiB) receipt_body_.shrink_to_fit();

@@ -84,9 +84,12 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   SequenceNumber blocked_sequence_ = 0;
   std::uint64_t total_reply_bytes_ = 0;
   std::uint64_t credited_reply_bytes_ = 0;
-  // This has the sequence number and the reply of each request that left no record and cannot be
-  // repeated, until the gateway acknowledges it or a receipt carries it.
+  // This has the sequence number and the reply of each unacknowledged request since the last
+  // receipt. The next receipt carries the first `carried_bytes_`, which end with the last reply
+  // that the gateway cannot repeat. A read that it repeated before that one could show a later
+  // state.
   FifoBuffer<std::string> unlogged_replies_;
+  std::size_t carried_bytes_ = 0;
   std::string receipt_body_;
   std::list<QueuedItem> backlog_;
   std::size_t backlog_bytes_ = 0;

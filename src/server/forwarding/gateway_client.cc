@@ -305,6 +305,8 @@ void GatewayClient::handle_receipt(ByteReader& reader,
   while (!reader.is_at_end()) {
     const SequenceNumber earlier_sequence = reader.read_varint();
     store_recovered_reply(earlier_sequence, reader.read_string());
+    if (!reach_injection_point("bug_repeat_read_before_carried_reply"))
+      logged_end_sequence_ = earlier_sequence + 1;
   }
   repeat_reads(sequence, context);
   logged_end_sequence_ = sequence + 1;
