@@ -42,7 +42,10 @@ def read_stat_fields(pid: int) -> list[str]:
 
 def is_process_running(pid: int) -> bool:
     try:
-        return read_stat_fields(pid)[0] != "Z"
+        fields = read_stat_fields(pid)
+        # The main thread becomes a zombie while other threads still hold the files and sockets.
+        state, thread_count = fields[0], int(fields[17])
+        return state != "Z" or thread_count > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
