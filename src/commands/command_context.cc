@@ -9,6 +9,25 @@ namespace {
 
 // Most arguments beyond the first few are looked up or inserted.
 constexpr std::size_t kWorkPerArgument = 4;
+constexpr std::size_t kExpandedBytesPerWorkUnit = 32;
+
+// While it exists, decompression counts as work of the request.
+class ScopedExpansionMeter final : public store::ExpansionMeter {
+ public:
+  explicit ScopedExpansionMeter(CommandContext& context)
+      : context_(context), outer_meter_(context.transaction.exchange_expansion_meter(this)) {}
+  ScopedExpansionMeter(const ScopedExpansionMeter&) = delete;
+  ScopedExpansionMeter& operator=(const ScopedExpansionMeter&) = delete;
+  ~ScopedExpansionMeter() { context_.transaction.exchange_expansion_meter(outer_meter_); }
+
+  void record_expansion(std::size_t logical_bytes) override {
+    context_.add_work(logical_bytes / kExpandedBytesPerWorkUnit);
+  }
+
+ private:
+  CommandContext& context_;
+  ExpansionMeter* const outer_meter_;
+};
 
 }  // namespace
 
@@ -39,7 +58,9 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     reply.truncate(reply_position);
     reply.write_error(error);
   };
+  if (context.is_script_call) context.transaction.limit_expanded_keys();
   try {
+    ScopedExpansionMeter meter(context);
     spec.handler(context);
     reply.set_position_limit(outer_limit);
   } catch (const CommandError& error) {

@@ -184,6 +184,7 @@ void execute_randomkey(CommandContext& context) {
 
 void execute_dbsize(CommandContext& context) {
   begin_keyspace_read(context);
+  store::KeyspaceReader(context.transaction).wait_for_logged_expiry();
   context.reply.write_integer(store::KeyspaceReader(context.transaction).count_keys());
 }
 

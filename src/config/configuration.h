@@ -87,6 +87,9 @@ struct ServerSettings {
   // Off, a write through a gateway in another site takes two round trips, but a read of a key that
   // is being written never waits for a commit. See journal/early-replies.md.
   bool early_replies = true;
+  // Values that have been idle for `compress_after` are compressed. See journal/compression.md.
+  bool compression = true;
+  Duration compress_after = 30s;
   bool spread_connections = true;  // A saturated worker offloads sockets to less busy ones.
   // Polling for 3 ms saves about 0.1 ms per request on a lightly loaded node, and 500 us saves
   // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,

@@ -65,6 +65,8 @@ void read_server(TableReader& reader, ServerSettings& settings) {
   reader.read_byte_count("max_client_buffer_size", settings.max_client_buffer_bytes, kMiB);
   reader.read_boolean("read_committed_version", settings.read_committed_version);
   reader.read_boolean("early_replies", settings.early_replies);
+  reader.read_boolean("compression", settings.compression);
+  reader.read_duration("compress_after", settings.compress_after, 0s);
   reader.read_boolean("spread_connections", settings.spread_connections);
   reader.read_duration("busy_poll", settings.busy_poll_duration, 0s);
 }

@@ -63,6 +63,12 @@ void add_copy_metrics(ClientPort& port, MetricSet& metrics) {
   const store::DatabaseStatistics data = port.get_copy().get_committed_statistics().database;
   add_gauge("keelkv_shard_tokens", "Idempotency tokens.", data.token_count);
   add_gauge("keelkv_shard_token_bytes", "Memory of the idempotency tokens.", data.token_bytes);
+  add_gauge("keelkv_shard_compressed_keys", "Keys whose values are compressed.",
+            data.compressed_key_count);
+  add_gauge("keelkv_shard_compressed_bytes", "Memory of the compressed keys.",
+            data.compressed_bytes);
+  add_gauge("keelkv_shard_compressed_logical_bytes", "Size of their values before compression.",
+            data.compressed_logical_bytes);
   add_gauge("keelkv_shard_commit_p99_seconds", "99th percentile of the commit wait, over 5 s.",
             to_seconds(status.commit_latency_p99));
   add_gauge("keelkv_shard_connections", "Client connections.", port.get_sessions().size());

@@ -23,6 +23,7 @@ class ReservationClient;
 namespace keelkv::control {
 class ControlPlane;
 }
+#include "store/compression/compression_context.h"
 
 namespace keelkv::server {
 
@@ -51,6 +52,12 @@ struct NodeContext {
   std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
+  store::CompressionContext compression{
+      .idle_duration = configuration.server.compress_after,
+      .run_task = [this](store::BackgroundTask task) { compression_pool.submit(std::move(task)); },
+      .max_task_count = std::size_t{4} * self.worker_count};
+  io::ThreadPool compression_pool{"compression", self.worker_count,
+                                  io::ThreadPriority::kBackground};
 
   // Read by every write command, so it has its own cache line.
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;

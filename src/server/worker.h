@@ -13,6 +13,7 @@
 #include "server/acl/user_directory.h"
 #include "server/connection/balancing_policy.h"
 #include "server/forwarding/worker_links.h"
+#include "server/memory/compression_job.h"
 #include "server/memory/defragmentation_job.h"
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
@@ -112,6 +113,7 @@ class Worker {
   std::atomic<std::uint64_t> dropped_message_count_ = 0;
 
   DefragmentationJob defragmentation_job_{*this};
+  CompressionJob compression_job_{*this};
   WorkerLinks links_{*this};
   PortMap ports_;
   std::unique_ptr<Shutdown> shutdown_;

@@ -164,6 +164,7 @@ Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& do
   auto database = std::make_unique<store::Database>();
   KEELKV_RETURN_IF_ERROR(
       ParallelLoader(download, percent, stop_token).load(*database, thread_count));
+  KEELKV_RETURN_IF_ERROR(database->finish_loading());
   if (database->get_digest() != expected_digest) {
     return make_error(ErrorCode::kCorruption,
                       "loaded snapshot has digest {:016x}, expected {:016x}",

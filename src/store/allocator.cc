@@ -14,6 +14,29 @@ Allocator::~Allocator() {
   empty_free_lists();
 }
 
+Entry* Allocator::create_compressed_entry(std::string_view name, const CompressedValue& value,
+                                          UnixMilliseconds deadline) {
+  thread_local std::string payload;
+  payload.clear();
+  ByteWriter(payload).write_fixed<Dictionary::Index>(
+      value.dictionary == nullptr ? 0 : value.dictionary->get_index());
+  payload.append(value.block);
+  if (value.dictionary != nullptr) intrusive_ptr_add_ref(value.dictionary);
+  const std::size_t size = Entry::compute_size(name, payload, deadline);
+  ++compression_totals_.entry_count;
+  compression_totals_.memory_bytes += get_size_class(size);
+  compression_totals_.logical_bytes += value.get_logical_bytes();
+  return Entry::construct_compressed(allocate(size), name, value.type, payload, deadline);
+}
+
+void Allocator::forget_compressed_entry(const Entry& entry) {
+  const auto value = CompressedValue::from_entry(entry);
+  --compression_totals_.entry_count;
+  compression_totals_.memory_bytes -= get_size_class(entry.get_size_bytes());
+  compression_totals_.logical_bytes -= value.get_logical_bytes();
+  if (value.dictionary != nullptr) intrusive_ptr_release(value.dictionary);
+}
+
 void Allocator::empty_free_lists() {
   for (std::size_t index = 0; index < free_lists_.size(); ++index) {
     for (char* memory : std::exchange(free_lists_[index], {})) {
@@ -37,6 +60,10 @@ std::size_t Allocator::free_recycled_entry() {
 void Allocator::adopt_all(Allocator& other) {
   while (other.get_pending_count() > 0) other.run_step();
   memory_bytes_ += std::exchange(other.memory_bytes_, 0);
+  const CompressionTotals totals = std::exchange(other.compression_totals_, {});
+  compression_totals_.entry_count += totals.entry_count;
+  compression_totals_.memory_bytes += totals.memory_bytes;
+  compression_totals_.logical_bytes += totals.logical_bytes;
 }
 
 void Allocator::release(Value& value) {

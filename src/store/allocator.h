@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/compression/compressed_value.h"
 #include "store/keyspace.h"
 #include "store/types/memory.h"
 #include "store/value.h"
@@ -17,6 +18,12 @@ class Allocator {
  public:
   // A longer string gets a Value, which caches its digest and can be copied to a snapshot in steps.
   static constexpr std::size_t kMaxInlineStringBytes = 4096;
+
+  struct CompressionTotals {
+    std::size_t entry_count = 0;
+    std::size_t memory_bytes = 0;
+    std::size_t logical_bytes = 0;
+  };
 
   Allocator() = default;
   Allocator(const Allocator&) = delete;
@@ -36,8 +43,14 @@ class Allocator {
                             deadline);
   }
 
+  Entry* create_compressed_entry(std::string_view name, const CompressedValue& value,
+                                 UnixMilliseconds deadline);
+
   // Returns an entry with the string of `source`, or a reference to the same Value.
   Entry* share_entry(std::string_view name, const Entry& source, UnixMilliseconds deadline) {
+    if (source.is_compressed()) [[unlikely]] {
+      return create_compressed_entry(name, CompressedValue::from_entry(source), deadline);
+    }
     return source.is_inline() ? create_entry(name, source.get_string(), deadline)
                               : create_entry(name, *source.get_value(), deadline);
   }
@@ -61,13 +74,16 @@ class Allocator {
     const std::size_t size = get_size_class(entry->get_size_bytes());
     memory_bytes_ -= size;
     if (!entry->is_inline()) release(*entry->get_value());
+    if (entry->is_compressed()) [[unlikely]] {
+      forget_compressed_entry(*entry);
+    }
     free_bytes(entry, size);
   }
 
   // Returns the argument for recycle(), or 0 if `entry` can only be released.
   static std::uint16_t get_recycled_size(const Entry& entry) {
     const std::size_t size = get_size_class(entry.get_size_bytes());
-    return entry.is_inline() && size <= kMaxRecycledEntryBytes ? size : 0;
+    return entry.is_inline() && !entry.is_compressed() && size <= kMaxRecycledEntryBytes ? size : 0;
   }
 
   // Like release(), for an overwritten entry, but keeps the memory for the next entry of that size.
@@ -93,6 +109,7 @@ class Allocator {
     memory_bytes_ += new_bytes - old_bytes;
   }
 
+  const CompressionTotals& get_compression_totals() const { return compression_totals_; }
   std::size_t get_pending_count() const { return values_.size() + tables_.size(); }
   void run_step();
 
@@ -130,6 +147,7 @@ class Allocator {
   }
 
   void empty_free_lists();
+  void forget_compressed_entry(const Entry& entry);
 
   std::size_t release_next_segment();
 
@@ -137,6 +155,7 @@ class Allocator {
   std::size_t free_list_bytes_ = 0;
   // Indexed by size / kFreeListStepBytes. Index 0 is the 8-byte class.
   std::array<std::vector<char*>, kMaxRecycledEntryBytes / kFreeListStepBytes + 1> free_lists_;
+  CompressionTotals compression_totals_;
   std::deque<PendingValue> values_;
   std::deque<KeyTable> tables_;
 };

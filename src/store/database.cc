@@ -31,6 +31,7 @@ void Database::mark_committed(Lsn lsn) {
   UndoLog& undo_log = state_->undo_log;
   while (!undo_log.is_empty() && undo_log.get_oldest().lsn <= lsn) state_->commit_oldest();
   undo_log.compact();
+  state_->key_compressor.assist_after_writes();
 }
 
 void Database::roll_back_to(Lsn lsn) {
@@ -40,7 +41,9 @@ void Database::roll_back_to(Lsn lsn) {
 }
 
 Status Database::apply_record(std::string_view effects) {
-  return EffectApplier(transaction_).replay_record(effects, nullptr);
+  KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, nullptr));
+  state_->key_compressor.assist_after_writes();
+  return {};
 }
 
 Status Database::apply_records(std::span<const std::string_view> records,
@@ -61,6 +64,7 @@ Status Database::apply_records(std::span<const std::string_view> records,
         KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, slow_records));
       }
     }
+    state_->key_compressor.assist_after_writes();
   }
   return {};
 }
@@ -71,6 +75,7 @@ Status Database::load_snapshot_section(std::string_view effects) {
 
 Status Database::merge_from(Database& other) {
   KEELKV_CHECK(other.state_->undo_log.is_empty() && other.state_->listeners.empty());
+  other.state_->key_expander.keep_expansions();
   const Keyspace& keyspace = state_->keyspace;
   for (std::size_t id = 0; (id = keyspace.find_nonempty_table(id, kTableCount)) < kTableCount;
        ++id) {
@@ -83,8 +88,20 @@ Status Database::merge_from(Database& other) {
   DetachedTables tables = other.state_->detach_tables(0, kTableCount - 1);
   state_->allocator.adopt_all(other.state_->allocator);
   state_->attach_tables(std::move(tables));
+  state_->loaded_dictionaries_by_id.merge(other.state_->loaded_dictionaries_by_id);
   return {};
 }
+
+Status Database::finish_loading() {
+  for (const auto& [id, dictionary] : std::exchange(state_->loaded_dictionaries_by_id, {})) {
+    if (dictionary && !dictionary->is_defined()) {
+      return make_error(ErrorCode::kCorruption, "the snapshot lacks dictionary {:016x}", id);
+    }
+  }
+  return {};
+}
+
+KeyCompressor& Database::get_compressor() { return state_->key_compressor; }
 
 void Database::prefetch(std::span<const KeyLookup> lookups) const {
   KeyPrefetcher& prefetcher = get_key_prefetcher();
@@ -132,6 +149,7 @@ std::size_t Database::get_memory_bytes() const {
 }
 
 DatabaseStatistics Database::get_statistics() const {
+  const Allocator::CompressionTotals& compression = state_->allocator.get_compression_totals();
   return {.key_count = state_->keyspace.get_counts().key_count,
           .key_with_deadline_count = state_->keyspace.get_counts().deadline_count,
           .key_with_field_deadline_count = state_->keyspace.get_counts().field_deadline_count,
@@ -140,6 +158,10 @@ DatabaseStatistics Database::get_statistics() const {
           .expired_key_count = state_->expired_key_count,
           .expired_field_count = state_->expired_field_count,
           .pending_free_count = state_->allocator.get_pending_count(),
+          .compressed_key_count = compression.entry_count,
+          .compressed_bytes = compression.memory_bytes,
+          .compressed_logical_bytes = compression.logical_bytes,
+          .decompression_count = state_->key_expander.get_total_expansion_count(),
           .keyspace_read_count = state_->keyspace_read_count};
 }
 

@@ -16,6 +16,8 @@
 
 namespace keelkv::store {
 
+class KeyCompressor;
+
 // Receives changes of clients' keys synchronously, so it must not call the Database. Changes are
 // reported before they commit, and also when they are replayed. Undoing a change reports nothing.
 class KeyObserver {
@@ -43,6 +45,11 @@ struct DatabaseStatistics {
   std::uint64_t expired_key_count = 0;
   std::uint64_t expired_field_count = 0;
   std::uint64_t pending_free_count = 0;
+  // The compressed keys take `compressed_bytes`, and their values have `compressed_logical_bytes`.
+  std::uint64_t compressed_key_count = 0;
+  std::uint64_t compressed_bytes = 0;
+  std::uint64_t compressed_logical_bytes = 0;
+  std::uint64_t decompression_count = 0;
   // Increases whenever a transaction counts or scans the keys.
   std::uint64_t keyspace_read_count = 0;
 };
@@ -91,6 +98,10 @@ class Database {
   // Moves all data of `other` here. Fails if a slot has keys in both, which the partitions of a
   // valid snapshot never have.
   Status merge_from(Database& other);
+  // Call this after all sections and merges. Fails if the snapshot lacks a dictionary.
+  Status finish_loading();
+
+  KeyCompressor& get_compressor();
 
   // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed.
   // Best with 8 to 32 lookups.

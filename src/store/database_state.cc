@@ -37,6 +37,7 @@ void DatabaseState::detach_listeners() {
 
 DatabaseState::~DatabaseState() {
   detach_listeners();
+  key_expander.keep_expansions();
   while (!undo_log.is_empty()) commit_oldest();
   allocator.release(detach_tables(0, kTableCount - 1));
 }

@@ -2,9 +2,12 @@
 // this directory.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "store/allocator.h"
+#include "store/compression/key_compressor.h"
+#include "store/compression/key_expander.h"
 #include "store/database.h"
 #include "store/effects.h"
 #include "store/key_locks.h"
@@ -91,6 +94,7 @@ struct DatabaseState {
   std::vector<MutationListener*> listeners;
   KeyObserver* observer = nullptr;
   KeyLocks key_locks;
+  KeyExpander key_expander{*this};
 
   // The views of the current transaction point into these.
   std::vector<const UndoRecord*> value_changes;
@@ -112,6 +116,9 @@ struct DatabaseState {
 
   LayerMerger layer_merger{allocator};
   ValueCursors value_cursors{allocator};
+  KeyCompressor key_compressor{*this};
+  // The snapshot that is being loaded has used or defined these.
+  std::map<std::uint64_t, DictionaryPointer> loaded_dictionaries_by_id;
   std::size_t fork_bytes = 0;
   // A Fork deletes expired data only in the keys that it has written. Its effects omit the elements
   // of new values, which it either streams or encodes later.

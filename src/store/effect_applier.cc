@@ -59,6 +59,8 @@ bool is_applicable(const Key& key, const Effect& any_effect) {
                  [](const CreateValue& creation) { return creation.type != ValueType::kNone; },
                  [](const ClearTables& cleared) { return cleared.first <= cleared.last; },
                  [](const ReserveTable&) { return true; },
+                 [](const SetCompressed&) { return false; },
+                 [](const DefineDictionary&) { return false; },
                  [&](const WriteRange& change) {
                    return allows(ValueType::kString) && change.offset <= kMaxStringBytes;
                  },
@@ -85,6 +87,13 @@ bool is_applicable(const Key& key, const Effect& any_effect) {
 bool needs_key(const Effect& effect) {
   return !std::holds_alternative<effect::ClearTables>(effect) &&
          !std::holds_alternative<effect::ReserveTable>(effect);
+}
+
+bool replaces_value(const Effect& effect) {
+  return std::holds_alternative<effect::SetString>(effect) ||
+         std::holds_alternative<effect::DeleteKey>(effect) ||
+         std::holds_alternative<effect::CreateValue>(effect) ||
+         std::holds_alternative<effect::SetCompressed>(effect);
 }
 
 // Prefetches the members of the next few effects of `reader`, as long as they set a score in
@@ -148,8 +157,15 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
       key = {};
       has_key = false;
     } else if (next.form != KeyForm::kPrevious) {
-      key = transaction_.find(locate_key(next.table, next.name));
+      const KeyLocation location = locate_key(next.table, next.name);
+      key = replaces_value(next.effect) ? transaction_.find_without_value(location)
+                                        : transaction_.find(location);
       has_key = true;
+    }
+    if (is_snapshot && load_compressed_data(key, next)) {
+      key = {};
+      has_key = false;
+      continue;
     }
     work += estimate_work(key, next.effect);
     if (work > kMaxInlineWork.get() && slow_records != nullptr && has_key) [[unlikely]] {
@@ -176,6 +192,28 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
     }
   }
   return reader.get_status();
+}
+
+// Returns false unless `keyed` is a valid effect that occurs only in snapshots.
+bool EffectApplier::load_compressed_data(Key& key, const KeyedEffect& keyed) {
+  if (const auto* definition = std::get_if<effect::DefineDictionary>(&keyed.effect)) {
+    const DictionaryPointer dictionary = Dictionary::define(definition->bytes);
+    if (dictionary) state_.loaded_dictionaries_by_id[dictionary->get_id()] = dictionary;
+    return dictionary != nullptr;
+  }
+  const auto* update = std::get_if<effect::SetCompressed>(&keyed.effect);
+  if (update == nullptr || keyed.form != KeyForm::kClient || update->type == ValueType::kNone)
+    return false;
+  CompressedValue value{.type = update->type, .block = update->block};
+  if (update->dictionary_id != 0) {
+    DictionaryPointer& dictionary = state_.loaded_dictionaries_by_id[update->dictionary_id];
+    if (!dictionary) dictionary = Dictionary::find_or_create(update->dictionary_id);
+    if (!dictionary) return false;
+    value.dictionary = dictionary.get();
+  }
+  transaction_.replace_entry(
+      key, state_.allocator.create_compressed_entry(key.get_name(), value, update->deadline));
+  return true;
 }
 
 // Returns false if the source of a rename or a copy is missing.
@@ -220,6 +258,8 @@ bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
             transaction_.write_string_range(key, change.offset, change.bytes);
           },
           [](const TruncateString&) {},
+          [](const SetCompressed&) {},
+          [](const DefineDictionary&) {},
           [&](const SetField& change) {
             transaction_.set_field(key, change.field, change.value, change.deadline);
           },

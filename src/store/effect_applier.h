@@ -23,6 +23,7 @@ class EffectApplier {
  private:
   Status apply_effects(std::string_view effects, bool is_snapshot,
                        std::vector<std::string>* slow_records);
+  bool load_compressed_data(Key& key, const KeyedEffect& keyed);
   bool execute_effect(Key& key, const KeyedEffect& keyed, std::uint64_t max_reserved_count);
 
   Transaction& transaction_;

@@ -42,8 +42,20 @@ struct CreateValue {
   std::uint64_t expected_size = 0;
 };
 
+// Only in snapshots. Replaces the key with a CompressedValue. `dictionary_id` is 0 for none.
+struct SetCompressed {
+  ValueType type = ValueType::kNone;
+  std::uint64_t dictionary_id = 0;
+  std::string_view block;
+  UnixMilliseconds deadline = kNoDeadline;
+};
+
 // --- Effects without a key ---
 
+// Only in snapshots, once and in any partition.
+struct DefineDictionary {
+  std::string_view bytes;
+};
 struct ClearTables {
   TableId first = 0;
   TableId last = 0;
@@ -110,7 +122,7 @@ using Effect =
                  effect::WriteRange, effect::TruncateString, effect::SetField, effect::DeleteField,
                  effect::AddMember, effect::RemoveMember, effect::SetScore, effect::RemoveScore,
                  effect::RemoveRanks, effect::InsertElement, effect::SetElement,
-                 effect::RemoveElements>;
+                 effect::RemoveElements, effect::SetCompressed, effect::DefineDictionary>;
 
 // The low two bits of an effect's first byte.
 enum class KeyForm : std::uint8_t { kPrevious, kClient, kHidden, kNone };

@@ -33,6 +33,13 @@ Entry* Entry::construct(char* memory, std::string_view name, Value& value,
   return reinterpret_cast<Entry*>(memory);
 }
 
+Entry* Entry::construct_compressed(char* memory, std::string_view name, ValueType type,
+                                   std::string_view payload, UnixMilliseconds deadline) {
+  const std::uint8_t flags = static_cast<std::uint8_t>(type) | kCompressedFlag;
+  store_bytes(store_varint(store_header(memory, flags, name, deadline), payload.size()), payload);
+  return reinterpret_cast<Entry*>(memory);
+}
+
 std::string_view Entry::get_referenced_string() const { return get_value()->get_string(); }
 
 }  // namespace keelkv::store

@@ -23,8 +23,13 @@ inline constexpr UnixMilliseconds kNoDeadline = 0;
 //
 // The payload is a varint size and the bytes of a string, or a pointer to a Value. Only the
 // deadline changes in place, so the undo log keeps an old version by keeping its Entry.
+//
+// A compressed entry of any type is inline. Its string is a Dictionary::Index and the block of a
+// CompressedValue.
 class Entry {
  public:
+  static constexpr int kMaxAge = 3;
+
   // Return the size of the memory that the construct functions need.
   static std::size_t compute_size(std::string_view name, std::string_view bytes,
                                   UnixMilliseconds deadline) {
@@ -41,6 +46,9 @@ class Entry {
   static Entry* construct(char* memory, std::string_view name, Value& value,
                           UnixMilliseconds deadline);
 
+  static Entry* construct_compressed(char* memory, std::string_view name, ValueType type,
+                                     std::string_view payload, UnixMilliseconds deadline);
+
   Entry() = delete;
   Entry(const Entry&) = delete;
   Entry& operator=(const Entry&) = delete;
@@ -48,6 +56,19 @@ class Entry {
   ValueType get_type() const { return static_cast<ValueType>(get_flags() & kTypeMask); }
   bool has_deadline() const { return (get_flags() & kDeadlineFlag) != 0; }
   bool is_inline() const { return (get_flags() & kReferenceFlag) == 0; }
+  bool is_compressed() const { return (get_flags() & kCompressedFlag) != 0; }
+  // A compressed hash has no field with a deadline.
+  bool is_uncompressed_hash() const {
+    return (get_flags() & (kTypeMask | kCompressedFlag)) == static_cast<int>(ValueType::kHash);
+  }
+
+  // Returns whether the entry is compressed or has an age, which KeyCompressor describes.
+  bool is_idle() const { return get_flags() >= kCompressedFlag; }
+  int get_age() const { return get_flags() >> kAgeShift; }
+  void set_age(int age) {
+    *reinterpret_cast<char*>(this) =
+        static_cast<char>(get_flags() % (1 << kAgeShift) | age << kAgeShift);
+  }
 
   UnixMilliseconds get_deadline() const {
     return has_deadline() ? load_unaligned<UnixMilliseconds>(get_bytes() + 1) : kNoDeadline;
@@ -87,6 +108,8 @@ class Entry {
   // Also the size of the deadline.
   static constexpr std::uint8_t kDeadlineFlag = 8;
   static constexpr std::uint8_t kReferenceFlag = 16;
+  static constexpr std::uint8_t kCompressedFlag = 32;
+  static constexpr int kAgeShift = 6;
 
   static std::string_view load_string(const char* source) {
     const std::size_t size = load_varint(source);

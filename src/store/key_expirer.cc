@@ -22,7 +22,7 @@ bool has_deadline_in_range(const Hash& hash, UnixMilliseconds first_ms, UnixMill
 
 UnixMilliseconds get_final_deadline(const Entry& entry) {
   const UnixMilliseconds deadline = entry.has_deadline() ? entry.get_deadline() : kNeverMs;
-  if (entry.get_type() != ValueType::kHash) return deadline;
+  if (!entry.is_uncompressed_hash()) return deadline;
   return std::min(deadline,
                   entry.get_value()->get_if<Hash>()->find_final_deadline().value_or(kNeverMs));
 }
@@ -151,7 +151,7 @@ bool KeyExpirer::expire_keys() {
     if (state_.key_locks.is_locked(key.location_))
       return keyspace.register_deadline(key.location_, *key.entry_);
     if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
-    if (key.get_type() != ValueType::kHash) return;
+    if (!key.entry_->is_uncompressed_hash()) return;
     field_budget -= delete_expired_fields(key, field_budget);
     keyspace.register_deadline(key.location_, *key.entry_);
     if (get_earliest_deadline(*key.entry_) < passed_before_ms) {
@@ -164,7 +164,7 @@ bool KeyExpirer::expire_keys() {
     std::vector<Keyspace::ExpiredEntry> expired;
     has_more = keyspace.sweep(passed_before_ms, expired);
     for (const auto& [table, entry] : expired)
-      expire_key(transaction_.find(locate_key(table, entry->get_name())));
+      expire_key(transaction_.find_without_value(locate_key(table, entry->get_name())));
   } else {
     // The sweep would return to such a hash only after a whole cycle.
     const std::string name = std::move(unfinished_names.back());

@@ -23,7 +23,7 @@ UnixMilliseconds get_earliest_field_deadline(const Entry& entry);
 // Returns the earliest deadline of the key or of its hash fields, or kNeverMs.
 inline UnixMilliseconds get_earliest_deadline(const Entry& entry) {
   const UnixMilliseconds deadline = entry.has_deadline() ? entry.get_deadline() : kNeverMs;
-  if (entry.get_type() != ValueType::kHash) return deadline;
+  if (!entry.is_uncompressed_hash()) return deadline;
   return std::min(deadline, get_earliest_field_deadline(entry));
 }
 

@@ -22,7 +22,7 @@ std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry
 }
 
 bool has_field_deadlines(const Entry* entry) {
-  return entry != nullptr && entry->get_type() == ValueType::kHash &&
+  return entry != nullptr && entry->is_uncompressed_hash() &&
          entry->get_value()->has_field_deadlines();
 }
 

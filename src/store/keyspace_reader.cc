@@ -31,6 +31,26 @@ std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t posi
 
 }  // namespace
 
+void KeyspaceReader::wait_for_logged_expiry() {
+  Keyspace& keyspace = state_.keyspace;
+  const Keyspace::KeyCounts counts = keyspace.get_counts();
+  const UnixMilliseconds now_ms = time_.future_from_ms;
+  if (!transaction_.is_read_only() || counts.deadline_count + counts.field_deadline_count == 0 ||
+      time_.passed_before_ms >= now_ms) {
+    return;
+  }
+  // Only a sweep raises the lower bound of the deadlines. The first may just end an earlier cycle.
+  for (int sweep_count = 0;
+       sweep_count < 2 && now_ms != kNeverMs && keyspace.may_have_expired_keys(now_ms);
+       ++sweep_count) {
+    std::vector<Keyspace::ExpiredEntry> expired;
+    keyspace.sweep(now_ms, expired);
+    for (const auto& [table, entry] : expired)
+      keyspace.register_deadline(locate_key(table, entry->get_name()), *entry);
+  }
+  if (keyspace.may_have_expired_keys(now_ms)) transaction_.wait_reason_ = WaitReason::kTime;
+}
+
 std::uint64_t KeyspaceReader::count_keys() {
   transaction_.wait_for_locks(0, kSlotCount);
   ++state_.keyspace_read_count;

@@ -19,6 +19,9 @@ class KeyspaceReader {
 
   std::uint64_t count_keys();
   std::uint64_t count_keys_in_slot(Slot slot);
+  // Makes a replica's transaction wait if a key has expired about which the log says nothing yet,
+  // so that its counts are not further behind than the primary's.
+  void wait_for_logged_expiry();
 
   // Appends about `count` keys, from `cursor` (0 at first), and returns the next cursor (0 at the
   // end). Returns each key that exists throughout a scan exactly once. With `slot`, scans only that

@@ -1,6 +1,7 @@
 // Lookups, dependencies and the life cycle of a transaction.
 #include "store/transaction.h"
 
+#include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/key_expirer.h"
 
@@ -8,6 +9,7 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kMaxRetainedEffectsBytes = 1 * kMiB;
+constexpr Threshold kMaxExpandedKeyCount{"expanded_keys", 64, 0, 2};
 
 }  // namespace
 
@@ -19,13 +21,21 @@ void Transaction::reset_progress() {
   is_replaying_ = false;
   has_read_old_version_ = false;
   must_retry_ = false;
+  // A replayed record, or a transaction that was not finished, has left these.
+  if (state_.key_expander.has_expansions()) [[unlikely]] {
+    state_.key_expander.keep_expansions();
+  }
   state_.effects.clear(kMaxRetainedEffectsBytes);
 }
 
 TransactionResult Transaction::finish() {
   if (must_retry_ || must_wait()) [[unlikely]] {
     roll_back();
+    state_.key_expander.restore_unwritten_keys();
     return {.must_retry = must_retry_, .wait_reason = wait_reason_};
+  }
+  if (state_.key_expander.has_expansions()) [[unlikely]] {
+    state_.key_expander.restore_unwritten_keys();
   }
   const std::string_view effects = state_.effects.get_bytes();
   if (effects.empty()) return {.dependency_lsn = dependency_lsn_};
@@ -72,7 +82,21 @@ void Transaction::wait_for_locks(std::size_t first_table, std::size_t end_table)
   if (state_.key_locks.has_lock_in(first_table, end_table)) wait_reason_ = WaitReason::kLock;
 }
 
+void Transaction::limit_expanded_keys() {
+  if (state_.key_expander.count_expansions() > kMaxExpandedKeyCount.get())
+    state_.key_expander.restore_unwritten_keys();
+}
+
 Key Transaction::find(const KeyLocation& location) const {
+  Key key = find_without_value(location);
+  if (key.exists() && key.entry_->is_idle()) [[unlikely]] {
+    key.entry_ = state_.key_expander.activate_entry(location, *key.entry_, expansion_meter_);
+    key.version_ = state_.keyspace.get_version();
+  }
+  return key;
+}
+
+Key Transaction::find_without_value(const KeyLocation& location) const {
   Key key;
   key.location_ = location;
   key.entry_ = state_.keyspace.find(location);

@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -67,6 +68,15 @@ struct TransactionResult {
 
 enum class ListEnd : std::uint8_t { kFront, kBack };
 
+// Learns of each compressed value before a lookup expands it, and may throw to prevent that.
+class ExpansionMeter {
+ public:
+  virtual void record_expansion(std::size_t logical_bytes) = 0;
+
+ protected:
+  ~ExpansionMeter() = default;
+};
+
 // Executes one command, MULTI/EXEC block or script. Reads record the uncommitted state that they
 // observe. Each mutation primitive changes memory, encodes its effect and keeps an undo record.
 //
@@ -115,6 +125,14 @@ class Transaction {
   // The hidden keyspaces. Tokens move with their slot. delete_all_keys() affects neither.
   Key open_token(Slot slot, std::string_view name);
   Key open_metadata(std::string_view name);
+
+  // Returns the previous meter. Either may be null.
+  ExpansionMeter* exchange_expansion_meter(ExpansionMeter* meter) {
+    return std::exchange(expansion_meter_, meter);
+  }
+  // Bounds the memory of a transaction that reads many compressed keys. It may invalidate every Key
+  // and view of a client's key.
+  void limit_expanded_keys();
 
   // Prefer these in read-only commands: they do not wait for uncommitted writes.
   StringView open_string(std::string_view name);
@@ -242,6 +260,8 @@ class Transaction {
   }
 
   Key find(const KeyLocation& location) const;
+  // The value may be compressed, so the result is good only for replacing or deleting it.
+  Key find_without_value(const KeyLocation& location) const;
   Key open(const KeyLocation& location);
   void add_dependency(Lsn lsn);
   void switch_to_latest();
@@ -268,6 +288,7 @@ class Transaction {
 
   DatabaseState& state_;
   TransactionOptions options_;
+  ExpansionMeter* expansion_meter_ = nullptr;
   TimeBounds time_;
   std::size_t inline_deletion_count_ = 0;
   mutable WaitReason wait_reason_ = WaitReason::kNone;

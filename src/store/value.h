@@ -168,7 +168,12 @@ class Value : public DataAllocated {
   bool is_queued_for_merge_ : 1 = false;
 };
 
+std::uint64_t compute_compressed_digest(const Entry& entry);
+
 inline std::uint64_t get_value_digest(const Entry& entry) {
+  if (entry.is_compressed()) [[unlikely]] {
+    return compute_compressed_digest(entry);
+  }
   return entry.is_inline() ? compute_string_digest(entry.get_string())
                            : entry.get_value()->get_digest();
 }

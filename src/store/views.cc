@@ -149,6 +149,7 @@ std::optional<const Entry*> find_committed(DatabaseState& state, const TimeBound
     }
   }
   if (entry == nullptr) return entry;
+  if (entry->is_compressed()) return std::nullopt;
   const bool may_have_expired =
       entry->has_deadline() && deadline.value_or(entry->get_deadline()) < time.future_from_ms;
   // A shared value may have been changed through another entry.

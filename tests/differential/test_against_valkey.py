@@ -102,6 +102,18 @@ def test_cluster_agrees_with_random_thresholds(
     compare_cluster(start_cluster(**make_threshold_options(seed)), reference, seed)
 
 
+@pytest.mark.parametrize(
+    "seed", [0, *(pytest.param(seed, marks=pytest.mark.soak) for seed in range(1, 9))]
+)
+def test_cluster_agrees_with_every_value_compressed(
+    start_cluster: Callable[..., LocalCluster], reference: ValkeyCluster, seed: int
+) -> None:
+    cluster = start_cluster(**make_threshold_options(seed, "store_compress_everything"))
+    compare_cluster(cluster, reference, 30 + seed)
+    with cluster.connect_to_primary() as primary:
+        assert "decompressions:0" not in primary.execute("INFO", "memory")
+
+
 def test_templates_cover_every_data_command(cluster: LocalCluster) -> None:
     templates = "".join(TEMPLATES_BY_FAMILY.values()).splitlines()
     generated = {line.split()[0].lower() for line in templates if line}

@@ -179,6 +179,8 @@ EXPIRED_READS = [
     [("HGET", "{a}items", "boost")],
     [("HGETALL", "{a}items")],
     [("KEYS", "*")],
+    [("DBSIZE",)],
+    [("CLUSTER", "COUNTKEYSINSLOT", 15495)],
     [("SCAN", 0, "COUNT", 100)],
     [("EVAL_RO", "return redis.pcall('GET', '{a}session')", 1, "{a}profile")],
     [("MULTI",), ("GET", "{a}profile"), ("GET", "{a}session"), ("EXEC",)],
@@ -230,6 +232,7 @@ def test_connected_replica_with_a_wrong_clock_follows_the_log(cluster, offset_s)
 
         def read_unless_redirected():
             try:
+                assert replica.execute("DBSIZE") == 3
                 return [sorted(replica.execute("KEYS", "*")), replica.execute("HKEYS", "{a}items")]
             except ReplyError:
                 return None

@@ -76,6 +76,7 @@ bool is_slot_served(const CommandContext& context, Slot slot) {
 
 void execute_countkeysinslot(CommandContext& context) {
   const Slot slot = parse_slot(context.arguments[2]);
+  store::KeyspaceReader(context.transaction).wait_for_logged_expiry();
   context.reply.write_integer(
       is_slot_served(context, slot)
           ? store::KeyspaceReader(context.transaction).count_keys_in_slot(slot)

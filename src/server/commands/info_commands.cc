@@ -109,6 +109,13 @@ void add_memory_fields(const Session& session, InfoText& info) {
   const ShardCopy::DataStatistics statistics = get_data_statistics(port);
   info.add_field("used_memory", statistics.memory_bytes);
   info.add_field("used_memory_human", format_size(statistics.memory_bytes));
+  const store::DatabaseStatistics& data = statistics.database;
+  info.add_field("used_memory_logical",
+                 statistics.memory_bytes - data.compressed_bytes + data.compressed_logical_bytes);
+  info.add_field("compressed_keys", data.compressed_key_count);
+  info.add_field("compressed_bytes", data.compressed_bytes);
+  info.add_field("compressed_logical_bytes", data.compressed_logical_bytes);
+  info.add_field("decompressions", data.decompression_count);
   info.add_field("used_memory_rss", io::read_resident_bytes());
   info.add_field("allocator_frag_bytes", port.get_node().fragmented_bytes.load());
   info.add_field("active_defrag_running", port.get_node().defragmenting_worker_count > 0 ? 1 : 0);

@@ -17,6 +17,13 @@ constexpr Duration kMinReclaimInterval = 50ms;
 constexpr Duration kMaxReclaimInterval = 1s;
 constexpr Duration kAdviceInterval = 1s;
 
+store::MemoryPressure classify_memory_use(double used_ratio) {
+  constexpr double kHighRatio = 0.8;
+  constexpr double kCriticalRatio = 0.92;
+  if (used_ratio >= kCriticalRatio) return store::MemoryPressure::kCritical;
+  return used_ratio >= kHighRatio ? store::MemoryPressure::kHigh : store::MemoryPressure::kNone;
+}
+
 }  // namespace
 
 MemoryMonitor::MemoryMonitor(io::EventLoop& loop, NodeContext& node)
@@ -40,6 +47,7 @@ void MemoryMonitor::sample_memory() {
   }
   const std::uint64_t total_bytes = std::max(used_bytes, resident_bytes);
   node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
+  node_.compression.pressure = classify_memory_use(static_cast<double>(used_bytes) / limit_bytes);
 
   // Buffers that grow or are released leave about their own size of free, resident pages behind.
   const std::uint64_t recent_bytes =

@@ -41,6 +41,7 @@ class SectionBuilder {
   }
 
   void write(const effect::ReserveTable& reservation) { writer_.write_without_key(reservation); }
+  void write(const effect::DefineDictionary& definition) { writer_.write_without_key(definition); }
 
   std::size_t get_unfinished_bytes() const { return writer_.get_size(); }
 

@@ -1,6 +1,7 @@
 #include "store/snapshot/snapshot_verifier.h"
 
 #include "base/overloaded.h"
+#include "store/compression/compressed_value.h"
 #include "store/digest.h"
 
 namespace keelkv::store {
@@ -12,11 +13,16 @@ Status SnapshotVerifier::add_section(std::string_view effects) {
   std::string_view name;
   for (KeyedEffect next; reader.read_next(next);) {
     if (std::holds_alternative<effect::ReserveTable>(next.effect)) continue;
+    if (const auto* definition = std::get_if<effect::DefineDictionary>(&next.effect)) {
+      is_defined_by_dictionary_id_[Dictionary::compute_id(definition->bytes)] = true;
+      continue;
+    }
     if (next.form != KeyForm::kPrevious) {
       suspend_key(table, name, key);
       table = next.table;
       name = next.name;
-      const bool is_first = std::holds_alternative<effect::SetString>(next.effect) ||
+      const bool is_first = std::holds_alternative<effect::SetCompressed>(next.effect) ||
+                            std::holds_alternative<effect::SetString>(next.effect) ||
                             std::holds_alternative<effect::CreateValue>(next.effect);
       key = is_first ? PartialKey{} : resume_key(table, name);
     }
@@ -38,6 +44,13 @@ bool SnapshotVerifier::add_effect(const Effect& any_effect, PartialKey& key) {
   return std::visit(
       Overloaded{[&](const SetString& update) {
                    key = {ValueType::kString, update.deadline, compute_string_digest(update.bytes)};
+                   return true;
+                 },
+                 [&](const SetCompressed& update) {
+                   if (update.dictionary_id != 0)
+                     is_defined_by_dictionary_id_.try_emplace(update.dictionary_id, false);
+                   key = {update.type, update.deadline,
+                          CompressedValue{.block = update.block}.compute_digest()};
                    return true;
                  },
                  [&](const CreateValue& creation) {
@@ -92,6 +105,10 @@ void SnapshotVerifier::add_key(TableId table, std::string_view name, const Parti
 Status SnapshotVerifier::finish(std::uint64_t expected_digest) {
   for (const auto& [location, key] : std::exchange(partial_keys_, {})) {
     add_key(location.first, location.second, key);
+  }
+  for (const auto& [id, is_defined] : is_defined_by_dictionary_id_) {
+    if (!is_defined)
+      return make_error(ErrorCode::kCorruption, "snapshot lacks dictionary {:016x}", id);
   }
   if (digest_ == expected_digest) return {};
   return make_error(ErrorCode::kCorruption, "snapshot has digest {:016x}, expected {:016x}",

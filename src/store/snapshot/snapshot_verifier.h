@@ -36,6 +36,7 @@ class SnapshotVerifier {
 
   // Keys that may continue in a later effect.
   std::map<std::pair<TableId, std::string>, PartialKey> partial_keys_;
+  std::map<std::uint64_t, bool> is_defined_by_dictionary_id_;
   std::uint64_t digest_ = 0;
 };
 

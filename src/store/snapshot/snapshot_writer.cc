@@ -17,6 +17,9 @@ namespace {
 constexpr std::size_t kScanBatchSize = 32;
 // In the cost of a step, a key counts as this many bytes more than are written.
 constexpr std::size_t kKeyCostBytes = 128;
+constexpr std::size_t kCostPerExpandedByte = 4;
+// A slot move expands the compressed keys of a batch in one step.
+constexpr std::size_t kExportBatchSize = 4;
 
 // The order in which a partition visits keys: the table, then the top bits of the hash.
 constexpr int kTableBits = 16;
@@ -169,6 +172,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     const auto write = [&](const auto& effect) {
       partition.output.write(location.table, location.name, effect);
     };
+    if (entry.is_compressed()) return write_compressed_key(partition, location, entry);
     Value* value = entry.get_value();
     const std::size_t size_bytes =
         value == nullptr ? entry.get_size_bytes() : value->get_memory_bytes();
@@ -190,6 +194,26 @@ class SnapshotWriter::Implementation final : public MutationListener {
     return 0;
   }
 
+  // Returns the cost. The sections of a slot move become log records, which hold no compressed
+  // value.
+  std::size_t write_compressed_key(Partition& partition, const KeyLocation& location,
+                                   const Entry& entry) {
+    if (options_.slots) {
+      Entry* const expanded = create_expanded_entry(entry, state_->allocator);
+      const std::size_t cost = write_key(partition, location, *expanded);
+      state_->allocator.release(expanded);
+      return cost + (kCostPerExpandedByte * CompressedValue::from_entry(entry).get_logical_bytes());
+    }
+    const auto [type, dictionary, block] = CompressedValue::from_entry(entry);
+    const std::uint64_t dictionary_id = dictionary == nullptr ? 0 : dictionary->get_id();
+    if (dictionary != nullptr && written_dictionary_ids_.insert(dictionary_id).second) {
+      partition.output.write(effect::DefineDictionary{dictionary->get_bytes()});
+    }
+    partition.output.write(location.table, location.name,
+                           effect::SetCompressed{type, dictionary_id, block, entry.get_deadline()});
+    return block.size();
+  }
+
   void advance_capture(Partition& partition) {
     if (!partition.captures.front()->run_step()) return;
     captures_by_value_.erase(&partition.captures.front()->get_value());
@@ -200,9 +224,11 @@ class SnapshotWriter::Implementation final : public MutationListener {
   std::size_t scan_keys(Partition& partition) {
     const auto table = static_cast<TableId>(partition.table);
     const std::uint64_t first_order = partition.get_next_order();
+    const bool expands_keys =
+        options_.slots && state_->allocator.get_compression_totals().entry_count > 0;
     entries_.clear();
-    const std::optional<std::uint64_t> next =
-        state_->keyspace.find_table(table)->keys.scan(partition.position, kScanBatchSize, entries_);
+    const std::optional<std::uint64_t> next = state_->keyspace.find_table(table)->keys.scan(
+        partition.position, expands_keys ? kExportBatchSize : kScanBatchSize, entries_);
     partition.position = next.value_or(0);
     if (!next) {
       partition.table += partitions_.size();
@@ -250,6 +276,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
   std::deque<Partition> partitions_;
   std::size_t current_partition_ = 0;
   absl::flat_hash_map<const Value*, ValueCapture*> captures_by_value_;
+  absl::btree_set<std::uint64_t> written_dictionary_ids_;
   std::vector<Entry*> entries_;
   bool is_aborted_ = false;
 };

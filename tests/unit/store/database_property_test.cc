@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/injection.h"
 #include "store/database_state.h"
 #include "store/defragmenter.h"
 #include "store/key_expirer.h"
@@ -18,6 +19,19 @@ class HistoryTest : public testing::TestWithParam<int> {
     Model model;
     std::uint64_t digest = 0;
   };
+
+  // From here on the seeds repeat, and every value is compressed as soon as it has committed.
+  static constexpr int kFirstCompressingSeed = 16;
+
+  HistoryTest() {
+    if (GetParam() < kFirstCompressingSeed) return;
+    injection_handler = [](std::string_view name) { return name == "store_compress_everything"; };
+  }
+  ~HistoryTest() override {
+    injection_handler = nullptr;
+    EXPECT_EQ(primary_.get_statistics().decompression_count > 0,
+              GetParam() >= kFirstCompressingSeed);
+  }
 
   Transaction& begin(TransactionMode mode) {
     now_ms_ += static_cast<UnixMilliseconds>(workload_.draw(2));
@@ -216,7 +230,8 @@ class HistoryTest : public testing::TestWithParam<int> {
     return {.key_count = 6, .member_count = 150, .bulk_size = 200, .replacement_percent = 3};
   }
 
-  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), get_options()};
+  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam() % kFirstCompressingSeed),
+                           get_options()};
   Database primary_;
   Database replica_;
   Defragmenter primary_defragmenter_{Relocator::Policy::kEverything, /*step_budget=*/50};
@@ -268,11 +283,12 @@ TEST_P(HistoryTest, DeletingEverythingReturnsAllCountedMemory) {
   EXPECT_EQ(state.allocator.get_memory_bytes(), 0);
   EXPECT_EQ(state.keyspace.get_token_totals().memory_bytes, 0);
   EXPECT_EQ(primary_.get_digest(), 0);
+  EXPECT_EQ(primary_.get_statistics().compressed_bytes, 0);
   EXPECT_EQ(primary_.get_statistics().key_count, 0);
   EXPECT_EQ(primary_.get_statistics().key_with_deadline_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, HistoryTest, testing::Range(0, 16));
+INSTANTIATE_TEST_SUITE_P(Seeds, HistoryTest, testing::Range(0, 20));
 
 }  // namespace
 }  // namespace keelkv::store

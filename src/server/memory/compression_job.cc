@@ -1,0 +1,58 @@
+#include "server/memory/compression_job.h"
+
+#include "server/client_port.h"
+
+namespace keelkv::server {
+namespace {
+
+constexpr Duration kIdleInterval = 50ms;
+constexpr Duration kTaskPollInterval = 2ms;
+
+}  // namespace
+
+CompressionJob::CompressionJob(Worker& worker)
+    : worker_(worker),
+      job_(worker.get_loop().get_background_scheduler(), [this] { run_step(); }),
+      timer_(worker.get_loop(), [this] { schedule_step(); }) {
+  timer_.start_after(kIdleInterval);
+}
+
+void CompressionJob::run_step() {
+  for (auto port = worker_.get_ports().lower_bound(port_index_); port != worker_.get_ports().end();
+       ++port) {
+    const Progress progress = run_compressor(*port->second);
+    round_progress_ = std::max(round_progress_, progress);
+    port_index_ = port->first + 1;
+    if (progress == Progress::kBusy) return schedule_step();
+  }
+  port_index_ = 0;
+  const Progress progress = std::exchange(round_progress_, Progress::kIdle);
+  if (progress == Progress::kBusy) return schedule_step();
+  timer_.start_after(progress == Progress::kWaiting ? kTaskPollInterval : kIdleInterval);
+}
+
+CompressionJob::Progress CompressionJob::run_compressor(ClientPort& port) {
+  shard::Shard* const shard = port.find_shard();
+  // Until an upgrade is finalized, the data must fit a node that goes back to the earlier release.
+  if (shard == nullptr || shard->is_offloaded() ||
+      worker_.get_state().topology->cluster_version < ClusterVersion::k2) {
+    return Progress::kIdle;
+  }
+  store::KeyCompressor& compressor = shard->get_database().get_compressor();
+  NodeContext& node = worker_.get_node();
+  if (!node.configuration.server.compression) {
+    compressor.allow_all_promotions();
+    return Progress::kIdle;
+  }
+  compressor.set_context(node.compression);
+  return compressor.run_step(MonotonicClock::now());
+}
+
+// Near the limit, writes depend on this work.
+void CompressionJob::schedule_step() {
+  job_.schedule(worker_.get_node().compression.pressure == store::MemoryPressure::kNone
+                    ? io::BackgroundGroup::kScan
+                    : io::BackgroundGroup::kMaintenance);
+}
+
+}  // namespace keelkv::server

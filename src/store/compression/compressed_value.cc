@@ -1,0 +1,192 @@
+#include "store/compression/compressed_value.h"
+
+#include <cmath>
+#include <vector>
+
+#include "base/overloaded.h"
+#include "store/value.h"
+
+namespace keelkv::store {
+namespace {
+
+// A container is serialized in two columns, so that equal field names form one long match.
+class ColumnWriter {
+ public:
+  explicit ColumnWriter(std::string& output) : output_(output) { names_.clear(); }
+
+  void write_value(std::string_view value) { ByteWriter(output_).write_string(value); }
+  static void write_name(std::string_view name) { ByteWriter(names_).write_string(name); }
+
+  // Scores ascend, so an integer is stored as its distance from the previous one.
+  void write_score(double score) {
+    ByteWriter writer(names_);
+    if (std::abs(score) < 0x1p53 && static_cast<std::int64_t>(score) == score) {
+      const auto integer = static_cast<std::int64_t>(score);
+      return writer.write_varint(encode_zigzag(integer - std::exchange(previous_score_, integer))
+                                 << 1);
+    }
+    writer.write_varint(1);
+    writer.write_fixed(score);
+  }
+
+  void finish_columns() {
+    output_.append(names_);
+    ByteWriter(output_).write_fixed<std::uint32_t>(names_.size());
+  }
+
+ private:
+  static inline thread_local std::string names_;
+  std::string& output_;
+  std::int64_t previous_score_ = 0;
+};
+
+class ColumnReader {
+ public:
+  explicit ColumnReader(std::string_view bytes) {
+    constexpr std::size_t kTrailerBytes = sizeof(std::uint32_t);
+    const std::size_t column_bytes = bytes.size() - std::min(bytes.size(), kTrailerBytes);
+    const auto name_bytes = ByteReader(bytes.substr(column_bytes)).read_fixed<std::uint32_t>();
+    if (name_bytes > column_bytes) {
+      values_.mark_failed();
+      return;
+    }
+    values_ = ByteReader(bytes.substr(0, column_bytes - name_bytes));
+    names_ = ByteReader(bytes.substr(column_bytes - name_bytes, name_bytes));
+  }
+
+  bool has_failed() const { return values_.has_failed() || names_.has_failed(); }
+  bool has_next() const { return !values_.is_at_end() && !has_failed(); }
+  std::size_t count_elements() const {
+    std::size_t count = 0;
+    for (ColumnReader reader = *this; reader.has_next(); ++count) reader.read_value();
+    return count;
+  }
+
+  std::string_view read_value() { return values_.read_string(); }
+  effect::SetField read_field() { return {names_.read_string(), read_value()}; }
+
+  ScoredMember read_scored_member() {
+    const std::uint64_t head = names_.read_varint();
+    if (head != 1) previous_score_ += decode_zigzag(head >> 1);
+    double score = head == 1 ? names_.read_fixed<double>() + 0.0
+                             : static_cast<double>(static_cast<std::int64_t>(previous_score_));
+    if (std::isnan(score)) {
+      names_.mark_failed();
+      score = 0;
+    }
+    return {score, read_value()};
+  }
+
+ private:
+  ByteReader values_{{}};
+  ByteReader names_{{}};
+  std::uint64_t previous_score_ = 0;
+};
+
+std::uint64_t compute_serialized_digest(ValueType type, std::string_view serialized) {
+  if (type == ValueType::kString) return compute_string_digest(serialized);
+  std::uint64_t digest = 0;
+  for (ColumnReader reader(serialized); reader.has_next();) {
+    if (type == ValueType::kHash) {
+      const effect::SetField field = reader.read_field();
+      digest += compute_field_digest(field.field, field.value, kNoDeadline);
+    } else if (type == ValueType::kList || type == ValueType::kSet) {
+      digest += compute_member_digest(reader.read_value());
+    } else {
+      const ScoredMember scored = reader.read_scored_member();
+      digest += compute_score_digest(scored.member, scored.score);
+    }
+  }
+  return digest;
+}
+
+}  // namespace
+
+CompressedValue CompressedValue::from_entry(const Entry& entry) {
+  const std::string_view payload = entry.get_string();
+  return {entry.get_type(),
+          Dictionary::get_by_index(load_unaligned<Dictionary::Index>(payload.data())),
+          payload.substr(sizeof(Dictionary::Index))};
+}
+
+std::uint64_t compute_compressed_digest(const Entry& entry) {
+  return CompressedValue::from_entry(entry).compute_digest();
+}
+
+std::uint64_t CompressedValue::compute_digest() const {
+  ByteReader reader(block);
+  const auto masked_digest = reader.read_fixed<std::uint64_t>();
+  return masked_digest ^ compute_checksum(reader.get_remaining());
+}
+
+std::size_t CompressedValue::get_logical_bytes() const {
+  ByteReader reader(block);
+  reader.read_fixed<std::uint64_t>();
+  return reader.read_varint();
+}
+
+std::optional<std::string_view> CompressedValue::decompress_block() const {
+  thread_local std::string buffer;
+  ByteReader reader(block);
+  reader.read_fixed<std::uint64_t>();
+  const std::uint64_t size = reader.read_varint();
+  if (reader.has_failed() || size > kMaxLogicalBytes) return std::nullopt;
+  if (buffer.size() < size) buffer.resize(size);
+  if (!decode_frame(reader.get_remaining(), dictionary, buffer.data(), size)) return std::nullopt;
+  return std::string_view(buffer.data(), size);
+}
+
+void serialize_value(const Entry& entry, std::string& output) {
+  if (entry.get_type() == ValueType::kString) {
+    output.append(entry.get_string());
+    return;
+  }
+  ColumnWriter writer(output);
+  entry.get_value()->visit_as_changes(
+      Overloaded{[&](const effect::SetField& change) {
+                   ColumnWriter::write_name(change.field);
+                   writer.write_value(change.value);
+                 },
+                 [&](const effect::SetScore& change) {
+                   writer.write_score(change.score);
+                   writer.write_value(change.member);
+                 },
+                 [&](const effect::AddMember& change) { writer.write_value(change.member); },
+                 [&](const effect::InsertElement& change) { writer.write_value(change.element); },
+                 [](const effect::WriteRange&) {}});
+  writer.finish_columns();
+}
+
+std::string compress_value(ValueType type, std::string_view serialized,
+                           const FrameEncoder& encoder) {
+  std::string block(sizeof(std::uint64_t), '\0');
+  ByteWriter(block).write_varint(serialized.size());
+  encoder.append_frame(serialized, block);
+  const std::uint64_t checksum =
+      compute_checksum(std::string_view(block).substr(sizeof(std::uint64_t)));
+  store_unaligned(block.data(), compute_serialized_digest(type, serialized) ^ checksum);
+  return block;
+}
+
+std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized) {
+  ColumnReader reader(serialized);
+  const std::size_t count = reader.count_elements();
+  auto value = std::make_unique<Value>(type, count);
+  std::vector<ScoredMember> members;
+  if (value->get_if<SortedSet>() != nullptr) members.reserve(count);
+  for (std::size_t index = 0; reader.has_next(); ++index) {
+    if (type == ValueType::kHash) {
+      value->apply(reader.read_field(), nullptr);
+    } else if (type == ValueType::kList) {
+      value->apply(effect::InsertElement{index, reader.read_value()}, nullptr);
+    } else if (type == ValueType::kSet) {
+      value->apply(effect::AddMember{reader.read_value()}, nullptr);
+    } else {
+      members.push_back(reader.read_scored_member());
+    }
+  }
+  if (reader.has_failed() || (!members.empty() && !value->add_new_members(members))) return nullptr;
+  return value;
+}
+
+}  // namespace keelkv::store

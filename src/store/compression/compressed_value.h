@@ -1,0 +1,40 @@
+// The compressed form of a value, in memory and in snapshots.
+// docs/contributors/formats/effects.md specifies the bytes.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/compression/dictionary.h"
+#include "store/entry.h"
+
+namespace keelkv::store {
+
+struct CompressedValue {
+  // No value that is larger before compression is valid.
+  static constexpr std::size_t kMaxLogicalBytes = 4 << 20;
+
+  // Precondition: entry.is_compressed().
+  static CompressedValue from_entry(const Entry& entry);
+
+  // Returns the digest of the uncompressed value. A damaged block gives another digest.
+  std::uint64_t compute_digest() const;
+  // Returns the size of the serialized value.
+  std::size_t get_logical_bytes() const;
+  // Returns the serialized value, which is valid until the thread's next call.
+  std::optional<std::string_view> decompress_block() const;
+
+  ValueType type = ValueType::kNone;
+  Dictionary* dictionary = nullptr;
+  std::string_view block;
+};
+
+// Appends the serialized value. Precondition: `entry` is not compressed, and has no field deadline.
+void serialize_value(const Entry& entry, std::string& output);
+// Returns the CompressedValue::block of a serialized value.
+std::string compress_value(ValueType type, std::string_view serialized,
+                           const FrameEncoder& encoder);
+// Returns null if `serialized` is malformed. Precondition: `type` is that of a container.
+std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized);
+
+}  // namespace keelkv::store

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "store/compression/dictionary_trainer.h"
+#include "store/task_runner.h"
+
+namespace keelkv::store {
+
+enum class MemoryPressure : std::uint8_t {
+  kNone,
+  kHigh,      // Keys are compressed after seconds.
+  kCritical,  // Writes also wait while their worker compresses.
+};
+
+// What the databases of one node share. It must outlive them and the tasks of `run_task`.
+struct CompressionContext {
+  // An idle key is compressed after one to one and a half times this.
+  Duration idle_duration{};
+  TaskRunner run_task;
+  std::size_t max_task_count = 1;
+
+  std::atomic<MemoryPressure> pressure = MemoryPressure::kNone;
+  std::atomic<std::size_t> task_count = 0;
+  DictionaryTrainer trainer = {};
+};
+
+}  // namespace keelkv::store

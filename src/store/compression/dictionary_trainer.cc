@@ -1,0 +1,111 @@
+#include "store/compression/dictionary_trainer.h"
+
+// The stable interface would try several parameters, and take ten times as long.
+#define ZDICT_STATIC_LINKING_ONLY
+#include <zdict.h>
+
+#include <numeric>
+#include <span>
+#include <utility>
+
+#include "base/threshold.h"
+#include "base/types.h"
+#include "store/compression/key_pattern.h"
+
+namespace keelkv::store {
+namespace {
+
+// journal/compression.md compares other sizes.
+constexpr std::size_t kDictionaryBytes = 32 * kKiB;
+constexpr Threshold kSampleBytes{"dictionary_sample_bytes", 512 * kKiB, 2 * kKiB, 16 * kKiB};
+constexpr std::size_t kMaxBytesPerSample = 16 * kKiB;
+constexpr std::size_t kSkippedBytesPerSampleByte = 128;
+// The new and the current dictionary are compared on one in this many samples, which training
+// omits.
+constexpr std::size_t kSamplesPerTestSample = 5;
+constexpr double kMaxAdoptedSizeRatio = 0.93;
+
+constexpr std::size_t kMaxGroupCount = 48;
+constexpr std::size_t kMinKeyCountOfGroup = 32;
+constexpr std::size_t kMaxCountedPatternCount = 4096;
+// Old values keep their dictionaries. With this many, no more are trained.
+constexpr std::size_t kMaxDictionaryCount = 2048;
+
+}  // namespace
+
+DictionaryTrainer::EncoderPointer DictionaryTrainer::select_encoder(std::string_view name,
+                                                                    ValueType type) {
+  GroupId id(type, derive_key_pattern(name));
+  const std::lock_guard lock(mutex_);
+  return find_group(std::move(id)).encoder;
+}
+
+DictionaryTrainer::EncoderPointer DictionaryTrainer::sample_and_select_encoder(
+    std::string_view name, ValueType type, std::string_view serialized) {
+  GroupId id(type, derive_key_pattern(name));
+  std::unique_lock lock(mutex_);
+  Group& group = find_group(std::move(id));
+  EncoderPointer encoder = group.encoder;
+  if (group.skipped_bytes > 0) {
+    group.skipped_bytes -= std::min(group.skipped_bytes, serialized.size());
+    return encoder;
+  }
+  const std::string_view sample = serialized.substr(0, kMaxBytesPerSample);
+  group.samples.bytes.append(sample);
+  group.samples.sizes.push_back(sample.size());
+  if (group.samples.bytes.size() < kSampleBytes.get()) return encoder;
+
+  const Samples samples = std::exchange(group.samples, {});
+  group.skipped_bytes = kSampleBytes.get() * kSkippedBytesPerSampleByte;
+  lock.unlock();
+  encoder = train_encoder(samples, std::move(encoder));
+  lock.lock();
+  group.encoder = encoder;
+  return encoder;
+}
+
+DictionaryTrainer::Group& DictionaryTrainer::find_group(GroupId id) {
+  if (const auto found = groups_.find(id); found != groups_.end()) return found->second;
+  if (key_counts_without_group_.size() >= kMaxCountedPatternCount)
+    key_counts_without_group_.clear();
+  if (groups_.size() >= kMaxGroupCount || ++key_counts_without_group_[id] < kMinKeyCountOfGroup) {
+    id.second.clear();
+  }
+  return groups_[std::move(id)];
+}
+
+DictionaryTrainer::EncoderPointer DictionaryTrainer::train_encoder(const Samples& samples,
+                                                                   EncoderPointer current) {
+  if (Dictionary::get_count() >= kMaxDictionaryCount) return current;
+  const std::span<const std::size_t> test_sizes =
+      std::span(samples.sizes).last(samples.sizes.size() / kSamplesPerTestSample);
+  ZDICT_fastCover_params_t parameters{};
+  parameters.k = 256;  // The size of the segments that the dictionary consists of.
+  parameters.d = 8;    // The size of the substrings that are counted.
+  parameters.f = 18;   // The bits of their hash.
+  parameters.accel = 2;
+  parameters.zParams.compressionLevel = FrameEncoder::kLevel;
+  std::string bytes(kDictionaryBytes, '\0');
+  const std::size_t size = ZDICT_trainFromBuffer_fastCover(
+      bytes.data(), bytes.size(), samples.bytes.data(), samples.sizes.data(),
+      samples.sizes.size() - test_sizes.size(), parameters);
+  if (ZDICT_isError(size) != 0) return current;
+  bytes.resize(size);
+  DictionaryPointer dictionary = Dictionary::define(bytes);
+  if (!dictionary) return current;
+
+  EncoderPointer candidate = std::make_shared<FrameEncoder>(std::move(dictionary));
+  std::string current_frames;
+  std::string candidate_frames;
+  std::size_t offset = samples.bytes.size() - std::reduce(test_sizes.begin(), test_sizes.end());
+  for (const std::size_t test_size : test_sizes) {
+    const std::string_view sample = std::string_view(samples.bytes).substr(offset, test_size);
+    current->append_frame(sample, current_frames);
+    candidate->append_frame(sample, candidate_frames);
+    offset += test_size;
+  }
+  return candidate_frames.size() < kMaxAdoptedSizeRatio * current_frames.size() ? candidate
+                                                                                : current;
+}
+
+}  // namespace keelkv::store

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "store/compression/dictionary.h"
+#include "store/entry.h"
+
+namespace keelkv::store {
+
+// Keeps a dictionary for each frequent combination of key pattern and type, and one for the other
+// keys of each type. It trains a new one at intervals, and adopts it if it is better. Thread-safe.
+class DictionaryTrainer {
+ public:
+  using EncoderPointer = std::shared_ptr<const FrameEncoder>;
+
+  EncoderPointer select_encoder(std::string_view name, ValueType type);
+  // Also offers `serialized` as a sample, and may then train for several milliseconds.
+  EncoderPointer sample_and_select_encoder(std::string_view name, ValueType type,
+                                           std::string_view serialized);
+
+ private:
+  using GroupId = std::pair<ValueType, std::string>;
+
+  struct Samples {
+    std::string bytes;
+    std::vector<std::size_t> sizes;
+  };
+
+  struct Group {
+    EncoderPointer encoder = std::make_shared<FrameEncoder>(nullptr);
+    // This many bytes pass before the next samples are taken.
+    std::size_t skipped_bytes = 0;
+    Samples samples;
+  };
+
+  // This requires `mutex_`. A group is never removed.
+  Group& find_group(GroupId id);
+  // Returns `current` unless the new dictionary is clearly better.
+  static EncoderPointer train_encoder(const Samples& samples, EncoderPointer current);
+
+  std::mutex mutex_;
+  std::map<GroupId, Group> groups_;
+  std::map<GroupId, std::size_t> key_counts_without_group_;
+};
+
+}  // namespace keelkv::store

@@ -1,0 +1,86 @@
+#include "store/compression/key_expander.h"
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "store/compression/compressed_value.h"
+#include "store/database_state.h"
+
+namespace keelkv::store {
+namespace {
+
+bool is_uncommitted(const DatabaseState& state, const KeyLocation& location, const Entry& entry) {
+  const UndoRecord* const record = state.undo_log.find_newest(location);
+  return record != nullptr && record->entry == &entry;
+}
+
+}  // namespace
+
+Entry* create_expanded_entry(const Entry& entry, Allocator& allocator) {
+  const auto compressed = CompressedValue::from_entry(entry);
+  const std::optional<std::string_view> serialized = compressed.decompress_block();
+  Entry* expanded = nullptr;
+  if (serialized && compressed.type == ValueType::kString) {
+    expanded = allocator.create_entry(entry.get_name(), *serialized, entry.get_deadline());
+  } else if (auto value =
+                 serialized ? deserialize_container(compressed.type, *serialized) : nullptr) {
+    expanded = allocator.create_entry(entry.get_name(), allocator.adopt(std::move(value)),
+                                      entry.get_deadline());
+  }
+  // The state digest has verified every loaded block, so only damaged memory fails here. The
+  // restart rebuilds the copy from the log.
+  KEELKV_CHECK(expanded != nullptr && get_value_digest(*expanded) == compressed.compute_digest(),
+               "the compressed value of key {:?} is damaged", entry.get_name().substr(0, 100));
+  return expanded;
+}
+
+Entry* KeyExpander::activate_entry(const KeyLocation& location, Entry& entry,
+                                   ExpansionMeter* meter) {
+  if (!entry.is_compressed()) {
+    if (!reach_injection_point("bug_compress_changed_key")) entry.set_age(0);
+    return &entry;
+  }
+  if (meter != nullptr)
+    meter->record_expansion(CompressedValue::from_entry(entry).get_logical_bytes());
+  KEELKV_CHECK(!is_uncommitted(state_, location, entry),
+               "an undo record points to a compressed entry");
+  ++expansion_count_;
+  Entry* const expanded = create_expanded_entry(entry, state_.allocator);
+  state_.keyspace.update_entry_address(location.table, location.hash, &entry, expanded);
+  expansions_.push_back({{entry.get_name(), location.hash, location.table}, &entry, expanded});
+  return expanded;
+}
+
+void KeyExpander::restore_unwritten_keys() {
+  // A key whose write a fork has undone is still installed in the origin, with an undo record.
+  if (state_.is_fork) return keep_expansions();
+  for (const auto& [location, compressed, expanded] : expansions_) {
+    // A cleared table has no undo record for each key.
+    if (state_.undo_log.find_newest(location) != nullptr ||
+        state_.keyspace.find(location) != expanded || try_promote(*compressed)) {
+      state_.allocator.release(compressed);
+    } else {
+      state_.keyspace.update_entry_address(location.table, location.hash, expanded, compressed);
+      state_.allocator.release(expanded);
+    }
+  }
+  expansions_.clear();
+}
+
+void KeyExpander::keep_expansions() {
+  for (const Expansion& expansion : expansions_)
+    state_.allocator.release(expansion.compressed_entry);
+  expansions_.clear();
+}
+
+// The age of a compressed entry shows whether it was read during the KeyCompressor's last pass.
+bool KeyExpander::try_promote(Entry& compressed_entry) {
+  const std::size_t size_bytes = CompressedValue::from_entry(compressed_entry).get_logical_bytes();
+  if (compressed_entry.get_age() == 0 || size_bytes >= promotion_budget_bytes_) {
+    compressed_entry.set_age(1);
+    return false;
+  }
+  promotion_budget_bytes_ -= size_bytes;
+  return true;
+}
+
+}  // namespace keelkv::store

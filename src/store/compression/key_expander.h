@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/key.h"
+
+namespace keelkv::store {
+
+class Allocator;
+class ExpansionMeter;
+struct DatabaseState;
+
+// Returns a new entry with the name, the deadline and the uncompressed value of `entry`.
+Entry* create_expanded_entry(const Entry& entry, Allocator& allocator);
+
+// Gives transactions only uncompressed entries. A key that was only read gets its compressed entry
+// back when the transaction finishes, so a scan of all keys costs no memory.
+class KeyExpander {
+ public:
+  explicit KeyExpander(DatabaseState& state) : state_(state) {}
+
+  // Resets the age of `entry`, or replaces it if it is compressed. Returns the key's entry.
+  Entry* activate_entry(const KeyLocation& location, Entry& entry, ExpansionMeter* meter);
+
+  bool has_expansions() const { return !expansions_.empty(); }
+  std::size_t count_expansions() const { return expansions_.size(); }
+  // Invalidates every Key and view of a client's key. Precondition: no write has committed since
+  // the expansions.
+  void restore_unwritten_keys();
+  void keep_expansions();
+
+  // Keys that are read repeatedly stay expanded, until they have taken `size_bytes`.
+  void set_promotion_budget(std::size_t size_bytes) { promotion_budget_bytes_ = size_bytes; }
+  std::uint64_t get_total_expansion_count() const { return expansion_count_; }
+
+ private:
+  struct Expansion {
+    KeyLocation location;  // Its name points into `compressed_entry`.
+    Entry* compressed_entry = nullptr;
+    Entry* expanded_entry = nullptr;
+  };
+
+  bool try_promote(Entry& compressed_entry);
+
+  DatabaseState& state_;
+  std::vector<Expansion> expansions_;
+  std::size_t promotion_budget_bytes_ = 0;
+  std::uint64_t expansion_count_ = 0;
+};
+
+}  // namespace keelkv::store

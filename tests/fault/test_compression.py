@@ -1,0 +1,102 @@
+"""Players who fit only when compressed survive each change of the access pattern."""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import KEELKV, backup, run_bench, wait_until
+from harness.info import read_info
+from harness.paths import PREVIOUS_KEELKV
+from harness.thresholds import make_threshold_options
+
+MIB = 1 << 20
+PLAYER_BYTES = 50_000
+KEYS_PER_PLAYER = 11
+DATA_NODES = ["data-a1", "data-b1", "data-c1"]
+
+
+def read_memory_field(cluster, name):
+    with cluster.connect_to_primary() as connection:
+        return int(read_info(connection, "memory")[name])
+
+
+def read_peak_resident_bytes(cluster, node_name):
+    status = Path(f"/proc/{cluster.get_node(node_name)['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
+
+
+@pytest.mark.parametrize(
+    "max_memory_mib, player_count",
+    [(192, 5000), pytest.param(1024, 64_000, marks=pytest.mark.soak)],
+)
+def test_more_players_than_memory(start_cluster, tmp_path, max_memory_mib, player_count):
+    assert player_count * PLAYER_BYTES > max_memory_mib * MIB
+    cluster = start_cluster(settings={"data_nodes.max_memory": f"{max_memory_mib}MiB"})
+    players = {
+        "workload": "players",
+        "players": player_count,
+        "seed": 1,
+        "state": tmp_path / "state",
+    }
+
+    def run_players(**options):
+        report = run_bench(cluster.seed_addresses, connections=16, timeout=30, **players, **options)
+        assert [phase["errors"] for phase in report["measurements"]] in ([], [0])
+        for name in DATA_NODES:
+            assert read_peak_resident_bytes(cluster, name) <= 1.1 * max_memory_mib * MIB
+
+    # Each run's audit is a scan of every key.
+    run_players(
+        requests=player_count * KEYS_PER_PLAYER,
+        requests_per_login=22,
+        cold_fraction=1,
+        write_fraction=1,
+    )
+    cluster.run_cluster("snapshot")
+    cluster.kill_nodes("data-a1")
+    cluster.start_nodes("data-a1")
+    cluster.wait_until_replicated()
+    cluster.run_cluster("reshard", "--shards", 2)
+    run_players(duration=0)
+
+
+def test_checked_history_with_every_value_compressed(start_cluster, start_load):
+    cluster = start_cluster(shard_count=2, **make_threshold_options(0, "store_compress_everything"))
+    load = start_load(cluster)
+    for name in DATA_NODES[:2]:
+        cluster.run_cluster("snapshot")
+        cluster.kill_nodes(name)
+        load.wait_for_progress()
+        cluster.start_nodes(name)
+    cluster.run_cluster("reshard", "--shards", 3)
+    load.wait_for_progress()
+    load.finish()
+    assert read_memory_field(cluster, "compressed_keys") > 0
+
+
+def test_compression_starts_after_finalization_and_its_backup_restores(start_cluster, tmp_path):
+    cluster = start_cluster(executable=PREVIOUS_KEELKV)
+    players = {"workload": "players", "players": 200, "seed": 1, "state": tmp_path / "state"}
+    run_bench(cluster.seed_addresses, duration=0, **players)
+    cluster.kill_nodes("a", "b", "c")
+    with (cluster.directory / "keelkv.toml").open("a") as configuration:
+        configuration.write('\n[server]\ncompress_after = "0s"\n')
+    cluster.executable = KEELKV
+    cluster.start_nodes("a", "b", "c")
+    cluster.wait_until_healthy()
+    time.sleep(0.5)
+    assert read_memory_field(cluster, "compressed_keys") == 0
+
+    cluster.run_cluster("finalize-upgrade")
+    wait_until(
+        lambda: read_memory_field(cluster, "used_memory") < 200 * PLAYER_BYTES / 2,
+        "the players are compressed",
+    )
+    cluster.run_cluster("snapshot")
+    archive = ["--archive", tmp_path / "archive"]
+    backup.run_backup_once(cluster, archive)
+    restored = start_cluster()
+    backup.restore_archive(archive, restored)
+    run_bench(restored.seed_addresses, duration=0, **players)

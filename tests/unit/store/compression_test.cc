@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/injection.h"
+#include "store/compression/compression_context.h"
+#include "store/compression/key_pattern.h"
+#include "store/database_state.h"
+#include "store/fork.h"
+#include "store/snapshot/snapshot_verifier.h"
+#include "store/snapshot/snapshot_writer.h"
+
+namespace keelkv::store {
+namespace {
+
+constexpr std::size_t kKeyCount = 2000;
+
+std::string make_random_bytes(std::uint64_t seed, std::size_t size) {
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, std::minstd_rand(seed + 1));
+  return bytes;
+}
+
+// It compresses little by itself, and well with a dictionary for `schema`.
+std::string make_record(std::size_t index, std::uint64_t schema = 0) {
+  return make_random_bytes(1'000'000 + schema, 600) + std::string(400, ' ') +
+         make_random_bytes(index, 20);
+}
+
+std::string make_name(std::size_t index) { return fmt::format("player:{}", index); }
+
+class CompressionTest : public testing::Test {
+ protected:
+  CompressionTest() { database_->get_compressor().set_context(*context_); }
+  ~CompressionTest() override { injection_handler = nullptr; }
+
+  void execute(std::string_view name, const std::function<void(Transaction&, Key&)>& command) {
+    Transaction& transaction = database_->begin({.lsn = ++lsn_});
+    Key key = transaction.open(name);
+    command(transaction, key);
+    std::ignore = transaction.finish();
+    database_->mark_committed(lsn_);
+  }
+
+  void write_string(std::string_view name, std::string_view bytes) {
+    execute(name, [&](Transaction& transaction, Key& key) { transaction.set_string(key, bytes); });
+  }
+
+  void write_records(std::uint64_t schema = 0) {
+    for (std::size_t index = 0; index < kKeyCount; ++index)
+      write_string(make_name(index), make_record(index, schema));
+  }
+
+  void check_records(std::size_t count = kKeyCount) {
+    for (std::size_t index = 0; index < count; ++index) {
+      execute(make_name(index),
+              [&](Transaction&, Key& key) { ASSERT_EQ(key.get_string(), make_record(index)); });
+    }
+  }
+
+  // Returns at the first task, unless `runs_tasks`.
+  void advance_time(Duration duration, bool runs_tasks = true) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      if (!runs_tasks && !tasks_.empty()) return;
+      for (BackgroundTask& task : std::exchange(tasks_, {})) task();
+      if (database_->get_compressor().run_step(now_) == KeyCompressor::Progress::kIdle)
+        now_ += 50ms;
+    }
+  }
+
+  std::size_t count_compressed_keys() const {
+    return database_->get_statistics().compressed_key_count;
+  }
+
+  // Destroys the database and its dictionaries.
+  std::vector<SnapshotSection> take_snapshot() {
+    std::vector<SnapshotSection> sections;
+    SnapshotWriter writer(*database_, {.partition_count = 2});
+    while (!writer.is_complete()) writer.run_step();
+    while (auto section = writer.take_section()) sections.push_back(*std::move(section));
+    database_ = std::make_unique<Database>();
+    context_.reset();
+    return sections;
+  }
+
+  std::string swap_elements_during_compression() {
+    execute("list", [](Transaction& transaction, Key& key) {
+      transaction.delete_key(key);
+      for (const char letter : {'a', 'b'})
+        transaction.push_element(key, ListEnd::kBack, std::string(300, letter));
+    });
+    advance_time(1min, /*runs_tasks=*/false);
+    execute("list", [](Transaction& transaction, Key& key) {
+      transaction.set_element(key, 0, std::string(300, 'b'));
+      transaction.set_element(key, 1, std::string(300, 'a'));
+    });
+    advance_time(1s);
+    std::string first_element;
+    execute("list",
+            [&](Transaction&, Key& key) { first_element = key.get_list()->get_element(0); });
+    return first_element;
+  }
+
+  std::vector<BackgroundTask> tasks_;
+  std::unique_ptr<CompressionContext> context_{new CompressionContext{
+      .idle_duration = 30s,
+      .run_task = [this](BackgroundTask task) { tasks_.push_back(std::move(task)); }}};
+  std::unique_ptr<Database> database_ = std::make_unique<Database>();
+  Lsn lsn_ = 0;
+  MonotonicTime now_;
+};
+
+TEST_F(CompressionTest, OnlyIdleKeysThatShrinkAreCompressed) {
+  write_records();
+  write_string("random", make_random_bytes(0, 5000));
+  write_string("short", std::string(100, 'x'));
+  advance_time(29s);
+  EXPECT_EQ(count_compressed_keys(), 0);
+  check_records(10);
+  advance_time(17s);
+  EXPECT_EQ(count_compressed_keys(), kKeyCount - 10);
+}
+
+TEST_F(CompressionTest, ScanCostsNoMemoryAndRepeatedReadsExpandALimitedShare) {
+  write_records();
+  advance_time(61s);
+  const std::size_t memory_bytes = database_->get_memory_bytes();
+  check_records();
+  EXPECT_EQ(database_->get_memory_bytes(), memory_bytes);
+  check_records();
+  check_records();
+  EXPECT_NEAR(count_compressed_keys(), kKeyCount * 0.875, 2);
+}
+
+TEST_F(CompressionTest, ResultForAKeyThatHasChangedIsDiscarded) {
+  EXPECT_EQ(swap_elements_during_compression(), std::string(300, 'b'));
+  injection_handler = [](std::string_view name) { return name == "bug_compress_changed_key"; };
+  EXPECT_EQ(swap_elements_during_compression(), std::string(300, 'a'));
+}
+
+TEST_F(CompressionTest, KeyWhoseWriteAForkHasUndoneCanBeReadAndRolledBack) {
+  const std::string name = make_name(0);
+  write_string(name, make_record(0));
+  advance_time(1min);
+  const std::array keys{KeyName{get_key_slot(name), name}};
+  Fork fork(*database_, keys, kKiB);
+  Transaction& forked = fork.begin_transaction();
+  Key key = forked.open(name);
+  forked.set_string(key, "undone");
+  forked.roll_back();
+  ASSERT_TRUE(fork.finish_transaction());
+  Transaction& transaction = database_->begin({.lsn = lsn_ + 1});
+  StagedChanges(*database_, fork).install(transaction);
+  EXPECT_EQ(transaction.open(name).get_string(), make_record(0));
+  std::ignore = transaction.finish();
+  database_->roll_back_to(lsn_);
+  check_records(1);
+}
+
+TEST_F(CompressionTest, ReplayAtTheMemoryLimitCompressesWithoutBackgroundThreads) {
+  context_->pressure = MemoryPressure::kCritical;
+  constexpr std::size_t kValueBytes = 20'000;
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    const std::string name = fmt::format("{{a}}{}", index);
+    EffectWriter record;
+    record.write(get_key_slot(name), name, effect::SetString{std::string(kValueBytes, 'x')});
+    ASSERT_TRUE(database_->apply_record(record.get_bytes()));
+    ASSERT_LT(database_->get_memory_bytes(), kKeyCount * kValueBytes / 50);
+  }
+}
+
+TEST_F(CompressionTest, DictionaryFollowsAChangeOfTheSchemaAndTheOldOneIsFreed) {
+  for (std::uint64_t round = 0; round < 40; ++round) {
+    write_records(/*schema=*/round < 2 ? 0 : 1);
+    database_->get_compressor().compress_all_keys();
+    const std::size_t bytes_per_key = database_->get_statistics().compressed_bytes / kKeyCount;
+    if (round == 1 || round == 2 || round == 39) {
+      EXPECT_EQ(bytes_per_key < 300, round != 2) << bytes_per_key << " in round " << round;
+    }
+  }
+  EXPECT_EQ(Dictionary::get_count(), 1);
+}
+
+TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
+  write_records();
+  advance_time(1min);
+  const std::uint64_t digest = database_->get_digest();
+  const std::vector<SnapshotSection> sections = take_snapshot();
+  ASSERT_EQ(Dictionary::get_count(), 0);
+  SnapshotVerifier verifier;
+  for (const std::size_t partition : {1, 0}) {
+    for (const SnapshotSection& section : sections) {
+      if (section.partition != partition) continue;
+      ASSERT_TRUE(verifier.add_section(section.effects));
+      ASSERT_TRUE(database_->load_snapshot_section(section.effects));
+    }
+    EXPECT_EQ(database_->finish_loading().has_value(), partition == 0);
+  }
+  EXPECT_TRUE(verifier.finish(digest));
+  EXPECT_EQ(database_->get_digest(), digest);
+  EXPECT_EQ(count_compressed_keys(), kKeyCount);
+  EXPECT_EQ(database_->get_statistics().decompression_count, 0);
+  check_records();
+}
+
+TEST_F(CompressionTest, DamagedBlockFailsVerificationAndLoading) {
+  write_string("key", make_record(0));
+  advance_time(1min);
+  const std::uint64_t digest = database_->get_digest();
+  std::string effects = take_snapshot().at(0).effects;
+  effects[effects.size() / 2] ^= 1;
+  SnapshotVerifier verifier;
+  ASSERT_TRUE(verifier.add_section(effects));
+  EXPECT_FALSE(verifier.finish(digest));
+  ASSERT_TRUE(database_->load_snapshot_section(effects));
+  EXPECT_EQ(count_compressed_keys(), 1);
+  EXPECT_NE(database_->get_digest(), digest);
+  EXPECT_FALSE(Database().apply_record(effects));
+}
+
+TEST(KeyPattern, ReplacesIdentifiers) {
+  EXPECT_EQ(derive_key_pattern("player:{alice}:hero:17"), "player:{*}:hero:*");
+  EXPECT_EQ(derive_key_pattern("match_550e8400-e29b-41d4/end-result"), "match_*/end-result");
+  EXPECT_EQ(derive_key_pattern("a:\r\n\xFF"), "a:*");
+  EXPECT_EQ(derive_key_pattern(std::string(1000, 'a')).size(), 64);
+}
+
+}  // namespace
+}  // namespace keelkv::store
