@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t kMaxConcurrentReads = 8;
 constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;  // By all concurrent reads together.
 constexpr Duration kReadTimeout = 1s;                   // For each result.
+// A failover can wait for a member that lacks the last few records, while the peer that it asks
+// first is in the silent site. These timeouts apply to the first rounds over the peers. A later
+// result still counts. See journal/silent-catch-up-peer.md.
+constexpr std::array<Duration, 3> kSmallGapTimeouts{10ms, 40ms, 160ms};
+constexpr std::uint64_t kMaxSmallGapRecords = 10'000;
 constexpr int kReadTimeoutInLeads = 10;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr std::size_t kMaxRetryDelayDoublings = 7;
@@ -72,6 +77,7 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
 
   if (is_stored) {
     reach_injection_point("log_caught_up_from_peer");
+    task.has_stored_entries = true;
     task.failure_count = 0;
     task.lead_count = 0;
     task.is_far_behind = estimate_missing_bytes(acceptor, result.previous_lsn, entries.size()) >=
@@ -160,6 +166,16 @@ const NodeAddress& CatchUp::get_peer(const Task& task) const {
              : member.node;
 }
 
+Duration CatchUp::get_first_result_timeout(const Task& task) {
+  const Acceptor& acceptor = task.log->get_acceptor();
+  const std::size_t round = task.failure_count / kMemberCount;
+  const bool is_urgent =
+      !task.has_stored_entries && acceptor.is_voting() &&
+      acceptor.get_catch_up_lsn() <= acceptor.get_matched_lsn() + kMaxSmallGapRecords &&
+      !reach_injection_point("bug_wait_for_silent_peer");
+  return is_urgent && round < kSmallGapTimeouts.size() ? kSmallGapTimeouts[round] : kReadTimeout;
+}
+
 void CatchUp::start_read(Task& task, MonotonicTime now) {
   const NodeAddress& peer = get_peer(task);
   if (peer.name == context_.options.node_name) return retry_with_next_peer(task, now);
@@ -171,7 +187,7 @@ void CatchUp::start_read(Task& task, MonotonicTime now) {
   context_.sender.send(connection, task.log->get_shard_id(), request);
   task.is_reading = true;
   task.lead_count = 0;
-  task.deadline = now + kReadTimeout;
+  task.deadline = now + get_first_result_timeout(task);
   ++read_count_;
 }
 

@@ -35,6 +35,7 @@ class CatchUp {
     std::shared_ptr<HostedLog> log;
     std::size_t peer_index = 0;
     bool is_reading = false;
+    bool has_stored_entries = false;
     bool is_far_behind = false;  // As of the last read, which the current peer has served.
     MonotonicTime deadline;      // Of the read, or of the delay before the next one.
     std::size_t failure_count = 0;
@@ -44,6 +45,7 @@ class CatchUp {
   // A new member reads from its predecessor when its own index has the turn.
   const NodeAddress& get_peer(const Task& task) const;
   bool defer_to_segment_copy(Task& task, MonotonicTime now);
+  static Duration get_first_result_timeout(const Task& task);
   void start_read(Task& task, MonotonicTime now);
   void finish_read(Task& task);
   void retry_with_next_peer(Task& task, MonotonicTime now);
