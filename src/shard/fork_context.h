@@ -18,6 +18,8 @@ class ForkContext {
   virtual log::LogSession& get_log_session() = 0;
   // Returns whether this copy is a primary that is not handing over.
   virtual bool is_accepting_commands() const = 0;
+  virtual bool is_rebuilding() const = 0;
+  virtual void refresh_time() = 0;
   // Begins the transaction of the next record.
   virtual store::Transaction& begin_internal_transaction() = 0;
   virtual store::TaskRunner make_task_runner(TaskLength length) = 0;

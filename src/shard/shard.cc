@@ -30,16 +30,16 @@ Shard::Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host)
 
 Shard::~Shard() {
   tracker_->close();
-  move_source_.end_term();
+  moves_.get_source().end_term();
   end_forked_requests();
-  group_replayer_.discard_group();
+  forks_.discard_group();
   database_->detach_listeners();
   host_.dispose_database(std::move(database_));
 }
 
 void Shard::end_forked_requests() {
-  interrupt_forks();
-  forks_.run_step(now_);
+  forks_.interrupt_requests(applied_lsn_);
+  forks_.get_scheduler().run_step(now_);
 }
 
 Admission Shard::admit_slow_path(ReplyGate& gate, const Request& request) {
@@ -164,12 +164,12 @@ void Shard::tick() {
     if (divergence_.try_schedule_digest(session_->get_last_lsn(), now_)) {
       session_->append(encode_digest_record(database_->get_digest()));
     }
-    schedule_expiry();
+    expiry_.schedule_expiry();
   }
   if (rebuild_state_ == RebuildState::kScheduled) host_.schedule_background_work();
-  tick_moves();
+  moves_.tick(now_);
   database_->tick(now_);
-  if (forks_.is_active() || is_feed_held_) host_.schedule_background_work();
+  forks_.tick();
   schedule_database_work();
 }
 
@@ -177,10 +177,12 @@ bool Shard::run_background_step() {
   if (is_offloaded()) return false;
   gated_actions_.run_released();
   if (rebuild_state_ == RebuildState::kScheduled) start_rebuild();
-  const bool is_expiring = is_expiry_due_ && expire_keys();
+  const bool is_expiring = expiry_.is_due() && expiry_.run_step();
   if (database_->has_background_work()) database_->run_background_step();
-  const bool is_streaming = run_move_step();
-  const bool is_logging = run_fork_step();
+  const bool is_streaming = moves_.run_step();
+  const bool has_task_ended = has_task_ended_->exchange(false);
+  if (has_task_ended) database_->resume_merging();
+  const bool is_logging = forks_.run_step(has_task_ended);
   return is_expiring || is_streaming || is_logging || database_->has_background_work();
 }
 

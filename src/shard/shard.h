@@ -11,7 +11,6 @@
 //   gate.release_replies(output);
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,14 +20,15 @@
 #include "base/slot.h"
 #include "log/client/log_client.h"
 #include "shard/divergence_monitor.h"
-#include "shard/fork_scheduler.h"
+#include "shard/entry_replayer.h"
+#include "shard/expiry_scheduler.h"
+#include "shard/fork_coordinator.h"
 #include "shard/gated_actions.h"
-#include "shard/group_replayer.h"
-#include "shard/move_source.h"
-#include "shard/move_target.h"
+#include "shard/move_coordinator.h"
 #include "shard/offload_state.h"
 #include "shard/receipt.h"
 #include "shard/reply_gate.h"
+#include "shard/shard_host.h"
 #include "shard/slot_ownership.h"
 #include "store/database.h"
 
@@ -62,50 +62,6 @@ enum class Admission : std::uint8_t {
   kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
 };
 
-// The callback rule of docs/contributors/architecture.md applies: a callback only reads state and
-// queues work.
-class ShardHost {
- public:
-  virtual ~ShardHost() = default;
-
-  virtual MonotonicTime read_monotonic_clock() = 0;
-  virtual UnixMilliseconds read_wall_clock() = 0;
-  virtual ClusterVersion get_cluster_version() const { return kNewestClusterVersion; }
-
-  // The role, the epoch, the known primary or the owned slots changed.
-  virtual void handle_state_change() = 0;
-
-  // Keys have changed without notice to the key observer, as when uncommitted writes were undone or
-  // the database was replaced: invalidate every WATCH, and execute blocked commands again.
-  virtual void handle_rollback() = 0;
-
-  // Call run_background_step() soon, between I/O, until it returns false.
-  virtual void schedule_background_work() = 0;
-  // The same, but at `time`. Replaces the time of the previous call.
-  virtual void schedule_background_work_at(MonotonicTime time) = 0;
-
-  // A background transaction has deleted expired keys. Events about them have `dependency`.
-  virtual void handle_expiry(const Dependency& dependency) = 0;
-
-  // Loads the newest snapshot at or above `min_lsn`, and passes it to install_database(). The log's
-  // members are in the session's status. That snapshot can vanish with a former member, so each
-  // retry takes `min_lsn` from the status again, and 0 stands for an empty database.
-  virtual void load_snapshot(Lsn min_lsn) = 0;
-
-  // Sends `message` to handle_move_message() of the primary of `shard_id`. It may be lost.
-  virtual void send_to_shard(ShardId shard_id, std::string message) = 0;
-
-  // Runs `task` on another thread, and then schedules background work if the shard still exists.
-  // A host without threads runs it at once.
-  virtual void run_task(TaskLength /*length*/, store::BackgroundTask task) {
-    task();
-    schedule_background_work();
-  }
-
-  // Takes a database that may be large, to destroy it on another thread.
-  virtual void dispose_database(std::unique_ptr<store::Database> database) = 0;
-};
-
 struct ShardOptions {
   std::string node_name;  // Of this data node, as in log::LogClientOptions.
   log::SessionOptions session;
@@ -116,7 +72,10 @@ struct ShardOptions {
   std::size_t fragment_bytes = 64 * kKiB;
 };
 
-class Shard final : private log::SessionListener, private MoveContext, private ForkContext {
+class Shard final : private log::SessionListener,
+                    private MoveContext,
+                    private ForkContext,
+                    private ExpiryContext {
  public:
   // `log_client` and `host` must outlive the shard.
   Shard(ShardOptions options, log::LogClient& log_client, ShardHost& host);
@@ -128,7 +87,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // --- Commands ---
 
   // Reads the clocks for the commands that follow. Call it after those commands were received.
-  void refresh_time();
+  void refresh_time() override;
   // Returns how far the shard's time is ahead of the local wall clock. Inside execute(), this
   // counts as a use of the transaction's time. While is_offloaded(), only that request may call it.
   std::chrono::milliseconds get_clock_correction() const;
@@ -219,7 +178,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   // --- Forwarding ---
 
   // `listener` may be null.
-  void set_receipt_listener(ReceiptListener* listener) { receipt_listener_ = listener; }
+  void set_receipt_listener(ReceiptListener* listener) { replayer_.set_receipt_listener(listener); }
   // Logs the record that starts a gateway's stream. The result has no term if this copy cannot
   // append now.
   Dependency try_log_fence(std::string_view gateway_node);
@@ -232,7 +191,7 @@ class Shard final : private log::SessionListener, private MoveContext, private F
 
   // Returns whether a snapshot may start now, which it may not inside a record group. While the
   // caller asks again every tick or sooner, the shard stays outside the next group.
-  bool reserve_snapshot_position();
+  bool reserve_snapshot_position() { return forks_.reserve_snapshot_position(); }
 
   static constexpr Duration kTickInterval = 50ms;
   void tick();
@@ -259,11 +218,11 @@ class Shard final : private log::SessionListener, private MoveContext, private F
 
   // On the source's primary. The move is complete once get_slot_ownership() lists it as finished.
   // Until then, call this again after every change of primary.
-  void start_slot_move(SlotMove move);
+  void start_slot_move(SlotMove move) { moves_.start_move(std::move(move)); }
   // Takes what another shard passed to ShardHost::send_to_shard().
-  void handle_move_message(std::string_view bytes);
+  void handle_move_message(std::string_view bytes) { moves_.handle_message(bytes); }
   // Returns why the move from this shard makes no progress, or an empty string.
-  std::string describe_move_problem() const;
+  std::string describe_move_problem() const { return moves_.get_source().describe_problem(now_); }
 
   // --- State ---
 
@@ -298,14 +257,17 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   };
 
   // log::SessionListener
-  void prefetch_entries(std::string_view entries) override;
+  void prefetch_entries(std::string_view entries) override {
+    if (!is_offloaded()) replayer_.prefetch_entries(*database_, entries, applied_lsn_);
+  }
   void apply_entry(const log::EntryView& entry, bool is_own) override;
   void handle_leadership_started() override;
   void handle_commit(Lsn commit_lsn) override;
   void handle_confirmation() override;
   void handle_offer_available(Lsn lsn) override { tracker_->advance_offer(lsn); }
   void handle_member_acknowledgement() override {
-    if (receipt_listener_ != nullptr) receipt_listener_->handle_member_acknowledgement();
+    if (ReceiptListener* listener = replayer_.find_receipt_listener())
+      listener->handle_member_acknowledgement();
   }
   void handle_leadership_ended() override;
   void handle_snapshot_required(bool has_diverged) override;
@@ -318,7 +280,9 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   bool is_accepting_commands() const override { return is_accepting_commands_; }
   Dependency execute_internal(absl::FunctionRef<void(store::Transaction&)> write,
                               const SlotState* slot_state) override;
-  bool has_locked_key_in(const SlotSet& slots) const override;
+  bool has_locked_key_in(const SlotSet& slots) const override {
+    return forks_.has_locked_key_in(slots);
+  }
   void pause_writes(const SlotSet& slots) override;
   void pause_keyless_commands(bool is_paused) override;
   void send_message(ShardId destination, const SlotMoveMessage& message) override;
@@ -336,13 +300,6 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   bool finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
                       store::Transaction& transaction, Dependency& dependency);
   void log_transaction(const store::TransactionResult& result, Dependency& dependency);
-  void schedule_expiry();
-  bool expire_keys();
-  bool run_expiry_step();
-  void tick_moves();
-  bool run_move_step();
-  void process_next_move_message();
-  void process_move_message(std::string_view bytes);
 
   Admission wait_for_offload(ReplyGate& gate);
   void offload_replay(std::vector<std::string> records, const log::EntryView& entry, bool is_own,
@@ -357,16 +314,9 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   bool can_fork(const Request& request, const ForkKeys& keys) const;
   Admission wait_for_lock(ReplyGate& gate);
   store::TaskRunner make_task_runner(TaskLength length) override;
-  bool run_fork_step();
-  Status apply_group_record(std::string_view record);
-  void update_feed_hold();
-  void abort_inherited_group();
-  void advance_groups(Lsn commit_lsn);
-  void interrupt_forks();
+  bool is_rebuilding() const override { return rebuild_state_ != RebuildState::kNone; }
 
   void apply_entry_from(const log::EntryView& entry, bool is_own, Lsn first_lsn);
-  Result<Lsn> apply_records(const log::EntryView& entry, Lsn first_lsn,
-                            std::vector<std::string>& slow_records);
   void finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_metadata);
   void schedule_rebuild();
   void start_rebuild();
@@ -388,49 +338,36 @@ class Shard final : private log::SessionListener, private MoveContext, private F
   GatedActions gated_actions_;
   SlotOwnership slots_;
   DivergenceMonitor divergence_;
-  MoveSource move_source_{*this};
-  MoveTarget move_target_{*this};
-  // One is processed per background step, so that clients do not wait for a whole window of chunks.
-  // The source's window bounds their size.
-  std::deque<std::string> move_messages_;
-  MonotonicTime next_move_message_time_;
+  MoveCoordinator moves_{*this, host_};
   std::optional<Request> postponed_request_;
   store::Transaction* command_transaction_ = nullptr;  // This is null outside execute().
 
   const std::shared_ptr<std::atomic<bool>> has_task_ended_ = std::make_shared<std::atomic<bool>>();
-  ForkScheduler forks_{*this, options_.fragment_bytes};
-  GroupReplayer group_replayer_{make_task_runner(TaskLength::kShort)};
-  Lsn group_abort_lsn_ = 0;  // This is 0 unless this primary is aborting a predecessor's group.
-  MonotonicTime snapshot_reservation_end_ = MonotonicTime::min();
-  MonotonicTime lock_waiter_turn_end_ = MonotonicTime::min();
-  bool has_lock_waiter_ = false;
-  bool is_feed_held_ = false;
+  ForkCoordinator forks_{*this, host_, *tracker_, options_.fragment_bytes};
+  EntryReplayer replayer_{forks_, divergence_};
 
   Role role_ = Role::kLoading;
   bool is_accepting_commands_ = false;  // A primary that is not handing over.
   bool has_unresolved_term_ = false;    // The log has yet to show which of its records committed.
   bool is_backlog_blocking_ = false;
   bool must_rebuild_after_term_ = false;
-  bool is_expiry_due_ = false;
   bool is_waiting_for_clock_sample_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
-  Lsn applied_lsn_ = 0;  // Of the committed state.
-  Lsn prefetched_lsn_ = 0;
-  Lsn min_serving_lsn_ = 0;  // What this copy had shown before it was rebuilt.
+  Lsn applied_lsn_ = 0;      // This is the last record of the committed state.
+  Lsn min_serving_lsn_ = 0;  // This copy had shown this much before it was rebuilt.
   Epoch announced_epoch_ = 0;
   std::string primary_node_;
   MonotonicTime now_;
   UnixMilliseconds wall_time_ = 0;
   log::ShardTime time_;
   store::TimeBounds time_bounds_;
+  ExpiryScheduler expiry_{*this, host_, now_, time_};
   MonotonicTime next_rebuild_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> unavailable_since_;
   std::optional<MonotonicTime> frozen_since_;
   std::optional<LatencySample> latency_sample_;
   Histogram commit_latency_;
-  std::vector<std::string_view> record_batch_;
   std::string record_buffer_;  // This joins a receipt and its effects.
-  ReceiptListener* receipt_listener_ = nullptr;
 
   std::unique_ptr<log::LogSession> session_;
 };

@@ -1,28 +1,9 @@
-// Connects a Shard to the two sides of a slot move.
+// What a slot move changes in a Shard: the slots that it admits and serves.
 #include "base/codec.h"
 #include "base/injection.h"
-#include "base/logging.h"
-#include "base/overloaded.h"
 #include "shard/shard.h"
 
 namespace keelkv::shard {
-namespace {
-
-constexpr Duration kMaxMoveMessagePause = 2ms;
-
-}  // namespace
-
-void Shard::start_slot_move(SlotMove move) {
-  move_source_.start_move(std::move(move));
-  host_.schedule_background_work();
-}
-
-void Shard::handle_move_message(std::string_view bytes) {
-  move_messages_.emplace_back(bytes);
-  host_.schedule_background_work();
-}
-
-std::string Shard::describe_move_problem() const { return move_source_.describe_problem(now_); }
 
 Admission Shard::admit_script_command(const Request& request) {
   if (request.slot && !slots_.is_owned(*request.slot)) return Admission::kSlotMoved;
@@ -57,53 +38,6 @@ void Shard::pause_keyless_commands(bool is_paused) {
 void Shard::wake_slot_waiters() {
   frozen_since_.reset();
   tracker_->wake_state_waiters();
-}
-
-void Shard::tick_moves() {
-  move_source_.tick(now_);
-  move_target_.tick(now_);
-  if (is_accepting_commands_ && move_source_.is_active()) host_.schedule_background_work();
-}
-
-// Returns whether there is more to do at once.
-bool Shard::run_move_step() {
-  if (!move_messages_.empty()) process_next_move_message();
-  if (!move_source_.is_active()) return false;
-  const bool is_streaming = move_source_.run_step(host_.read_monotonic_clock());
-  const std::optional<MonotonicTime> poll_time = move_source_.get_poll_time();
-  if (poll_time && move_messages_.empty()) host_.schedule_background_work_at(*poll_time);
-  return is_streaming;
-}
-
-// Pauses for as long as each message took. An import that used a whole core would leave the
-// target's replicas, which repeat its work beside other shards' primaries, no time to catch up.
-void Shard::process_next_move_message() {
-  refresh_time();
-  if (const MonotonicTime start_time = now_; start_time >= next_move_message_time_) {
-    process_move_message(move_messages_.front());
-    move_messages_.pop_front();
-    refresh_time();
-    next_move_message_time_ = now_ + std::min(now_ - start_time, kMaxMoveMessagePause);
-  }
-  if (!move_messages_.empty()) host_.schedule_background_work_at(next_move_message_time_);
-}
-
-void Shard::process_move_message(std::string_view bytes) {
-  const Result<SlotMoveMessage> message = decode<SlotMoveMessage>(bytes);
-  if (!message) {
-    log_warning("shard {}: slot move message: {}", get_id(), message.error().message);
-    return;
-  }
-  std::visit(
-      Overloaded{[this](const ImportChunk& chunk) { move_target_.handle_chunk(chunk, now_); },
-                 [this](const ImportFinish& finish) {
-                   move_target_.handle_finish(finish, /*is_source_being_read=*/false, now_);
-                 },
-                 [this](const ImportFinishDuringRead& request) {
-                   move_target_.handle_finish(request.finish, /*is_source_being_read=*/true, now_);
-                 },
-                 [this](const ImportReply& reply) { move_source_.handle_reply(reply, now_); }},
-      *message);
 }
 
 Dependency Shard::execute_internal(absl::FunctionRef<void(store::Transaction&)> write,

@@ -3,35 +3,14 @@
 #include "base/injection.h"
 #include "base/logging.h"
 #include "shard/shard.h"
-#include "store/key_prefetcher.h"
 
 namespace keelkv::shard {
 namespace {
 
 // Keeps a log that this copy cannot apply from being replayed in a tight loop.
 constexpr Duration kMinRebuildInterval = 1s;
-// The database prefetches a larger entry in batches of its own.
-constexpr std::size_t kMaxPrefetchedRecordCount = 32;
 
 }  // namespace
-
-// A busy worker has many shards, so an entry often has too few records to prefetch them by itself.
-void Shard::prefetch_entries(std::string_view entries) {
-  if (is_offloaded() || applied_lsn_ < prefetched_lsn_) return;
-  store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
-  prefetched_lsn_ = applied_lsn_;
-  while (const std::optional<log::EntryView> entry = log::parse_entry(entries)) {
-    if (entry->get_last_lsn() - applied_lsn_ > kMaxPrefetchedRecordCount) break;
-    prefetched_lsn_ = entry->get_last_lsn();
-    entries.remove_prefix(entry->bytes.size());
-    entry->for_each_record([&](Lsn, std::string_view record) {
-      const std::optional<store::KeyLookup> lookup =
-          store::peek_first_lookup(strip_forwarding_data(record));
-      if (lookup) prefetcher.add_lookup(database_->get_state(), lookup->location) = *lookup;
-    });
-  }
-  prefetcher.prefetch_all();
-}
 
 void Shard::apply_entry(const log::EntryView& entry, bool is_own) {
   if (is_offloaded()) return defer_entry(entry, is_own);
@@ -44,7 +23,8 @@ void Shard::apply_entry_from(const log::EntryView& entry, bool is_own, Lsn first
   const UnixMilliseconds watermark = database_->get_expiry_watermark();
   const std::uint64_t metadata_digest = database_->get_metadata_digest();
   std::vector<std::string> slow_records;
-  const Result<Lsn> next_lsn = apply_records(entry, first_lsn, slow_records);
+  const Result<Lsn> next_lsn = replayer_.apply_records(*database_, entry, first_lsn,
+                                                       offload_runner_ != nullptr, slow_records);
   if (!next_lsn) return report_corruption(next_lsn.error());
   if (!slow_records.empty()) [[unlikely]] {
     return offload_replay(std::move(slow_records), entry, is_own, *next_lsn);
@@ -64,53 +44,8 @@ void Shard::finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_metada
     tracker_->seal_term();
   }
   if (role_ == Role::kLoading) update_role();
-  update_feed_hold();
+  forks_.update_feed_hold();
   schedule_database_work();
-}
-
-// Returns the LSN of the first record that is neither applied nor in `slow_records`.
-Result<Lsn> Shard::apply_records(const log::EntryView& entry, Lsn first_lsn,
-                                 std::vector<std::string>& slow_records) {
-  Status status;
-  Lsn next_lsn = first_lsn;
-  const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
-  const auto apply_batch = [&] {
-    if (status)
-      status = database_->apply_records(record_batch_, offload_runner_ ? &slow_records : nullptr);
-    record_batch_.clear();
-  };
-  const auto apply_earlier_records = [&] {
-    apply_batch();
-    for (const std::string& effects : std::exchange(slow_records, {})) {
-      if (status) status = database_->apply_record(effects);
-    }
-  };
-  entry.for_each_record([&](Lsn lsn, std::string_view record) {
-    if (lsn < first_lsn) return;
-    std::optional<Receipt> receipt;
-    if (has_receipt(record)) receipt = take_receipt(record);
-    if (is_digest_record(record) || is_group_record(record)) [[unlikely]] {
-      apply_batch();
-    }
-    if (!status || !slow_records.empty()) return;
-    next_lsn = lsn + 1;
-    if (receipt && receipt_listener_ != nullptr)
-      receipt_listener_->handle_receipt(*receipt,
-                                        {lsn, entry.header.timestamp, apply_earlier_records});
-    if (is_digest_record(record)) [[unlikely]] {
-      status = divergence_.check_digest(record, entry.header.epoch, lsn, database_->get_digest());
-    } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
-      if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
-    } else if (is_group_record(record)) [[unlikely]] {
-      status = apply_group_record(record);
-    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
-      record_batch_.push_back(record);
-      if (is_prefetched) apply_batch();  // A batch of one is not prefetched again.
-    }
-  });
-  apply_batch();
-  KEELKV_RETURN_IF_ERROR(status);
-  return next_lsn;
 }
 
 void Shard::handle_leadership_started() {
@@ -123,11 +58,8 @@ void Shard::handle_leadership_started() {
   is_accepting_commands_ = true;
   latency_sample_.reset();
   tracker_->begin_term(applied_lsn_);
-  if (!reach_injection_point("bug_forget_readers_at_failover")) {
-    move_source_.begin_term(host_.read_monotonic_clock());
-    move_target_.begin_term(host_.read_monotonic_clock());
-  }
-  abort_inherited_group();
+  moves_.begin_term();
+  forks_.abort_inherited_group();
   update_role();
   log_info("shard {}: primary in epoch {} at LSN {}", get_id(), get_epoch(), applied_lsn_);
 }
@@ -138,10 +70,10 @@ void Shard::handle_commit(Lsn commit_lsn) {
   database_->mark_committed(commit_lsn);
   if (slots_.commit(commit_lsn)) handle_slot_change();
   tracker_->advance_commit(commit_lsn);
-  advance_groups(commit_lsn);
+  forks_.handle_commit(commit_lsn);
   unavailable_since_.reset();
   if (std::exchange(is_backlog_blocking_, false)) tracker_->wake_state_waiters();
-  if (is_expiry_due_) host_.schedule_background_work();
+  if (expiry_.is_due()) host_.schedule_background_work();
   if (latency_sample_ && latency_sample_->lsn <= commit_lsn) {
     commit_latency_.record((host_.read_monotonic_clock() - latency_sample_->executed_at).count());
     latency_sample_.reset();
@@ -155,10 +87,9 @@ void Shard::handle_leadership_ended() {
   if (is_offloaded()) return defer_leadership_end();
   is_accepting_commands_ = false;
   has_unresolved_term_ = true;
-  move_source_.end_term();
-  move_target_.end_term();
+  moves_.end_term();
   database_->roll_back_to(applied_lsn_);
-  interrupt_forks();
+  forks_.interrupt_requests(applied_lsn_);
   host_.schedule_background_work();
   reload_slots();
   tracker_->end_term();
@@ -213,18 +144,19 @@ void Shard::start_rebuild() {
 void Shard::install_database(std::unique_ptr<store::Database> database, log::Position position) {
   KEELKV_CHECK(rebuild_state_ == RebuildState::kLoading);
   replace_database(std::move(database));
-  applied_lsn_ = prefetched_lsn_ = position.lsn;
+  applied_lsn_ = position.lsn;
+  replayer_.restart_from(position.lsn);
   rebuild_state_ = RebuildState::kNone;
   reload_slots();
-  if (receipt_listener_ != nullptr) receipt_listener_->handle_log_gap();
+  if (ReceiptListener* listener = replayer_.find_receipt_listener()) listener->handle_log_gap();
   session_->restart_from(position);
   session_->resume_feed();
   update_role();
 }
 
 void Shard::replace_database(std::unique_ptr<store::Database> database) {
-  interrupt_forks();
-  group_replayer_.discard_group();
+  forks_.interrupt_requests(applied_lsn_);
+  forks_.discard_group();
   host_.schedule_background_work();
   database_->detach_listeners();
   host_.dispose_database(std::exchange(database_, std::move(database)));
@@ -243,7 +175,7 @@ void Shard::reload_slots() {
 
 void Shard::handle_slot_change() {
   update_served_slots();
-  if (move_source_.is_active()) host_.schedule_background_work();
+  if (moves_.get_source().is_active()) host_.schedule_background_work();
   wake_slot_waiters();
   host_.handle_state_change();
 }

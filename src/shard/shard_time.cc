@@ -1,24 +1,8 @@
-// Connects a Shard to its time: the bounds of its transactions, their waits, and background expiry.
-#include <limits>
-
+// Connects a Shard to its time: the bounds of its transactions, and their waits.
 #include "base/injection.h"
 #include "shard/shard.h"
-#include "store/key_expirer.h"
-#include "store/provisional_deadlines.h"
 
 namespace keelkv::shard {
-namespace {
-
-// Background expiry pauses above this backlog, because clients' writes commit behind it.
-constexpr std::uint64_t kMaxExpiryBacklogBytes = 128 * kKiB;
-// A watermark this far ahead of the shard's time comes from several clocks that were wrong at once.
-constexpr std::int64_t kMaxWatermarkLeadMs = 1000;
-
-std::int64_t compute_clock_offset(UnixMilliseconds shard_time, MonotonicTime now) {
-  return shard_time - now.time_since_epoch() / 1ms;
-}
-
-}  // namespace
 
 void Shard::refresh_time() {
   now_ = host_.read_monotonic_clock();
@@ -83,69 +67,10 @@ void Shard::handle_clock_sample() {
   // A primary whose clock has stopped gets no further tick that would extend its short deadlines.
   if (is_accepting_commands_ && host_.read_monotonic_clock() == now_ &&
       read_unix_time() > time_.now_ms) {
-    is_expiry_due_ = true;
+    expiry_.set_due();
     host_.schedule_background_work();
   }
   if (std::exchange(is_waiting_for_clock_sample_, false)) tracker_->wake_state_waiters();
-}
-
-void Shard::schedule_expiry() {
-  std::vector<store::DeadlineExtension> extensions;
-  const auto find_short_deadlines = [&](store::Transaction& transaction) {
-    // Reading the elapsed time last keeps a preemption from looking like a suspension.
-    const std::int64_t offset_ms = compute_clock_offset(time_.now_ms, host_.read_monotonic_clock());
-    extensions = store::KeyExpirer(transaction)
-                     .get_provisional_deadlines()
-                     .take_extensions(
-                         {now_, time_.sample_request_time, offset_ms, time_.max_primary_lag_ms});
-  };
-  execute_internal(find_short_deadlines, nullptr);
-  for (const store::DeadlineExtension& extension : extensions) {
-    execute_internal(
-        [&](store::Transaction& transaction) {
-          store::KeyExpirer(transaction).extend_deadline(extension);
-        },
-        nullptr);
-  }
-
-  // These samples confirm the next tick's expiry, and reveal a suspension of this machine soon.
-  if (database_->may_have_expired_keys(std::numeric_limits<UnixMilliseconds>::max())) {
-    session_->request_clock_samples();
-  }
-  const UnixMilliseconds watermark = database_->get_expiry_watermark();
-  if (database_->may_have_expired_keys(std::max(time_.confirmed_ms, watermark))) {
-    // One step runs whatever the backlog, so that constant writes cannot stop the expiry.
-    if (run_expiry_step()) host_.schedule_background_work();
-  } else if (time_.is_known && watermark > time_.now_ms + kMaxWatermarkLeadMs &&
-             slots_.is_served(std::nullopt)) {
-    reach_injection_point("shard_watermark_lowered");
-    execute_internal(
-        [this](store::Transaction& transaction) {
-          store::KeyExpirer(transaction).set_expiry_watermark(time_.confirmed_ms);
-        },
-        nullptr);
-  }
-}
-
-// Returns whether to call it again at once. Otherwise a commit or a tick continues the expiry.
-bool Shard::expire_keys() {
-  is_expiry_due_ &= is_accepting_commands_;
-  if (is_expiry_due_ && host_.read_monotonic_clock() == now_ && !session_->is_backlog_full()) {
-    refresh_time();
-    if (time_.is_local_clock_stopped) schedule_expiry();
-  }
-  return is_expiry_due_ && !session_->is_backlog_full() &&
-         session_->get_backlog_bytes() < kMaxExpiryBacklogBytes && run_expiry_step();
-}
-
-// Returns whether more keys are likely to have expired.
-bool Shard::run_expiry_step() {
-  store::Transaction& transaction = begin_internal_transaction();
-  is_expiry_due_ = store::KeyExpirer(transaction).expire_keys();
-  Dependency dependency;
-  log_transaction(transaction.finish(), dependency);
-  if (dependency.wrote_record) host_.handle_expiry(dependency);
-  return is_expiry_due_;
 }
 
 }  // namespace keelkv::shard

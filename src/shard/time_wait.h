@@ -57,4 +57,9 @@ class TimeWait {
   bool has_timed_out_ = false;
 };
 
+// Returns the value of store::TimeBounds::clock_offset_ms.
+inline std::int64_t compute_clock_offset(UnixMilliseconds shard_time, MonotonicTime now) {
+  return shard_time - now.time_since_epoch() / 1ms;
+}
+
 }  // namespace keelkv::shard

@@ -1,0 +1,78 @@
+#include "shard/entry_replayer.h"
+
+#include "base/injection.h"
+#include "store/key_prefetcher.h"
+
+namespace keelkv::shard {
+namespace {
+
+// The database prefetches a larger entry in batches of its own.
+constexpr std::size_t kMaxPrefetchedRecordCount = 32;
+
+}  // namespace
+
+// A busy worker has many shards, so an entry often has too few records to prefetch them by itself.
+void EntryReplayer::prefetch_entries(store::Database& database, std::string_view entries,
+                                     Lsn applied_lsn) {
+  if (applied_lsn < prefetched_lsn_) return;
+  store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
+  prefetched_lsn_ = applied_lsn;
+  while (const std::optional<log::EntryView> entry = log::parse_entry(entries)) {
+    if (entry->get_last_lsn() - applied_lsn > kMaxPrefetchedRecordCount) break;
+    prefetched_lsn_ = entry->get_last_lsn();
+    entries.remove_prefix(entry->bytes.size());
+    entry->for_each_record([&](Lsn, std::string_view record) {
+      const std::optional<store::KeyLookup> lookup =
+          store::peek_first_lookup(strip_forwarding_data(record));
+      if (lookup) prefetcher.add_lookup(database.get_state(), lookup->location) = *lookup;
+    });
+  }
+  prefetcher.prefetch_all();
+}
+
+Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::EntryView& entry,
+                                         Lsn first_lsn, bool may_offload,
+                                         std::vector<std::string>& slow_records) {
+  Status status;
+  Lsn next_lsn = first_lsn;
+  const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
+  const auto apply_batch = [&] {
+    if (status)
+      status = database.apply_records(record_batch_, may_offload ? &slow_records : nullptr);
+    record_batch_.clear();
+  };
+  const auto apply_earlier_records = [&] {
+    apply_batch();
+    for (const std::string& effects : std::exchange(slow_records, {})) {
+      if (status) status = database.apply_record(effects);
+    }
+  };
+  entry.for_each_record([&](Lsn lsn, std::string_view record) {
+    if (lsn < first_lsn) return;
+    std::optional<Receipt> receipt;
+    if (has_receipt(record)) receipt = take_receipt(record);
+    if (is_digest_record(record) || is_group_record(record)) [[unlikely]] {
+      apply_batch();
+    }
+    if (!status || !slow_records.empty()) return;
+    next_lsn = lsn + 1;
+    if (receipt && receipt_listener_ != nullptr)
+      receipt_listener_->handle_receipt(*receipt,
+                                        {lsn, entry.header.timestamp, apply_earlier_records});
+    if (is_digest_record(record)) [[unlikely]] {
+      status = divergence_.check_digest(record, entry.header.epoch, lsn, database.get_digest());
+    } else if (get_record_type(record) == RecordType::kFence) [[unlikely]] {
+      if (receipt_listener_ != nullptr) receipt_listener_->handle_fence();
+    } else if (is_group_record(record)) [[unlikely]] {
+      status = forks_.apply_group_record(record);
+    } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
+      record_batch_.push_back(record);
+      if (is_prefetched) apply_batch();  // A batch of one is not prefetched again.
+    }
+  });
+  apply_batch();
+  KEELKV_RETURN_IF_ERROR(status);
+  return next_lsn;
+}
+
+}  // namespace keelkv::shard

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "shard/move_source.h"
+#include "shard/move_target.h"
+#include "shard/shard_host.h"
+
+namespace keelkv::shard {
+
+// Runs both sides of the slot moves of one shard copy, and paces the messages that they receive.
+class MoveCoordinator {
+ public:
+  MoveCoordinator(MoveContext& context, ShardHost& host) : context_(context), host_(host) {}
+
+  void start_move(SlotMove move);
+  void handle_message(std::string_view bytes);
+
+  void begin_term();
+  void end_term();
+  void tick(MonotonicTime now);
+  // Returns whether there is more to do at once.
+  bool run_step();
+
+  MoveSource& get_source() { return source_; }
+  const MoveSource& get_source() const { return source_; }
+
+ private:
+  void process_next_message();
+  void process_message(std::string_view bytes, MonotonicTime now);
+
+  MoveContext& context_;
+  ShardHost& host_;
+  MoveSource source_{context_};
+  MoveTarget target_{context_};
+  // One is processed per background step, so that clients do not wait for a whole window of chunks.
+  // The source's window bounds their size.
+  std::deque<std::string> messages_;
+  MonotonicTime next_message_time_;
+};
+
+}  // namespace keelkv::shard
