@@ -54,7 +54,7 @@ class OrderSearch {
   // Returns whether the present order can be completed. Restores the state before it returns.
   bool complete_order() {
     if (is_exhausted() ||
-        !visited_states_.emplace(is_ordered_, model_.get_digest(), time_index_).second)
+        !visited_states_.emplace(is_ordered_, model_.compute_digest(), time_index_).second)
       return false;
     const std::size_t order_size = order_.size();
     append_matching_reads();

@@ -1,7 +1,10 @@
 #include "support/slot_check/sequential_model.h"
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "commands/command_context.h"
+#include "store/keyspace_reader.h"
+#include "store/types/list.h"
 
 namespace keelkv::slot_check {
 
@@ -24,6 +27,24 @@ resp::Reply SequentialModel::execute_command(const Command& command, UnixMillise
   resp::Reply reply;
   resp::parse_reply(bytes, reply);
   return reply;
+}
+
+std::uint64_t SequentialModel::compute_digest() {
+  std::uint64_t digest = database_.get_digest();
+  store::Transaction& transaction = database_.begin({.mode = store::TransactionMode::kReplica});
+  std::vector<store::ScannedKey> keys;
+  store::KeyspaceReader(transaction).scan_keys(0, database_.get_statistics().key_count, keys);
+  for (const store::ScannedKey& key : keys) {
+    if (key.type != store::ValueType::kList) continue;
+    std::uint64_t list_digest = compute_checksum(key.name);
+    transaction.open(key.name).get_list()->visit_forward(0, [&](std::string_view element) {
+      list_digest = compute_checksum(element, list_digest);
+      return true;
+    });
+    digest += list_digest;
+  }
+  std::ignore = transaction.finish();
+  return digest;
 }
 
 void SequentialModel::roll_back_to(Lsn savepoint) {

@@ -15,7 +15,8 @@ class SequentialModel {
 
   Lsn get_savepoint() const { return lsn_; }
   void roll_back_to(Lsn savepoint);
-  std::uint64_t get_digest() const { return database_.get_digest(); }
+  // Unlike the digest of a database, this also depends on the order of each list.
+  std::uint64_t compute_digest();
 
  private:
   commands::FakeEnvironment environment_;
