@@ -79,6 +79,10 @@ source's own replica, without a reload. With the deliberate bug `bug_expire_duri
 
 - Redis 8.8 replicates the duplicate of an idempotent `XADD` unchanged, with the ID `*`, and its replica drops it. The first converter removed
   the option and so added an entry. The first guess was a bug of the replica; the source's append-only file showed otherwise.
+- Ten runs of 3,000 histories found a sibling of the `SORT` fault: `GEOSEARCHSTORE ... COUNT n ANY` stored other matches, in 3 of 15,000 histories.
+  It now causes a reload too, and so does a `COUNT` that ends between equal distances.
+- The same runs showed native replicas that differ from their own primaries. A lagging Redis 8.8 lost a field whose `HPERSIST` arrived after its deadline,
+  and a lagging Valkey 9.1 lost an `MSETEX XX`. KeelKV had the primary's value in each of the four cases examined, so the test accepts either.
 - Valkey 9.1 does not replicate the key that a `BITFIELD` with `OVERFLOW FAIL` creates. KeelKV agrees with the replica there, and `verify` reports it.
 
 Each row of the first table has a test in `test_migration_state.py` or `test_live_migration.py` that fails on 0.2. The first test of two cutovers

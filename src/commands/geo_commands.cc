@@ -230,7 +230,8 @@ struct Match {
 std::vector<Match> find_matches(const CommandContext& context, const Search& search) {
   std::vector<Match> matches;
   if (search.sorted_set == nullptr) return matches;
-  const std::size_t max_count = search.accepts_any ? *search.max_count : SIZE_MAX;
+  const std::size_t max_count =
+      search.accepts_any && !context.is_replicated ? *search.max_count : SIZE_MAX;
   for (const GeoScoreRange& range : search.area.compute_score_ranges()) {
     const std::size_t first_rank = search.sorted_set->count_below_score(range.begin);
     search.sorted_set->visit_forward(first_rank, [&](const ScoredMember& entry) {
@@ -270,11 +271,22 @@ void write_matches(resp::ReplyWriter& reply, const std::vector<Match>& matches,
   }
 }
 
+// The source selects the matches of ANY in its own order, and among equally distant ones by qsort.
+void refuse_ambiguous_limit(std::vector<Match>& matches, const Search& search) {
+  if (!search.max_count || *search.max_count >= matches.size()) return;
+  std::ranges::sort(matches, {}, &Match::distance);
+  const std::size_t index =
+      search.order == Order::kDescending ? matches.size() - *search.max_count : *search.max_count;
+  if (search.accepts_any || matches[index - 1].distance == matches[index].distance)
+    throw_error("AMBIGUOUS only the source knows which matches COUNT has selected");
+}
+
 void run_search(CommandContext& context, const Search& search, std::string_view store_event) {
   if (search.accepts_any && !search.max_count) {
     throw_error("ERR the ANY argument requires COUNT argument");
   }
   std::vector<Match> matches = find_matches(context, search);
+  if (context.is_replicated) refuse_ambiguous_limit(matches, search);
   sort_and_limit(matches, search);
   if (!search.destination) return write_matches(context.reply, matches, search);
   std::vector<ScoredMember> members;

@@ -46,7 +46,8 @@ const connectors = {
 
   async 'node-redis'(nodes, mode) {
     const options = {rootNodes: nodes.map((node) => ({socket: node}))};
-    if (mode !== 'default') options.defaults = {socket: {socketTimeout: TIMEOUT_MS}};
+    if (mode !== 'default')
+      options.defaults = {socket: {socketTimeout: TIMEOUT_MS}, pingInterval: TIMEOUT_MS / 4};
     if (mode === 'tokens') options.keyPrefix = KEY_PREFIX;
     const cluster = await createCluster(options).on('error', () => {}).connect();
     return {

@@ -1,5 +1,7 @@
 """Stock cluster clients keep working across failovers, and count what they should."""
 
+import time
+
 import pytest
 
 from harness.stock_clients import CLIENT_COMMANDS, COUNTER_KEYS, UNLIMITED
@@ -82,3 +84,22 @@ def test_resharding_returns_no_error(start_cluster, start_client, client_name):
     client.wait_for_progress()
     for counter in client.counters:
         assert counter["failed"] == 0 and counter["value"] == counter["acknowledged"], counter
+
+
+def test_documented_settings_keep_idle_connections_usable(start_cluster, start_client):
+    cluster = start_cluster(shard_count=3)
+    cluster.wait_until_healthy()
+    clients = [
+        start_client(name, "at_most_once", cluster.seed_addresses, [f"counter:{name}"])
+        for name in CLIENT_COMMANDS
+    ]
+    for client in clients:
+        client.set_limit(1)
+        client.wait_for_counts([1])
+    failure_counts = [client.counters[0]["failed"] for client in clients]
+    # This is longer than every documented timeout.
+    time.sleep(2.5)
+    for client, failure_count in zip(clients, failure_counts):
+        client.set_limit(2)
+        client.wait_for_counts([2])
+        assert client.counters[0]["failed"] == failure_count, client.counters

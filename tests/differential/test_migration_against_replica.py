@@ -40,7 +40,7 @@ COMMON_TEMPLATES = {
         (ZUNIONSTORE | ZINTERSTORE) <zset> 4 <operand> <operand> <operand> <operand>
         """,
     "geo": f"""
-        GEOSEARCHSTORE <zset> <geo> {GEO_ORIGIN} {GEO_SHAPE} [COUNT <small> [ANY]] [STOREDIST]
+        GEOSEARCHSTORE <zset> <geo> {GEO_ORIGIN} {GEO_SHAPE} [COUNT <small>] [STOREDIST]
         """,
     "stream": f"""
         XADD <stream> [NOMKSTREAM] {TRIMMING} <new_id> <member> <value>
@@ -130,12 +130,13 @@ def read_value(server, key):
     return fields, server.execute("HPEXPIRETIME", key, "FIELDS", len(fields), *sorted(fields))
 
 
+def read_key(server, key):
+    value = read_value(server, key)
+    return None if value is None else (value, server.execute("PEXPIRETIME", key))
+
+
 def read_dataset(server):
-    return {
-        key: (value, server.execute("PEXPIRETIME", key))
-        for key in server.execute("KEYS", "*")
-        if (value := read_value(server, key)) is not None
-    }
+    return {key: state for key in server.execute("KEYS", "*") if (state := read_key(server, key))}
 
 
 def run_histories(source, seeds, is_redis):
@@ -190,10 +191,11 @@ def compare_with_replica(start_cluster, start_standalone, start_migration):
         with Connection(cluster.wait_for_primary()["address"], decode=False) as primary:
             actual = read_dataset(primary)
         assert len(expected) > history_count
+        # A lagging replica sometimes expires by its own clock, and then differs from its primary.
         differences = [
             f"{key!r}: KeelKV has {actual.get(key)}, and the replica {expected.get(key)}"
             for key in sorted(actual | expected)
-            if actual.get(key) != expected.get(key)
+            if actual.get(key) != expected.get(key) and actual.get(key) != read_key(source, key)
         ]
         assert not differences, "\n".join(differences[:10])
         # Other keys may differ: a source does not replicate the key that a failed BITFIELD creates.

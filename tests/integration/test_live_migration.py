@@ -223,6 +223,19 @@ def test_sort_with_equal_weights_has_the_result_of_the_source(cluster, standalon
     assert_target_equals_source(cluster, standalone)
 
 
+def test_ambiguous_geo_searches_are_reloaded(cluster, standalone, start_migration):
+    # Members 0 and 20 have the same position.
+    points = [(index % 20 - 10, index % 20 * 7 % 20 - 10, index) for index in range(21)]
+    execute_all(standalone, [("GEOADD", "{g}points", *point) for point in points])
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    for key, center, limit in [("{g}any", 0, (3, "ANY")), ("{g}tie", -10, (1,))]:
+        area = ("FROMLONLAT", center, center, "BYRADIUS", 2000, "km")
+        standalone.execute("GEOSEARCHSTORE", key, "{g}points", *area, "COUNT", *limit)
+        migration.wait_for_output(f'reloading: .*"{key}"')
+        migration.wait_until_equal()
+
+
 def test_large_results_and_a_memory_limit_cause_no_reload(cluster, standalone, start_migration):
     members = [f"{index:01000}" for index in range(70_000)]
     standalone.execute("SADD", "{s}large", *members)
