@@ -39,6 +39,13 @@ without it in 2.9 M states, because a member that learns of the predecessor that
 An election alone does not restore service. The last commits may be on the predecessor and in the lost site only, and the winner may
 have applied them already, so that its buffer lacks them. The predecessor therefore receives the `Lead`, and the new member catches up from it.
 
+## A move that had failed long ago
+
+One of 4,000 further seeds with dark sites left a member excluded for good. It alone had promised a move before its site was cut off, and the
+other two had elected a leader without that move. When it returned, every copy merged its proposal into the membership. The new node had rebooted
+meanwhile, so the leader found no quorum for a readmission. A proposal from before the last election is now ignored while two other members vote,
+and the next `Lead` overwrites it.
+
 ## What remains
 
 - A leader names a predecessor only at cluster version 2. Moves during an unfinished upgrade behave as in 0.2.0.

@@ -33,9 +33,8 @@ INSTANTIATE_TEST_SUITE_P(, OfferBugs,
 class OfferRule : public MutatedLogScenario {
  protected:
   void start_with_early_replies(const std::string& bug) {
-    if (GetParam()) scope_.enable_bug(bug);
-    expects_violation_ = GetParam();
-    start({.log_nodes_per_site = 2}, {.mean_write_interval = 1ms, .uses_early_replies = true});
+    start_with_bug(bug, {.log_nodes_per_site = 2},
+                   {.mean_write_interval = 1ms, .uses_early_replies = true});
     require(scope_.get_counts().at("simulation_reply_released_before_commit") > 1000,
             "most replies are released before their commit");
   }

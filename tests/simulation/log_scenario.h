@@ -99,10 +99,11 @@ class MutatedLogScenario : public LogScenario, public testing::WithParamInterfac
   }
 
  protected:
-  void start_with_bug(const std::string& bug) {
+  void start_with_bug(const std::string& bug, const ClusterOptions& options = {},
+                      RecordWorkload workload = {.mean_write_interval = 1ms}) {
     if (GetParam()) scope_.enable_bug(bug);
     expects_violation_ = GetParam();
-    start();
+    start(options, workload);
   }
 
   void require(bool condition, std::string_view description) {

@@ -58,5 +58,27 @@ TEST_F(MemberMove, SuccessorReadsLastCommitsFromPredecessor) {
   for (const char* name : {"log-a2", "log-c1"}) network.restore_path("data-b1", name);
 }
 
+using FailedMove = MutatedLogScenario;
+
+TEST_P(FailedMove, IsDroppedWhenItsOnlyPromiserReturns) {
+  start_with_bug("bug_revive_failed_move", {.log_nodes_per_site = 2});
+  SimulatedLogNode& successor = cluster_->find_log_node("log-c2");
+  get_session(kSiteA).replace_member(successor.get_address());
+  cluster_->get_scheduler().run_until(
+      1s, [this] { return scope_.get_counts().contains("log_move_proposed"); }, 100us);
+  cluster_->set_site_isolated("a", true);
+  successor.kill();
+  run_for(3s);
+  get_data_node(kSiteB).get_application().start_handover(kShardId, "data-c1");
+  run_for(1s);
+  cluster_->set_site_isolated("a", false);
+  run_for(3s);
+  cluster_->set_site_isolated("b", true);
+  require(commits_within(2s), "the shard survives the loss of another site");
+  cluster_->set_site_isolated("b", false);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FailedMove, testing::Bool(), FailedMove::get_run_name);
+
 }  // namespace
 }  // namespace keelkv::simulation

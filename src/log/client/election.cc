@@ -71,8 +71,19 @@ std::optional<Membership> merge_reported_memberships(std::span<const NodeReport>
   };
   const bool has_majority =
       std::ranges::count_if(reports, is_intact_member) >= std::ptrdiff_t{kQuorumSize};
+  // A proposal from before the last election has failed. Its promiser refuses every candidate that
+  // ignores it, so it is revived only if the other members form no quorum.
+  const auto votes_for_elected = [&elected](const NodeReport& report) {
+    const std::optional<std::size_t> index = find_member_index(elected, report.node_name);
+    return index && get_member_health(elected[*index], report.status) == MemberHealth::kVoting &&
+           !has_newer_member(report.status->state.membership, elected);
+  };
+  const bool ignores_failed_proposals =
+      std::ranges::count_if(reports, votes_for_elected) >= std::ptrdiff_t{kQuorumSize} &&
+      !reach_injection_point("bug_revive_failed_move");
   for (const NodeReport& report : reports) {
     const AcceptorState& state = report.status->state;
+    if (ignores_failed_proposals && state.promised_epoch <= get_elected_epoch(newest)) continue;
     if (is_member(report) || (!has_majority && state.promised_epoch > get_elected_epoch(newest))) {
       merge_membership(membership, state.membership);
     }
