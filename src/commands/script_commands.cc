@@ -42,7 +42,9 @@ void execute_eval(CommandContext& context) {
         context.environment.is_memory_limit_reached()) {
       script.is_local = true;
     } else {
+      const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
       scripting::store_evaluated_script(context.transaction, script);
+      context.transaction.mark_incidental(savepoint);
     }
   }
   engine.run_script(context, script, invocation);

@@ -101,7 +101,9 @@ bool KeyExpirer::try_reserve_inline_deletions(std::size_t count) {
 void KeyExpirer::rely_on_watermark(bool must_raise) {
   if (transaction_.is_read_only() || reach_injection_point("bug_hide_without_watermark")) return;
   transaction_.open_metadata(kExpiryWatermarkName);
+  const Transaction::Savepoint savepoint = transaction_.get_savepoint();
   if (must_raise && prepare_expiry_write()) set_expiry_watermark(time_.passed_before_ms);
+  transaction_.mark_incidental(savepoint);
 }
 
 void KeyExpirer::set_expiry_watermark(UnixMilliseconds watermark) {
@@ -116,7 +118,9 @@ void KeyExpirer::delete_expired_key(Key& key) {
   const bool has_own_deadline_passed =
       key.entry_->has_deadline() && key.get_deadline() < time_.passed_before_ms;
   const std::size_t field_count = has_own_deadline_passed ? 0 : key.get_hash()->size();
+  const Transaction::Savepoint savepoint = transaction_.get_savepoint();
   transaction_.delete_key(key);
+  transaction_.mark_incidental(savepoint);
   if (key.location_.table >= kSlotCount) return;
   transaction_.count_expirations(has_own_deadline_passed ? 1 : 0, field_count);
   if (state_.observer == nullptr) return;
@@ -129,12 +133,14 @@ void KeyExpirer::delete_expired_key(Key& key) {
 
 // Returns the number of deleted fields. Precondition: some field of `key` has not expired.
 std::size_t KeyExpirer::delete_expired_fields(Key& key, std::size_t max_field_count) {
+  const Transaction::Savepoint savepoint = transaction_.get_savepoint();
   std::size_t field_count = 0;
   for (; field_count < max_field_count; ++field_count) {
     const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
     if (!field || field->deadline_ms >= time_.passed_before_ms) break;
     transaction_.delete_field(key, field->name);
   }
+  transaction_.mark_incidental(savepoint);
   transaction_.count_expirations(0, field_count);
   if (field_count > 0 && state_.observer != nullptr) {
     state_.observer->on_hash_fields_expired(key.get_name(), /*is_key_deleted=*/false);

@@ -53,6 +53,21 @@ Transaction::Savepoint Transaction::get_savepoint() const {
   return {get_effects_bytes(), state_.undo_log.get_end_sequence()};
 }
 
+void Transaction::mark_incidental(const Savepoint& savepoint) {
+  UndoLog& undo_log = state_.undo_log;
+  for (auto sequence = savepoint.undo_sequence; sequence < undo_log.get_end_sequence(); ++sequence)
+    undo_log.get(sequence).is_incidental = true;
+}
+
+bool Transaction::has_requested_write(const Savepoint& savepoint) const {
+  const UndoLog& undo_log = state_.undo_log;
+  for (auto sequence = savepoint.undo_sequence; sequence < undo_log.get_end_sequence();
+       ++sequence) {
+    if (!undo_log.get(sequence).is_incidental) return true;
+  }
+  return false;
+}
+
 void Transaction::roll_back(const Savepoint& savepoint) {
   while (state_.undo_log.get_end_sequence() > savepoint.undo_sequence) state_.undo_newest();
   state_.effects.truncate(savepoint.effects_bytes);

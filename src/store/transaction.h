@@ -226,6 +226,10 @@ class Transaction {
   std::string_view get_effects() const;
   std::size_t get_effects_bytes() const;
   Savepoint get_savepoint() const;
+  // The writes since `savepoint` were not asked for, like the deletion of an expired key.
+  void mark_incidental(const Savepoint& savepoint);
+  // Returns whether any other write has followed `savepoint`.
+  bool has_requested_write(const Savepoint& savepoint) const;
   // Undoes the writes since `savepoint` and invalidates every Key. Dependencies remain.
   void roll_back(const Savepoint& savepoint);
   // Undoes all writes of this transaction.

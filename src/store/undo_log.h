@@ -40,6 +40,8 @@ struct alignas(kCacheLineBytes) UndoRecord {
   bool is_old_version_stale = false;
   // Nonzero if `old_entry` is to be recycled, which then need not be read again.
   std::uint16_t recycled_size = 0;
+  // See Transaction::mark_incidental().
+  bool is_incidental = false;
 
   // Precondition: `kind` is not kClearTables.
   std::string_view get_name() const { return (entry != nullptr ? entry : old_entry)->get_name(); }
@@ -56,6 +58,8 @@ class UndoLog {
 
   bool is_empty() const { return first_sequence_ == end_sequence_; }
   std::uint64_t get_end_sequence() const { return end_sequence_; }
+  const UndoRecord& get(std::uint64_t sequence) const { return ring_[sequence & ring_mask_]; }
+  UndoRecord& get(std::uint64_t sequence) { return ring_[sequence & ring_mask_]; }
   const UndoRecord& get_oldest() const { return get(first_sequence_); }
   const UndoRecord& get_newest() const { return get(end_sequence_ - 1); }
   UndoRecord& get_newest() { return get(end_sequence_ - 1); }
@@ -105,8 +109,6 @@ class UndoLog {
   std::size_t get_memory_bytes() const;
 
  private:
-  const UndoRecord& get(std::uint64_t sequence) const { return ring_[sequence & ring_mask_]; }
-  UndoRecord& get(std::uint64_t sequence) { return ring_[sequence & ring_mask_]; }
   std::uint64_t get_inverse_begin(const UndoRecord& record) const {
     return &record == &get_oldest() ? oldest_inverse_offset_
                                     : get(&record - ring_.data() - 1).inverse_end;

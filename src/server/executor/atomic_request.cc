@@ -46,7 +46,7 @@ struct RequestRun {
 
   void run_and_store_reply(const IdempotencyToken& token) const {
     const std::size_t reply_begin = reply.get_position();
-    const std::size_t effects_bytes = transaction.get_effects_bytes();
+    const store::Transaction::Savepoint savepoint = transaction.get_savepoint();
     bool has_error = false;
     const auto execute = [&](const commands::CommandSpec& spec, commands::Arguments arguments) {
       const std::size_t position = reply.get_position();
@@ -58,7 +58,7 @@ struct RequestRun {
     for (const QueuedCommand& command : request.block)
       execute(*command.spec, command.arguments.get());
     // An error that changed nothing leaves the token unused, so that EVAL may follow NOSCRIPT.
-    if (has_error && transaction.get_effects_bytes() == effects_bytes) return;
+    if (has_error && !transaction.has_requested_write(savepoint)) return;
     const std::int64_t lifetime_ms = 1000 * request.token->lifetime_seconds;
     token.store_reply(reply.get_bytes_since(reply_begin),
                       environment.compute_token_deadline(transaction, lifetime_ms));

@@ -90,6 +90,25 @@ class ExpiryTest : public testing::Test {
   UnixMilliseconds now_ms_ = 1000;
 };
 
+TEST_F(ExpiryTest, ExpiryIsNoRequestedWrite) {
+  execute([](Transaction& transaction) {
+    Key hash = transaction.open("hash");
+    transaction.set_field(hash, "expired", "1", kDeadline);
+    transaction.set_field(hash, "kept", "1");
+  });
+  add_expired_keys();
+  execute([](Transaction& transaction) {
+    const Transaction::Savepoint savepoint = transaction.get_savepoint();
+    Key hash = transaction.open("hash");
+    std::vector<ScannedKey> keys;
+    KeyspaceReader(transaction).scan_keys(0, SIZE_MAX / 2, keys);
+    EXPECT_GT(transaction.get_effects_bytes(), 0);
+    EXPECT_FALSE(transaction.has_requested_write(savepoint));
+    transaction.delete_key(hash);
+    EXPECT_TRUE(transaction.has_requested_write(savepoint));
+  });
+}
+
 TEST_F(ExpiryTest, ScanHidesExpiredKeysBehindOneLoggedWatermark) {
   set_string("kept", kNoDeadline);
   add_expired_keys();
