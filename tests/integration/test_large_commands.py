@@ -254,12 +254,15 @@ def test_large_transaction_does_not_show_an_expired_field_that_it_restores(clust
         assert replica.execute("HGET", key, "field") == "1"
 
 
-def test_large_transaction_that_first_changes_a_copy_completes(cluster):
-    """Its attempt on the worker is undone, which itself leaves many changes in the copy."""
+def test_large_transaction_that_changes_a_copied_key_completes(cluster):
+    """Its attempt on the worker is undone, which itself leaves many changes in that key."""
     original, copy = "{season}hash", "{season}copy"
     with cluster.connect_to_primary() as admin:
         fill_sorted_set(admin, BOARD, MEMBER_COUNT)
         admin.execute("HSET", original, "field", "x" * 2**20)
-        admin.execute("COPY", original, copy)
-        block = [["HSET", copy, "field", "new"], ["ZUNIONSTORE", NEXT, 1, BOARD]]
-        assert admin.execute_pipeline([["MULTI"], *block, ["EXEC"]])[-1] == [0, MEMBER_COUNT]
+        block = [
+            ["COPY", original, copy],
+            ["HSET", original, "field", "new"],
+            ["ZUNIONSTORE", NEXT, 1, BOARD],
+        ]
+        assert admin.execute_pipeline([["MULTI"], *block, ["EXEC"]])[-1] == [1, 0, MEMBER_COUNT]

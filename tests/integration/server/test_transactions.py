@@ -72,7 +72,7 @@ def test_error_without_effect_leaves_the_token_unused(client, tag):
 
 def test_storing_a_script_does_not_use_the_token_of_its_error(client, tag):
     script = f"return redis.call('RENAME', KEYS[1], KEYS[1] .. 'new') -- {tag}"
-    command = ("IDEMPOTENT", f"{tag}token", "EVAL", script, 1, tag)
+    command = ("IDEMPOTENT", f"{tag}unused", "EVAL", script, 1, tag)
     with pytest.raises(ReplyError, match="no such key"):
         client.execute(*command)
     client.execute("SET", tag, "value")
@@ -83,7 +83,7 @@ def test_error_after_a_write_uses_the_token(client, tag):
     script = "redis.call('INCR', KEYS[1]) return redis.error_reply('ERR late')"
     for _ in range(2):
         with pytest.raises(ReplyError, match="late"):
-            client.execute("IDEMPOTENT", f"{tag}token", "EVAL", script, 1, tag)
+            client.execute("IDEMPOTENT", f"{tag}late", "EVAL", script, 1, tag)
     assert client.execute("GET", tag) == "1"
 
 
