@@ -11,6 +11,18 @@ std::size_t get_expected_load(const control::CopyAssignment& copy) {
   return copy.preference_rank == 1 ? 4 : 1;
 }
 
+// With at least this many copies for each worker, the shard IDs alone spread the load evenly.
+constexpr std::size_t kMinAlignedCopyCount = 3;
+// A shard's aligned worker may have this much more load than the least loaded one.
+constexpr std::size_t kMaxAlignedExcessLoad = 24;
+
+// If a shard has the same worker on every node, a worker needs one link to each other node instead
+// of one to each of its workers. Consecutive shards have their primaries in different sites.
+std::size_t get_aligned_worker_index(ShardId shard_id, std::size_t worker_count) {
+  return (worker_count % config::kSiteCount == 0 ? shard_id / config::kSiteCount : shard_id) %
+         worker_count;
+}
+
 }  // namespace
 
 std::vector<PortPlacement::PortIndexes> PortPlacement::assign_copies(Copies copies) {
@@ -23,8 +35,12 @@ std::vector<PortPlacement::PortIndexes> PortPlacement::assign_copies(Copies copi
   port_index_by_shard_.clear();
   for (const control::CopyAssignment& copy : copies) {
     const std::size_t least_loaded_index = std::ranges::min_element(loads) - loads.begin();
-    const auto [entry, is_new] =
-        worker_index_by_port_.try_emplace(copy.port_index, least_loaded_index);
+    const std::size_t aligned_index = get_aligned_worker_index(copy.shard_id, worker_count_);
+    const bool is_aligned =
+        copies.size() >= kMinAlignedCopyCount * worker_count_ &&
+        loads[aligned_index] <= loads[least_loaded_index] + kMaxAlignedExcessLoad;
+    const auto [entry, is_new] = worker_index_by_port_.try_emplace(
+        copy.port_index, is_aligned ? aligned_index : least_loaded_index);
     loads[entry->second] += get_expected_load(copy);
     port_index_by_shard_[copy.shard_id] = copy.port_index;
     if (is_new) new_ports_by_worker[entry->second].push_back(copy.port_index);

@@ -44,9 +44,11 @@ Session& take_first_session(auto& sessions) {
 
 }  // namespace
 
-RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table)
+RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table,
+                                   std::function<void()> flush_links)
     : loop_(loop),
       table_(table),
+      flush_links_(std::move(flush_links)),
       slice_hook_(loop, [this] { run_slice(); }),
       wakeup_hook_(loop, [this] { run_wakeups(); }) {}
 
@@ -59,6 +61,8 @@ void RequestScheduler::run_slice() {
   const MonotonicTime waiting_since = std::min(backlog_time_, loop_.get_busy_since());
   const Duration fair_share = (MonotonicClock::now() - waiting_since) / 2;
   run_wakeups();
+  run_forwarding_sessions();
+  flush_links_();
   run_ready_sessions(std::clamp(std::max(fair_share, compute_overloaded_duration()),
                                 kMaxSliceDuration, kMaxExtendedSliceDuration));
   run_keyless_sessions();
@@ -67,7 +71,8 @@ void RequestScheduler::run_slice() {
   ++slice_index_;
   tracer_.finish_slice();
   slice_hook_.cancel();
-  if (!ready_sessions_.empty() || !keyless_sessions_.empty()) slice_hook_.schedule_next_iteration();
+  if (!ready_sessions_.empty() || !forwarding_sessions_.empty() || !keyless_sessions_.empty())
+    slice_hook_.schedule_next_iteration();
 }
 
 Duration RequestScheduler::compute_overloaded_duration() const {
@@ -84,14 +89,26 @@ void RequestScheduler::run_wakeups() {
   }
 }
 
+void RequestScheduler::run_forwarding_sessions() {
+  if (forwarding_sessions_.empty()) return;
+  MonotonicTime now = MonotonicClock::now();
+  for (const MonotonicTime deadline = now + kMaxSliceDuration;
+       !forwarding_sessions_.empty() && now < deadline;) {
+    parse_batch(forwarding_sessions_);
+    execute_batch(forwarding_sessions_, deadline, now);
+  }
+}
+
+void RequestScheduler::parse_batch(ReadyList& sessions) {
+  while (!sessions.empty() && requests_.size() < kPrefetchRequestCount) parse_next_turn(sessions);
+}
+
 void RequestScheduler::run_ready_sessions(Duration max_duration) {
   if (ready_sessions_.empty()) return;
   MonotonicTime now = MonotonicClock::now();
   for (const MonotonicTime deadline = now + max_duration;
        !ready_sessions_.empty() && now < deadline;) {
-    while (!ready_sessions_.empty() && requests_.size() < kPrefetchRequestCount) {
-      parse_next_turn(ready_sessions_);
-    }
+    parse_batch(ready_sessions_);
     execute_batch(ready_sessions_, deadline, now);
     if (!ready_sessions_.empty()) start_confirmation();
   }
@@ -173,13 +190,19 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   }
   if (!input.has_unparsed_bytes()) turn.next_status = resp::ParseStatus::kIncomplete;
   turn.end_request_index = requests_.size();
-  session.get_output().get_gate().prefetch_buffers(requests_.size() - turn.first_request_index);
+  if (const GatewayClient* client = session.find_gateway_client()) {
+    store::prefetch_bytes(client, sizeof(GatewayClient));
+  } else {
+    session.get_output().get_gate().prefetch_buffers(requests_.size() - turn.first_request_index);
+  }
   turns_.push_back(turn);
 }
 
 void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   Session& session = *turn.session;
-  if (std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
+  // A READONLY in this turn enables local reads, which refresh the time themselves.
+  if (!only_forwards(session) &&
+      std::exchange(refreshed_port_, &session.get_port()) != &session.get_port()) {
     session.get_port().refresh_shard_time();
   }
   const MonotonicTime deadline = now + kMaxTurnDuration;

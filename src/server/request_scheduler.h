@@ -15,7 +15,8 @@ namespace keelkv::server {
 // of their lookups overlap also when no client pipelines.
 //
 // Sessions that have not used a key yet have their own queue and a smaller share of the time, so
-// that the handshakes of thousands of new connections do not delay the established ones.
+// that the handshakes of thousands of new connections do not delay the established ones. Sessions
+// that only forward run first, so that their requests travel while this worker executes the others.
 class RequestScheduler {
  public:
   // A session's turn ends after this many requests or this much time.
@@ -35,13 +36,15 @@ class RequestScheduler {
   static constexpr std::size_t kMaxKeylessTurnCount = 16;
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
-  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table);
+  // `flush_links` sends what sessions have queued for gateways and primaries.
+  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table,
+                   std::function<void()> flush_links);
 
   // Both are idempotent, and only queue the session.
   void schedule_turn(Session& session) {
     if (!session.ready_hook.is_linked()) {
       session.ready_slice_index = slice_index_;
-      (session.has_used_key() ? ready_sessions_ : keyless_sessions_).push_back(session);
+      select_queue(session).push_back(session);
     }
     slice_hook_.schedule();
   }
@@ -77,25 +80,37 @@ class RequestScheduler {
     resp::ParseStatus next_status = resp::ParseStatus::kComplete;
   };
 
+  static bool only_forwards(const Session& session) {
+    return session.find_gateway_client() != nullptr && !session.is_read_only();
+  }
+  ReadyList& select_queue(const Session& session) {
+    if (!session.has_used_key()) return keyless_sessions_;
+    return only_forwards(session) ? forwarding_sessions_ : ready_sessions_;
+  }
+
   void run_slice();
   Duration compute_overloaded_duration() const;
   void run_wakeups();
+  void run_forwarding_sessions();
   void run_ready_sessions(Duration max_duration);
   void start_confirmation();
   void run_keyless_sessions();
   void execute_batch(ReadyList& sessions, MonotonicTime deadline, MonotonicTime& now);
   static void postpone_turns(std::span<const Turn> turns, ReadyList& sessions);
+  void parse_batch(ReadyList& sessions);
   void parse_next_turn(ReadyList& sessions);
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
   io::EventLoop& loop_;
   const commands::CommandTable& table_;
+  const std::function<void()> flush_links_;
   io::IterationHook slice_hook_;
   io::IterationHook wakeup_hook_;
   std::uint64_t slice_iteration_index_ = 0;  // The latest slice ran in this iteration of the loop.
   RequestTracer tracer_{loop_};
   ReadyList ready_sessions_;
+  ReadyList forwarding_sessions_;
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
   MonotonicTime backlog_time_ = MonotonicTime::max();  // When a slice ended with sessions waiting.

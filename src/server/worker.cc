@@ -100,7 +100,7 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
       exchange_(loop_, index, node.exchanges),
-      scheduler_(loop_, node.commands),
+      scheduler_(loop_, node.commands, [this] { links_.send_queued_items(); }),
       tick_timer_(loop_, [this] { tick(); }),
       broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {
   tick_timer_.start_periodic(shard::Shard::kTickInterval);

@@ -69,6 +69,7 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
                                 std::optional<Slot> slot, std::string_view request_bytes) {
   if (!is_forwarded(spec)) return spec.has_flag(kExecutesQueue) && try_forward_block();
   if (client_.is_read_only() && may_read_locally(spec)) [[unlikely]] {
+    client_.get_port_executor().refresh_shard_time();
     return false;
   }
   Request* const request = add_request(spec.flags, slot);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/backend.h"
 #include "io/peer_link.h"
 #include "server/client_port.h"
 #include "server/port_placement.h"
@@ -19,15 +20,21 @@ std::string make_service_name(std::size_t worker_index) {
 
 }  // namespace
 
-class WorkerLinks::LocalLink final : public Link {
+WorkerLinks::QueuedLink::QueuedLink(WorkerLinks& links, Acceptor acceptor)
+    : Link(std::move(acceptor)), links_(links) {}
+
+void WorkerLinks::QueuedLink::schedule_flush() {
+  if (!is_linked()) links_.queued_links_.push_back(*this);
+  links_.flush_hook_.schedule();
+}
+
+class WorkerLinks::LocalLink final : public QueuedLink {
  public:
-  LocalLink(io::EventLoop& loop, const std::unique_ptr<LocalLink>& other_end, Acceptor acceptor)
-      : Link(std::move(acceptor)), other_end_(other_end), hook_(loop, [this] { flush(); }) {}
+  LocalLink(WorkerLinks& links, const std::unique_ptr<LocalLink>& other_end, Acceptor acceptor)
+      : QueuedLink(links, std::move(acceptor)), other_end_(other_end) {}
 
  private:
-  void schedule_flush() override { hook_.schedule(); }
-
-  void flush() {
+  void flush() override {
     flush_items([this](std::string_view frame) {
       const Status status = other_end_->handle_frame(frame);
       KEELKV_CHECK(status, "{}", status.error().message);
@@ -36,20 +43,16 @@ class WorkerLinks::LocalLink final : public Link {
   }
 
   const std::unique_ptr<LocalLink>& other_end_;
-  io::IterationHook hook_;
 };
 
-class WorkerLinks::NetworkLink : public Link {
+class WorkerLinks::NetworkLink : public QueuedLink {
  public:
-  NetworkLink(io::EventLoop& loop, Acceptor acceptor)
-      : Link(std::move(acceptor)), hook_(loop, [this] { flush(); }) {}
+  NetworkLink(WorkerLinks& links, Acceptor acceptor) : QueuedLink(links, std::move(acceptor)) {}
 
   virtual io::PeerChannel* find_channel() = 0;
 
  private:
-  void schedule_flush() override { hook_.schedule(); }
-
-  void flush() {
+  void flush() override {
     io::PeerChannel* const channel = find_channel();
     if (channel == nullptr) return;
     flush_items([channel](std::string_view frame) { channel->send_frame(frame); });
@@ -58,14 +61,12 @@ class WorkerLinks::NetworkLink : public Link {
       channel->request_drain_notification();
     }
   }
-
-  io::IterationHook hook_;
 };
 
 class WorkerLinks::IncomingLink final : public NetworkLink {
  public:
   IncomingLink(WorkerLinks& links, io::ReleasedStream connection)
-      : NetworkLink(links.worker_.get_loop(), links.make_acceptor()),
+      : NetworkLink(links, links.make_acceptor()),
         links_(links),
         channel_(links.worker_.get_loop(), std::move(connection),
                  {.handle_frame = std::bind_front(&IncomingLink::receive_frame, this),
@@ -94,7 +95,7 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
 class WorkerLinks::OutgoingLink final : public NetworkLink {
  public:
   OutgoingLink(Worker& worker, Peer& peer, std::size_t worker_index)
-      : NetworkLink(worker.get_loop(), {}),
+      : NetworkLink(worker.get_links(), {}),
         worker_(worker),
         peer_(peer),
         worker_index_(worker_index) {
@@ -140,13 +141,27 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   std::optional<io::PeerLink> connection_;
 };
 
-WorkerLinks::WorkerLinks(Worker& worker) : worker_(worker) {
-  local_gateway_end_ = std::make_unique<LocalLink>(worker.get_loop(), local_primary_end_, nullptr);
-  local_primary_end_ =
-      std::make_unique<LocalLink>(worker.get_loop(), local_gateway_end_, make_acceptor());
+WorkerLinks::WorkerLinks(Worker& worker)
+    : worker_(worker), flush_hook_(worker.get_loop(), [this] { flush_links(); }) {
+  local_gateway_end_ = std::make_unique<LocalLink>(*this, local_primary_end_, nullptr);
+  local_primary_end_ = std::make_unique<LocalLink>(*this, local_gateway_end_, make_acceptor());
 }
 
 WorkerLinks::~WorkerLinks() = default;
+
+void WorkerLinks::flush_links() {
+  while (!queued_links_.empty()) {
+    QueuedLink& link = queued_links_.front();
+    queued_links_.pop_front();
+    link.flush();
+  }
+}
+
+void WorkerLinks::send_queued_items() {
+  if (queued_links_.empty()) return;
+  flush_links();
+  worker_.get_loop().get_backend().flush_urgent_sockets();
+}
 
 Link::Acceptor WorkerLinks::make_acceptor() {
   return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {

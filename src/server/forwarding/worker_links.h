@@ -25,10 +25,26 @@ class WorkerLinks {
   Link* find_link(const std::string& node_name, ShardId shard_id);
 
   void accept_connection(io::ReleasedStream connection);
+  // Sends the links' items now instead of at the end of the iteration.
+  void send_queued_items();
   // Follows a change of the worker's topology.
   void apply_topology();
 
  private:
+  // This link is in `queued_links_` while it has items to send.
+  class QueuedLink : public Link,
+                     public boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    QueuedLink(WorkerLinks& links, Acceptor acceptor);
+
+    virtual void flush() = 0;
+
+   private:
+    void schedule_flush() override;
+
+    WorkerLinks& links_;
+  };
   class LocalLink;
   class NetworkLink;
   class IncomingLink;
@@ -49,8 +65,11 @@ class WorkerLinks {
   };
 
   Link::Acceptor make_acceptor();
+  void flush_links();
 
   Worker& worker_;
+  boost::intrusive::list<QueuedLink, boost::intrusive::constant_time_size<false>> queued_links_;
+  io::IterationHook flush_hook_;
   Placement placement_;
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;

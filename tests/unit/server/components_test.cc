@@ -27,6 +27,29 @@ TEST(RequestBufferTest, RewindRepeatsUnconsumedRequestsBeforeIncompleteOne) {
   EXPECT_THAT(arguments, ElementsAre("b", "ccc", "d"));
 }
 
+TEST(PortPlacementTest, ManyShardsHaveTheSameWorkerOnEveryNodeAndEvenlySpreadPrimaries) {
+  constexpr ShardId kShardCount = 64;
+  for (const std::size_t worker_count : {3, 4, 6, 8}) {
+    std::set<std::pair<ShardId, std::size_t>> assignments;
+    for (std::uint32_t site_index = 0; site_index < 3; ++site_index) {
+      PortPlacement placement(worker_count);
+      PortPlacement::Copies copies;
+      for (ShardId id = 0; id < kShardCount; ++id) {
+        copies.push_back({id, static_cast<std::uint16_t>(id), (id + site_index) % 3});
+      }
+      placement.assign_copies(copies);
+      std::vector<int> primary_counts(worker_count);
+      for (const control::CopyAssignment& copy : copies) {
+        const std::size_t worker_index = placement.find_worker_index(copy.shard_id).value();
+        assignments.emplace(copy.shard_id, worker_index);
+        if (copy.preference_rank == 0) ++primary_counts[worker_index];
+      }
+      EXPECT_LE(std::ranges::max(primary_counts) - std::ranges::min(primary_counts), 1);
+    }
+    EXPECT_EQ(assignments.size(), kShardCount) << worker_count;
+  }
+}
+
 TEST(PortPlacementTest, SpreadsPrimariesAndKeepsWorkerOfReusedPort) {
   PortPlacement placement(2);
   PortPlacement::Copies copies;
