@@ -13,6 +13,7 @@
 #include "resp/numbers.h"
 #include "transfer/cluster_exporter.h"
 #include "transfer/cluster_importer.h"
+#include "transfer/memory_estimator.h"
 #include "transfer/parallel_reader.h"
 
 namespace keelkv::cli {
@@ -38,6 +39,7 @@ struct ImportArguments {
   std::string spool_directory = "/var/tmp";
   bool may_replace = false;
   bool only_checks = false;
+  bool only_estimates = false;
   bool follows_source = false;
 };
 
@@ -71,6 +73,21 @@ Status check_files(const ImportArguments& arguments) {
   options.report_batch = [&](std::size_t count) { progress.report_count(key_count += count); };
   KEELKV_RETURN_IF_ERROR(read_files(arguments, options));
   fmt::print("Checked {} keys and {} function libraries.\n", key_count, library_count);
+  return {};
+}
+
+Status estimate_memory(const ImportArguments& arguments) {
+  ProgressPrinter progress;
+  std::uint64_t key_count = 0;
+  transfer::MemoryEstimator estimator;
+  transfer::ParallelReadOptions options{.database = arguments.migration.database};
+  options.process_keys = [&](std::size_t, std::span<rdb::EncodedKey> keys) {
+    return estimator.add_keys(keys);
+  };
+  options.process_library = [](std::string_view) { return Status(); };
+  options.report_batch = [&](std::size_t count) { progress.report_count(key_count += count); };
+  KEELKV_RETURN_IF_ERROR(read_files(arguments, options));
+  fmt::print("{}", estimator.format_table());
   return {};
 }
 
@@ -117,6 +134,7 @@ Status run_import(const ImportArguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument,
                       "either files or --source with --follow is required");
   }
+  if (arguments.only_estimates) return estimate_memory(arguments);
   return arguments.only_checks ? check_files(arguments) : import_files(arguments);
 }
 
@@ -186,6 +204,10 @@ void add_import_command(CLI::App& application) {
       "Accept a cluster that has keys, and overwrite those with the same names. With "
       "--follow, delete an unfinished migration's copy if the source lacks its history");
   command.add_flag("--check", arguments->only_checks, "Only verify the files")->excludes(follow);
+  command
+      .add_flag("--estimate", arguments->only_estimates,
+                "Only print the memory that one copy of the files' keys would take")
+      ->excludes(follow);
   set_action(command, [arguments] { return run_import(*arguments); });
 }
 

@@ -93,21 +93,6 @@ UnixMilliseconds parse_deadline(CommandContext& context, bool is_absolute) {
   return deadline;
 }
 
-void put_value(store::Transaction& transaction, Key& key, rdb::Value& value,
-               UnixMilliseconds deadline) {
-  std::visit(
-      Overloaded{
-          [&](const std::string& string) { transaction.set_string(key, string, deadline); },
-          [&](store::List& list) { transaction.put_list(key, std::move(list), deadline); },
-          [&](store::Set& set) { transaction.put_set(key, std::move(set), deadline); },
-          [&](store::SortedSet& set) { transaction.put_sorted_set(key, std::move(set), deadline); },
-          [&](store::Hash& hash) { transaction.put_hash(key, std::move(hash), deadline); },
-          [&](rdb::StreamRecords& stream) {
-            transaction.put_stream(key, std::move(stream.records), deadline);
-          }},
-      value);
-}
-
 void execute_restore(CommandContext& context) {
   const RestoreOptions options = parse_restore_options(context.arguments);
   Key key = context.transaction.open(context.arguments[1]);
@@ -123,7 +108,7 @@ void execute_restore(CommandContext& context) {
     delete_key_and_notify(context, key);
   } else {
     if (key.exists()) context.notify_event(kNewKeyEvent, "new", key.get_name());
-    put_value(context.transaction, key, *value, deadline);
+    rdb::put_value(context.transaction, key, *value, deadline);
     if (key.exists()) reserve_result_memory(context, key.get_memory_bytes());
     context.notify_event(kGenericEvent, "restore", key.get_name());
   }

@@ -9,6 +9,7 @@
 #include "commands/key_access.h"
 #include "commands/scan.h"
 #include "commands/shard_counters.h"
+#include "store/compression/memory_report.h"
 #include "store/keyspace_reader.h"
 #include "store/types/hash.h"
 #include "store/types/list.h"
@@ -253,6 +254,30 @@ void execute_memory_usage(CommandContext& context) {
   key.exists() ? context.reply.write_integer(key.get_memory_bytes()) : context.reply.write_null();
 }
 
+void execute_memory_patterns(CommandContext& context) {
+  constexpr std::size_t kSampleCount = 2000;
+  constexpr std::size_t kWorkPerSample = 64;
+  constexpr std::size_t kMaxRowCount = 40;
+  context.add_work(kSampleCount * kWorkPerSample);
+  store::MemoryReport report;
+  store::KeyspaceReader(context.transaction).report_memory(report, kSampleCount);
+  const std::vector<store::PatternUsage> rows = report.list_patterns(kMaxRowCount);
+  context.reply.write_map_header(rows.size());
+  for (const store::PatternUsage& usage : rows) {
+    const auto fields = std::to_array<std::pair<std::string_view, double>>(
+        {{"keys", usage.key_count},
+         {"compressed-keys", usage.compressed_key_count},
+         {"logical-bytes", usage.logical_bytes},
+         {"memory-bytes", usage.memory_bytes}});
+    context.reply.write_bulk_string(usage.pattern);
+    context.reply.write_map_header(fields.size());
+    for (const auto& [name, value] : fields) {
+      context.reply.write_bulk_string(name);
+      context.reply.write_integer(std::llround(value));
+    }
+  }
+}
+
 constexpr RowFactory make_row{kKeyspaceCategory};
 constexpr RowFactory make_dangerous_row{kKeyspaceCategory | kDangerousCategory};
 
@@ -269,6 +294,8 @@ constexpr CommandSpec kCommands[] = {
     make_dangerous_row("flushtokens", 1, kWrite | kNoScript | kNoMulti, kNoKeys,
                        execute_flushtokens, {}),
     make_dangerous_row("keys", 2, kReadOnly, kNoKeys, execute_keys, "pattern"),
+    make_dangerous_row("memory|patterns", 2, kReadOnly | kNoScript, kNoKeys,
+                       execute_memory_patterns),
     make_row("memory|usage", -3, kReadOnly, kSubcommandKey, execute_memory_usage,
              "key [SAMPLES count]"),
     make_help_command("memory|help", kKeyspaceCategory),

@@ -16,6 +16,10 @@
 #include "store/types/sorted_set.h"
 #include "store/types/stream.h"
 
+namespace keelkv::store {
+class Transaction;
+}  // namespace keelkv::store
+
 namespace keelkv::rdb {
 
 struct StreamRecords {
@@ -30,6 +34,9 @@ using ValueView = std::variant<std::string_view, const store::List*, const store
 ValueView make_view(const Value& value);
 // Precondition: key.exists().
 ValueView make_view(const store::Key& key);
+// Moves the contents of `value` to `key`.
+void put_value(store::Transaction& transaction, store::Key& key, Value& value,
+               UnixMilliseconds deadline);
 
 // Returns whether `value` is a list, set, sorted set or hash without elements, which no key holds.
 bool is_empty_collection(const Value& value);

@@ -1,6 +1,7 @@
 #include "base/overloaded.h"
 #include "rdb/stream_codec.h"
 #include "rdb/value.h"
+#include "store/transaction.h"
 
 namespace keelkv::rdb {
 namespace {
@@ -82,6 +83,21 @@ ValueView make_view(const Value& value) {
                    return store::StreamReader(stream.records);
                  },
                  [](const auto& collection) -> ValueView { return &collection; }},
+      value);
+}
+
+void put_value(store::Transaction& transaction, store::Key& key, Value& value,
+               UnixMilliseconds deadline) {
+  std::visit(
+      Overloaded{
+          [&](const std::string& string) { transaction.set_string(key, string, deadline); },
+          [&](store::List& list) { transaction.put_list(key, std::move(list), deadline); },
+          [&](store::Set& set) { transaction.put_set(key, std::move(set), deadline); },
+          [&](store::SortedSet& set) { transaction.put_sorted_set(key, std::move(set), deadline); },
+          [&](store::Hash& hash) { transaction.put_hash(key, std::move(hash), deadline); },
+          [&](StreamRecords& stream) {
+            transaction.put_stream(key, std::move(stream.records), deadline);
+          }},
       value);
 }
 

@@ -158,9 +158,14 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
       has_key = false;
     } else if (next.form != KeyForm::kPrevious) {
       const KeyLocation location = locate_key(next.table, next.name);
-      key = replaces_value(next.effect) ? transaction_.find_without_value(location)
-                                        : transaction_.find(location);
+      key = is_snapshot || replaces_value(next.effect) ? transaction_.find_without_value(location)
+                                                       : transaction_.find(location);
       has_key = true;
+      // A section cannot continue a compressed value, whose dictionary may not be loaded yet.
+      if (key.exists() && key.entry_->is_compressed() && !replaces_value(next.effect))
+          [[unlikely]] {
+        return make_mismatch_error(key, next.effect);
+      }
     }
     if (is_snapshot && load_compressed_data(key, next)) {
       key = {};

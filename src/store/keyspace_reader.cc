@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "store/compression/memory_report.h"
 #include "store/database_state.h"
 #include "store/digest.h"
 #include "store/key_expirer.h"
@@ -49,6 +50,11 @@ void KeyspaceReader::wait_for_logged_expiry() {
       keyspace.register_deadline(locate_key(table, entry->get_name()), *entry);
   }
   if (keyspace.may_have_expired_keys(now_ms)) transaction_.wait_reason_ = WaitReason::kTime;
+}
+
+void KeyspaceReader::report_memory(MemoryReport& report, std::size_t sample_count) {
+  transaction_.depend_on_all_writes();
+  report.add_keys(state_.keyspace, sample_count);
 }
 
 std::uint64_t KeyspaceReader::count_keys() {

@@ -4,6 +4,8 @@
 
 namespace keelkv::store {
 
+class MemoryReport;
+
 // The cursors of KeyspaceReader::scan_keys() are below 2 to this power.
 inline constexpr int kScanCursorBits = 38;
 
@@ -33,6 +35,8 @@ class KeyspaceReader {
                             std::vector<Entry*>& tokens);
   std::optional<std::string_view> find_random_key();
   std::vector<std::string_view> list_metadata_names(std::string_view prefix);
+  // See MemoryReport::add_keys(). It expands no key.
+  void report_memory(MemoryReport& report, std::size_t sample_count);
 
  private:
   void append_live_keys(std::span<Entry* const> entries, std::vector<ScannedKey>& keys);

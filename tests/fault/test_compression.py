@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KEELKV, backup, run_bench, wait_until
+from harness import KEELKV, backup, run_bench, run_keelkv, wait_until
 from harness.info import read_info
 from harness.paths import PREVIOUS_KEELKV
 from harness.thresholds import make_threshold_options
@@ -100,3 +100,31 @@ def test_compression_starts_after_finalization_and_its_backup_restores(start_clu
     restored = start_cluster()
     backup.restore_archive(archive, restored)
     run_bench(restored.seed_addresses, duration=0, **players)
+
+
+def test_estimate_and_patterns_agree_with_the_memory_of_a_cluster(start_cluster, tmp_path):
+    player_count = 1000
+    cluster = start_cluster(settings={"server.compress_after": "0s"})
+    run_bench(cluster.seed_addresses, workload="players", players=player_count, duration=0)
+    wait_until(
+        lambda: read_memory_field(cluster, "compressed_logical_bytes")
+        > 0.97 * player_count * PLAYER_BYTES,
+        "the players are compressed",
+    )
+    memory_bytes = read_memory_field(cluster, "used_memory")
+    with cluster.connect_to_primary() as connection:
+        reply = connection.execute("MEMORY", "PATTERNS")
+    patterns = {name: dict(zip(row[::2], row[1::2])) for name, row in zip(reply[::2], reply[1::2])}
+    assert len(patterns) == KEYS_PER_PLAYER
+    inventories = patterns["inventory:{*}*"]
+    assert inventories["logical-bytes"] / inventories["keys"] == pytest.approx(12_000, rel=0.1)
+    total_bytes = sum(row["memory-bytes"] for row in patterns.values())
+    assert total_bytes == pytest.approx(memory_bytes, rel=0.25)
+
+    run_keelkv("export", "--address", cluster.address, tmp_path / "dump.rdb")
+    table = run_keelkv("import", "--estimate", tmp_path / "dump.rdb").stdout
+    key_count, logical_mb, active_mb, idle_mb = map(float, table.splitlines()[-1].split()[1:])
+    assert key_count == player_count * KEYS_PER_PLAYER
+    assert logical_mb * 1e6 == pytest.approx(player_count * PLAYER_BYTES, rel=0.05)
+    assert active_mb > logical_mb
+    assert idle_mb * 1e6 == pytest.approx(memory_bytes, rel=0.25)

@@ -23,6 +23,14 @@ TEST(SlotFaults, KeysOfASlotAreLinearizableTogetherAndEveryRequestIsAnswered) {
   expect_seeds_pass({.first = 0, .count = 30}, run_slot_workload);
 }
 
+TEST(SlotFaults, CompressingEveryValueChangesNoReply) {
+  const InjectionScope scope("store_compress_everything");
+  const SeedRange range = get_seed_range({.first = 100, .count = 6});
+  for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
+    EXPECT_EQ(run_slot_workload(seed).violation, "") << "seed " << seed;
+  }
+}
+
 TEST(SlotFaults, SameSeedGivesSameRun) {
   const InjectionScope scope;
   for (std::uint64_t seed = 1; seed < 3; ++seed)

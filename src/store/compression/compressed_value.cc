@@ -63,7 +63,7 @@ class ColumnReader {
   }
 
   std::string_view read_value() { return values_.read_string(); }
-  effect::SetField read_field() { return {names_.read_string(), read_value()}; }
+  HashField read_field() { return {names_.read_string(), read_value()}; }
 
   ScoredMember read_scored_member() {
     const std::uint64_t head = names_.read_varint();
@@ -88,8 +88,8 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
   std::uint64_t digest = 0;
   for (ColumnReader reader(serialized); reader.has_next();) {
     if (type == ValueType::kHash) {
-      const effect::SetField field = reader.read_field();
-      digest += compute_field_digest(field.field, field.value, kNoDeadline);
+      const HashField field = reader.read_field();
+      digest += compute_field_digest(field.name, field.value, kNoDeadline);
     } else if (type == ValueType::kList || type == ValueType::kSet) {
       digest += compute_member_digest(reader.read_value());
     } else {
@@ -136,6 +136,20 @@ std::optional<std::string_view> CompressedValue::decompress_block() const {
   return std::string_view(buffer.data(), size);
 }
 
+std::size_t get_entry_memory_bytes(const Entry& entry) {
+  return get_size_class(entry.get_size_bytes()) +
+         (entry.is_inline() ? 0 : entry.get_value()->get_memory_bytes());
+}
+
+bool is_within_compression_limits(const Entry& entry) {
+  constexpr std::size_t kMaxValueBytes = 384 * kKiB;
+  constexpr std::size_t kMaxElementCount = 2048;
+  const Value* value = entry.get_value();
+  return value == nullptr ||
+         (value->get_memory_bytes() <= kMaxValueBytes &&
+          (value->get_type() == ValueType::kString || value->get_size() <= kMaxElementCount));
+}
+
 void serialize_value(const Entry& entry, std::string& output) {
   if (entry.get_type() == ValueType::kString) {
     output.append(entry.get_string());
@@ -171,22 +185,24 @@ std::string compress_value(ValueType type, std::string_view serialized,
 std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized) {
   ColumnReader reader(serialized);
   const std::size_t count = reader.count_elements();
-  auto value = std::make_unique<Value>(type, count);
-  std::vector<ScoredMember> members;
-  if (value->get_if<SortedSet>() != nullptr) members.reserve(count);
-  for (std::size_t index = 0; reader.has_next(); ++index) {
-    if (type == ValueType::kHash) {
-      value->apply(reader.read_field(), nullptr);
-    } else if (type == ValueType::kList) {
-      value->apply(effect::InsertElement{index, reader.read_value()}, nullptr);
-    } else if (type == ValueType::kSet) {
-      value->apply(effect::AddMember{reader.read_value()}, nullptr);
-    } else {
-      members.push_back(reader.read_scored_member());
+  std::unique_ptr<Value> value;
+  if (type == ValueType::kHash) {
+    std::vector<HashField> fields(count);
+    std::ranges::generate(fields, [&] { return reader.read_field(); });
+    value = std::make_unique<Value>(type, Hash::from_distinct_fields(fields));
+  } else if (type == ValueType::kSortedSet || type == ValueType::kStream) {
+    std::vector<ScoredMember> members(count);
+    std::ranges::generate(members, [&] { return reader.read_scored_member(); });
+    value = std::make_unique<Value>(type, SortedSet::from_ranked_members(members));
+  } else {
+    value = std::make_unique<Value>(type, count);
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::string_view element = reader.read_value();
+      type == ValueType::kList ? value->apply(effect::InsertElement{index, element}, nullptr)
+                               : value->apply(effect::AddMember{element}, nullptr);
     }
   }
-  if (reader.has_failed() || (!members.empty() && !value->add_new_members(members))) return nullptr;
-  return value;
+  return reader.has_failed() ? nullptr : std::move(value);
 }
 
 }  // namespace keelkv::store

@@ -29,7 +29,12 @@ struct CompressedValue {
   std::string_view block;
 };
 
-// Appends the serialized value. Precondition: `entry` is not compressed, and has no field deadline.
+// Returns the memory of `entry` and of its value.
+std::size_t get_entry_memory_bytes(const Entry& entry);
+// Opening a key expands all of it on the worker, which these limits keep below a millisecond.
+bool is_within_compression_limits(const Entry& entry);
+
+// Appends the serialized value, without field deadlines. Precondition: `entry` is not compressed.
 void serialize_value(const Entry& entry, std::string& output);
 // Returns the CompressedValue::block of a serialized value.
 std::string compress_value(ValueType type, std::string_view serialized,

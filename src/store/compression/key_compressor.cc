@@ -12,9 +12,6 @@
 namespace keelkv::store {
 namespace {
 
-// Opening a key expands all of it on the worker, which these limits keep below half a millisecond.
-constexpr std::size_t kMaxValueBytes = 384 * kKiB;
-constexpr std::size_t kMaxElementCount = 2048;
 constexpr std::size_t kMinMemoryBytes = 192;
 constexpr std::size_t kMinSavedBytes = 64;
 constexpr double kMinSavedRatio = 0.125;
@@ -58,11 +55,6 @@ Policy choose_policy(const CompressionContext& context, std::int64_t key_count) 
       return {1, key_count * 250ns, 0};
   }
   std::unreachable();
-}
-
-std::size_t get_memory_bytes(const Entry& entry) {
-  return get_size_class(entry.get_size_bytes()) +
-         (entry.is_inline() ? 0 : entry.get_value()->get_memory_bytes());
 }
 
 }  // namespace
@@ -202,12 +194,10 @@ std::optional<std::size_t> KeyCompressor::scan_next_keys(int min_age, Batch& bat
 }
 
 bool KeyCompressor::is_eligible(const Entry& entry) {
-  if (get_memory_bytes(entry) < kMinMemoryBytes && get_eager_work() == 0) return false;
+  if (get_entry_memory_bytes(entry) < kMinMemoryBytes && get_eager_work() == 0) return false;
   const Value* value = entry.get_value();
-  return value == nullptr ||
-         (!value->is_shared() && !value->is_layered() && !value->has_field_deadlines() &&
-          value->get_memory_bytes() <= kMaxValueBytes &&
-          (value->get_type() == ValueType::kString || value->get_size() <= kMaxElementCount));
+  return value == nullptr || (!value->is_shared() && !value->is_layered() &&
+                              !value->has_field_deadlines() && is_within_compression_limits(entry));
 }
 
 void KeyCompressor::start_next_pass() {
@@ -245,7 +235,7 @@ void KeyCompressor::install_result(const Candidate& candidate) {
   // order.
   if (candidate.pass_number != pass_number_) return entry->set_age(Entry::kMaxAge - 1);
   const CompressedValue value{candidate.type, candidate.dictionary.get(), candidate.block};
-  const std::size_t old_bytes = get_memory_bytes(*entry);
+  const std::size_t old_bytes = get_entry_memory_bytes(*entry);
   const std::size_t new_bytes =
       get_size_class(Entry::compute_size(location.name, candidate.block, entry->get_deadline()) +
                      sizeof(Dictionary::Index));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/threshold.h"
@@ -32,6 +33,19 @@ inline HashField decode_field(std::uint16_t tag, std::string_view record) {
           {record.data() + 1 + name_bytes, record.size() - 1 - name_bytes}};
 }
 
+std::size_t get_record_bytes(std::uint16_t tag, const HashField& field) {
+  return (tag < kInlineNameFlag ? 0 : 1 + field.name.size()) + field.value.size();
+}
+
+// Returns the end of the record.
+char* write_record(char* record, std::uint16_t tag, const HashField& field) {
+  if (tag >= kInlineNameFlag) {
+    record[0] = static_cast<char>(field.name.size());
+    record = store_bytes(record + 1, field.name);
+  }
+  return store_bytes(record, field.value);
+}
+
 HashField get_packed_field(const PackedArray& fields, std::size_t index) {
   return decode_field(fields.get_tag(index), fields.get_record(index));
 }
@@ -56,15 +70,16 @@ class PackedName {
     return index;
   }
 
-  void append_to(PackedArray& fields, std::string_view value) {
-    if (tag_ == inline_tag_) tag_ = share_name_if_common(name_, hash_).value_or(inline_tag_);
-    const std::size_t prefix_bytes = tag_ == inline_tag_ ? 1 + name_.size() : 0;
-    char* const record = fields.insert_record(fields.size(), tag_, prefix_bytes + value.size());
-    if (prefix_bytes > 0) {
-      record[0] = static_cast<char>(name_.size());
-      store_bytes(record + 1, name_);
-    }
-    store_bytes(record + prefix_bytes, value);
+  void append_to(PackedArray& fields, std::string_view value) const {
+    const std::uint16_t tag = choose_tag();
+    const HashField field{name_, value};
+    write_record(fields.insert_record(fields.size(), tag, get_record_bytes(tag, field)), tag,
+                 field);
+  }
+
+  // Returns the tag for a new field.
+  std::uint16_t choose_tag() const {
+    return tag_ == inline_tag_ ? share_name_if_common(name_, hash_).value_or(inline_tag_) : tag_;
   }
 
  private:
@@ -74,14 +89,18 @@ class PackedName {
   std::uint16_t tag_;
 };
 
-bool can_stay_packed(const PackedArray& fields, const HashField& field) {
+bool is_packable(const HashField& field) {
   return field.deadline_ms == 0 && field.name.size() <= kMaxPackedNameBytes &&
-         field.value.size() <= kMaxPackedValueBytes && fields.size() < kMaxPackedFieldCount.get() &&
+         field.value.size() <= kMaxPackedValueBytes;
+}
+
+bool can_stay_packed(const PackedArray& fields, const HashField& field) {
+  return is_packable(field) && fields.size() < kMaxPackedFieldCount.get() &&
          fields.get_used_bytes() < kMaxPackedBytes;
 }
 
 bool set_packed_field(PackedArray& fields, const HashField& field, Hash::Visitor visit_previous) {
-  PackedName name(field.name);
+  const PackedName name(field.name);
   const std::size_t index = name.find_in(fields);
   if (index == fields.size()) {
     name.append_to(fields, field.value);
@@ -96,6 +115,31 @@ bool set_packed_field(PackedArray& fields, const HashField& field, Hash::Visitor
 }
 
 }  // namespace
+
+Hash Hash::from_distinct_fields(std::span<const HashField> fields) {
+  Hash hash;
+  if (fields.empty()) return hash;
+  std::vector<std::uint16_t> tags(fields.size());
+  std::vector<std::uint16_t> record_sizes(fields.size());
+  bool can_pack =
+      fields.size() <= kMaxPackedFieldCount.get() && std::ranges::all_of(fields, is_packable);
+  for (std::size_t index = 0, used_bytes = 0; can_pack && index < fields.size(); ++index) {
+    can_pack = used_bytes < kMaxPackedBytes;
+    tags[index] = PackedName(fields[index].name).choose_tag();
+    record_sizes[index] = get_record_bytes(tags[index], fields[index]);
+    used_bytes += record_sizes[index] + PackedArray::kOverheadBytesPerRecord;
+  }
+  if (!can_pack) {
+    hash.convert_to_table();
+    hash.storage_.get_large().reserve(fields.size());
+    for (const HashField& field : fields) hash.set(field);
+    return hash;
+  }
+  char* record = hash.storage_.get_packed().insert_records(0, tags, record_sizes);
+  for (std::size_t index = 0; index < fields.size(); ++index)
+    record = write_record(record, tags[index], fields[index]);
+  return hash;
+}
 
 Hash::Hash() = default;
 Hash::Hash(Hash&& other) noexcept = default;

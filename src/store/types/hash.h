@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "store/types/packed_or_large.h"
@@ -28,6 +29,9 @@ struct HashField {
 class Hash {
  public:
   using Visitor = absl::FunctionRef<void(const HashField&)>;
+
+  // This is several times faster than a set() for each of `fields`, which have distinct names.
+  static Hash from_distinct_fields(std::span<const HashField> fields);
 
   Hash();
   Hash(Hash&& other) noexcept;

@@ -43,6 +43,31 @@ std::size_t count_before_bound(const PackedOrLarge<SortedSetTree, LayeredSortedS
 
 }  // namespace
 
+SortedSet SortedSet::from_ranked_members(std::span<const ScoredMember> members) {
+  SortedSet sorted_set;
+  std::vector<std::uint16_t> tags(members.size());
+  std::vector<std::uint16_t> record_sizes(members.size());
+  bool can_pack = !members.empty() && members.size() <= kMaxPackedMemberCount.get();
+  for (std::size_t index = 0, used_bytes = 0; can_pack && index < members.size(); ++index) {
+    const std::string_view member = members[index].member;
+    can_pack = used_bytes < kMaxPackedBytes && !leaf::is_external(member);
+    tags[index] = leaf::make_tag(member, leaf::compute_member_hash(member));
+    record_sizes[index] = leaf::get_record_bytes(member);
+    used_bytes += record_sizes[index] + PackedArray::kOverheadBytesPerRecord;
+  }
+  if (!can_pack) {
+    sorted_set.reserve(members.size());
+    sorted_set.insert_missing(members);
+    return sorted_set;
+  }
+  char* record = sorted_set.storage_.get_packed().insert_records(0, tags, record_sizes);
+  for (std::size_t index = 0, external_bytes = 0; index < members.size(); ++index) {
+    leaf::write_record(record, members[index], external_bytes);
+    record += record_sizes[index];
+  }
+  return sorted_set;
+}
+
 SortedSet::SortedSet() = default;
 SortedSet::SortedSet(SortedSet&& other) noexcept = default;
 SortedSet& SortedSet::operator=(SortedSet&& other) noexcept = default;

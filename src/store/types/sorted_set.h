@@ -37,6 +37,9 @@ class SortedSet {
   // Returns whether to continue.
   using Visitor = absl::FunctionRef<bool(const ScoredMember&)>;
 
+  // `members` are distinct, and in the order of their ranks.
+  static SortedSet from_ranked_members(std::span<const ScoredMember> members);
+
   SortedSet();
   SortedSet(SortedSet&& other) noexcept;
   SortedSet& operator=(SortedSet&& other) noexcept;
