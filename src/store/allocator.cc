@@ -16,25 +16,30 @@ Allocator::~Allocator() {
 
 Entry* Allocator::create_compressed_entry(std::string_view name, const CompressedValue& value,
                                           UnixMilliseconds deadline) {
-  thread_local std::string payload;
-  payload.clear();
-  ByteWriter(payload).write_fixed<Dictionary::Index>(
-      value.dictionary == nullptr ? 0 : value.dictionary->get_index());
-  payload.append(value.block);
+  auto payload = CompressedPayload::plan(value, name, deadline);
+  if (!payload.tail.empty()) {
+    char* const tail = allocate(payload.tail.size());
+    payload.tail = {tail, store_bytes(tail, payload.tail)};
+  }
   if (value.dictionary != nullptr) intrusive_ptr_add_ref(value.dictionary);
-  const std::size_t size = Entry::compute_size(name, payload, deadline);
+  const std::string_view bytes = payload.encode();
+  Entry* const entry = Entry::construct_compressed(
+      allocate(Entry::compute_size(name, bytes, deadline)), name, value.type, bytes, deadline);
   ++compression_totals_.entry_count;
-  compression_totals_.memory_bytes += get_size_class(size);
-  compression_totals_.logical_bytes += value.get_logical_bytes();
-  return Entry::construct_compressed(allocate(size), name, value.type, payload, deadline);
+  compression_totals_.memory_bytes += get_entry_memory_bytes(*entry);
+  compression_totals_.logical_bytes += payload.get_logical_bytes();
+  return entry;
 }
 
 void Allocator::forget_compressed_entry(const Entry& entry) {
-  const auto value = CompressedValue::from_entry(entry);
+  const auto payload = CompressedPayload::parse(entry);
   --compression_totals_.entry_count;
-  compression_totals_.memory_bytes -= get_size_class(entry.get_size_bytes());
-  compression_totals_.logical_bytes -= value.get_logical_bytes();
-  if (value.dictionary != nullptr) intrusive_ptr_release(value.dictionary);
+  compression_totals_.memory_bytes -= get_entry_memory_bytes(entry);
+  compression_totals_.logical_bytes -= payload.get_logical_bytes();
+  if (payload.dictionary != nullptr) intrusive_ptr_release(payload.dictionary);
+  if (payload.tail.empty()) return;
+  memory_bytes_ -= payload.get_tail_memory_bytes();
+  free_bytes(const_cast<char*>(payload.tail.data()), payload.get_tail_memory_bytes());
 }
 
 void Allocator::empty_free_lists() {

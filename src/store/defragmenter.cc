@@ -88,6 +88,7 @@ void Defragmenter::relocate_next_keys(DatabaseState& state, Relocator& relocator
     prefetch_line(entry->get_value());
   }
   for (Entry* entry : entries) {
+    if (entry->is_compressed()) relocate_compressed_tail(*entry, relocator);
     if (entry->is_inline()) continue;
     RelocationCursor cursor;
     if (!relocator.has_budget() || !relocate_value(state, *entry, cursor, relocator)) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/overloaded.h"
+#include "store/types/relocator.h"
 #include "store/value.h"
 
 namespace keelkv::store {
@@ -103,10 +104,65 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
 }  // namespace
 
 CompressedValue CompressedValue::from_entry(const Entry& entry) {
-  const std::string_view payload = entry.get_string();
-  return {entry.get_type(),
-          Dictionary::get_by_index(load_unaligned<Dictionary::Index>(payload.data())),
-          payload.substr(sizeof(Dictionary::Index))};
+  const auto [dictionary, head, tail] = CompressedPayload::parse(entry);
+  if (tail.empty()) return {entry.get_type(), dictionary, head};
+  thread_local std::string block;
+  return {entry.get_type(), dictionary, block.assign(head).append(tail)};
+}
+
+CompressedPayload CompressedPayload::parse(const Entry& entry) {
+  ByteReader reader(entry.get_string());
+  Dictionary* const dictionary = Dictionary::get_by_index(reader.read_fixed<Dictionary::Index>());
+  const std::size_t tail_bytes = reader.read_varint();
+  const auto* tail = tail_bytes == 0
+                         ? nullptr
+                         : load_unaligned<const char*>(reader.read_bytes(sizeof(char*)).data());
+  return {dictionary, reader.get_remaining(), {tail, tail_bytes}};
+}
+
+CompressedPayload CompressedPayload::plan(const CompressedValue& value, std::string_view name,
+                                          UnixMilliseconds deadline) {
+  // The head includes the digest and the logical size.
+  constexpr std::size_t kMinHeadBytes = sizeof(std::uint64_t) + kMaxVarintBytes;
+  // A tail needs its address, and a longer varint for its size.
+  constexpr std::size_t kTailOverheadBytes = sizeof(char*) + 2;
+  const CompressedPayload whole{value.dictionary, value.block};
+  const std::size_t entry_bytes = Entry::compute_size(name, whole.encode(), deadline);
+  const std::size_t class_step = std::max<std::size_t>(std::bit_floor(entry_bytes) / 4, 16);
+  const std::size_t tail_bytes = (entry_bytes % class_step) + kTailOverheadBytes;
+  if (value.block.size() < kMinHeadBytes + tail_bytes) return whole;
+  const std::size_t head_bytes = value.block.size() - tail_bytes;
+  const CompressedPayload divided{value.dictionary, value.block.substr(0, head_bytes),
+                                  value.block.substr(head_bytes)};
+  return divided.compute_memory_bytes(name, deadline) < get_size_class(entry_bytes) ? divided
+                                                                                    : whole;
+}
+
+std::string_view CompressedPayload::encode() const {
+  thread_local std::string bytes;
+  bytes.clear();
+  ByteWriter writer(bytes);
+  writer.write_fixed<Dictionary::Index>(dictionary == nullptr ? 0 : dictionary->get_index());
+  writer.write_varint(tail.size());
+  if (!tail.empty()) writer.write_fixed(reinterpret_cast<std::uintptr_t>(tail.data()));
+  writer.write_bytes(head);
+  return bytes;
+}
+
+std::size_t CompressedPayload::compute_memory_bytes(std::string_view name,
+                                                    UnixMilliseconds deadline) const {
+  return get_size_class(Entry::compute_size(name, encode(), deadline)) + get_tail_memory_bytes();
+}
+
+std::size_t CompressedPayload::get_tail_memory_bytes() const {
+  return tail.empty() ? 0 : get_size_class(tail.size());
+}
+
+void relocate_compressed_tail(Entry& entry, Relocator& relocator) {
+  const auto payload = CompressedPayload::parse(entry);
+  if (payload.tail.empty()) return;
+  char* const address_field = const_cast<char*>(payload.head.data()) - sizeof(char*);
+  store_unaligned(address_field, relocator.relocate(load_unaligned<char*>(address_field)));
 }
 
 std::uint64_t compute_compressed_digest(const Entry& entry) {
@@ -137,6 +193,10 @@ std::optional<std::string_view> CompressedValue::decompress_block() const {
 }
 
 std::size_t get_entry_memory_bytes(const Entry& entry) {
+  if (entry.is_compressed()) {
+    return get_size_class(entry.get_size_bytes()) +
+           CompressedPayload::parse(entry).get_tail_memory_bytes();
+  }
   return get_size_class(entry.get_size_bytes()) +
          (entry.is_inline() ? 0 : entry.get_value()->get_memory_bytes());
 }

@@ -10,11 +10,13 @@
 
 namespace keelkv::store {
 
+class Relocator;
+
 struct CompressedValue {
   // No value that is larger before compression is valid.
   static constexpr std::size_t kMaxLogicalBytes = 4 << 20;
 
-  // Precondition: entry.is_compressed().
+  // The block is valid until the thread's next call. Precondition: entry.is_compressed().
   static CompressedValue from_entry(const Entry& entry);
 
   // Returns the digest of the uncompressed value. A damaged block gives another digest.
@@ -28,6 +30,33 @@ struct CompressedValue {
   Dictionary* dictionary = nullptr;
   std::string_view block;
 };
+
+// The string of a compressed entry:
+//
+//   dictionary index (2) | tail size (varint) | tail address (8, if there is a tail) | head
+//
+// The entry fills its size class with the head of the block, and a second allocation has the rest.
+struct CompressedPayload {
+  static CompressedPayload parse(const Entry& entry);
+  // Divides `value` for an entry with `name` and `deadline`. Both parts point into its block.
+  static CompressedPayload plan(const CompressedValue& value, std::string_view name,
+                                UnixMilliseconds deadline);
+
+  // The result is valid until the thread's next call.
+  std::string_view encode() const;
+  // Returns the memory of the entry and of the tail.
+  std::size_t compute_memory_bytes(std::string_view name, UnixMilliseconds deadline) const;
+  std::size_t get_tail_memory_bytes() const;
+  std::size_t get_logical_bytes() const {
+    return CompressedValue{.block = head}.get_logical_bytes();
+  }
+
+  Dictionary* dictionary = nullptr;
+  std::string_view head;
+  std::string_view tail = {};
+};
+
+void relocate_compressed_tail(Entry& entry, Relocator& relocator);
 
 // Returns the memory of `entry` and of its value.
 std::size_t get_entry_memory_bytes(const Entry& entry);

@@ -236,9 +236,8 @@ void KeyCompressor::install_result(const Candidate& candidate) {
   if (candidate.pass_number != pass_number_) return entry->set_age(Entry::kMaxAge - 1);
   const CompressedValue value{candidate.type, candidate.dictionary.get(), candidate.block};
   const std::size_t old_bytes = get_entry_memory_bytes(*entry);
-  const std::size_t new_bytes =
-      get_size_class(Entry::compute_size(location.name, candidate.block, entry->get_deadline()) +
-                     sizeof(Dictionary::Index));
+  const std::size_t new_bytes = CompressedPayload::plan(value, location.name, entry->get_deadline())
+                                    .compute_memory_bytes(location.name, entry->get_deadline());
   const bool has_gain =
       new_bytes + std::max<double>(kMinSavedBytes, kMinSavedRatio * old_bytes) <= old_bytes;
   if ((!has_gain && get_eager_work() == 0) || state_.undo_log.find_newest(location) != nullptr)

@@ -40,7 +40,7 @@ Entry* KeyExpander::activate_entry(const KeyLocation& location, Entry& entry,
     return &entry;
   }
   if (meter != nullptr)
-    meter->record_expansion(CompressedValue::from_entry(entry).get_logical_bytes());
+    meter->record_expansion(CompressedPayload::parse(entry).get_logical_bytes());
   KEELKV_CHECK(!is_uncommitted(state_, location, entry),
                "an undo record points to a compressed entry");
   ++expansion_count_;
@@ -74,7 +74,7 @@ void KeyExpander::keep_expansions() {
 
 // The age of a compressed entry shows whether it was read during the KeyCompressor's last pass.
 bool KeyExpander::try_promote(Entry& compressed_entry) {
-  const std::size_t size_bytes = CompressedValue::from_entry(compressed_entry).get_logical_bytes();
+  const std::size_t size_bytes = CompressedPayload::parse(compressed_entry).get_logical_bytes();
   if (compressed_entry.get_age() == 0 || size_bytes >= promotion_budget_bytes_) {
     compressed_entry.set_age(1);
     return false;

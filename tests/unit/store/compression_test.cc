@@ -7,6 +7,7 @@
 #include "store/compression/compression_context.h"
 #include "store/compression/key_pattern.h"
 #include "store/database_state.h"
+#include "store/defragmenter.h"
 #include "store/fork.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
@@ -131,6 +132,22 @@ TEST_F(CompressionTest, ScanCostsNoMemoryAndRepeatedReadsExpandALimitedShare) {
   check_records();
   check_records();
   EXPECT_NEAR(count_compressed_keys(), kKeyCount * 0.875, 2);
+}
+
+TEST_F(CompressionTest, BlocksOfEverySizeWasteLittleAndSurviveDefragmentation) {
+  for (std::size_t size = 1; size < 5000; size += 7) {
+    const std::string value = make_random_bytes(size, size) + std::string(5000, ' ');
+    write_string("key", value);
+    database_->get_compressor().compress_all_keys();
+    Defragmenter(Relocator::Policy::kEverything).run_step(*database_);
+    ASSERT_EQ(count_compressed_keys(), 1);
+    ASSERT_LT(database_->get_statistics().compressed_bytes, 100 + (size * 1.05));
+    execute("key", [&](Transaction& transaction, Key& key) {
+      EXPECT_EQ(key.get_string(), value);
+      transaction.delete_key(key);
+    });
+    ASSERT_EQ(database_->get_state().allocator.get_memory_bytes(), 0);
+  }
 }
 
 TEST_F(CompressionTest, ResultForAKeyThatHasChangedIsDiscarded) {
