@@ -28,10 +28,9 @@ bool relocate_value(DatabaseState& state, Entry& entry, RelocationCursor& cursor
   Value* value = entry.get_value();
   if (value == nullptr) return true;
   if (value->is_layered()) {
-    // Another thread may be reading the base. If the key that shared it is gone, merging makes the
-    // value movable in the next pass.
+    // If the key that shared the base is gone, merging makes the rest movable in the next pass.
     state.layer_merger.add_value(*value);
-    return true;
+    return value->relocate_base(cursor, relocator);
   }
   // A snapshot, or an entry that awaits a commit, points to a shared Value, but never into it.
   if ((!value->is_shared() || reach_injection_point("bug_move_shared_value")) &&

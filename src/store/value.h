@@ -140,6 +140,8 @@ class Value : public DataAllocated {
   // See types/README.md.
   bool release_memory(std::size_t& budget);
   bool relocate_contents(RelocationCursor& cursor, Relocator& relocator);
+  // Does the same for the base of a key's layered value, unless another thread may be reading that.
+  bool relocate_base(RelocationCursor& cursor, Relocator& relocator);
 
  private:
   // With another allocator than its default one, std::vector would copy byte by byte.

@@ -96,6 +96,17 @@ Value::MergeState Value::merge_changes(std::size_t max_change_count) {
   return state;
 }
 
+// The last key that a pass visits among those that share a base finds all references confined.
+bool Value::relocate_base(RelocationCursor& cursor, Relocator& relocator) {
+  bool is_finished = true;
+  visit_layers(container_, [&](auto&, auto& layers) {
+    layers.get_base().set_confined(true);
+    if (auto* base = layers.get_base().find_confined())
+      is_finished = base->relocate(cursor, relocator);
+  });
+  return is_finished;
+}
+
 std::unique_ptr<Value> Value::share_base() {
   std::unique_ptr<Value> base = copy_header();
   visit_layers(container_, [&]<typename Container>(Container&, auto& layers) {

@@ -37,6 +37,8 @@ class Sharing {
 
   // Makes the contents of `container`, which may be layered itself, the base of an empty layer.
   static void add_layer(Container& container) {
+    // Any thread that shares the new base will reach the old one through this reference.
+    if (Layered* layers = find_layers(container)) layers->get_base().set_confined(false);
     container = wrap(std::make_unique<Layered>(SharedBase(std::move(container))));
   }
 
