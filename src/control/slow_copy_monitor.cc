@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/injection.h"
+
 namespace keelkv::control {
 namespace {
 
@@ -9,12 +11,16 @@ namespace {
 // factor and this margin. It counts as fast again below half of that.
 constexpr int kSlownessFactor = 3;
 constexpr Duration kSlownessMargin = 15ms;
+// A copy whose typical delay is this much higher is slow for most requests, not only in the tail.
+constexpr Duration kTypicalDelayMargin = 8ms;
 // A copy that becomes slow within this time of its recovery has relapsed.
 constexpr Duration kIncidentRetention = 10min;
 
 struct CopyDelay {
   Duration sustained{};
   Duration peak{};
+  Duration typical{};
+  Duration usual_peak{};
 };
 
 // A replica does not time every member, so its best path to the member's site is the fallback.
@@ -33,22 +39,37 @@ const log::PathDelay* find_path(const NodeView& node, const NodeRecord& member) 
 std::optional<CopyDelay> estimate_delay(const ClusterMap& map, const ClusterView& view,
                                         ShardId shard_id, const std::string& node) {
   if (!view.is_available(node)) return std::nullopt;
-  CopyDelay read_delay;
-  std::vector<Duration> sustained_delays;
-  std::vector<Duration> peak_delays;
+  const log::PathDelay* read_path = nullptr;
+  std::vector<const log::PathDelay*> paths;
   for (const std::string& name : map.logs.at(shard_id).nodes) {
     const NodeRecord* member = map.find_node(name);
     const log::PathDelay* path = member ? find_path(view.get_node(node), *member) : nullptr;
     if (path == nullptr) continue;
-    sustained_delays.push_back(path->sustained);
-    peak_delays.push_back(path->peak);
-    if (member->site == map.nodes.at(node).site) read_delay = {path->sustained, path->peak};
+    paths.push_back(path);
+    if (member->site == map.nodes.at(node).site) read_path = path;
   }
-  if (peak_delays.size() < log::kQuorumSize) return std::nullopt;
-  std::ranges::sort(sustained_delays);
-  std::ranges::sort(peak_delays);
-  return CopyDelay{std::max(sustained_delays[log::kQuorumSize - 1], read_delay.sustained),
-                   std::max(peak_delays[log::kQuorumSize - 1], read_delay.peak)};
+  if (paths.size() < log::kQuorumSize) return std::nullopt;
+  const auto combine_paths = [&](Duration log::PathDelay::* delay) {
+    std::ranges::sort(paths, {}, delay);
+    return std::max(paths[log::kQuorumSize - 1]->*delay,
+                    read_path ? read_path->*delay : Duration());
+  };
+  return CopyDelay{combine_paths(&log::PathDelay::sustained), combine_paths(&log::PathDelay::peak),
+                   combine_paths(&log::PathDelay::typical),
+                   combine_paths(&log::PathDelay::usual_peak)};
+}
+
+Duration get_slowness_threshold(Duration peak) {
+  return std::max(kSlownessFactor * peak, peak + kSlownessMargin);
+}
+
+// On noisy machines, one copy's stalls often coincide with a quiet moment of another. A handover
+// gains only if the other copy is faster for most requests, or does not usually stall as much.
+bool would_handover_help(const CopyDelay& copy, const CopyDelay& successor) {
+  return copy.sustained >= get_slowness_threshold(successor.peak) &&
+         (copy.typical >= successor.typical + kTypicalDelayMargin ||
+          copy.sustained >= get_slowness_threshold(successor.usual_peak) ||
+          reach_injection_point("bug_ignore_usual_delay"));
 }
 
 }  // namespace
@@ -81,10 +102,15 @@ void SlowCopyMonitor::check_shard(const ClusterMap& map, const ShardRecord& shar
     }
   }
   for (const auto& [node, delay] : delays) {
-    const Duration threshold = std::max(kSlownessFactor * min_peak, min_peak + kSlownessMargin);
     const auto known = incidents_.find({node, shard.id});
     const bool is_slow = known != incidents_.end() && now < known->second.end_time;
-    if (delay.sustained < (is_slow ? threshold / 2 : threshold)) continue;
+    const auto is_faster = [&delay](const auto& other) {
+      return would_handover_help(delay, other.second);
+    };
+    if (is_slow ? delay.sustained < get_slowness_threshold(min_peak) / 2
+                : std::ranges::none_of(delays, is_faster)) {
+      continue;
+    }
     Incident& incident = incidents_[{node, shard.id}];
     if (!is_slow) {
       incident.recovery_duration =

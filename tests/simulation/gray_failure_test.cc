@@ -43,6 +43,22 @@ class GrayFailure : public LogScenario {
     });
   }
 
+  // Stops `node` for 20 to 40 ms at random times, as the other guests of a hypervisor do.
+  void add_noise(SimulatedDataNode& node) {
+    Scheduler& scheduler = cluster_->get_scheduler();
+    if (scheduler.draw_chance(0.08)) node.pause_for(scheduler.draw_duration(20ms, 40ms));
+    scheduler.schedule(100ms, [this, &node, heal_count = heal_count_] {
+      if (heal_count == heal_count_) add_noise(node);
+    });
+  }
+
+  // Lets the monitors learn the noise, and any handover at its onset be reversed.
+  void start_noise_on_all_nodes() {
+    for (const auto& node : cluster_->get_data_nodes()) add_noise(*node);
+    run_for(60s);
+    handover_epochs_.clear();
+  }
+
   void heal_nodes() {
     cluster_->get_network().node_impairments.clear();
     ++heal_count_;
@@ -159,6 +175,33 @@ TEST_F(GrayFailure, BriefDelayAndStoppedConfirmerMoveNothing) {
   run_for(3s);
   get_log_node(kSiteA).pause_for(5s);
   expect_no_handover();
+}
+
+TEST_F(GrayFailure, NoiseOnAllNodesMovesNothing) {
+  start_noise_on_all_nodes();
+  run_for(10min);
+  EXPECT_EQ(handover_epochs_.size(), 0);
+}
+
+TEST_F(GrayFailure, NoiseMovesPrimariesIfTheUsualDelayIsIgnored) {
+  scope_.enable_bug("bug_ignore_usual_delay");
+  start_noise_on_all_nodes();
+  run_for(10min);
+  EXPECT_GE(handover_epochs_.size(), 4);
+}
+
+TEST_F(GrayFailure, PrimaryWithDelayHandsOverDespiteNoise) {
+  start_noise_on_all_nodes();
+  impair_node("data-a1", {.delay = 40ms});
+  run_for(3s);
+  EXPECT_EQ(handover_epochs_.size(), 1);
+}
+
+TEST_F(GrayFailure, PrimaryWithStarvedCpuHandsOverDespiteNoise) {
+  start_noise_on_all_nodes();
+  starve_node(get_data_node(kSiteA));
+  run_for(3s);
+  EXPECT_EQ(handover_epochs_.size(), 1);
 }
 
 TEST_F(GrayFailure, RelapsesLengthenRecovery) {

@@ -13,12 +13,15 @@
 
 namespace keelkv::log {
 
-// Both durations rank the slowest answers of the last PathMonitor::kWindowCount windows.
+// The first two durations rank the slowest answers of the last PathMonitor::kWindowCount windows.
 struct PathDelay {
   std::string node;
   std::string site;
   Duration sustained{};  // All windows but one had an answer at least this slow.
   Duration peak{};       // At most one window had a slower answer.
+  // A node of release 0.2 reports 0 for these two.
+  Duration typical{};     // This is the median of the windows' mean delays.
+  Duration usual_peak{};  // One window in 25 of the last minute had an answer at least this slow.
 
   bool operator==(const PathDelay&) const = default;
 };
@@ -37,9 +40,23 @@ class PathMonitor {
   const std::vector<PathDelay>& get_delays() const { return delays_; }
 
  private:
-  // The slowest answer of each window, or zero if there was none.
-  std::map<NodeAddress, std::array<Duration, kWindowCount>> windows_;
-  std::size_t window_index_ = 0;
+  static constexpr std::size_t kHistoryCount = 150;
+  // A fault that has filled only the recent windows must not count as usual.
+  static constexpr std::size_t kUsualPeakRank = kWindowCount + 1;
+
+  struct Window {
+    Duration max_delay{};  // This is zero if there was no answer.
+    Duration total_delay{};
+    int answer_count = 0;
+  };
+
+  struct Path {
+    std::array<Window, kWindowCount> windows;
+    std::array<Duration, kHistoryCount> max_delays{};
+  };
+
+  std::map<NodeAddress, Path> paths_;
+  std::size_t window_index_ = 0;  // This counts all windows.
   MonotonicTime window_end_;
   std::vector<PathDelay> delays_;
 };
