@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/overloaded.h"
+#include "control/planning/trimming.h"
 #include "control/topology_builder.h"
 #include "shard/shard.h"
 
@@ -293,12 +294,24 @@ void ControlNode::run_update() {
 
   publish_topology();
   publish_memory_headroom();
+  check_copy_sizes();
   exchange_.publish_status();
   system_shard_.schedule_planning();
 }
 
+void ControlNode::check_copy_sizes() {
+  const std::set<ShardId> previous_ids = fit_monitor_.list_unloaded_shards();
+  for (const ShardId id : fit_monitor_.check_copies(self_.name, view_)) {
+    if (std::optional<CopyCommand> command = plan_snapshot(view_, id))
+      send_command(*std::move(command));
+  }
+  const std::set<ShardId> ids = fit_monitor_.list_unloaded_shards();
+  if (ids != previous_ids) host_.apply_unloaded_shards(ids);
+}
+
 void ControlNode::run_tick() {
   publish_memory_headroom();
+  check_copy_sizes();
   report_system_log();
   local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());

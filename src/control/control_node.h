@@ -6,6 +6,7 @@
 
 #include "control/control_plane.h"
 #include "control/control_service.h"
+#include "control/copy_fit_monitor.h"
 #include "control/member_lag_monitor.h"
 #include "control/peer_connections.h"
 #include "control/replica_waiter.h"
@@ -89,6 +90,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void report_system_log();
   void publish_topology();
   void publish_memory_headroom();
+  void check_copy_sizes();
   void execute_command(CopyCommand command);
 
   io::EventLoop& loop_;
@@ -100,6 +102,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   LocalStatus local_status_;
   StatusExchange exchange_{self_, {*this, view_, local_status_}, [this] { schedule_update(); }};
   SlowCopyMonitor slow_copy_monitor_;
+  CopyFitMonitor fit_monitor_;
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
   MemoryHeadroom memory_headroom_;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,9 @@ class DataNodeHost {
 
   // Covers the copies of the last Topology.
   virtual void apply_memory_headroom(const MemoryHeadroom& headroom) = 0;
+
+  // These copies do not fit into the node's memory, and must hold no data. See CopyFitMonitor.
+  virtual void apply_unloaded_shards(const std::set<ShardId>& shard_ids) = 0;
 
   // The last Topology has every change of users and settings that was acknowledged before `time`.
   virtual void apply_confirmation(MonotonicTime time) = 0;

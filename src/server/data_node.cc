@@ -170,6 +170,16 @@ class DataNode final : public control::DataNodeHost {
     });
   }
 
+  void apply_unloaded_shards(const std::set<ShardId>& shard_ids) override {
+    run_on_workers(node_, [shard_ids](Worker& worker) {
+      for (const auto& [port_index, port] : worker.get_ports()) {
+        if (ShardCopy* copy = port->find_copy()) {
+          copy->set_unloaded(shard_ids.contains(copy->get_shard().get_id()));
+        }
+      }
+    });
+  }
+
   void apply_confirmation(MonotonicTime time) override {
     run_on_workers(node_, [time](Worker& worker) { worker.record_confirmation(time); });
   }

@@ -11,6 +11,9 @@
 namespace keelkv::server {
 namespace {
 
+constexpr std::string_view kUnloadedProblem =
+    "the copy stays empty, because it does not fit below its node's max_memory";
+
 shard::ShardOptions make_shard_options(const ClientPort& port,
                                        const control::CopyAssignment& assignment) {
   return {.node_name = port.get_node().self.name,
@@ -50,6 +53,15 @@ void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
   assignment_ = assignment;
   shard_.get_log_session().set_election_rank(assignment.election_rank);
   shard_.get_log_session().set_seeds(assignment.log_seeds);
+}
+
+void ShardCopy::set_unloaded(bool is_unloaded) {
+  if (is_unloaded == shard_.is_unloaded()) return;
+  if (is_unloaded) {
+    log_warning("shard {}: {}", shard_.get_id(), kUnloadedProblem);
+    snapshots_.cancel_load();
+  }
+  shard_.set_unloaded(is_unloaded);
 }
 
 void ShardCopy::tick(MonotonicTime now) {
@@ -123,6 +135,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.problem = port_.get_listener_problem().empty()
                        ? shard_.get_divergence_monitor().describe_problem(status.epoch)
                        : port_.get_listener_problem();
+  if (shard_.is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   snapshots_.fill_status(status);

@@ -32,6 +32,8 @@ class ShardCopy final : private shard::ShardHost {
   void tick(MonotonicTime now);
   // Returns a thread-safe function that schedules the shard's background work, if it still exists.
   std::function<void()> make_background_waker() const;
+  // See shard::Shard::set_unloaded().
+  void set_unloaded(bool is_unloaded);
   void request_snapshot() { snapshots_.request_snapshot(); }
 
   // Current if no write is in flight, and otherwise as of an earlier call.

@@ -146,8 +146,8 @@ void CommitTracker::wait_for_commit(Waiter& waiter, Lsn lsn) {
   insert_waiter(commit_waiters_, waiter, static_cast<std::int64_t>(lsn));
 }
 
-void CommitTracker::wait_for_state_change(Waiter& waiter) {
-  insert_waiter(state_waiters_, waiter, 0);
+void CommitTracker::wait_for_state_change(Waiter& waiter, std::int64_t rank) {
+  insert_waiter(state_waiters_, waiter, rank);
 }
 
 const CommitTracker::Term* CommitTracker::find_term(TermId id) const {

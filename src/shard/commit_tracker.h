@@ -124,7 +124,8 @@ class CommitTracker {
   // Wakes `waiter` when the active term commits `lsn` or ends.
   void wait_for_commit(Waiter& waiter, Lsn lsn);
   // Wakes `waiter` when the shard's role or capacity changes, and at each expire_waiters().
-  void wait_for_state_change(Waiter& waiter);
+  // Waiters are woken in ascending `rank`, and then in the order of the calls.
+  void wait_for_state_change(Waiter& waiter, std::int64_t rank = 0);
 
  private:
   struct Term {

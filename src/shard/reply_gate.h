@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/slot.h"
+#include "shard/backlog_control.h"
 #include "shard/commit_tracker.h"
 #include "shard/time_wait.h"
 
@@ -153,6 +154,7 @@ class ReplyGate {
   OwnerWaiter reply_waiter_;
   OwnerWaiter admission_waiter_;
   TimeWait time_wait_;
+  BacklogWait backlog_wait_;
 };
 
 }  // namespace keelkv::shard

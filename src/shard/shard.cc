@@ -66,8 +66,26 @@ Admission Shard::admit_slow_path(ReplyGate& gate, const Request& request) {
   if (!slots_.is_admitted(request.slot, request.access == Access::kWrite)) {
     return wait_for_admission(gate, frozen_since_);
   }
-  is_backlog_blocking_ = is_accepting_commands_;
-  return wait_for_admission(gate, unavailable_since_);
+  return is_accepting_commands_ ? wait_for_backlog(gate)
+                                : wait_for_admission(gate, unavailable_since_);
+}
+
+Admission Shard::wait_for_backlog(ReplyGate& gate) {
+  is_backlog_blocking_ = true;
+  backlog_limit_.record_full_backlog();
+  BacklogWait& wait = gate.backlog_wait_;
+  if (wait.ticket == 0) wait = {++last_backlog_ticket_, session_->get_last_lsn()};
+  if (wait.initial_lsn != session_->get_last_lsn()) {
+    wait.deadline = std::min(wait.deadline, now_ + options_.reply_timeout / 3);
+  }
+  const Admission admission =
+      now_ >= wait.deadline ? Admission::kOverloaded : wait_for_admission(gate, unavailable_since_);
+  if (admission == Admission::kWait) {
+    tracker_->wait_for_state_change(gate.admission_waiter_, wait.ticket);
+  } else {
+    wait.ticket = 0;
+  }
+  return admission;
 }
 
 // The timeout counts from the first command that had to wait, so that a connection's later commands
@@ -116,6 +134,7 @@ bool Shard::finish_command(ReplyGate& gate, const Request& request, std::size_t 
     return true;
   }
   gate.time_wait_.record_completed_attempt();
+  gate.backlog_wait_.ticket = 0;
   if (role_ != Role::kPrimary) return true;
 
   // A request without a reply has blocked or is about to fork, so this is not its final record.

@@ -60,6 +60,7 @@ enum class Admission : std::uint8_t {
   kNotPrimary,   // Reply MOVED to get_primary_node().
   kSlotMoved,    // Another shard owns the slot: SlotOwnership::find_new_owner(), or the map's.
   kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
+  kOverloaded,   // Other writes have kept the backlog full. Reply CLUSTERDOWN.
 };
 
 struct ShardOptions {
@@ -211,6 +212,11 @@ class Shard final : private log::SessionListener,
   // Rebuilds this copy, after a handover if it is the primary, because its memory is damaged.
   void report_corruption(const Error& cause);
 
+  // An unloaded copy frees its data, after a handover if it is the primary, and is rebuilt once
+  // this is cleared. The host must first cancel the load of a snapshot.
+  void set_unloaded(bool is_unloaded);
+  bool is_unloaded() const { return is_unloaded_; }
+
   // Answers ShardHost::load_snapshot(): continues from `database`, the state at `position`.
   void install_database(std::unique_ptr<store::Database> database, log::Position position);
 
@@ -249,7 +255,7 @@ class Shard final : private log::SessionListener,
   void set_key_observer(store::KeyObserver* observer);
 
  private:
-  enum class RebuildState : std::uint8_t { kNone, kScheduled, kLoading };
+  enum class RebuildState : std::uint8_t { kNone, kScheduled, kLoading, kUnloaded };
 
   struct LatencySample {
     Lsn lsn = 0;
@@ -289,6 +295,7 @@ class Shard final : private log::SessionListener,
 
   Admission admit_slow_path(ReplyGate& gate, const Request& request);
   Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
+  Admission wait_for_backlog(ReplyGate& gate);
   store::TransactionMode select_mode(const ReplyGate& gate, const Request& request) const;
   Admission wait_for_time(ReplyGate& gate, store::WaitReason reason);
   store::Transaction& begin_command(ReplyGate& gate, const Request& request,
@@ -318,6 +325,7 @@ class Shard final : private log::SessionListener,
 
   void apply_entry_from(const log::EntryView& entry, bool is_own, Lsn first_lsn);
   void finish_entry(Lsn last_lsn, bool is_own, bool may_have_changed_metadata);
+  void discard_copy();
   void schedule_rebuild();
   void start_rebuild();
   void replace_database(std::unique_ptr<store::Database> database);
@@ -351,6 +359,7 @@ class Shard final : private log::SessionListener,
   bool has_unresolved_term_ = false;    // The log has yet to show which of its records committed.
   bool is_backlog_blocking_ = false;
   bool must_rebuild_after_term_ = false;
+  bool is_unloaded_ = false;
   bool is_waiting_for_clock_sample_ = false;
   RebuildState rebuild_state_ = RebuildState::kNone;
   Lsn applied_lsn_ = 0;      // This is the last record of the committed state.
@@ -366,6 +375,8 @@ class Shard final : private log::SessionListener,
   std::optional<MonotonicTime> unavailable_since_;
   std::optional<MonotonicTime> frozen_since_;
   std::optional<LatencySample> latency_sample_;
+  BacklogLimit backlog_limit_{options_.reply_timeout / 8};
+  std::int64_t last_backlog_ticket_ = 0;
   Histogram commit_latency_;
   std::string record_buffer_;  // This joins a receipt and its effects.
 

@@ -57,6 +57,7 @@ void Shard::handle_leadership_started() {
   applied_lsn_ = session_->get_commit_lsn();
   is_accepting_commands_ = true;
   latency_sample_.reset();
+  session_->set_backlog_limit(backlog_limit_.get_bytes());
   tracker_->begin_term(applied_lsn_);
   moves_.begin_term();
   forks_.abort_inherited_group();
@@ -75,7 +76,10 @@ void Shard::handle_commit(Lsn commit_lsn) {
   if (std::exchange(is_backlog_blocking_, false)) tracker_->wake_state_waiters();
   if (expiry_.is_due()) host_.schedule_background_work();
   if (latency_sample_ && latency_sample_->lsn <= commit_lsn) {
-    commit_latency_.record((host_.read_monotonic_clock() - latency_sample_->executed_at).count());
+    const Duration latency = host_.read_monotonic_clock() - latency_sample_->executed_at;
+    commit_latency_.record(latency.count());
+    backlog_limit_.record_commit_latency(latency);
+    session_->set_backlog_limit(backlog_limit_.get_bytes());
     latency_sample_.reset();
   }
   schedule_database_work();
@@ -103,6 +107,17 @@ void Shard::report_corruption(const Error& cause) {
   if (is_offloaded()) return defer_event([this, cause] { report_corruption(cause); });
   log_error("shard {}: rebuilding this copy: {}", get_id(), cause.message);
   divergence_.report_rebuild(cause);
+  discard_copy();
+}
+
+void Shard::set_unloaded(bool is_unloaded) {
+  is_unloaded_ = is_unloaded;
+  if (rebuild_state_ != RebuildState::kNone) rebuild_state_ = RebuildState::kScheduled;
+  if (is_unloaded) discard_copy();
+}
+
+void Shard::discard_copy() {
+  if (is_offloaded()) return defer_event([this] { discard_copy(); });
   if (session_->is_leader()) {
     must_rebuild_after_term_ = true;
     hand_over({});
@@ -128,6 +143,10 @@ void Shard::schedule_rebuild() {
 }
 
 void Shard::start_rebuild() {
+  if (is_unloaded_) {
+    rebuild_state_ = RebuildState::kUnloaded;
+    return replace_database(std::make_unique<store::Database>());
+  }
   refresh_time();
   if (now_ < next_rebuild_time_) return;
   next_rebuild_time_ = now_ + kMinRebuildInterval;

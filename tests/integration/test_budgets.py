@@ -13,6 +13,7 @@ from harness.limits import (
     check_peak_memory,
     execute_concurrently,
     is_out_of_memory,
+    read_peak_resident_bytes,
     record_write_failures,
 )
 from harness.metrics import get_metrics_address, read_metrics
@@ -201,3 +202,56 @@ def test_long_reads_delay_no_other_work_and_end_with_their_clients(start_cluster
         reader.socket.shutdown(socket.SHUT_WR)
     assert all("was cancelled" in reader.read_reply().message for reader in readers)
     assert len(local_primaries[0][0].execute("ZRANGE", local_primaries[0][1], 0, 49_999)) == 50_000
+
+
+def test_value_that_two_keys_share_is_defragmented(start_cluster):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "1GiB"})
+    script = """
+        for field = 0, 99999 do
+          if field % 10 ~= 0 then redis.call('HDEL', KEYS[1], field) end
+        end
+        return redis.call('COPY', KEYS[1], KEYS[2])"""
+    with cluster.connect_to_primary() as connection:
+        connection.execute("CONFIG", "SET", "script-timeout", 30_000)
+        fill_hash(connection, "{t}hash", 100_000)
+        assert connection.execute("EVAL", script, 2, "{t}hash", "{t}copy") == 1
+        cluster.wait_until_replicated()
+        for site in SITES:
+            address = get_metrics_address(cluster, f"data-{site}1")
+            wait_until(
+                lambda node=address: read_metrics(node)["process_resident_memory_bytes"]
+                < 100 * MIB,
+                f"site {site} returns the memory of the deleted fields",
+            )
+        assert connection.execute("HVALS", "{t}copy") == ["x" * 1000] * 10_000
+
+
+@pytest.mark.parametrize(
+    "has_snapshot", [False, pytest.param(True, marks=pytest.mark.soak)], ids=["log", "snapshot"]
+)
+def test_returning_copy_that_does_not_fit_stays_empty_until_it_does(start_cluster, has_snapshot):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "1GiB"})
+    node_name = cluster.get_shard()["replicas"][0]["node"]
+    cluster.kill_nodes(node_name)
+    # Only the restarted node gets the lower limit, as if it held more shards than the others.
+    path = cluster.directory / "keelkv.toml"
+    path.write_text(path.read_text().replace("1GiB", "192MiB"))
+    generator = random.Random(1)
+    with cluster.connect_to_primary() as connection:
+        for key in range(250):
+            connection.execute("SET", f"{{t}}{key}", generator.randbytes(MIB))
+        if has_snapshot:
+            cluster.run_cluster("snapshot")
+        cluster.start_nodes(node_name)
+        wait_until(
+            lambda: "does not fit" in str(cluster.get_status()["problems"]), "the copy is reported"
+        )
+        time.sleep(1)
+        assert connection.execute("SET", "{t}new", 1) == "OK"
+        connection.execute("DEL", *(f"{{t}}{key}" for key in range(200)))
+    cluster.wait_until_healthy()
+    assert read_peak_resident_bytes(cluster.get_node(node_name)["pid"]) <= 1.1 * MAX_MEMORY_BYTES
+    cluster.wait_until_replicated()
+    for index in range(2):
+        with cluster.connect_to_replica(index=index) as replica:
+            assert replica.execute("EXISTS", "{t}0", "{t}200", "{t}new") == 2

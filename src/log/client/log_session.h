@@ -165,6 +165,8 @@ class LogSession {
   // before it executes them. append() itself never refuses.
   virtual std::uint64_t get_backlog_bytes() const = 0;
   virtual bool is_backlog_full() const = 0;
+  // The backlog is full at `byte_count`, or at LogClientOptions::max_backlog_bytes if that is less.
+  virtual void set_backlog_limit(std::uint64_t byte_count) = 0;
 
   // Returns an offer for as many uncommitted records up to `max_lsn` as the member in the leader's
   // site has acknowledged. Returns nothing if there are none, if `gateway_site` is the leader's

@@ -149,8 +149,10 @@ std::uint64_t Session::get_backlog_bytes() const {
   return is_leader() ? replicator_->get_backlog_bytes() : 0;
 }
 
-bool Session::is_backlog_full() const {
-  return get_backlog_bytes() >= context_.get_options().max_backlog_bytes;
+bool Session::is_backlog_full() const { return get_backlog_bytes() >= backlog_limit_bytes_; }
+
+void Session::set_backlog_limit(std::uint64_t byte_count) {
+  backlog_limit_bytes_ = std::min(byte_count, context_.get_options().max_backlog_bytes);
 }
 
 std::optional<Offer> Session::make_offer(std::string_view gateway_site, Lsn max_lsn) {

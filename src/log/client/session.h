@@ -50,6 +50,7 @@ class Session final : public LogSession {
   Position seal_entry() override;
   std::uint64_t get_backlog_bytes() const override;
   bool is_backlog_full() const override;
+  void set_backlog_limit(std::uint64_t byte_count) override;
   std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn) override;
   Lsn get_offered_lsn() const override;
   void set_needs_acknowledgements(bool needs_acknowledgements) override;
@@ -159,6 +160,7 @@ class Session final : public LogSession {
   std::optional<Leadership> leadership_;         // From kAdopting on.
   Replicator* replicator_ = nullptr;             // From kStarting on.
   std::optional<Handover> handover_;
+  std::uint64_t backlog_limit_bytes_ = context_.get_options().max_backlog_bytes;
 };
 
 }  // namespace keelkv::log

@@ -20,7 +20,8 @@ namespace {
 
 using io::FileDescriptor;
 
-constexpr std::uint64_t kSlowDiskBytesPerSecond = 256 * kKiB;  // In tests.
+constexpr std::uint64_t kSlowDiskBytesPerSecond = 256 * kKiB;   // In tests.
+constexpr std::uint64_t kLimitedDiskBytesPerSecond = 8 * kMiB;  // In tests.
 
 std::unexpected<Error> make_path_error(std::string_view operation,
                                        const std::filesystem::path& path) {
@@ -86,6 +87,8 @@ class PosixFile final : public File {
   Status write_with_flags(std::uint64_t offset, std::string_view bytes, int flags) {
     if (reach_injection_point("log_slow_disk")) {
       std::this_thread::sleep_for(Duration(1s) * bytes.size() / kSlowDiskBytesPerSecond);
+    } else if (reach_injection_point("log_limited_disk")) {
+      std::this_thread::sleep_for(Duration(1s) * bytes.size() / kLimitedDiskBytesPerSecond);
     }
     while (!bytes.empty()) {
       const iovec buffer{const_cast<char*>(bytes.data()), bytes.size()};

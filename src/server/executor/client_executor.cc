@@ -382,6 +382,9 @@ void ClientExecutor::wait_or_refuse(shard::Admission admission, std::optional<Sl
     gateway_client_->forbid_local_read();
     state_.enter_state(kWaiting);
     wake();
+  } else if (admission == shard::Admission::kOverloaded) {
+    get_reply().write_error(
+        "CLUSTERDOWN The shard gets more writes than its log can commit; nothing was executed");
   } else if (admission != shard::Admission::kWait) {
     get_reply().write_error(describe_refusal(slot));
   } else if (check_wait_limit()) {

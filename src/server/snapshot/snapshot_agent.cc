@@ -170,6 +170,11 @@ void SnapshotAgent::load_snapshot(Lsn min_lsn) {
   load_timer_.start_after(0s);
 }
 
+void SnapshotAgent::cancel_load() {
+  loader_.reset();
+  load_timer_.cancel();
+}
+
 void SnapshotAgent::continue_load() {
   load_timer_.start_after(kLoadPollInterval);
   if (loader_ == nullptr) {

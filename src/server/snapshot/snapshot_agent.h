@@ -52,6 +52,7 @@ class SnapshotAgent {
   void request_snapshot();
   // Implements ShardHost::load_snapshot(). Calls the shard only from the event loop.
   void load_snapshot(Lsn min_lsn);
+  void cancel_load();
 
   // Sets snapshot_time, load_percent and is_taking_snapshot, and `problem` if that is empty.
   void fill_status(control::CopyStatus& status) const;

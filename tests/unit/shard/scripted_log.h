@@ -82,6 +82,7 @@ class ScriptedSession final : public log::LogSession {
   log::Position seal_entry() override { return {get_epoch(), get_last_lsn()}; }
   std::uint64_t get_backlog_bytes() const override { return 0; }
   bool is_backlog_full() const override { return has_full_backlog; }
+  void set_backlog_limit(std::uint64_t /*byte_count*/) override {}
   ReadRound get_read_round() const override { return confirmed_round_ + 1; }
   ReadRound get_confirmed_round(MonotonicTime now) override {
     return now <= confirmed_until_ ? ++confirmed_round_ : confirmed_round_;

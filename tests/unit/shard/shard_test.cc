@@ -143,6 +143,34 @@ TEST_F(PrimaryTest, FullBacklogDelaysAndThenRefusesWritesButNotReads) {
   EXPECT_TRUE(session_.uncommitted_records.empty());
 }
 
+TEST_F(PrimaryTest, WriteIsRefusedOnlyAfterOthersHaveKeptTheBacklogFull) {
+  session_.has_full_backlog = true;
+  EXPECT_EQ(writer_.set("key", "new"), Admission::kWait);
+  copy_.advance_time(1s);
+  EXPECT_EQ(writer_.set("key", "new"), Admission::kWait);
+  session_.has_full_backlog = false;
+  ASSERT_EQ(reader_.set("other", "new"), Admission::kExecute);
+  session_.has_full_backlog = true;
+  session_.commit();
+  EXPECT_EQ(writer_.set("key", "new"), Admission::kWait);
+  copy_.advance_time(500ms);
+  EXPECT_EQ(writer_.set("key", "new"), Admission::kOverloaded);
+  EXPECT_EQ(writer_.set("key", "next"), Admission::kWait);
+}
+
+TEST(BacklogLimit, FollowsTheRateOfTheLog) {
+  BacklogLimit limit(200ms);
+  for (const std::uint64_t bytes_per_second : {500 * kMiB, 5 * kMiB}) {
+    for (int round = 0; round < 7; ++round) {
+      limit.record_full_backlog();
+      limit.record_commit_latency(Duration(1s) * limit.get_bytes() / bytes_per_second);
+    }
+    EXPECT_NEAR(limit.get_bytes(), 0.2 * bytes_per_second, kKiB);
+  }
+  for (int round = 0; round < 7; ++round) limit.record_commit_latency(2ms);
+  EXPECT_EQ(limit.get_bytes(), BacklogLimit::kInitialBytes);
+}
+
 TEST_F(PrimaryTest, HandoverHoldsCommandsUntilTheSuccessorIsKnown) {
   copy_.shard.hand_over("other");
   EXPECT_EQ(session_.successor, "other");
