@@ -1,4 +1,4 @@
-"""Twice the capacity leads to no unknown outcome and no election, and the shard recovers at once."""
+"""Twice the capacity leads to no unknown outcome and no election, and latency recovers at once."""
 
 import time
 
