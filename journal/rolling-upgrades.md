@@ -39,7 +39,8 @@ finalization names them. The first version listed only open connections. Its tes
 
 `tests/fault/test_upgrade.py` runs the real 0.2.0 executable. Under the game load and a recorded history, it upgrades six nodes one
 at a time, takes snapshots, moves site b back and forward again, and finalizes. The first complete run checked 177,000 operations across ten restarts,
-and no write had an unknown outcome. A second test covers each refusal: an old node, an unreachable node, an old backup, an old log node on a
+and no write had an unknown outcome. That was partly luck: the recorder keeps sending to every port, so under load some requests met a closing connection.
+The test now requires that no reply is `UNCERTAIN`, and that the history is still linearizable if those requests count as never executed. A second test covers each refusal: an old node, an unreachable node, an old backup, an old log node on a
 finalized directory, and an old data node after every node has rebooted.
 
 `tests/released_formats/0.2.0.tar.xz` was written by that executable. It adds the results of large commands and a 1 MB value to the data of the earlier fixtures.

@@ -7,7 +7,9 @@ import pytest
 
 from harness import KEELKV, backup, run_keelkv, wait_until
 from harness.paths import PREVIOUS_KEELKV
-from history.recorder import summarize_history
+from history.connection import CONNECTION_LOST
+from history.linearizability import check_history
+from history.operations import Action, Outcome
 
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 
@@ -29,6 +31,15 @@ def get_cluster_version(cluster):
     return json.loads(cluster.run_cluster("status", "--json").stdout)["cluster"]["version"]
 
 
+def check_no_outcome_is_uncertain(operations):
+    """The recorder also sends to a node that is exiting, which must not execute those requests."""
+    for operation in operations:
+        if operation.outcome == Outcome.UNKNOWN and operation.action != Action.EXPIRE:
+            assert operation.result == CONNECTION_LOST, operation
+            operation.outcome = Outcome.REFUSED
+    assert not check_history(operations)
+
+
 def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
     cluster = previous_cluster
     load = start_load(cluster)
@@ -44,8 +55,7 @@ def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_
     cluster.run_cluster("finalize-upgrade")
     assert get_cluster_version(cluster) == 2
     load.wait_for_progress()
-    counts = summarize_history(load.finish())
-    assert counts["write_ok"] > 0 and "write_unknown" not in counts
+    check_no_outcome_is_uncertain(load.finish())
     assert [phase["unknown_writes"] for phase in load.game_report["measurements"]] == [0]
 
 
