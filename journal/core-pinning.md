@@ -42,5 +42,10 @@ A reservation kept only other pinned threads away. A snapshot's compressor, whic
 reservations every 200 ms, and restricts the process's unpinned threads, new ones included, to the remaining cores. If they then wait for more than half a core in all, they get every core
 for 2 s, so that a rebuild is not slowed. It was measured only with other changes ([stage-timings.md](stage-timings.md)).
 
+At first the confiner put those cores into the default attributes of new threads. When a container's cpuset moved to other cores, `pthread_create` then failed
+with `EINVAL`, and every data node aborted at its next snapshot. A new thread now sets its own affinity and ignores a failure, and the periodic pass covers the rest.
+A default mask of all cores would not fail either, but it would let threads escape a `taskset`. A cpuset that only overlaps the old one had a related fault: the kernel
+intersects the two, so all threads shared the overlap. The confiner now notices that it has lost a core, gives every thread the whole cpuset and stops pinning.
+
 I also tried a longer scheduler slice for background threads, so that a woken thread would preempt them sooner. Beside a spinning thread of nice value 10, a sleeper was
 already only 80 µs late at the median, and the slice changed nothing. It was never part of the product.

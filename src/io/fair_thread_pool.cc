@@ -28,8 +28,7 @@ void FairThreadPool::submit(std::uint64_t queue_id, Task task) {
 
 void FairThreadPool::add_thread() {
   threads_.emplace_back([this] {
-    set_thread_name(name_);
-    set_thread_priority(ThreadPriority::kBackground);
+    configure_new_thread(name_, ThreadPriority::kBackground);
     run_tasks();
   });
 }

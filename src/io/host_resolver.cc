@@ -7,6 +7,7 @@
 
 #include "base/logging.h"
 #include "io/endpoint.h"
+#include "io/thread_pool.h"
 
 namespace keelkv::io {
 namespace {
@@ -64,7 +65,10 @@ void HostResolver::start_lookup(const std::string& host, Entry& entry) {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread([this, host, &entry] { run_lookup(host, entry); }).detach();
+  std::thread([this, host, &entry] {
+    configure_new_thread("resolver", ThreadPriority::kNormal);
+    run_lookup(host, entry);
+  }).detach();
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 

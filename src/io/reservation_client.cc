@@ -66,7 +66,7 @@ class ReservationClient::Handle final : public RemoteReservation {
 
 ReservationClient::ReservationClient(PeerContext context)
     : context_(std::move(context)), thread_([this] {
-        set_thread_name("reservations");
+        configure_new_thread("reservations", ThreadPriority::kNormal);
         loop_.run();
       }) {}
 

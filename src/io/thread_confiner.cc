@@ -1,11 +1,13 @@
 #include "io/thread_confiner.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
+#include <condition_variable>
+#include <cstring>
 #include <filesystem>
 #include <vector>
 
+#include "base/logging.h"
 #include "io/cores.h"
 #include "io/thread_pool.h"
 
@@ -18,6 +20,9 @@ constexpr Duration kPeriod = 200ms;
 constexpr Duration kMaxRunQueueDuration = kPeriod / 2;
 constexpr Duration kReleaseDuration = 2s;
 
+std::mutex instance_mutex;
+std::weak_ptr<ThreadConfiner> weak_instance;
+
 std::vector<pid_t> list_threads() {
   std::vector<pid_t> threads;
   std::error_code error;
@@ -28,28 +33,31 @@ std::vector<pid_t> list_threads() {
   return threads;
 }
 
-// Otherwise a thread that a pinned thread starts would inherit its single core.
-void set_affinity_of_new_threads(const cpu_set_t& cores) {
-  pthread_attr_t attributes;
-  pthread_getattr_default_np(&attributes);
-  pthread_attr_setaffinity_np(&attributes, sizeof(cores), &cores);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
+// The kernel intersects an affinity with the cpuset. This changes that of the calling thread.
+bool can_use_cores(const cpu_set_t& cores) {
+  sched_setaffinity(0, sizeof(cores), &cores);
+  const cpu_set_t granted_cores = get_thread_cores();
+  return CPU_EQUAL(&granted_cores, &cores);
 }
 
 }  // namespace
 
 std::shared_ptr<ThreadConfiner> ThreadConfiner::acquire_instance() {
-  static std::mutex mutex;
-  static std::weak_ptr<ThreadConfiner> weak_instance;
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(instance_mutex);
   std::shared_ptr<ThreadConfiner> instance = weak_instance.lock();
-  if (!instance) weak_instance = instance = std::make_shared<ThreadConfiner>();
+  if (!instance) weak_instance = instance = std::make_shared<ThreadConfiner>(get_thread_cores());
   return instance;
 }
 
-ThreadConfiner::ThreadConfiner()
-    : allowed_cores_(get_thread_cores()),
+void ThreadConfiner::unpin_new_thread() {
+  std::unique_lock lock(instance_mutex);
+  const std::shared_ptr<ThreadConfiner> instance = weak_instance.lock();
+  lock.unlock();
+  if (instance) instance->unpin_thread();
+}
+
+ThreadConfiner::ThreadConfiner(const cpu_set_t& allowed_cores)
+    : allowed_cores_(allowed_cores),
       shared_cores_(allowed_cores_),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
@@ -59,10 +67,8 @@ bool ThreadConfiner::pin_thread(int core) {
   cpu_set_t cores{};
   CPU_SET(core, &cores);
   const std::lock_guard lock(mutex_);
-  set_affinity_of_new_threads(shared_cores_);
-  if (sched_setaffinity(0, sizeof(cores), &cores) != 0) return false;
+  if (has_lost_cores_ || sched_setaffinity(0, sizeof(cores), &cores) != 0) return false;
   pinned_threads_.insert(gettid());
-  state_changed_.notify_one();
   return true;
 }
 
@@ -74,23 +80,35 @@ void ThreadConfiner::unpin_thread() {
 
 void ThreadConfiner::run(const std::stop_token& stop_token) {
   set_thread_name("confiner");
-  const auto has_pinned_thread = [this] { return !pinned_threads_.empty(); };
-  // Returns whether confinement is still needed after `duration`.
-  const auto sleep_for = [&](Duration duration) {
+  MonotonicTime release_end_time;
+  bool had_pinned_thread = false;
+  while (can_use_cores(allowed_cores_)) {
     std::unique_lock lock(mutex_);
-    state_changed_.wait_for(lock, stop_token, duration, [] { return false; });
-    return has_pinned_thread() && !stop_token.stop_requested();
-  };
-  while (!stop_token.stop_requested()) {
-    run_queue_durations_.clear();
-    while (sleep_for(kPeriod) && measure_run_queue_duration() <= kMaxRunQueueDuration) {
-      confine_threads(find_unreserved_cores());
+    sched_setaffinity(0, sizeof(shared_cores_), &shared_cores_);
+    std::condition_variable_any().wait_for(lock, stop_token, kPeriod, [] { return false; });
+    if (stop_token.stop_requested()) return;
+    const bool has_pinned_thread = !pinned_threads_.empty();
+    lock.unlock();
+    const MonotonicTime now = MonotonicClock::now();
+    if (!has_pinned_thread || now < release_end_time) {
+      run_queue_durations_.clear();
+    } else if (measure_run_queue_duration() > kMaxRunQueueDuration) {
+      release_end_time = now + kReleaseDuration;
     }
-    confine_threads(allowed_cores_);
-    if (sleep_for({})) sleep_for(kReleaseDuration);
-    std::unique_lock lock(mutex_);
-    state_changed_.wait(lock, stop_token, has_pinned_thread);
+    // This is repeated for the threads that a pinned thread has started, which inherit its core.
+    if (std::exchange(had_pinned_thread, has_pinned_thread) || has_pinned_thread) {
+      const bool is_released = !has_pinned_thread || now < release_end_time;
+      confine_threads(is_released ? allowed_cores_ : find_unreserved_cores());
+    }
   }
+  log_warning("the process's cpuset has lost cores, so its threads are no longer pinned");
+  {
+    const std::lock_guard lock(mutex_);
+    has_lost_cores_ = true;
+  }
+  cpu_set_t all_cores;
+  std::memset(&all_cores, 0xFF, sizeof(all_cores));
+  confine_threads(all_cores);
 }
 
 Duration ThreadConfiner::measure_run_queue_duration() {
@@ -115,13 +133,13 @@ cpu_set_t ThreadConfiner::find_unreserved_cores() const {
 void ThreadConfiner::confine_threads(const cpu_set_t& cores) {
   {
     const std::lock_guard lock(mutex_);
-    if (CPU_EQUAL(&cores, &shared_cores_)) return;
     shared_cores_ = cores;
-    set_affinity_of_new_threads(cores);
   }
   for (const pid_t thread : list_threads()) {
     const std::lock_guard lock(mutex_);
-    if (!pinned_threads_.contains(thread)) sched_setaffinity(thread, sizeof(cores), &cores);
+    if (has_lost_cores_ || !pinned_threads_.contains(thread)) {
+      sched_setaffinity(thread, sizeof(cores), &cores);
+    }
   }
 }
 

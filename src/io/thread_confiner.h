@@ -5,7 +5,6 @@
 
 #include <sched.h>
 
-#include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -21,8 +20,11 @@ class ThreadConfiner {
  public:
   // Returns the process's instance, which exists while it has an owner.
   static std::shared_ptr<ThreadConfiner> acquire_instance();
+  // Undoes the pinning that the calling thread may have inherited from its creator.
+  static void unpin_new_thread();
 
-  ThreadConfiner();
+  // If the cpuset ever lacks one of `allowed_cores`, all threads get the whole cpuset for good.
+  explicit ThreadConfiner(const cpu_set_t& allowed_cores);
   ~ThreadConfiner();
 
   // Returns the cores of the process before any thread was pinned or confined.
@@ -42,7 +44,7 @@ class ThreadConfiner {
   const cpu_set_t allowed_cores_;
   std::map<pid_t, Duration> run_queue_durations_;  // These are totals, and belong to `thread_`.
   std::mutex mutex_;
-  std::condition_variable_any state_changed_;
+  bool has_lost_cores_ = false;
   std::set<pid_t> pinned_threads_;
   cpu_set_t shared_cores_;  // The unpinned threads run on these.
   std::jthread thread_;

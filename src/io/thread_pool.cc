@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <sys/resource.h>
 
+#include "io/thread_confiner.h"
+
 namespace keelkv::io {
 namespace {
 
@@ -14,7 +16,9 @@ void set_thread_name(std::string_view name) {
   pthread_setname_np(pthread_self(), std::string(name.substr(0, 15)).c_str());
 }
 
-void set_thread_priority(ThreadPriority priority) {
+void configure_new_thread(std::string_view name, ThreadPriority priority) {
+  set_thread_name(name);
+  ThreadConfiner::unpin_new_thread();
   if (priority == ThreadPriority::kBackground) {
     setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
   }
@@ -23,8 +27,7 @@ void set_thread_priority(ThreadPriority priority) {
 ThreadPool::ThreadPool(const std::string& name, std::size_t thread_count, ThreadPriority priority) {
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, name, priority] {
-      set_thread_name(name);
-      set_thread_priority(priority);
+      configure_new_thread(name, priority);
       run_tasks();
     });
   }

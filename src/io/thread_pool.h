@@ -16,8 +16,9 @@ void set_thread_name(std::string_view name);
 
 enum class ThreadPriority { kNormal, kBackground };
 
-// Applies to the calling thread and to the threads that it starts afterwards.
-void set_thread_priority(ThreadPriority priority);
+// Names the calling thread, and moves it off a pinned creator's core. Its cores and
+// `priority` also apply to the threads that it starts.
+void configure_new_thread(std::string_view name, ThreadPriority priority);
 
 // Runs blocking or long tasks away from the event loops, in submission order. The submitter bounds
 // the queue. The destructor runs the queued tasks first.

@@ -1,20 +1,6 @@
 #include "server/worker_offload_thread.h"
 
-#include <sched.h>
-#include <unistd.h>
-
 namespace keelkv::server {
-namespace {
-
-// A new thread inherits the CPUs of its creator, and must not compete with a pinned worker.
-void use_process_affinity() {
-  cpu_set_t cpus;
-  if (sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) {
-    sched_setaffinity(0, sizeof(cpus), &cpus);
-  }
-}
-
-}  // namespace
 
 struct WorkerOffloadThread::Channel {
   // The action runs without the lock, because it may start the next task.
@@ -59,7 +45,7 @@ WorkerOffloadThread::WorkerOffloadThread(io::EventLoop& loop)
 WorkerOffloadThread::~WorkerOffloadThread() = default;
 
 void WorkerOffloadThread::start_task(std::move_only_function<void()> task) {
-  if (!thread_) thread_.emplace("offload", 1).submit(use_process_affinity);
+  if (!thread_) thread_.emplace("offload", 1);
   {
     const std::lock_guard lock(channel_->mutex);
     ++channel_->task_count;

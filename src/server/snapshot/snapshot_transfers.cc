@@ -17,8 +17,7 @@ namespace {
 template <typename Body>
 void start_background_thread(const char* name, Body body) {
   std::thread([name, body = std::move(body)] {
-    io::set_thread_name(name);
-    io::set_thread_priority(io::ThreadPriority::kBackground);
+    io::configure_new_thread(name, io::ThreadPriority::kBackground);
     body();
   }).detach();
 }

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "io/thread_pool.h"
+
 namespace keelkv::io {
 namespace {
 
@@ -41,7 +43,10 @@ TEST(CorePinnerTest, RestrictsOnlyItsOwnThreadAndOnlyWhileItIsBusy) {
   CorePinner pinner(/*shared_core_fraction=*/0);
   pinner.update(MonotonicTime(1s), /*idle_duration=*/0s, /*wakeup_count=*/0);
   EXPECT_EQ(count_allowed_cores(), pinner.is_pinned() ? 1 : core_count);
-  std::thread([core_count] { EXPECT_EQ(count_allowed_cores(), core_count); }).join();
+  std::thread([core_count] {
+    configure_new_thread("other", ThreadPriority::kNormal);
+    EXPECT_EQ(count_allowed_cores(), core_count);
+  }).join();
   pinner.update(MonotonicTime(2s), /*idle_duration=*/1s, /*wakeup_count=*/0);
   EXPECT_FALSE(pinner.is_pinned());
   EXPECT_EQ(count_allowed_cores(), core_count);

@@ -21,7 +21,7 @@ bool may_run_on(int core) {
 }
 
 TEST(ThreadConfinerTest, OtherThreadsLeaveAReservedCoreWhileAThreadIsPinned) {
-  ThreadConfiner confiner;
+  ThreadConfiner confiner(get_thread_cores());
   int core = 0;
   while (!may_run_on(core)) ++core;
   const FileDescriptor reservation = reserve_core(core);
@@ -38,6 +38,24 @@ TEST(ThreadConfinerTest, OtherThreadsLeaveAReservedCoreWhileAThreadIsPinned) {
     const cpu_set_t cores = get_thread_cores();
     return CPU_EQUAL(&cores, &confiner.get_allowed_cores());
   }));
+}
+
+// A core that the machine lacks stands for one that the cpuset has lost.
+TEST(ThreadConfinerTest, ThreadsStartAndUseTheNewCoresAfterTheCpusetHasMoved) {
+  const cpu_set_t process_cores = get_thread_cores();
+  cpu_set_t former_cores{};
+  CPU_SET(CPU_SETSIZE - 1, &former_cores);
+  {
+    ThreadConfiner confiner(former_cores);
+    EXPECT_TRUE(wait_until([&] {
+      const bool is_pinned = confiner.pin_thread(sched_getcpu());
+      std::thread([] {}).join();
+      return !is_pinned;
+    }));
+  }
+  const cpu_set_t cores = get_thread_cores();
+  EXPECT_GE(CPU_COUNT(&cores), CPU_COUNT(&process_cores));
+  sched_setaffinity(0, sizeof(process_cores), &process_cores);
 }
 
 }  // namespace
