@@ -59,3 +59,18 @@ no token of a client. A slot holds the tokens of about 2,400 players under hashe
 
 A request that wrote a restored and an unrestored key can be neither replayed nor repeated, so its token gives an error. Tokens are
 listed before their slot's keys change. A write during the repair can therefore keep a token that it should lose, but none applies twice.
+
+## Memory
+
+A repair rebuilt the whole shard, so three keys of a 31 GB shard needed a machine like a data node. It now drops the effects and record groups of other slots
+while it reads the snapshot and the log. A script can rename or copy between slots. If that fills a selected key, the repair starts again with all slots;
+adding only the source's slot could need one pass for each link of a chain. A partial rebuild cannot compare digests, so it relies on the checksums.
+
+The peak resident memory for one hash tag was sampled in single runs:
+
+| Shard | Before | After |
+|---|--:|--:|
+| 400 MB, of which 180 MB are in the log, as entries of 20 MB | 676 MB | 255 MB |
+| 800 MB, all in the snapshot | Not run | 38 MB |
+
+The first row's remainder was not profiled. It probably consists of the log objects that are read ahead, whose number is fixed.

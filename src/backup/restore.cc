@@ -99,6 +99,10 @@ class Restore {
     return {};
   }
 
+  SlotSet get_selected_slots() const {
+    return options_.selector ? options_.selector->get_slots() : ~SlotSet();
+  }
+
   bool has_claimed_all_slots() {
     const std::lock_guard lock(mutex_);
     return restored_slots_.all();
@@ -106,8 +110,9 @@ class Restore {
 
   Status restore_served_slots(const ReplayPlan& plan) {
     if (options_.selector && has_claimed_all_slots()) return {};
-    KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
-                            RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn));
+    KEELKV_ASSIGN_OR_RETURN(
+        RebuiltShard shard,
+        RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, get_selected_slots()));
     {
       const std::lock_guard lock(mutex_);
       for (const auto& departure : shard.get_departures())
@@ -150,8 +155,9 @@ class Restore {
   Status restore_handovers(const std::vector<PlannedHandover>& handovers) {
     for (const auto& [plan, handover] : handovers) {
       if ((handover.slots & ~restored_slots_).none()) continue;
-      KEELKV_ASSIGN_OR_RETURN(RebuiltShard shard,
-                              RebuiltShard::rebuild_to(archive_, *plan, handover.lsn));
+      KEELKV_ASSIGN_OR_RETURN(
+          RebuiltShard shard,
+          RebuiltShard::rebuild_to(archive_, *plan, handover.lsn, get_selected_slots()));
       KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, handover.slots));
     }
     return {};

@@ -1,5 +1,6 @@
 #include "backup/shard_rebuild.h"
 
+#include "backup/slot_filter.h"
 #include "base/logging.h"
 #include "shard/divergence_monitor.h"
 #include "shard/receipt.h"
@@ -12,30 +13,42 @@ namespace {
 constexpr std::size_t kScanCount = 1000;
 constexpr std::size_t kLoadThreadCount = 16;
 
-Result<std::unique_ptr<store::Database>> load_base(Archive& archive, const ReplayPlan& plan) {
+Result<std::unique_ptr<store::Database>> load_base(Archive& archive, const ReplayPlan& plan,
+                                                   const SlotSet& slots) {
   if (!plan.base.snapshot) return std::make_unique<store::Database>();
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           archive.open_snapshot(plan.shard, *plan.base.snapshot));
   std::atomic<std::uint32_t> percent = 0;
-  return shard::load_database(*download, kLoadThreadCount, percent, {});
+  shard::SectionFilter filter;
+  if (!slots.all())
+    filter = [&](std::string_view effects) { return remove_other_slots(effects, slots); };
+  return shard::load_database(*download, kLoadThreadCount, percent, {}, filter);
 }
 
 }  // namespace
 
 RebuiltShard::RebuiltShard(Archive& archive, const ReplayPlan& plan,
-                           std::unique_ptr<store::Database> database)
+                           std::unique_ptr<store::Database> database, const SlotSet& slots)
     : archive_(archive),
       plan_(plan),
       database_(std::move(database)),
+      slots_(slots),
       applied_lsn_(plan.base.get_lsn()),
       ownership_(plan.initial_slots) {
   load_ownership();
 }
 
-Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn) {
-  KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database, load_base(archive, plan));
-  RebuiltShard shard(archive, plan, std::move(database));
-  KEELKV_RETURN_IF_ERROR(shard.replay_to(lsn));
+Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
+                                              const SlotSet& slots) {
+  KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database,
+                          load_base(archive, plan, slots));
+  RebuiltShard shard(archive, plan, std::move(database), slots);
+  const Status status = shard.replay_to(lsn);
+  if (!status && status.error().code == ErrorCode::kCancelled && !slots.all()) {
+    log_info("shard {}: rebuilding all slots, because {}", plan.shard, status.error().message);
+    return rebuild_to(archive, plan, lsn);
+  }
+  KEELKV_RETURN_IF_ERROR(status);
   // As on a replica, the log is the source of truth.
   if (shard.digest_mismatch_lsn_ != 0) {
     log_warning("shard {}: the primary's state differed from its log at lsn {}", plan.shard,
@@ -74,12 +87,10 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
     record = shard::strip_forwarding_data(record);
     if (!status || record.empty()) return;
     if (shard::is_group_record(record)) {
-      status = group_replayer_->apply_record(*database_, record);
-      // A group that is open where the replay ends counts as aborted, so its keys stay readable.
-      database_->set_locked_keys({});
+      status = apply_group_record(record);
     } else if (!shard::is_digest_record(record)) {
-      status = database_->apply_record(record);
-    } else {
+      status = apply_effects(record);
+    } else if (has_all_slots_) {
       digest_mismatch_lsn_ =
           record == shard::encode_digest_record(database_->get_digest()) ? Lsn() : lsn;
     }
@@ -89,6 +100,25 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
   applied_lsn_ = entry.get_last_lsn();
   load_ownership();
   return {};
+}
+
+// All keys of a group are in one slot.
+Status RebuiltShard::apply_group_record(std::string_view record) {
+  if (shard::get_record_type(record) == shard::RecordType::kGroupBegin) {
+    KEELKV_ASSIGN_OR_RETURN(const shard::ForkKeys keys, shard::decode_begin_record(record));
+    is_skipping_group_ = !keys.locked.empty() && !slots_[keys.locked.front().table % kSlotCount];
+  }
+  if (is_skipping_group_) return {};
+  KEELKV_RETURN_IF_ERROR(group_replayer_->apply_record(*database_, record));
+  // A group that is open where the replay ends counts as aborted, so its keys stay readable.
+  database_->set_locked_keys({});
+  return {};
+}
+
+Status RebuiltShard::apply_effects(std::string_view effects) {
+  if (has_all_slots_) return database_->apply_record(effects);
+  KEELKV_ASSIGN_OR_RETURN(const std::string selected, remove_other_slots(effects, slots_));
+  return database_->apply_record(selected);
 }
 
 void RebuiltShard::load_ownership() {

@@ -18,8 +18,10 @@ class RebuiltShard {
     Lsn lsn = 0;
   };
 
-  // Rebuilds the state at `lsn`. `archive` and `plan` must outlive the result.
-  static Result<RebuiltShard> rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn);
+  // Rebuilds the state at `lsn`. `archive` and `plan` must outlive the result, which may lack the
+  // keys outside `slots`.
+  static Result<RebuiltShard> rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
+                                         const SlotSet& slots = ~SlotSet());
 
   const SlotSet& get_served_slots() const { return ownership_.get_served_slots(); }
   shard::MoveId get_finished_move_id() const {
@@ -44,17 +46,23 @@ class RebuiltShard {
   Status visit_keys(Slot slot, const std::function<Status(const store::Key&)>& visit);
 
  private:
-  RebuiltShard(Archive& archive, const ReplayPlan& plan, std::unique_ptr<store::Database> database);
+  RebuiltShard(Archive& archive, const ReplayPlan& plan, std::unique_ptr<store::Database> database,
+               const SlotSet& slots);
 
   // Stops early once the shard serves one of `awaited_slots`.
   Status replay_to(Lsn lsn, const SlotSet& awaited_slots = {});
   Status apply_entry(const log::EntryView& entry);
+  Status apply_group_record(std::string_view record);
+  Status apply_effects(std::string_view effects);
   void load_ownership();
 
   Archive& archive_;
   const ReplayPlan& plan_;
   std::unique_ptr<store::Database> database_;
   std::unique_ptr<shard::GroupReplayer> group_replayer_ = std::make_unique<shard::GroupReplayer>();
+  SlotSet slots_;
+  bool has_all_slots_ = slots_.all();
+  bool is_skipping_group_ = false;
   Lsn applied_lsn_;
   Lsn digest_mismatch_lsn_ = 0;
   shard::SlotOwnership ownership_;

@@ -43,8 +43,9 @@ std::vector<Partition> group_sections(const log::SnapshotIndex& index) {
 class ParallelLoader {
  public:
   ParallelLoader(log::SnapshotDownload& download, std::atomic<std::uint32_t>& percent,
-                 std::stop_token stop_token)
+                 std::stop_token stop_token, const SectionFilter& filter)
       : download_(download),
+        filter_(filter),
         partitions_(group_sections(download.get_index())),
         percent_(percent),
         stop_token_(std::move(stop_token)) {
@@ -86,6 +87,9 @@ class ParallelLoader {
   Status load_section(std::size_t section_index, std::string& effects, store::Database& database) {
     KEELKV_ASSIGN_OR_RETURN(const std::string section, download_.read_section(section_index));
     KEELKV_RETURN_IF_ERROR(decompress_section(section, effects));
+    if (filter_) {
+      KEELKV_ASSIGN_OR_RETURN(effects, filter_(effects));
+    }
     KEELKV_RETURN_IF_ERROR(database.load_snapshot_section(effects));
     reach_injection_point("snapshot_section_loaded");
     percent_ = (loaded_bytes_ += section.size()) * 100 / total_bytes_;
@@ -93,6 +97,7 @@ class ParallelLoader {
   }
 
   log::SnapshotDownload& download_;
+  const SectionFilter& filter_;
   const std::vector<Partition> partitions_;
   std::atomic<std::uint32_t>& percent_;
   const std::stop_token stop_token_;
@@ -158,14 +163,15 @@ Status decompress_section(std::string_view section, std::string& output) {
 Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
                                                        std::size_t thread_count,
                                                        std::atomic<std::uint32_t>& percent,
-                                                       const std::stop_token& stop_token) {
+                                                       const std::stop_token& stop_token,
+                                                       const SectionFilter& filter) {
   KEELKV_ASSIGN_OR_RETURN(const std::uint64_t expected_digest,
                           decode_snapshot_digest(download.get_index().description.metadata));
   auto database = std::make_unique<store::Database>();
   KEELKV_RETURN_IF_ERROR(
-      ParallelLoader(download, percent, stop_token).load(*database, thread_count));
+      ParallelLoader(download, percent, stop_token, filter).load(*database, thread_count));
   KEELKV_RETURN_IF_ERROR(database->finish_loading());
-  if (database->get_digest() != expected_digest) {
+  if (!filter && database->get_digest() != expected_digest) {
     return make_error(ErrorCode::kCorruption,
                       "loaded snapshot has digest {:016x}, expected {:016x}",
                       database->get_digest(), expected_digest);

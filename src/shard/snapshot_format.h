@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -24,11 +25,15 @@ Result<std::uint64_t> decode_snapshot_digest(std::string_view metadata);
 void compress_section(std::string_view effects, std::string& output);
 Status decompress_section(std::string_view section, std::string& output);
 
+// Returns the effects of a section that are to be loaded. It is called on several threads.
+using SectionFilter = std::function<Result<std::string>(std::string_view effects)>;
+
 // Loads the partitions on up to `thread_count` threads and checks the digest. Blocks. `percent`
-// receives the progress.
+// receives the progress. With a `filter`, only the checksums of the sections are checked.
 Result<std::unique_ptr<store::Database>> load_database(log::SnapshotDownload& download,
                                                        std::size_t thread_count,
                                                        std::atomic<std::uint32_t>& percent,
-                                                       const std::stop_token& stop_token);
+                                                       const std::stop_token& stop_token,
+                                                       const SectionFilter& filter = {});
 
 }  // namespace keelkv::shard

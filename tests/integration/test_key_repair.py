@@ -1,11 +1,14 @@
 """`keelkv restore` of selected keys into a running cluster, and `keelkv backup history`."""
 
+import os
+import subprocess
 import time
 
 import pytest
 
-from harness import ReplyError, compute_slot
+from harness import KEELKV, ReplyError, compute_slot
 from harness.backup import format_time, run_backup, run_backup_once, run_tool, wait_until_archived
+from harness.processes import read_resident_bytes
 from harness.recording_proxy import RecordingProxy
 from test_import_export import DEADLINE_MS, LIBRARY, assert_same_data, read_cluster
 
@@ -92,6 +95,40 @@ def test_only_the_selected_keys_return_to_the_time(start_cluster, archive):
     assert_same_data(read_cluster(cluster), expected)
     with cluster.connect_to_primary() as primary:
         assert primary.execute("FCALL", "answer", 0) == 43
+
+
+def test_repair_of_a_hash_tag_holds_only_its_slot(cluster, archive):
+    fill = "for i = 1, 2000 do redis.call('SET', ARGV[1] .. i, string.rep(i % 10, 10000)) end"
+    rename = "return redis.call('RENAME', ARGV[1], ARGV[2])"
+    keys = ["{p}:kept", "{p}:union", "{p}:left", "{q}:arrived"]
+    with cluster.connect_to_primary() as primary:
+        for index in range(20):
+            primary.execute("EVAL", fill, 0, f"{index}:")
+            if index == 18:
+                primary.execute("MSET", "{p}:kept", 1, "{p}:left", 2)
+                cluster.run_cluster("snapshot")
+        for tag in ("{p}", "{other}"):
+            primary.execute("SADD", f"{tag}:set", *range(40_000))
+            primary.execute("SUNIONSTORE", f"{tag}:union", f"{tag}:set")
+        primary.execute("EVAL", rename, 0, "{p}:left", "{q}:arrived")
+        repair_time = record_time()
+        run_backup_once(cluster, archive)
+        primary.execute("FLUSHALL")
+
+        arguments = ["--address", cluster.address, "--time", repair_time, "--replace"]
+        process = subprocess.Popen([KEELKV, "restore", *archive, *arguments, "--hash-tag", "p"])
+        max_resident_bytes = 0
+        while os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+            max_resident_bytes = max(max_resident_bytes, read_resident_bytes(process.pid))
+            time.sleep(0.005)
+        print(f"The repair used {max_resident_bytes} bytes")
+        assert process.wait() == 0 and max_resident_bytes < 250_000_000
+        assert [primary.execute("EXISTS", key) for key in keys] == [1, 1, 0, 0]
+        assert primary.execute("SCARD", "{p}:union") == 40_000
+
+        result = repair_keys(archive, cluster, repair_time, "--hash-tag", "q")
+        assert "rebuilding all slots" in result.stderr
+        assert primary.execute("GET", "{q}:arrived") == "2"
 
 
 def test_keys_that_have_expired_since_are_deleted(cluster, archive):
