@@ -15,7 +15,7 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kProgressInterval = 1s;
 // The loop that polls the source must also notice the end of the migration.
 constexpr Duration kSourceTimeout = 3s;
-constexpr std::size_t kTotalLoadThreadCount = 12;
+constexpr std::size_t kTotalLoadThreadCount = 24;
 
 // Runs one follower for each shard of the source's current topology.
 class LiveImport {

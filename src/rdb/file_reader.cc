@@ -26,19 +26,34 @@ int parse_header(std::string_view contents) {
   return version;
 }
 
+// This is everything that a reader carries from one key to the next.
+struct ReadPosition {
+  std::size_t offset = kHeaderBytes;
+  std::uint64_t database = 0;
+  HashTemplates hash_templates;
+};
+
 template <typename Visitor>
 class FileReader {
  public:
   FileReader(std::string_view contents, Visitor& visitor, std::size_t max_decoded_bytes)
       : contents_(contents), decoder_(contents, max_decoded_bytes), visitor_(visitor) {}
 
-  Status read_all() try {
+  bool is_at_end() const { return is_at_end_; }
+  ReadPosition get_position() const { return {get_offset(), database_, hash_templates_}; }
+
+  // Reads from `start` until a key ends at or after `end_offset`, or the file ends.
+  Status read_range(const ReadPosition& start, std::size_t end_offset, bool verifies_end) try {
     version_ = parse_header(contents_);
-    decoder_.read_bytes(kHeaderBytes);
+    decoder_.read_bytes(start.offset - get_offset());
+    database_ = start.database;
+    hash_templates_ = start.hash_templates;
     for (std::uint8_t code = 0; Opcode{code = decoder_.read_byte()} != Opcode::kEnd;) {
       KEELKV_RETURN_IF_ERROR(read_item(code));
+      if (std::exchange(has_read_key_, false) && get_offset() >= end_offset) return {};
     }
-    verify_end();
+    is_at_end_ = true;
+    if (verifies_end) verify_end();
     return {};
   } catch (const FormatError& error) {
     const std::string subject =
@@ -99,6 +114,7 @@ class FileReader {
         read_value(decoder_, Type::kModule, version_);  // Throws, naming the module type.
         break;
       default:
+        has_read_key_ = true;
         return read_key(Type{code}, visitor_);
     }
     return {};
@@ -147,6 +163,8 @@ class FileReader {
   std::string_view contents_;
   Decoder decoder_;
   Visitor& visitor_;
+  bool has_read_key_ = false;
+  bool is_at_end_ = false;
   int version_ = 0;
   std::uint64_t database_ = 0;
   HashTemplates hash_templates_;
@@ -155,14 +173,36 @@ class FileReader {
   std::optional<std::string> key_name_;
 };
 
+struct LibraryCollector final : EncodedFileVisitor {
+  Status visit_key(EncodedKey /*key*/) override { return {}; }
+  Status visit_function_library(std::string_view source) override {
+    libraries.emplace_back(source);
+    return {};
+  }
+
+  std::vector<std::string> libraries;
+};
+
 }  // namespace
 
 Status read_file(std::string_view contents, FileVisitor& visitor, std::size_t max_decoded_bytes) {
-  return FileReader(contents, visitor, max_decoded_bytes).read_all();
+  return FileReader(contents, visitor, max_decoded_bytes)
+      .read_range({}, SIZE_MAX, /*verifies_end=*/true);
 }
 
-Status split_file(std::string_view contents, EncodedFileVisitor& visitor) {
-  return FileReader(contents, visitor, SIZE_MAX).read_all();
+Result<std::vector<std::string>> divide_file(std::string_view contents, std::size_t part_bytes,
+                                             const std::function<void(FilePart)>& handle_part) {
+  LibraryCollector collector;
+  FileReader<EncodedFileVisitor> reader(contents, collector, SIZE_MAX);
+  for (ReadPosition start; !reader.is_at_end(); start = reader.get_position()) {
+    const std::size_t end_offset = start.offset + part_bytes;
+    handle_part([contents, start, end_offset](EncodedFileVisitor& visitor) {
+      return FileReader(contents, visitor, SIZE_MAX)
+          .read_range(start, end_offset, /*verifies_end=*/false);
+    });
+    KEELKV_RETURN_IF_ERROR(reader.read_range(start, end_offset, /*verifies_end=*/true));
+  }
+  return std::move(collector.libraries);
 }
 
 }  // namespace keelkv::rdb

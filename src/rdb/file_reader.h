@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/result.h"
@@ -42,7 +44,13 @@ class EncodedFileVisitor {
   virtual Status visit_function_library(std::string_view source) = 0;
 };
 
-// Like read_file(), but leaves the decoding and validation of most values to `visitor`.
-Status split_file(std::string_view contents, EncodedFileVisitor& visitor);
+// Works like read_file() for a part of a file, but leaves the decoding and validation of most
+// values to `visitor`. It may run on any thread.
+using FilePart = std::function<Status(EncodedFileVisitor& visitor)>;
+
+// Divides the file into parts of at least `part_bytes`, except the last, and passes each to
+// `handle_part` once its start is known. Verifies the checksum, and returns the function libraries.
+Result<std::vector<std::string>> divide_file(std::string_view contents, std::size_t part_bytes,
+                                             const std::function<void(FilePart)>& handle_part);
 
 }  // namespace keelkv::rdb

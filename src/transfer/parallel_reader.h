@@ -19,7 +19,7 @@ struct ParallelReadOptions {
   std::function<Status(std::size_t thread_index, std::span<rdb::EncodedKey> keys)> process_keys;
   // This runs on the calling thread, while no call of process_keys does.
   std::function<Status(std::string_view source)> process_library;
-  // This runs on the calling thread, before the keys are processed.
+  // This follows each call of process_keys. Its calls never overlap.
   std::function<void(std::size_t key_count)> report_batch;
 };
 
