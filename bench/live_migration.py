@@ -2,8 +2,8 @@
 
     PYTHONPATH=tests python3 bench/live_migration.py
 
-The load rate counts snapshot bytes, from the start of the import until it has loaded all shards. The
-cutover then runs under the game's writes.
+The load rate counts snapshot bytes, from the start of the import until it has loaded all shards.
+The cutover then runs under the game's writes.
 """
 
 import argparse

@@ -71,6 +71,7 @@ The peak resident memory for one hash tag was sampled in single runs:
 | Shard | Before | After |
 |---|--:|--:|
 | 400 MB, of which 180 MB are in the log, as entries of 20 MB | 676 MB | 255 MB |
+| 400 MB, of which 20 MB are in the log | Not run | 77 MB |
 | 800 MB, all in the snapshot | Not run | 38 MB |
 
 The first row's remainder was not profiled. It probably consists of the log objects that are read ahead, whose number is fixed.

@@ -137,7 +137,10 @@ Key Transaction::open(const KeyLocation& location) {
 }
 
 Key Transaction::open(std::string_view name) {
-  return is_located(name) ? open(*options_.located_key) : open(locate_key(name));
+  Key key = is_located(name) ? open(*options_.located_key) : open(locate_key(name));
+  ++lookup_count_;
+  if (!key.exists()) ++miss_count_;
+  return key;
 }
 
 Key Transaction::open_token(Slot slot, std::string_view name) {

@@ -134,6 +134,10 @@ class Transaction {
   // and view of a client's key.
   void limit_expanded_keys();
 
+  // These count the lookups of clients' keys in all transactions of the database.
+  std::uint64_t get_lookup_count() const { return lookup_count_; }
+  std::uint64_t get_miss_count() const { return miss_count_; }
+
   // Prefer these in read-only commands: they do not wait for uncommitted writes.
   StringView open_string(std::string_view name);
   HashView open_hash(std::string_view name);
@@ -296,6 +300,8 @@ class Transaction {
   TimeBounds time_;
   std::size_t inline_deletion_count_ = 0;
   mutable WaitReason wait_reason_ = WaitReason::kNone;
+  std::uint64_t lookup_count_ = 0;
+  std::uint64_t miss_count_ = 0;
   Lsn dependency_lsn_ = 0;
   // The newest uncommitted write, and the end of the undo log, when the transaction began.
   Lsn previous_lsn_ = 0;

@@ -189,8 +189,11 @@ bool collect_field_changes(DatabaseState& state, const TimeBounds& time, const E
 
 // Returns the entry that `view` shows, or null unless it has type `type`.
 const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewBase& view) {
-  return is_located(name) ? open_view(*options_.located_key, type, view)
-                          : open_view(locate_key(name), type, view);
+  const Entry* const entry = is_located(name) ? open_view(*options_.located_key, type, view)
+                                              : open_view(locate_key(name), type, view);
+  ++lookup_count_;
+  if (!view.exists()) ++miss_count_;
+  return entry;
 }
 
 const Entry* Transaction::open_view(const KeyLocation& location, ValueType type, ViewBase& view) {

@@ -209,6 +209,7 @@ def test_migration_equals_native_replica(compare_with_replica, server_name, seed
     compare_with_replica(server_name, seed, 300)
 
 
+@pytest.mark.soak
 def test_comparison_finds_expiry_on_the_target(compare_with_replica):
     with pytest.raises(AssertionError, match=r"KeelKV has|\(in \w+ of key"):
         compare_with_replica("valkey", 0, 300, KEELKV_ENABLE="bug_expire_during_migration")

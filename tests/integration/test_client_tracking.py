@@ -150,7 +150,9 @@ def test_noloop_permissions_and_limits(cluster):
             client.take_invalidations_until(ALL_KEYS)
 
 
-@pytest.mark.parametrize("bug", ["", "bug_invalidate_before_commit"])
+@pytest.mark.parametrize(
+    "bug", ["", pytest.param("bug_invalidate_before_commit", marks=pytest.mark.soak)]
+)
 def test_uncommitted_write_invalidates_nothing(start_cluster, bug):
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug}, site_delay_ms=25
@@ -169,7 +171,9 @@ def test_uncommitted_write_invalidates_nothing(start_cluster, bug):
     assert (min(delays) < 0.05) == bool(bug)
 
 
-@pytest.mark.parametrize("bug", ["", "bug_invalidate_before_reply"])
+@pytest.mark.parametrize(
+    "bug", ["", pytest.param("bug_invalidate_before_reply", marks=pytest.mark.soak)]
+)
 def test_caches_end_equal_to_the_server(start_cluster, bug):
     cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": bug})
     addresses = [cluster.wait_for_primary()["address"], find_gateway_address(cluster)]

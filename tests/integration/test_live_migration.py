@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,6 +20,7 @@ from harness import (
     run_keelkv,
     wait_until,
 )
+from harness.client_sites import get_site_addresses
 from harness.migration import execute_all
 from harness.paths import CURRENT_REDIS, REPOSITORY_ROOT
 from harness.recording_proxy import RecordingProxy
@@ -259,6 +261,16 @@ def test_large_results_and_a_memory_limit_cause_no_reload(cluster, standalone, s
         raise_limit_during_wait(wait_count + 1)
     migration.cut_over()
     assert migration.read_log().count("snapshot") == 1
+
+
+def test_migration_works_through_a_site_address(cluster, standalone, start_migration):
+    primary_site = cluster.get_site(cluster.wait_for_primary()["node"])
+    addresses = get_site_addresses(cluster, "b" if primary_site == "a" else "a")
+    migration = start_migration(SimpleNamespace(seed_addresses=addresses), [standalone.address])
+    with increment_counters(standalone.address):
+        migration.wait_for_writes()
+        cluster.kill_nodes(primary_site)
+    migration.cut_over()
 
 
 def test_keys_move_between_databases(cluster, standalone, start_migration):

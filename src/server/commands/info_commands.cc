@@ -166,6 +166,8 @@ void add_statistics_fields(const Session& session, InfoText& info) {
                  database.expired_field_count - std::min(database.expired_field_count,
                                                          statistics.expired_field_count_at_reset));
   info.add_field("evicted_keys", 0);
+  info.add_field("keyspace_hits", statistics.read_key_count - statistics.missing_key_count);
+  info.add_field("keyspace_misses", statistics.missing_key_count);
   info.add_field("pubsub_channels", count_names(SubscriptionKind::kChannel));
   info.add_field("pubsub_patterns", count_names(SubscriptionKind::kPattern));
   info.add_field("pubsubshard_channels", count_names(SubscriptionKind::kShardChannel));

@@ -54,7 +54,13 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
     if (spec.keys.first == 1) get_port_executor().get_hot_keys().record_access(arguments[1]);
     begin_command_messages();
     commands::CommandContext context{transaction, arguments, get_reply(), *this};
+    const std::uint64_t lookup_count = transaction.get_lookup_count();
+    const std::uint64_t miss_count = transaction.get_miss_count();
     commands::execute_command(spec, context);
+    if (!spec.has_flag(commands::kReadOnly)) return;
+    PortStatistics& statistics = get_port_executor().get_statistics();
+    statistics.read_key_count += transaction.get_lookup_count() - lookup_count;
+    statistics.missing_key_count += transaction.get_miss_count() - miss_count;
   }
 
   // Drops the messages and statistics of a request whose transaction was undone.

@@ -35,6 +35,13 @@ def test_latency_statistics(client, tag):
     assert (name, call_count, count) == ("eval", 1, 1) and limit_us >= 1024
 
 
+def test_reads_count_hits_and_misses(client, tag):
+    client.execute_pipeline([("CONFIG", "RESETSTAT"), ("SET", tag, 1), ("GET", tag)])
+    client.execute_pipeline([("MGET", tag, tag, f"{tag}2"), ("LLEN", f"{tag}3")])
+    info = read_info(client)
+    assert (info["keyspace_hits"], info["keyspace_misses"]) == ("3", "2")
+
+
 def test_memory_stats_and_lastsave(client, tag):
     client.execute("SET", tag, "x" * 1_000_000)
     client.execute("HELLO", 3)
