@@ -85,7 +85,7 @@ groups:
         annotations:
           summary: "Worker {{ $labels.worker }} on {{ $labels.instance }} is saturated. See HOTKEYS and SLOWLOG."
       - alert: KeelKVMemoryNearLimit
-        expr: keelkv_memory_bytes / keelkv_memory_limit_bytes > 0.85 or process_resident_memory_bytes / keelkv_resident_memory_limit_bytes > 0.95
+        expr: keelkv_memory_bytes / keelkv_memory_limit_bytes > 0.85 or keelkv_used_memory_bytes / keelkv_resident_memory_limit_bytes > 0.95
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -25,7 +25,7 @@ from harness.paths import KEELKV_INSTRUMENTED
 MAX_MEMORY_BYTES = 224 * MIB
 SETTINGS = {
     "memory": {"data_nodes.max_memory": "224MiB", "log.journal_size": "16MiB"},
-    "disk": {"log_nodes.max_disk_size": "64MiB", "log.journal_size": "8MiB"},
+    "disk": {"log_nodes.max_disk_size": "54MiB", "log.journal_size": "8MiB"},
 }
 # A large value has about 25 MiB, which is more than the free memory and the margin together.
 SIZE = 200_000
