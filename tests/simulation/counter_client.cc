@@ -86,9 +86,9 @@ void CounterClient::send_group_reads() {
   long_read[0] = "EXISTS";
   send_command({}, {"MULTI"});
   send_command({}, long_read);
-  send_command({}, {"INCR", tag + "forks"});
+  send_command({}, {"INCR", get_counter_name(counter_index_)});
   send_command({}, {"GET", name});
-  send_command({Kind::kGroupCounter}, {"EXEC"});
+  send_command({Kind::kBlock}, {"EXEC"});
 }
 
 void CounterClient::send_command(const Request& request, server::TestConnection::Command command) {
@@ -103,7 +103,8 @@ void CounterClient::handle_reply(const resp::Reply& reply) {
   if (reply.type == resp::ReplyType::kError) {
     const bool is_uncertain =
         request.kind != Kind::kSharedRead && reply.text.starts_with("UNCERTAIN");
-    if (is_uncertain && request.kind == Kind::kIncrement) ++uncertain_count_;
+    if (is_uncertain && (request.kind == Kind::kIncrement || request.kind == Kind::kBlock))
+      ++uncertain_count_;
     if (node_.get_site() == workload_.unaffected_site ||
         !(is_uncertain || reply.text.starts_with("CLUSTERDOWN") ||
           reply.text.ends_with("because of previous errors.") ||
@@ -112,29 +113,34 @@ void CounterClient::handle_reply(const resp::Reply& reply) {
     }
     return;
   }
-  if (request.kind == Kind::kGroupCounter) {
-    const std::int64_t value = parse_value(reply.elements.empty() ? reply : reply.elements.back());
-    if (value < std::exchange(group_value_, value)) {
-      scheduler_.report_violation("a connection saw a shared counter move backwards");
-    }
-    return;
-  }
-  const bool is_status = reply.type == resp::ReplyType::kSimpleString;
-  const bool is_integer = reply.type == resp::ReplyType::kInteger;
-  if (is_status != (request.kind == Kind::kOther) ||
-      is_integer != (request.kind == Kind::kIncrement)) {
+  if ((reply.type == resp::ReplyType::kSimpleString) != (request.kind == Kind::kOther)) {
     return scheduler_.report_violation("the replies of a pipeline are out of order");
   }
-  if (is_status) return;
   const std::int64_t value = parse_value(reply);
-  if (request.kind == Kind::kSharedRead) {
-    if (value < request.min_value) {
+  switch (request.kind) {
+    case Kind::kIncrement:
+    case Kind::kRead:
+      return check_own_counter(value, request.kind == Kind::kIncrement);
+    case Kind::kGroupCounter:
+      return check_group_counter(value);
+    case Kind::kBlock:
+      check_own_counter(reply.elements.at(1).integer, /*is_increment=*/true);
+      return check_group_counter(parse_value(reply.elements.at(2)));
+    default:
+      if (value >= request.min_value) return;
       scheduler_.report_violation("a read shows {} after a reply showed {}", value,
                                   request.min_value);
-    }
-    return;
   }
-  const std::int64_t expected_value = value_ + (is_integer ? 1 : 0);
+}
+
+void CounterClient::check_group_counter(std::int64_t value) {
+  if (value < std::exchange(group_value_, value)) {
+    scheduler_.report_violation("a connection saw a shared counter move backwards");
+  }
+}
+
+void CounterClient::check_own_counter(std::int64_t value, bool is_increment) {
+  const std::int64_t expected_value = value_ + (is_increment ? 1 : 0);
   if (value < expected_value || value > expected_value + uncertain_count_) {
     return scheduler_.report_violation("counter {} is {} instead of {}, with {} uncertain",
                                        counter_index_, value, expected_value, uncertain_count_);
@@ -142,7 +148,7 @@ void CounterClient::handle_reply(const resp::Reply& reply) {
   reach_injection_point("simulation_counter_checked");
   uncertain_count_ -= value - expected_value;
   workload_.shown_counter_values[counter_index_] = value_ = value;
-  if (is_integer) workload_.last_shown_counter_index = counter_index_;
+  if (is_increment) workload_.last_shown_counter_index = counter_index_;
 }
 
 }  // namespace keelkv::simulation

@@ -16,7 +16,7 @@ class CounterClient {
   bool is_idle() const { return requests_.empty(); }
 
  private:
-  enum class Kind : std::uint8_t { kIncrement, kRead, kSharedRead, kGroupCounter, kOther };
+  enum class Kind : std::uint8_t { kIncrement, kRead, kSharedRead, kGroupCounter, kBlock, kOther };
 
   struct Request {
     Kind kind = Kind::kOther;
@@ -31,6 +31,8 @@ class CounterClient {
   void send_group_reads();
   void send_command(const Request& request, server::TestConnection::Command command);
   void handle_reply(const resp::Reply& reply);
+  void check_group_counter(std::int64_t value);
+  void check_own_counter(std::int64_t value, bool is_increment);
 
   CommandWorkload& workload_;
   Scheduler& scheduler_;

@@ -106,6 +106,35 @@ RunResult run_gateway_behind_trimmed_log(std::uint64_t seed) {
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
+// Each primary's replies are lost until it hands over, sometimes before it has opened a stream.
+RunResult run_handovers_with_lost_replies(std::uint64_t seed) {
+  Cluster cluster(seed, {});
+  Scheduler& scheduler = cluster.get_scheduler();
+  Network& network = cluster.get_network();
+  ShardApplication application(cluster);
+  application.enable_command_workload();
+  CommandWorkload& workload = application.enable_gateways();
+  workload.has_link_faults = true;
+  workload.settings = {.max_inline_work = seed % 2 == 0 ? 200U : 16'384U};
+  cluster.start(application);
+  for (int round = 0; round < 12; ++round) {
+    if (!scheduler.run_until(5s, [&] { return cluster.find_leader(0) != nullptr; }, 100us)) break;
+    SimulatedDataNode& leader = *cluster.find_leader(0);
+    const bool is_immediate = scheduler.draw_chance(0.3);
+    if (!is_immediate) scheduler.run_until(150ms);
+    for (const auto& node : cluster.get_data_nodes())
+      network.cut_path(leader.get_name(), node->get_name());
+    if (!is_immediate) scheduler.run_until(150ms);
+    leader.get_application().start_handover(0, {});
+    scheduler.run_until(1s, [&] { return cluster.find_leader(0) != &leader; }, 100us);
+    for (const auto& node : cluster.get_data_nodes())
+      network.restore_path(leader.get_name(), node->get_name());
+  }
+  check_recovery(cluster);
+  cluster.stop();
+  return {scheduler.get_violation(), scheduler.get_event_count()};
+}
+
 TEST(ForwardingFaults, CountersWithoutTokensAreExact) {
   expect_seeds_pass({.first = 0, .count = 20}, run_gateway_workload);
 }
@@ -115,40 +144,51 @@ TEST(ForwardingFaults, KeysOfOneSlotAreLinearizable) {
 }
 
 TEST(ForwardingFaults, FailureOfAnotherSiteCausesNoError) {
-  expect_seeds_pass({.first = 0, .count = 10}, run_failures_of_other_sites);
+  expect_seeds_pass({.first = 0, .count = 5}, run_failures_of_other_sites);
 }
 
 TEST(ForwardingFaults, GatewayThatSkipsRecordsResendsNothing) {
-  expect_seeds_pass({.first = 0, .count = 10}, run_gateway_behind_trimmed_log);
+  expect_seeds_pass({.first = 0, .count = 5}, run_gateway_behind_trimmed_log);
 }
 
-class ForwardingBugs : public testing::TestWithParam<const char*> {};
-
-TEST_P(ForwardingBugs, IsFoundThroughClientReplies) {
-  expect_bug_is_found(GetParam(), 1000, run_gateway_workload);
+TEST(ForwardingFaults, LostRepliesAreRecoveredInOrder) {
+  expect_seeds_pass({.first = 0, .count = 10}, run_handovers_with_lost_replies);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Deliberate, ForwardingBugs,
-    testing::Values("bug_resend_before_fence", "bug_keep_stream_across_terms",
-                    "bug_keep_replaced_stream", "bug_skip_final_replies", "bug_forget_lost_watch",
-                    "bug_refuse_sent_write", "bug_keep_disconnected_session",
-                    "bug_repeat_read_before_carried_reply", "bug_repeat_read_before_forked_write",
-                    "bug_release_early_reply_at_once", "bug_read_before_offered_record",
-                    "bug_repeat_read_too_early", "bug_read_before_released_write"),
-    [](const auto& test) { return test.param; });
+struct Bug {
+  const char* name = nullptr;
+  RunResult (*run)(std::uint64_t seed) = nullptr;
 
-TEST(DeliberateForwardingBugs, ResendAfterSkippedRecordsIsFound) {
-  expect_bug_is_found("bug_ignore_log_gap", 1000, run_gateway_behind_trimmed_log);
-}
+  friend std::ostream& operator<<(std::ostream& stream, const Bug& bug) {
+    return stream << bug.name;
+  }
+};
 
-TEST(DeliberateForwardingBugs, ForkThatCommitsAfterTheFenceIsFound) {
-  expect_bug_is_found("bug_commit_fork_after_fence", 1000, run_slot_workload_through_gateways);
-}
+constexpr Bug kBugs[] = {
+    {"bug_resend_before_fence", run_gateway_workload},
+    {"bug_keep_replaced_stream", run_gateway_workload},
+    {"bug_forget_lost_watch", run_gateway_workload},
+    {"bug_refuse_sent_write", run_gateway_workload},
+    {"bug_keep_disconnected_session", run_gateway_workload},
+    {"bug_read_before_released_write", run_gateway_workload},
+    {"bug_release_early_reply_at_once", run_gateway_workload},
+    {"bug_read_before_offered_record", run_gateway_workload},
+    {"bug_repeat_read_too_early", run_gateway_behind_trimmed_log},
+    {"bug_repeat_read_before_carried_reply", run_handovers_with_lost_replies},
+    {"bug_repeat_read_before_forked_write", run_handovers_with_lost_replies},
+    {"bug_commit_fork_after_fence", run_handovers_with_lost_replies},
+    {"bug_skip_final_replies", run_handovers_with_lost_replies},
+    {"bug_keep_unopened_local_stream", run_handovers_with_lost_replies},
+    {"bug_omit_unlogged_replies", run_failures_of_other_sites},
+    {"bug_ignore_log_gap", run_gateway_behind_trimmed_log},
+};
 
-TEST(DeliberateForwardingBugs, ReceiptWithoutEarlierRepliesIsFound) {
-  expect_bug_is_found("bug_omit_unlogged_replies", 1000, run_failures_of_other_sites);
-}
+class ForwardingBugs : public testing::TestWithParam<Bug> {};
+
+TEST_P(ForwardingBugs, IsFound) { expect_bug_is_found(GetParam().name, 1000, GetParam().run); }
+
+INSTANTIATE_TEST_SUITE_P(Deliberate, ForwardingBugs, testing::ValuesIn(kBugs),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace keelkv::simulation

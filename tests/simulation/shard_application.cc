@@ -449,7 +449,10 @@ bool ShardApplication::has_converged() {
       }
       if (has_layer_that_is_never_merged(shard.get_database()))
         report(*node, "a value has changes that nothing merges");
-      if (uses_gateways()) gateway_client_count += copy.get_port().get_gateway().get_client_count();
+      if (!uses_gateways()) continue;
+      const server::Gateway& gateway = copy.get_port().get_gateway();
+      if (gateway.has_clients() && !gateway.is_active()) return false;
+      gateway_client_count += gateway.get_client_count();
     }
     // A session that has outlived its client could consume elements.
     if (uses_gateways() &&

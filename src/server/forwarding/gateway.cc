@@ -58,10 +58,12 @@ void Gateway::update_stream() {
 }
 
 // This copy does not apply the records that it commits as the primary, so only the stream reports
-// their outcome. It therefore lasts until the primary's side closes it.
+// their outcome. Once active, it therefore lasts until the primary's side closes it.
 bool Gateway::is_stream_outdated() const {
   const std::string& node = port_.find_shard()->get_primary_node();
-  return !node.empty() && node != primary_node_ && primary_node_ != port_.get_context().node_name;
+  return !node.empty() && node != primary_node_ &&
+         (primary_node_ != port_.get_context().node_name ||
+          (!is_active() && !reach_injection_point("bug_keep_unopened_local_stream")));
 }
 
 void Gateway::open_stream() {

@@ -21,6 +21,8 @@ constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
 // The gateway's own record of a WATCH only shows that one is in effect.
 constexpr std::size_t kMaxRecordedWatchCount = 1024;
 constexpr std::size_t kMaxRecoveredBytes = 16 * kMiB;
+// This ends a request that every stream fails to complete, perhaps because of that request.
+constexpr int kMaxResendCount = 3;
 
 bool is_forwarded(const CommandSpec& spec) {
   return spec.handler != nullptr || spec.has_flag(kHasToken);
@@ -228,6 +230,7 @@ bool GatewayClient::handle_item(const Item& item) {
       return true;
     case ItemType::kBlocked:
       blocked_sequence_ = item.sequence;
+      resend_count_ = 0;
       wake();
       return true;
     case ItemType::kMessages: {
@@ -289,6 +292,7 @@ void GatewayClient::answer_first_request(std::string_view reply) {
   sent_request_bytes_ -= std::min(sent_request_bytes_, request.byte_count);
   request_bytes_.remove_prefix(request.byte_count);
   requests_.remove_prefix(1);
+  resend_count_ = 0;
   ++first_sequence_;
   wake();
 }
@@ -379,7 +383,10 @@ void GatewayClient::handle_stream_end() {
 }
 
 void GatewayClient::handle_stream_start() {
-  if (has_sent_request()) {
+  if (has_sent_request() && ++resend_count_ > kMaxResendCount) {
+    reach_injection_point("gateway_resend_limit_reached");
+    answer_logged_requests(first_unsent_sequence_, first_sequence_);
+  } else if (has_sent_request()) {
     reach_injection_point("gateway_request_resent");
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
   }

@@ -118,6 +118,7 @@ class GatewayClient {
   SequenceNumber first_sequence_ = 0;  // This is the sequence number of requests_[0].
   SequenceNumber first_unsent_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
+  int resend_count_ = 0;  // This counts the resends since the oldest request made progress.
 
   // These count the reply bytes of the current stream.
   std::uint64_t total_reply_bytes_ = 0;
