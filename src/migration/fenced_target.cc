@@ -5,8 +5,12 @@ namespace {
 
 class FencedTarget final : public transfer::ImportTarget {
  public:
-  FencedTarget(client::ClusterOptions options, const SlotWriter& writer, std::stop_token stop_token)
-      : client_(std::move(options)), writer_(writer), stop_token_(std::move(stop_token)) {}
+  FencedTarget(client::ClusterOptions options, const SlotWriter& writer, std::stop_token stop_token,
+               std::vector<client::Request>& deletions)
+      : client_(std::move(options)),
+        writer_(writer),
+        stop_token_(std::move(stop_token)),
+        deletions_(deletions) {}
 
   Status refresh_topology() override { return client_.refresh_topology(); }
 
@@ -23,8 +27,10 @@ class FencedTarget final : public transfer::ImportTarget {
   }
 
   Status execute_idempotent(std::vector<client::Request> requests) override {
-    for (client::Request& request : requests)
+    for (client::Request& request : requests) {
+      if (request.command[0] == "UNLINK") deletions_.push_back(request);
       request = writer_.make_load_request(std::move(request));
+    }
     return execute_until_stopped(client_, stop_token_, std::move(requests));
   }
 
@@ -40,14 +46,16 @@ class FencedTarget final : public transfer::ImportTarget {
   client::ClusterClient client_;
   const SlotWriter& writer_;
   const std::stop_token stop_token_;
+  std::vector<client::Request>& deletions_;
 };
 
 }  // namespace
 
-std::unique_ptr<transfer::ImportTarget> make_fenced_target(client::ClusterOptions options,
-                                                           const SlotWriter& writer,
-                                                           std::stop_token stop_token) {
-  return std::make_unique<FencedTarget>(std::move(options), writer, std::move(stop_token));
+std::unique_ptr<transfer::ImportTarget> make_fenced_target(
+    client::ClusterOptions options, const SlotWriter& writer, std::stop_token stop_token,
+    std::vector<client::Request>& deletions) {
+  return std::make_unique<FencedTarget>(std::move(options), writer, std::move(stop_token),
+                                        deletions);
 }
 
 }  // namespace keelkv::migration

@@ -58,6 +58,11 @@ void SlotWriter::add_origin(Slot slot, const Origin& origin) {
   start_block("APPLY", slot, encode(origin));
 }
 
+void SlotWriter::add_block(client::Request request) {
+  start_block("APPLY", request.slot, {});
+  append_nested_command(blocks_.back().command, std::move(request.command));
+}
+
 // The commands of one offset stay in one block, because an offset cannot describe a part of them.
 void SlotWriter::add_write(client::Request request, std::int64_t offset, bool has_large_result) {
   SlotState& state = slots_[request.slot];

@@ -19,6 +19,8 @@ class SlotWriter {
   // Queues the deletion of all keys of `slot`, whose offset becomes `origin.offset`.
   void add_reset(Slot slot, const Origin& origin);
   void add_origin(Slot slot, const Origin& origin);
+  // Queues a command that leaves the offset of its slot unchanged.
+  void add_block(client::Request request);
   // Queues a part of the source's write that ends at `offset`. Ignores it if the slot was not
   // acquired, or already had that write. With `has_large_result`, the write gets its own block.
   void add_write(client::Request request, std::int64_t offset, bool has_large_result = false);

@@ -1,6 +1,7 @@
 #include "migration/snapshot_loader.h"
 
 #include <deque>
+#include <ranges>
 
 #include "migration/fenced_target.h"
 #include "transfer/cluster_importer.h"
@@ -8,13 +9,14 @@
 
 namespace keelkv::migration {
 
-Status load_snapshot(const Options& options, std::string_view snapshot, const SlotWriter& writer,
+Status load_snapshot(const Options& options, std::string_view snapshot, SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
                      std::atomic<std::uint64_t>& key_count) {
+  std::vector<std::vector<client::Request>> deletions(thread_count);
   std::deque<transfer::ClusterImporter> importers;
   for (std::size_t index = 0; index < thread_count; ++index) {
     // Without connect(), an importer skips no key as expired. Only the source may decide that.
-    auto target = make_fenced_target(options.target, writer, stop_token);
+    auto target = make_fenced_target(options.target, writer, stop_token, deletions[index]);
     KEELKV_RETURN_IF_ERROR(target->refresh_topology());
     importers.emplace_back(std::move(target));
   }
@@ -33,7 +35,11 @@ Status load_snapshot(const Options& options, std::string_view snapshot, const Sl
   // copy_libraries() transfers the libraries.
   read_options.process_library = [](std::string_view) { return Status(); };
   read_options.report_batch = [&](std::size_t count) { key_count += count; };
-  return transfer::read_in_parallel(snapshot, read_options);
+  KEELKV_RETURN_IF_ERROR(transfer::read_in_parallel(snapshot, read_options));
+  // A late piece may have recreated an abandoned key. These blocks also fence all further ones.
+  for (client::Request& deletion : deletions | std::views::join)
+    writer.add_block(std::move(deletion));
+  return writer.flush();
 }
 
 }  // namespace keelkv::migration

@@ -11,7 +11,7 @@ namespace keelkv::migration {
 
 // Writes the keys of `snapshot` that are in the slots of `writer`, and adds the number of keys to
 // `key_count` as it proceeds.
-Status load_snapshot(const Options& options, std::string_view snapshot, const SlotWriter& writer,
+Status load_snapshot(const Options& options, std::string_view snapshot, SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
                      std::atomic<std::uint64_t>& key_count);
 

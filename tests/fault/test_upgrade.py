@@ -80,6 +80,10 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
     backup.run_backup_once(cluster, archive)
+    with cluster.connect_to_primary() as primary:
+        key = cluster.find_key_in_shard(0)
+        requests = [("MIGRATION", "SWAP", key, "", "state"), ("MIGRATION", "BEGIN", key, 1)]
+        assert all("finalize" in str(reply) for reply in primary.execute_pipeline(requests))
     cluster.run_cluster("finalize-upgrade")
 
     # The log nodes remember the version without any data node of this release.

@@ -28,6 +28,9 @@ class RecordingProxy:
         self._port = self._server.server_address[1]
         self.seed_addresses = [f"{host}:{self._port}"]
 
+    def inspect_recording(self, recording: bytearray) -> None:
+        """Precedes the forwarding of new bytes. A ConnectionError closes the connection."""
+
     def list_recordings(self) -> list[bytes]:
         return [bytes(recording) for recording in self._recordings]
 
@@ -61,6 +64,7 @@ class RecordingProxy:
                     return
                 if sender is client:
                     recording += data
+                    self.inspect_recording(recording)
                     primary.sendall(data)
                 else:
                     client.sendall(data.replace(old_endpoint, new_endpoint))

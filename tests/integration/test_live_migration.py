@@ -183,6 +183,30 @@ def test_late_duplicates_of_a_load_change_nothing(
     assert_target_equals_source(cluster, standalone)
 
 
+class LatePieceProxy(RecordingProxy):
+    """Drops the first attempt to build a large value, and later delivers a piece of it."""
+
+    late_piece = None
+    is_delivered = False
+
+    def inspect_recording(self, recording):
+        if self.late_piece is None and recording.count(b"APPEND") == 2:
+            self.late_piece = recording[: recording.rindex(b"*", 0, recording.rindex(b"MIGRATION"))]
+            raise ConnectionError
+        if b"RENAME" in recording and not self.is_delivered:
+            self.is_delivered = True
+            self.replay_recordings([self.late_piece])
+
+
+def test_late_piece_of_an_abandoned_value_leaves_no_key(cluster, standalone, start_migration):
+    standalone.execute("SET", "large", "x" * 3_000_000)
+    with LatePieceProxy(cluster.wait_for_primary()["address"]) as proxy:
+        migration = start_migration(proxy, [standalone.address])
+        migration.wait_until_following()
+        assert proxy.is_delivered
+        migration.cut_over()
+
+
 def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_migration):
     def write_fields(key, indexes, deadline_ms):
         pairs = [item for index in indexes for item in (f"field {index}", index)]
