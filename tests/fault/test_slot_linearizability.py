@@ -35,7 +35,7 @@ def test_random_faults(start_cluster, record_property, seed, round_count, has_si
 
 @pytest.mark.soak
 @pytest.mark.parametrize("bug", ["bug_read_version_before_group", "bug_keep_expired_data_in_fork"])
-def test_deliberate_bug_is_found(start_cluster, bug):
+def test_checker_catches_deliberate_bug(start_cluster, bug):
     cluster = start_cluster(shard_count=3, site_delay_ms=3, **make_threshold_options(1, bug))
     with SlotChecker(cluster, seed=1) as checker:
         time.sleep(30)
