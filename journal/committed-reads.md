@@ -61,3 +61,5 @@ A command that mixes an old version of one key with a new version of another wou
 store detects that and has the command run again on the newest versions. A renamed container is shared by
 two entries and may have been changed under its new name, so its old name falls back to waiting. The
 property test checks every read against the model's state at the LSN that the reply waits for.
+
+The version before the result of a record group must not be read either, which 0.2.0 missed; see [random-thresholds.md](random-thresholds.md).

@@ -77,3 +77,5 @@ records a reply however late it arrives.
 | Messages | A build that commits on one site; a duplicate or late message | `test_pubsub.py` |
 | Lifetimes, slow scripts, users and restores under mixed faults | A changed value or deadline; a lost token; a remaining user; a wrong time | `test_mixed_faults.py` |
 | The benchmark's answers and audit | A changed value; keys that were rolled back | `tests/integration/test_bench_checks.py` |
+
+This checker searches each key alone. [random-thresholds.md](random-thresholds.md) adds one for operations that span keys.

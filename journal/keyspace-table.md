@@ -61,6 +61,21 @@ pair of runs): passing the size to `free`, which was 16% of the profile, and cou
 probe without a branch. A later finding was that g++ 12 deletes a function
 that only prefetches, which `prefetch_line()` now prevents.
 
+## One implementation for keys and containers
+
+Hashes, sets and sorted sets had a second implementation of this table. The key table is now a thin layer over that one, and a policy keeps
+the differences: the load factor, the branch-free probe, the arena and the deadline of a segment. It gains the merging of sparse segments.
+
+Instructions per operation under Callgrind, with 200,000 keys, before and after:
+
+| | Insert | Hit | Miss | Replace | Scan | Erase | Bytes per key |
+|---|---|---|---|---|---|---|---|
+| One table | 643, 574 | 122, 116 | 49, 47 | 93, 74 | 33, 32 | 165, 176 | 10.7, 10.7 |
+| 512 tables | 448, 447 | 115, 116 | 42, 48 | 80, 74 | 33, 32 | 147, 153 | 11.1, 10.9 |
+
+Operations on sets and sorted sets changed by -2% to +0.4%. Erasing, and a miss in a small table, cost up to 11 instructions more. With the containers' rule for shrinking and without inlining,
+erasing took 218. A branch for tables with one segment made that miss take 43, but added 3 to 6 instructions to lookups in large tables, and was dropped.
+
 ## Expiry
 
 A timer wheel or a heap costs 8 to 24 bytes per key, and most writes of the game refresh a deadline, which

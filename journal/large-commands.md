@@ -33,7 +33,7 @@ about 1 µs. Starting the search from a rank in the base, corrected twice by the
 
 There is only ever one layer. A second view clones the changes, and waits if they exceed 512 KiB. Stacked layers
 would never wait, but each would slow every read. The worker merges the changes back in small steps once the view is
-gone. If a `COPY` keeps the base for good, another thread clones it first.
+gone. If a `COPY` keeps the base for good, another thread clones it first. [stacked-layers.md](stacked-layers.md) supersedes the single layer.
 
 ## The commit
 
