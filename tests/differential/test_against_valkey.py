@@ -9,7 +9,7 @@ from differential.comparison import Comparison, connect_to_server, start_checked
 from differential.generator import CommandGenerator
 from differential.templates import TEMPLATES_BY_FAMILY
 from harness import LocalCluster, ValkeyCluster
-from harness.thresholds import make_threshold_options
+from harness.thresholds import FORKING_SEED, make_threshold_options
 
 # Data commands that no template generates.
 UNTESTED_COMMANDS = {
@@ -94,7 +94,7 @@ def test_cluster_agrees_after_replication_replay_and_snapshot(
 
 
 @pytest.mark.parametrize(
-    "seed", [1, *(pytest.param(seed, marks=pytest.mark.soak) for seed in range(2, 21))]
+    "seed", [FORKING_SEED, *(pytest.param(seed, marks=pytest.mark.soak) for seed in range(1, 20))]
 )
 def test_cluster_agrees_with_random_thresholds(
     start_cluster: Callable[..., LocalCluster], reference: ValkeyCluster, seed: int

@@ -5,7 +5,7 @@ import time
 import pytest
 from test_random_faults import SETTINGS, FaultInjector
 
-from harness.thresholds import make_threshold_options
+from harness.thresholds import FORKING_SEED, make_threshold_options
 from history.slot_checker import SlotChecker
 
 # Clients run for this long between two rounds of faults.
@@ -14,7 +14,7 @@ HEALTHY_DURATION_S = 1
 
 @pytest.mark.parametrize(
     "seed, round_count",
-    [(1, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in range(2, 14))],
+    [(FORKING_SEED, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in range(1, 14))],
 )
 @pytest.mark.parametrize("has_site_clients", [False, True], ids=["direct", "mixed"])
 def test_random_faults(start_cluster, record_property, seed, round_count, has_site_clients):
@@ -36,7 +36,9 @@ def test_random_faults(start_cluster, record_property, seed, round_count, has_si
 @pytest.mark.soak
 @pytest.mark.parametrize("bug", ["bug_read_version_before_group", "bug_keep_expired_data_in_fork"])
 def test_checker_catches_deliberate_bug(start_cluster, bug):
-    cluster = start_cluster(shard_count=3, site_delay_ms=3, **make_threshold_options(1, bug))
+    cluster = start_cluster(
+        shard_count=3, site_delay_ms=3, **make_threshold_options(FORKING_SEED, bug)
+    )
     with SlotChecker(cluster, seed=1) as checker:
         time.sleep(30)
         with pytest.raises(AssertionError, match="no order of the operations"):

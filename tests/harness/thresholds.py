@@ -4,6 +4,10 @@ from typing import Any
 
 from harness.paths import KEELKV_INSTRUMENTED
 
+# With this seed, a command with a few arguments stays on the worker, a MULTI block leaves it, and
+# every container that is not packed can be shared.
+FORKING_SEED = 20
+
 
 def make_threshold_options(seed: int, *enabled_points: str) -> dict[str, Any]:
     """Returns options of LocalCluster. `seed` selects the limits of src/base/threshold.h."""
