@@ -67,6 +67,8 @@ SCENARIOS = {
     "bench.pipeline=256,bench.arrival_interval=0.00025,bench.threads=6,bench.warmup=8,"
     "side.slots=0-255,side.players=20000,side.leaderboards=1,side.rate=160000,side.threads=1,"
     "side.connections=8,side.pipeline=256,side.arrival_interval=0.00005",
+    "bursts": "shards=6,bench.players=100000,bench.rate=100000,bench.connections=1200,"
+    "bench.pipeline=16,bench.arrival_interval=0.005",
     "mix64k": "shards=6,bench.workload=strings,bench.keys=8192,bench.value_bytes=65536",
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
