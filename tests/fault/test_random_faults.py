@@ -8,7 +8,7 @@ from functools import partial
 
 import pytest
 
-from harness import SITES
+from harness import KEELKV_INSTRUMENTED, SITES
 
 NODES = [f"{role}-{site}1" for site in SITES for role in ("data", "log")]
 SHARD_COUNTS = (5, 2, 4, 1, 3)
@@ -160,8 +160,12 @@ def test_random_faults_with_site_clients(start_cluster, start_load, seed, settin
     run_random_faults(cluster, start_load(cluster, has_site_clients=True), seed, 4, is_resharding)
 
 
-def test_random_faults_with_default_log_settings(start_cluster, start_load):
-    cluster = start_cluster(shard_count=3, settings=SETTINGS)
+def test_random_faults_with_async_journal_writes(start_cluster, start_load):
+    """On a busy machine, the log nodes would choose their journal threads instead."""
+    environment = {"KEELKV_ENABLE": "journal_force_async_io"}
+    cluster = start_cluster(
+        shard_count=3, settings=SETTINGS, executable=KEELKV_INSTRUMENTED, environment=environment
+    )
     run_random_faults(cluster, start_load(cluster), 4, 4, False)
 
 

@@ -15,6 +15,7 @@
 #include "log/client/peer_environment.h"
 #include "log/node/bulk_server.h"
 #include "log/node/file_deleter.h"
+#include "log/node/interrupt_core_monitor.h"
 #include "log/node/node_metrics.h"
 #include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
@@ -51,7 +52,8 @@ class LogNode final : private Endpoint {
         node_(node),
         context_(std::move(context)),
         loop_({.should_pin_thread = configuration.cluster.pin_threads}),
-        executor_(loop_, {configuration.log.max_concurrent_syncs}),
+        executor_(loop_, {configuration.log.max_concurrent_syncs,
+                          [this] { return interrupt_cores_.are_cores_idle(); }}),
         environment_(loop_, context_),
         tick_timer_(loop_, [this] { tick(); }),
         signal_watcher_(loop_, {SIGTERM, SIGINT, SIGHUP},
@@ -323,6 +325,7 @@ class LogNode final : private Endpoint {
   std::unique_ptr<FileSystem> file_system_;
   std::optional<FileDeleter> deleter_;
   std::shared_ptr<RestartProof> proof_;
+  InterruptCoreMonitor interrupt_cores_;
   ThreadDiskExecutor executor_;
   std::unique_ptr<DiskStorage> storage_;
   PeerEnvironment environment_;

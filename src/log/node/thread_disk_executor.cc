@@ -21,10 +21,10 @@ Duration read_file_time() {
 
 ThreadDiskExecutor::ThreadDiskExecutor(io::EventLoop& loop, const Options& options)
     : loop_(loop),
+      should_use_async_io_(options.should_use_async_io),
       pools_{io::ThreadPool("journal", options.max_concurrent_syncs),
              io::ThreadPool("writeback", 1), io::ThreadPool("segment-read", kReadThreadCount),
              io::ThreadPool("large-entry", kLargeEntryThreadCount)} {
-  if (!options.uses_async_io) return;
   if (auto writer = AsyncWriter::create(loop, options.max_concurrent_syncs)) {
     async_writer_ = *std::move(writer);
   } else {
@@ -34,24 +34,17 @@ ThreadDiskExecutor::ThreadDiskExecutor(io::EventLoop& loop, const Options& optio
 
 void ThreadDiskExecutor::submit_journal_write(File& file, std::uint64_t offset,
                                               std::string_view bytes, WriteCallback callback) {
-  const MonotonicTime start_time = MonotonicClock::now();
-  callback = [this, start_time, report = std::move(callback)](Status status) mutable {
-    const MonotonicTime now = MonotonicClock::now();
-    path_policy_.record_write(now - start_time, now);
-    report(std::move(status));
-  };
   const std::optional<int> descriptor = file.get_descriptor();
   // A write that changes the modification time may wait for the file system's own journal. XFS
   // refuses such a write under RWF_NOWAIT, but ext4 would block.
   const Duration file_time = read_file_time();
   const bool changes_file_time = std::exchange(journal_modification_time_, file_time) != file_time;
-  if (!async_writer_ || !descriptor || changes_file_time ||
-      !path_policy_.should_use_async_io(start_time)) {
+  if (!async_writer_ || !descriptor || changes_file_time || !should_use_async_io_()) {
     return DiskExecutor::submit_journal_write(file, offset, bytes, std::move(callback));
   }
   async_writer_->submit_write(
       *descriptor, offset, bytes,
-      [this, &file, offset, bytes, start_time,
+      [this, &file, offset, bytes, start_time = MonotonicClock::now(),
        callback = std::move(callback)](std::int64_t result) mutable {
         if (std::cmp_equal(result, bytes.size())) {
           sync_latency_.record((MonotonicClock::now() - start_time).count());

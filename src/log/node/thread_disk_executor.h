@@ -3,7 +3,6 @@
 #include "base/histogram.h"
 #include "io/thread_pool.h"
 #include "log/node/async_writer.h"
-#include "log/node/journal_path_policy.h"
 #include "log/storage/disk_executor.h"
 
 namespace keelkv::log {
@@ -13,8 +12,9 @@ class ThreadDiskExecutor final : public DiskExecutor {
  public:
   struct Options {
     std::size_t max_concurrent_syncs = 1;
-    // The loop submits journal writes itself, unless the kernel might block it or refuses AIO.
-    bool uses_async_io = true;
+    // While this returns true, the loop submits journal writes itself, unless the kernel might
+    // block it or refuses AIO.
+    std::function<bool()> should_use_async_io;
   };
 
   ThreadDiskExecutor(io::EventLoop& loop, const Options& options);
@@ -30,7 +30,7 @@ class ThreadDiskExecutor final : public DiskExecutor {
   io::EventLoop& loop_;
   Histogram sync_latency_;
   std::unique_ptr<AsyncWriter> async_writer_;
-  JournalPathPolicy path_policy_;
+  const std::function<bool()> should_use_async_io_;
   Duration journal_modification_time_{};
   std::array<io::ThreadPool, kDiskQueueCount> pools_;
 };

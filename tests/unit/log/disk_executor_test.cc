@@ -53,7 +53,7 @@ class DiskExecutorTest : public testing::TestWithParam<bool> {
       std::filesystem::temp_directory_path() / ("keelkv-" + generate_random_hex(8));
   std::unique_ptr<FileSystem> file_system_ = open_data_directory(directory_).value();
   io::EventLoop loop_;
-  ThreadDiskExecutor executor_{loop_, {kConcurrentWriteCount, GetParam()}};
+  ThreadDiskExecutor executor_{loop_, {kConcurrentWriteCount, [] { return GetParam(); }}};
 };
 
 TEST_P(DiskExecutorTest, WritesEveryBlockAtItsOffset) {
