@@ -1,5 +1,7 @@
 # Sending appends at once, or pacing them
 
+Superseded: appends and syncs are no longer deferred ([commit-path.md](commit-path.md)). Commit bce800a has these mechanisms.
+
 ## Problem
 
 At the target load a shard writes every 0.2 ms, so an entry rarely holds more than one record. Each

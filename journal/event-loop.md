@@ -1,5 +1,7 @@
 # Event loop: epoll or io_uring, sleeping or polling
 
+The io_uring backend was later removed ([commit-path.md](commit-path.md)). Commit bce800a has it.
+
 ## Problem
 
 An unpipelined request costs about 10 µs, of which execution is under 1 µs. The rest is the kernel's

@@ -1,5 +1,7 @@
 # Reading unpipelined requests in batches
 
+Superseded: input batching was removed ([commit-path.md](commit-path.md)). Commit bce800a has it. The sections on polling and on the number of workers still apply.
+
 ## Problem
 
 At 28,000 unpipelined requests/s, a worker ran an iteration for nearly every request, each with a wake-up and messages to log nodes.

@@ -1,5 +1,7 @@
 # The log node's storage
 
+The choices of one sync in flight and of the journal thread are superseded by [journal-writes.md](journal-writes.md).
+
 ## Problem
 
 A log node takes the appends of 64 to 512 logs, and every acknowledgement needs a sync. Measurements

@@ -1,5 +1,7 @@
 # Moving shard copies between workers
 
+Superseded: the mechanism was removed ([commit-path.md](commit-path.md)). Commit bce800a has it.
+
 ## Problem
 
 A copy got its worker from its expected role, and kept it. One shard can take ten times the mean load, and a failover

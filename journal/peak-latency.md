@@ -1,5 +1,7 @@
 # Write p99 at the peak
 
+This work continues in [commit-path.md](commit-path.md), and the regression at the end is explained in [saturated-shard.md](saturated-shard.md).
+
 ## Problem
 
 At 1.8 million operations/s on 64 shards, write p99 was 16 ms against a limit of about 3.8, although

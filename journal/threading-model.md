@@ -1,5 +1,7 @@
 # Threading model
 
+The rule for offloading sockets is superseded by [saturated-shard.md](saturated-shard.md).
+
 ## Problem
 
 One worker owns a shard copy, so that its data needs no locks. An unpipelined request costs that

@@ -61,7 +61,6 @@ struct ClusterSettings {
 // [log]
 struct LogSettings {
   ReadMode read_mode = ReadMode::kConfirmed;
-  Duration min_confirmation_interval = 150us;  // A worker confirms reads at most this often.
   Duration lease_duration = 300ms;
   Duration min_lease_duration = 120ms;  // A node whose renewals are on time requests this.
   Duration worker_stall_timeout = 5s;   // A worker that is stalled for longer loses its leases.

@@ -35,7 +35,6 @@ void read_log(TableReader& reader, LogSettings& settings) {
                      {{"confirmed", ReadMode::kConfirmed},
                       {"lease", ReadMode::kLease},
                       {"quorum", ReadMode::kQuorum}});
-  reader.read_duration("min_confirmation_interval", settings.min_confirmation_interval, 0ms);
   Duration lease_duration{};
   reader.read_duration("lease_duration", lease_duration, 50ms);
   if (lease_duration != Duration::zero()) {

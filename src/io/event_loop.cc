@@ -13,10 +13,12 @@ namespace {
 
 // A poll of the urgent streams costs about a microsecond.
 constexpr Duration kUrgentPollInterval = 40us;
-// After sending for this long, the loop reads input again. Otherwise clients that wait for their
-// replies form one group, which is read, committed and answered in turn while the other stages
-// idle.
-constexpr Duration kMaxSendDuration = 300us;
+// A worker's loop sends for at most this multiple of the time that the iteration spent on input,
+// but for at least kMinSendDuration. Otherwise clients that wait for their replies form one group,
+// which is read, committed and answered in turn while the other stages idle
+// (journal/saturated-shard.md).
+constexpr int kSendDurationFactor = 2;
+constexpr Duration kMinSendDuration = 100us;
 // A single stall counts for at most this long toward the mean delay.
 constexpr Duration kMaxDelayWeight = 1ms;
 constexpr Duration kMaxDelay = 10ms;
@@ -109,11 +111,14 @@ void EventLoop::stop() {
 
 void EventLoop::flush_streams() { backend_->flush_sockets(); }
 
+void EventLoop::flush_urgent_streams() { backend_->flush_urgent_sockets(); }
+
 void EventLoop::run_iteration(MonotonicTime deadline) {
   ++iteration_index_;
   flushed_count_ = 0;
   hooks_.splice(hooks_.end(), next_iteration_hooks_);
-  const bool is_idle = !wait_for_events(deadline) && hooks_.empty() && !mailbox_->has_tasks_;
+  const bool is_idle = !wait_for_events(deadline) && hooks_.empty() && !mailbox_->has_tasks_ &&
+                       backend_->get_unflushed_count() == 0;
   const bool has_unreported_events = backend_->may_have_unreported_events();
   const MonotonicTime start_time = get_busy_since();
   MonotonicTime now = start_time;
@@ -128,7 +133,7 @@ void EventLoop::run_iteration(MonotonicTime deadline) {
   run_timers();
   run_hooks();
   finish_phase(statistics_.execute_duration);
-  send_output();
+  send_output(std::max(kSendDurationFactor * (now - start_time), kMinSendDuration));
   finish_phase(statistics_.send_duration);
 
   const bool is_overloaded = has_unreported_events || !next_iteration_hooks_.empty();
@@ -219,21 +224,21 @@ void EventLoop::run_hooks() {
 
 // Sending takes most of a busy iteration. Replies that urgent input releases meanwhile need not
 // wait for the next iteration, and often share a send with their stream's other output.
-void EventLoop::send_output() {
+void EventLoop::send_output(Duration max_duration) {
   if (!options_.should_poll_urgent_streams) {
     backend_->flush_sockets();
     return backend_->notify_sockets();
   }
   backend_->flush_urgent_sockets();
   MonotonicTime now = MonotonicClock::now();
-  for (const MonotonicTime deadline = now + kMaxSendDuration; now < deadline;
-       now = MonotonicClock::now()) {
+  for (MonotonicTime deadline = now + max_duration; now < deadline; now = MonotonicClock::now()) {
     if (now - urgent_poll_time_ >= kUrgentPollInterval) {
       urgent_poll_time_ = now;
       if (backend_->wait_for_urgent_events({})) {
         backend_->dispatch_events();
         run_hooks();
         backend_->flush_urgent_sockets();
+        deadline += MonotonicClock::now() - now;
       }
     }
     if (!backend_->flush_next_socket()) break;
@@ -246,7 +251,7 @@ void EventLoop::run_background_jobs(bool is_idle) {
   while (std::exchange(is_idle, false) ? background_scheduler_.run_idle_quantum()
                                        : background_scheduler_.run_guaranteed_quantum()) {
     run_hooks();
-    send_output();
+    send_output(kMinSendDuration);
   }
 }
 

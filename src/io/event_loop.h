@@ -162,8 +162,9 @@ class EventLoop {
   const Histogram& get_iteration_durations() const { return iteration_durations_; }
   std::uint64_t get_iteration_index() const { return iteration_index_; }
 
-  // Sends all stream output now instead of at the end of the iteration. Runs no callback.
+  // These send output now instead of at the end of the iteration, and run no callback.
   void flush_streams();
+  void flush_urgent_streams();
 
   BackgroundScheduler& get_background_scheduler() { return background_scheduler_; }
 
@@ -182,7 +183,7 @@ class EventLoop {
   void run_posted_tasks();
   void run_timers();
   void run_hooks();
-  void send_output();
+  void send_output(Duration max_duration);
   void record_delay(MonotonicTime start_time, MonotonicTime end_time, bool has_input_left);
   void run_background_jobs(bool is_idle);
 

@@ -118,7 +118,7 @@ void RequestScheduler::run_ready_sessions(Duration max_duration) {
 // yet to execute. After a short slice it instead shares a write with the appends.
 void RequestScheduler::start_confirmation() {
   log::LogClient& log_client = ready_sessions_.front().get_port().get_worker().get_log_client();
-  if (log_client.send_confirmation_requests()) loop_.flush_streams();
+  if (log_client.send_confirmation_requests()) loop_.flush_urgent_streams();
 }
 
 void RequestScheduler::run_keyless_sessions() {

@@ -19,7 +19,6 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
           .site = node.self.site,
           .machine_id = config::get_machine_id(node.self),
           .read_mode = settings.read_mode,
-          .min_confirmation_interval = settings.min_confirmation_interval,
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,
           .min_append_interval = settings.min_append_interval,

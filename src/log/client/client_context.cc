@@ -110,7 +110,7 @@ MonotonicTime ClientContext::poll_confirmation_requests(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [connection, channel] : confirmation_channels_) {
     if (!channel.has_unsent_request() || !is_connected(connection)) continue;
-    const MonotonicTime send_time = channel.get_next_send_time(options_.min_confirmation_interval);
+    const MonotonicTime send_time = channel.get_next_send_time();
     // A request costs no system call if it shares a write with an append.
     if (now >= send_time || environment_.get_queued_bytes(connection) > 0) {
       send_confirmation_request(connection, channel);

@@ -21,8 +21,8 @@ void ConfirmationChannel::request_round(ReadRound round, ShardId shard_id) {
   }
 }
 
-MonotonicTime ConfirmationChannel::get_next_send_time(Duration min_interval) const {
-  return last_send_time_ + (is_request_in_flight() ? kRetryDelay : min_interval);
+MonotonicTime ConfirmationChannel::get_next_send_time() const {
+  return is_request_in_flight() ? last_send_time_ + kRetryDelay : MonotonicTime::min();
 }
 
 void ConfirmationChannel::record_request(const ConfirmationRequest& request) {

@@ -17,7 +17,7 @@ class ConfirmationChannel {
   void request_round(ReadRound round, ShardId shard_id);
   bool has_unsent_request() const { return requested_round_ > sent_round_; }
   // Returns when the next request may be sent by itself. It may always accompany other output.
-  MonotonicTime get_next_send_time(Duration min_interval) const;
+  MonotonicTime get_next_send_time() const;
   void record_request(const ConfirmationRequest& request);
 
   // Returns the time from which the node counts as too slow to wait for, unless it answers before.

@@ -21,14 +21,12 @@ struct LogClientOptions {
   std::string site;       // Followers prefer the member in this site.
   MachineId machine_id = 0;
   ReadMode read_mode = ReadMode::kConfirmed;
-  // A confirmation request that accompanies no append is sent at most this often.
-  Duration min_confirmation_interval{};
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
   // The client sends appends at most this often, for all its sessions at once. At the peak, 300 us
   // saves about 5% of the log nodes' CPU time. Off because it adds up to as much latency; turn it
-  // on where CPU time matters more. See journal/append-pacing.md.
+  // on where CPU time matters more. See journal/commit-path.md.
   Duration min_append_interval{};
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
   // Committed entries that a leader keeps for a member that lags.
