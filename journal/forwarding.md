@@ -65,4 +65,9 @@ The simulator's existing checks were reused with gateway clients, and a client w
   | `bug_skip_final_replies` | A simulated client was woken before any further message was handled | A tenth of the wakeups are late. Found in seed 30. |
   | `bug_ignore_log_gap` | In 300 seeds, the timeout always came before a snapshot was loaded | A scenario of its own. Found in seed 2. |
 
+- A gateway that opened a stream to its own copy during a handover kept it forever, and refused every request until that copy led again. Reading the code and a fault test on real processes found
+  this, and 1,500 seeds had not: the simulator required only that *some* client could write after the faults. It now requires an active stream of every gateway.
+- Bugs that the random faults needed up to 173 seeds for now run in a scenario of handovers with lost replies, which finds each within seven seeds.
 - The simulator cannot see the I/O layer, and the first runs on real processes crashed twice there: a channel that moved to a worker lacked its version state, and flow control paused the socket that a forwarded session does not have.
+  The gateway resent that request to each successor, and so crashed all three copies. A request is now refused after three resends without progress. That bounds its wait,
+  but does not protect the copies: a lower limit would turn a failover that is soon followed by a handover into errors, and stock clients retry a refusal anyway.

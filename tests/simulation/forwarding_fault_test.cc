@@ -173,7 +173,7 @@ constexpr Bug kBugs[] = {
     {"bug_read_before_released_write", run_gateway_workload},
     {"bug_release_early_reply_at_once", run_gateway_workload},
     {"bug_read_before_offered_record", run_gateway_workload},
-    {"bug_repeat_read_too_early", run_gateway_behind_trimmed_log},
+    {"bug_repeat_read_too_early", run_gateway_workload},
     {"bug_repeat_read_before_carried_reply", run_handovers_with_lost_replies},
     {"bug_repeat_read_before_forked_write", run_handovers_with_lost_replies},
     {"bug_commit_fork_after_fence", run_handovers_with_lost_replies},

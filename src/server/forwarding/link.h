@@ -58,7 +58,7 @@ class Link {
  protected:
   // Passes the items since the last call to `send_frame(std::string_view)`.
   template <typename SendFrame>
-  void flush_items(SendFrame send_frame) {
+  void flush_items(const SendFrame& send_frame) {
     if (output_.empty()) return;
     // A transport within the process may call send_item() meanwhile.
     output_.swap(sent_frame_);

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
+#include "base/injection.h"
 #include "shard/receipt.h"
+#include "support/scripted_port.h"
 
 namespace keelkv::server {
 namespace {
@@ -77,6 +80,62 @@ TEST_F(LinkTest, LargePayloadWaitsWhileSmallOnesPass) {
   gateway_end.set_queued_bytes(0);
   EXPECT_THAT(gateway.events, ElementsAre("room"));
   EXPECT_TRUE(gateway_end.has_room(kMaxChunkBytes));
+}
+
+// A stream to a primary is open.
+struct PrimaryStreamTest : testing::Test {
+  PrimaryStreamTest() { exchange_frames(); }
+  ~PrimaryStreamTest() override { injection_handler = nullptr; }
+
+  void send_increment(const std::string& user_name) {
+    gateway_end.send_item(number, {ItemType::kSessionState, 0, 1, 0,
+                                   encode(SessionState{.user_name = user_name, .address = {}})});
+    gateway_end.send_item(number, {ItemType::kRequests, 0, 1, 0, "INCR k\r\n"});
+    ASSERT_TRUE(primary_end.handle_frame(gateway_end.take_frame()));
+  }
+
+  void exchange_frames() {
+    ASSERT_TRUE(primary_end.handle_frame(gateway_end.take_frame()));
+    node.run_until_idle();
+    ASSERT_TRUE(gateway_end.handle_frame(primary_end.take_frame()));
+  }
+
+  // Returns whether a request that arrives in the primary's next term is logged.
+  bool try_write_in_next_term() {
+    node.copy.session->depose();
+    node.copy.session->become_leader();
+    const Lsn lsn = node.copy.shard.get_applied_lsn();
+    send_increment("default");
+    exchange_frames();
+    return node.copy.shard.get_applied_lsn() > lsn;
+  }
+
+  ScriptedPort node;
+  TestReceiver gateway;
+  TestLink gateway_end;
+  TestLink primary_end{
+      [this](Link& link, StreamNumber new_number, ShardId, const StreamRequest& request) {
+        return node.port.get_primary_streams().accept_stream(link, new_number, request);
+      }};
+  const StreamNumber number = gateway_end.open_stream(0, {"gateway", "b"}, gateway);
+};
+
+TEST_F(PrimaryStreamTest, EndsWithItsTerm) { EXPECT_FALSE(try_write_in_next_term()); }
+
+TEST_F(PrimaryStreamTest, DeliberateBugKeepsItAcrossTerms) {
+  injection_handler = [](std::string_view name) { return name == "bug_keep_stream_across_terms"; };
+  EXPECT_TRUE(try_write_in_next_term());
+}
+
+TEST_F(PrimaryStreamTest, RefusesOnlyAUserThatItsConfirmedTableLacks) {
+  send_increment("deleted");
+  EXPECT_EQ(node.port.find_client(std::uint64_t{1} << 32)->get_request_state(),
+            RequestState::kAuthorizing);
+  exchange_frames();
+  EXPECT_THAT(gateway.events.back(), testing::StartsWith("-NOAUTH"));
+  send_increment("default");
+  exchange_frames();
+  EXPECT_EQ(gateway.events.back(), ":1\r\n");
 }
 
 TEST(Receipts, HaveTheDocumentedEncoding) {
