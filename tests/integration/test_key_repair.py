@@ -6,8 +6,10 @@ import time
 
 import pytest
 
-from harness import KEELKV, ReplyError, compute_slot
+from harness import KEELKV, Connection, ReplyError, compute_slot
 from harness.backup import format_time, run_backup, run_backup_once, run_tool, wait_until_archived
+from harness.client_sites import get_site_addresses
+from harness.large_values import fill_sorted_set
 from harness.processes import read_resident_bytes
 from harness.recording_proxy import RecordingProxy
 from test_import_export import DEADLINE_MS, LIBRARY, assert_same_data, read_cluster
@@ -201,6 +203,21 @@ def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive
         repair_keys(archive, cluster, repair_time, "--hash-tag", "p")
         assert primary.execute(*purchase) == "OK"
         assert primary.execute("MGET", "{p}:gold", "{p}:sword") == ["0", "1"]
+
+
+def test_history_and_repair_read_the_records_of_forwarded_writes(cluster, archive):
+    with Connection(get_site_addresses(cluster, "b")[0]) as client:
+        client.execute("SET", "{p}:gold", 100)
+        fill_sorted_set(client, "{p}:board", 50_000)
+        client.execute("ZUNIONSTORE", "{p}:next", 1, "{p}:board", "WEIGHTS", 2)
+        repair_time = record_time()
+        client.execute("DEL", "{p}:gold", "{p}:next")
+        run_backup_once(cluster, archive)
+        assert len(read_history(archive, "--key", "{p}:gold")) == 2
+        assert "large command" in read_descriptions(archive, "--key", "{p}:next")[0]
+        repair_keys(archive, cluster, repair_time, "--hash-tag", "p")
+        commands = [("GET", "{p}:gold"), ("ZCARD", "{p}:next")]
+        assert client.execute_pipeline(commands) == ["100", 50_000]
 
 
 def test_history_and_repair_follow_a_key_through_resharding(cluster, archive):
