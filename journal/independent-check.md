@@ -198,6 +198,11 @@ That protected the log nodes' disks a second time, since they ignore holds when 
 while a round hangs. Two limits remain. A finite disk must eventually choose between a gap and refusing writes. And a log node cannot
 tell a silent archiver from one that was removed, so it trims after 60 s; a second archiver on another machine covers that.
 
+**`DBSIZE` on an isolated replica: fixed.** `DBSIZE` and `CLUSTER COUNTKEYSINSLOT` now follow the rule of every other replica read. If a deadline
+may have passed that the logged watermark has not reached, they wait for the log and then refuse. A replica does not delete, so it sweeps without
+deleting to learn its earliest deadline. Without any fault, the primary and its replicas still count a key until the sweep deletes it, as Valkey does.
+An exact count would visit every key that has a deadline, or [add an index to every session refresh](expiry.md#keys).
+
 ### Review of the test edits since 9d4fcc2
 
 | Edit | Verdict |
