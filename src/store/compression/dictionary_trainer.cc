@@ -16,16 +16,16 @@ namespace keelkv::store {
 namespace {
 
 // journal/compression.md compares other sizes.
-constexpr std::size_t kDictionaryBytes = 32 * kKiB;
-constexpr Threshold kSampleBytes{"dictionary_sample_bytes", 512 * kKiB, 2 * kKiB, 16 * kKiB};
+constexpr std::size_t kDictionaryBytes = 64 * kKiB;
+constexpr Threshold kSampleBytes{"dictionary_sample_bytes", kMiB, 2 * kKiB, 16 * kKiB};
 constexpr std::size_t kMaxBytesPerSample = 16 * kKiB;
-constexpr std::size_t kSkippedBytesPerSampleByte = 128;
+constexpr std::size_t kSkippedBytesPerSampleByte = 64;
 // The new and the current dictionary are compared on one in this many samples, which training
 // omits.
 constexpr std::size_t kSamplesPerTestSample = 5;
 constexpr double kMaxAdoptedSizeRatio = 0.93;
 
-constexpr std::size_t kMaxGroupCount = 48;
+constexpr std::size_t kMaxGroupCount = 32;
 constexpr std::size_t kMinKeyCountOfGroup = 32;
 constexpr std::size_t kMaxCountedPatternCount = 4096;
 // Old values keep their dictionaries. With this many, no more are trained.
