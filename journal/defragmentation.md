@@ -104,3 +104,7 @@ tries the unhashed name, for tokens of earlier releases.
 
 At the limit, a command that cannot add data may store its token. Omitting the token instead would let a resent `LPOP`
 remove a second element. The cost is that such tokens can grow past the limit until they expire.
+
+## Later changes
+
+Client buffers no longer count against writes, and values that keys share now move. See [memory-budget.md](memory-budget.md).

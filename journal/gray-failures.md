@@ -56,3 +56,27 @@ command without its epoch, which is the field that makes a real primary ignore i
 - Other processes that compete for the workers' cores, as long as the kernel still wakes the mostly idle
   lease thread on time. CPU quotas and a hypervisor's steal do stop that thread.
 - A slow disk moves no primary. The quorum hides one, and [lagging-members.md](lagging-members.md) moves its member.
+
+## Noisy machines
+
+On [separate machines](separate-machines.md), the rule above made 112 handovers in 30 minutes without an injected fault. No delays were
+recorded, so the cause is a hypothesis: every guest stalls now and then, and with enough nodes and windows, four bad windows of one copy
+coincide with four quiet ones of another. The successor then stalls just as often. The simulator reproduces such handovers when every data node
+stops for 20 to 40 ms about once in 1.25 s.
+
+| Option | Objection |
+|---|---|
+| Observe for longer, or raise the margin | A real fault would be left later, and 5% loss not at all. |
+| Compare mean delays only | Loss hardly moves a mean. |
+| Also compare with the successor's usual stalls | Chosen. |
+
+A copy now becomes slow only if the old rule holds for some other copy, and so does one of these:
+
+- Its typical delay, the median of five windows' means, is 8 ms above that copy's. Most requests would gain.
+- The old rule also holds against that copy's *usual peak*, the sixth slowest of its last 150 windows. The tail would gain.
+
+In ten simulated minutes of that noise, the old rule hands over at least four times, and the new one never. The four real faults
+are still left within 3 s on quiet machines. The delay and the starved CPU are left within 3 s on noisy ones too.
+
+Loss on a noisy cluster no longer moves a primary unless its stalls are three times the usual ones. A burst of 2 s on one otherwise quiet machine
+still does, because it cannot be told from the start of a fault. The run on separate machines was not repeated.

@@ -176,7 +176,7 @@ the firing of alerts were not tried again. The advice for Lettuce and redis-rs h
 | Revocation takes up to 10 s on a node that is cut off | A partition | A deleted user keeps reading from that replica |
 | `KEELKV AUTH` takes the last known password | A restart while cut off | A disabled user was accepted, for diagnosis only |
 | A failover ends a move's wait for readers | A crash during a resharding | `KEYS`, `SCAN` or `DBSIZE` over all shards can miss or repeat keys without an error. [Fixed](keyless-commands.md#readers-across-a-failover). |
-| A copy applies every committed write | A node is unreachable while its shards grow | It can exceed `max_memory` |
+| A copy applies every committed write | A node is unreachable while its shards grow | It can exceed `max_memory`. [Fixed](returning-copies.md). |
 | Trims wait for a backup for 60 s | The archive is unreachable for longer | A reported gap |
 | `DBSIZE` counts a key until it is deleted | A partition | The isolated replica counted two expired keys, as did `CLUSTER COUNTKEYSINSLOT` |
 | Stock clients resend | A crash | A write without a token applies twice |

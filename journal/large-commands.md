@@ -109,3 +109,8 @@ is the kernel clearing new pages.
 
 A slot move of 10 million members still takes over 20 s:
 each member passes through the target's worker with an undo record, and 256 KiB are in flight at a time.
+
+## Later changes
+
+The checks of free memory became [reservations](memory-budget.md), also [on other nodes](remote-reservations.md), and the thread pools are
+now [shared fairly](background-fairness.md).

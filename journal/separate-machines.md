@@ -151,4 +151,4 @@ The same cluster then ran three more tests. A p99 here is a client's over the wh
 | Power loss of all 30 servers at the peak, at commit bf9572c, which has two journal writes in flight | They restarted 5 s later. The clients' write gaps were 9.8-14.5 s. |
 
 **The controller moves primaries too readily on these machines.** In the 30 minutes it moved 58 away from a node that reached the log nodes several times more slowly than another, and later moved them back: 112 handovers
-without an injected fault. They cost no request. The guests share their hosts, so some of that slowness is real, but whether the handovers lowered any latency was not measured.
+without an injected fault. They cost no request. The guests share their hosts, so some of that slowness is real, but whether the handovers lowered any latency was not measured. [The rule has since changed](gray-failures.md#noisy-machines).

@@ -8,6 +8,7 @@
 
 #include "base/injection.h"
 #include "store/database_state.h"
+#include "store/fork.h"
 
 namespace keelkv::store {
 namespace {
@@ -70,6 +71,26 @@ class DefragmenterTest : public testing::Test {
   Database database_;
   Lsn lsn_ = 0;
 };
+
+TEST_F(DefragmenterTest, BaseOfACopyMovesOnlyWhileNoForkSharesIt) {
+  create_key(0, {.type = ValueType::kHash, .element_count = 5000, .element_bytes = 100});
+  write_key(64, [](Transaction& transaction, Key& key) {
+    transaction.copy_key(transaction.open("{0}0"), key);
+  });
+  const auto count_moved_bytes = [this] {
+    Defragmenter defragmenter(Relocator::Policy::kEverything);
+    while (defragmenter.run_step(database_)) {
+    }
+    return defragmenter.take_moved_bytes();
+  };
+  EXPECT_GT(count_moved_bytes(), 500'000U);
+  {
+    const std::array keys{KeyName{get_key_slot("{0}0"), "{0}0"}};
+    const Fork fork(database_, keys);
+    EXPECT_LT(count_moved_bytes(), kKiB);
+  }
+  EXPECT_GT(count_moved_bytes(), 500'000U);
+}
 
 TEST_F(DefragmenterTest, EntryStaysWhileAnUndoRecordPointsToIt) {
   write_key(0, [](Transaction& transaction, Key& key) { transaction.set_string(key, "value"); });
