@@ -80,3 +80,15 @@ are still left within 3 s on quiet machines. The delay and the starved CPU are l
 
 Loss on a noisy cluster no longer moves a primary unless its stalls are three times the usual ones. A burst of 2 s on one otherwise quiet machine
 still does, because it cannot be told from the start of a fault. The run on separate machines was not repeated.
+
+## A primary that saturates its own link
+
+A bulk load of 80 MB/s per shard on 44 machines caused 19 handovers in 110 s. The lease thread has its own connections but not its own
+link, so whichever node led looked slow, which the first section had assumed impossible. Six of the handovers failed after an outage of 200 ms:
+with records of 4.5 KB, a successor within 100,000 records of its primary could be 450 MB behind. Each was repeated after 5 s.
+
+- If the successor of a slow primary is itself slow within 5 s, or the same handover is needed again, the shard's interval between
+  handovers doubles, up to 320 s. In the unit test, 110 s then have four or five handovers, where the fixed interval allows 22. A handover that helps changes no interval.
+- A successor may be 16 MiB behind, by the log's mean record size, plus 300 ms of the primary's commands for the age of the two reports.
+
+That load was not repeated either.

@@ -7,6 +7,19 @@ namespace {
 
 // Two reports can be 250 ms apart, so a current replica of a hot shard appears this far behind.
 constexpr Lsn kMaxHandoverLagRecords = 100'000;
+// A replica replays this much in less time than an election may take.
+constexpr std::uint64_t kMaxHandoverLagBytes = 16 * kMiB;
+
+// Large records lower the limit, to what the time between the two reports can explain.
+std::uint64_t compute_max_handover_lag(const CopyStatus& primary) {
+  constexpr double kReportSkewSeconds = 0.3;
+  const std::uint64_t record_count =
+      primary.commit_lsn - std::min(primary.trim_lsn, primary.commit_lsn);
+  const std::uint64_t record_bytes = primary.log_bytes / (record_count + 1) + 1;
+  return std::min<std::uint64_t>(
+      kMaxHandoverLagRecords,
+      kMaxHandoverLagBytes / record_bytes + kReportSkewSeconds * primary.commands_per_second);
+}
 
 }  // namespace
 
@@ -89,7 +102,7 @@ bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary
   const CopyStatus* copy = find_copy(node, primary.shard_id);
   return copy != nullptr && is_available(node) && copy->role == CopyRole::kReplica &&
          !copy->is_stalled && count_voting_members(*copy) >= log::kQuorumSize &&
-         copy->applied_lsn + kMaxHandoverLagRecords >= primary.commit_lsn;
+         copy->applied_lsn + compute_max_handover_lag(primary) >= primary.commit_lsn;
 }
 
 std::size_t count_voting_members(const CopyStatus& copy) {

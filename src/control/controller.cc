@@ -17,8 +17,6 @@ constexpr Duration kStepDelay = 2ms;
 constexpr std::size_t kMaxQueuedRequests = 4096;
 constexpr std::size_t kMaxRunningLogOperations = 64;
 constexpr std::size_t kMaxHandoversPerStep = 16;
-// Bounds the outage that a successor which keeps failing to take over can cause.
-constexpr Duration kMinHandoverInterval = 5s;
 
 // Describes a change that the planner made to `map`, for the operator.
 void log_planned_change(const ClusterMap& map, const MapChange& change) {
@@ -198,22 +196,19 @@ log::LogClient::StatusCallback Controller::begin_operation(const LogOperation& o
 }
 
 void Controller::send_commands(const PlanningInput& input) {
-  std::erase_if(handover_times_, [&input](const auto& entry) {
-    return input.now - entry.second >= kMinHandoverInterval;
-  });
   std::size_t handover_count = 0;
   for (const CopyCommand& command : plan_copy_commands(dependencies_.system_log.get_map(), input)) {
     if (const auto* handover = std::get_if<HandOver>(&command.operation)) {
+      const bool is_slow = dependencies_.view.is_copy_slow(command.node, command.shard_id);
       if (handover_count == kMaxHandoversPerStep ||
-          !handover_times_.emplace(command.shard_id, input.now).second) {
+          !handover_backoff_.try_start_handover(
+              command.shard_id, {command.node, handover->successor_node, is_slow}, input.now)) {
         continue;
       }
       ++handover_count;
       log_info("controller: handing shard {} over from {} to {}{}", command.shard_id, command.node,
                handover->successor_node,
-               dependencies_.view.is_copy_slow(command.node, command.shard_id)
-                   ? ", which reaches the log nodes several times faster"
-                   : "");
+               is_slow ? ", which reaches the log nodes several times faster" : "");
     }
     dependencies_.host.send_command(command);
   }

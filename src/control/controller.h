@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "control/handover_backoff.h"
 #include "control/messages.h"
 #include "control/planning/map_editor.h"
 #include "control/shared_state_policy.h"
@@ -61,7 +62,7 @@ class Controller {
   std::deque<std::pair<ControllerRequest, RequestCallback>> requests_;
   std::set<LogOperation> running_operations_;
   std::set<ShardId> created_logs_;
-  std::map<ShardId, MonotonicTime> handover_times_;
+  HandoverBackoff handover_backoff_;
   MonotonicTime next_step_time_ = MonotonicTime::max();
   // Callbacks that may outlive the controller hold a weak reference.
   std::shared_ptr<Controller*> self_ = std::make_shared<Controller*>(this);

@@ -1,0 +1,62 @@
+#include "control/handover_backoff.h"
+
+#include <gmock/gmock.h>
+
+#include "control/cluster_view.h"
+
+namespace keelkv::control {
+namespace {
+
+using testing::ElementsAre;
+
+MonotonicTime get_time(int second) { return MonotonicTime(second * 1s); }
+
+TEST(HandoverBackoff, FailedHandoverIsRepeatedEverLessOftenButDelaysNoOther) {
+  HandoverBackoff backoff;
+  std::vector<int> start_seconds;
+  for (int second = 0; second < 110; ++second) {
+    if (backoff.try_start_handover(0, {"a", "b"}, get_time(second)))
+      start_seconds.push_back(second);
+  }
+  EXPECT_THAT(start_seconds, ElementsAre(0, 5, 15, 35, 75));
+  EXPECT_TRUE(backoff.try_start_handover(0, {"a", "c", true}, get_time(110)));
+}
+
+TEST(HandoverBackoff, SlownessThatFollowsThePrimaryMovesItEverLessOften) {
+  HandoverBackoff backoff;
+  HandoverBackoff::Handover handover{"a", "b", true};
+  std::vector<int> start_seconds;
+  for (int second = 0; second < 110; second += 2) {
+    if (!backoff.try_start_handover(0, handover, get_time(second))) continue;
+    start_seconds.push_back(second);
+    std::swap(handover.source_node, handover.successor_node);
+  }
+  EXPECT_THAT(start_seconds, ElementsAre(0, 10, 30, 70));
+}
+
+TEST(HandoverBackoff, HandoversThatHelpDelayNoLaterOne) {
+  HandoverBackoff backoff;
+  for (int second = 0; second < 110; second += 15) {
+    EXPECT_TRUE(backoff.try_start_handover(0, {"a", "b", true}, get_time(second)));
+    EXPECT_TRUE(backoff.try_start_handover(0, {"b", "a"}, get_time(second + 10)));
+  }
+}
+
+TEST(ClusterView, ReplicaThatIsFarBehindInBytesCannotTakeOver) {
+  ClusterView view;
+  view.nodes["b"].is_reachable = true;
+  CopyStatus& replica = view.nodes["b"].copies[0];
+  replica.role = CopyRole::kReplica;
+  replica.applied_lsn = 950'000;
+  replica.log_members.assign(3, {.health = log::MemberHealth::kVoting});
+  CopyStatus primary{
+      .commit_lsn = 1'000'000, .log_bytes = 133'000'000, .commands_per_second = 18'000};
+  EXPECT_TRUE(view.can_take_over("b", primary));
+  primary.log_bytes = 4'500'000'000;
+  EXPECT_FALSE(view.can_take_over("b", primary));
+  replica.applied_lsn = 995'000;
+  EXPECT_TRUE(view.can_take_over("b", primary));
+}
+
+}  // namespace
+}  // namespace keelkv::control
