@@ -43,8 +43,12 @@ have applied them already, so that its buffer lacks them. The predecessor theref
 
 One of 4,000 further seeds with dark sites left a member excluded for good. It alone had promised a move before its site was cut off, and the
 other two had elected a leader without that move. When it returned, every copy merged its proposal into the membership. The new node had rebooted
-meanwhile, so the leader found no quorum for a readmission. A proposal from before the last election is now ignored while two other members vote,
-and the next `Lead` overwrites it.
+meanwhile, so the leader found no quorum for a readmission.
+
+The first fix ignored such a proposal only while two other members voted, because its promiser refuses a candidate that ignores it. One of the next
+8,000 seeds showed that this was too little: one of those two was wiped, the revived new node counted as a second damaged member, and nobody was elected.
+A candidate now always drops the move, and its `Prepare` names the epoch of the election that lacked it. A node that has promised nothing since accepts,
+as it would accept that epoch's `Lead`.
 
 ## What remains
 

@@ -192,6 +192,14 @@ hidden byte j;
   (A.membership[0] > P.known[0] || A.membership[1] > P.known[1] || A.membership[2] > P.known[2])
 #endif
 
+/* Prepare::elected_epoch may name the epoch of any leader whose members the candidate knows. */
+#define OVERRULES(leader)                                                               \
+  (proposers[leader].phase >= STARTING && A.promised_epoch <= (leader) + 1 &&           \
+   (leader) + 1 < epoch && proposers[leader].proposed[0] <= P.known[0] &&               \
+   proposers[leader].proposed[1] <= P.known[1] && proposers[leader].proposed[2] <= P.known[2])
+#define ACCEPTS_MEMBERSHIP \
+  (!KNOWS_NEWER_MEMBER || OVERRULES(0) || OVERRULES(1) || OVERRULES(EPOCHS - 2))
+
 #ifdef BUG_COMMIT_ON_ONE_SITE
 #define COMMIT_QUORUM 1
 #else
@@ -475,7 +483,7 @@ active [EPOCHS * MEMBERS] proctype request_handler() {
 end:
   do
   :: d_step { /* Acceptor::promise */
-      P.phase == CANDIDATE && epoch > A.promised_epoch && IS_NAMED && !KNOWS_NEWER_MEMBER &&
+      P.phase == CANDIDATE && epoch > A.promised_epoch && IS_NAMED && ACCEPTS_MEMBERSHIP &&
       (A.lease_epoch == NONE || A.lease_epoch == P.previous_epoch) ->
       record_promise();
       A.synced_length = A.log.length;

@@ -152,6 +152,11 @@ end:
   od
 }
 
+/* Prepare::elected_epoch may name the epoch of any leader whose members the candidate knows. */
+#define OVERRULES(leader)                                                                         \
+  (proposers[leader].phase == LEADER && A.promised_epoch <= (leader) + 1 && (leader) + 1 < epoch && \
+   proposers[leader].member <= P.member && proposers[leader].generation_c <= P.known_generation_c)
+
 inline record_promise() {
   A.has_predecessor = P.has_predecessor && IS_CONFIRMED;
   A.member = P.member;
@@ -166,7 +171,8 @@ end:
   do
   :: d_step { /* Acceptor::promise */
       P.phase == CANDIDATE && epoch > A.promised_epoch && (IS_MEMBER || IS_PREDECESSOR) &&
-      A.member <= P.member && A.generation_c <= P.known_generation_c ->
+      ((A.member <= P.member && A.generation_c <= P.known_generation_c) || OVERRULES(0) ||
+       OVERRULES(1) || OVERRULES(EPOCHS - 2)) ->
       record_promise();
       P.promisers = P.promisers | (1 << node);
       if

@@ -58,17 +58,32 @@ TEST_F(MemberMove, SuccessorReadsLastCommitsFromPredecessor) {
   for (const char* name : {"log-a2", "log-c1"}) network.restore_path("data-b1", name);
 }
 
-using FailedMove = MutatedLogScenario;
+class FailedMove : public MutatedLogScenario {
+ protected:
+  // Only site a learns of the move, and stays isolated. The successor stops.
+  void interrupt_move(std::string_view successor_name) {
+    start_with_bug("bug_revive_failed_move", {.log_nodes_per_site = 2});
+    SimulatedLogNode& successor = cluster_->find_log_node(successor_name);
+    get_session(kSiteA).replace_member(successor.get_address());
+    cluster_->get_scheduler().run_until(
+        1s, [this] { return scope_.get_counts().contains("log_move_proposed"); }, 100us);
+    cluster_->set_site_isolated("a", true);
+    successor.kill();
+    run_for(3s);
+  }
+};
+
+TEST_P(FailedMove, DoesNotKeepItsPromiserFromVoting) {
+  interrupt_move("log-a2");
+  get_log_node(kSiteC).kill();
+  restart_data_nodes();
+  cluster_->set_site_isolated("a", false);
+  require(commits_within(3s), "log-a1 and log-b1 elect a leader");
+  get_log_node(kSiteC).start();
+}
 
 TEST_P(FailedMove, IsDroppedWhenItsOnlyPromiserReturns) {
-  start_with_bug("bug_revive_failed_move", {.log_nodes_per_site = 2});
-  SimulatedLogNode& successor = cluster_->find_log_node("log-c2");
-  get_session(kSiteA).replace_member(successor.get_address());
-  cluster_->get_scheduler().run_until(
-      1s, [this] { return scope_.get_counts().contains("log_move_proposed"); }, 100us);
-  cluster_->set_site_isolated("a", true);
-  successor.kill();
-  run_for(3s);
+  interrupt_move("log-c2");
   get_data_node(kSiteB).get_application().start_handover(kShardId, "data-c1");
   run_for(1s);
   cluster_->set_site_isolated("a", false);

@@ -53,7 +53,8 @@ const NodeAddress* find_participant(const Membership& membership, std::size_t in
   return member.predecessor ? &member.predecessor->node : nullptr;
 }
 
-std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports) {
+std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports,
+                                                     bool drops_failed_moves) {
   if (reports.empty()) return std::nullopt;
   const auto get_elected_epoch = [](const NodeReport& report) {
     return report.status->state.followed_epoch;
@@ -71,22 +72,17 @@ std::optional<Membership> merge_reported_memberships(std::span<const NodeReport>
   };
   const bool has_majority =
       std::ranges::count_if(reports, is_intact_member) >= std::ptrdiff_t{kQuorumSize};
-  // A proposal from before the last election has failed. Its promiser refuses every candidate that
-  // ignores it, so it is revived only if the other members form no quorum.
-  const auto votes_for_elected = [&elected](const NodeReport& report) {
-    const std::optional<std::size_t> index = find_member_index(elected, report.node_name);
-    return index && get_member_health(elected[*index], report.status) == MemberHealth::kVoting &&
-           !has_newer_member(report.status->state.membership, elected);
-  };
-  const bool ignores_failed_proposals =
-      std::ranges::count_if(reports, votes_for_elected) >= std::ptrdiff_t{kQuorumSize} &&
-      !reach_injection_point("bug_revive_failed_move");
   for (const NodeReport& report : reports) {
     const AcceptorState& state = report.status->state;
-    if (ignores_failed_proposals && state.promised_epoch <= get_elected_epoch(newest)) continue;
-    if (is_member(report) || (!has_majority && state.promised_epoch > get_elected_epoch(newest))) {
-      merge_membership(membership, state.membership);
+    const bool may_be_newer = state.promised_epoch > get_elected_epoch(newest);
+    if (!is_member(report) && (has_majority || !may_be_newer)) continue;
+    Membership view = state.membership;
+    // A move that was promised before the last election, and is not part of it, has failed.
+    for (std::size_t index = 0; drops_failed_moves && !may_be_newer && index < kMemberCount;
+         ++index) {
+      if (view[index].node.name != elected[index].node.name) view[index] = elected[index];
     }
+    merge_membership(membership, view);
   }
   return membership;
 }
@@ -201,6 +197,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   }
   prepare.epoch = epoch;
   prepare.known_membership = input.membership;
+  prepare.elected_epoch = input.elected_epoch;
   prepare.proposed_membership = std::move(proposed);
   prepare.lease_evidence = input.lease_evidence;
   election.own_commit_ = input.own_commit;

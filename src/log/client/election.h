@@ -35,8 +35,10 @@ struct NodeReport {
 };
 
 // Returns the newest members that `reports` name, or nothing if it is empty. A former member's view
-// counts only if it may be newer than the last election.
-std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports);
+// counts only if it may be newer than the last election. A candidate that sets `drops_failed_moves`
+// has to send Prepare::elected_epoch.
+std::optional<Membership> merge_reported_memberships(std::span<const NodeReport> reports,
+                                                     bool drops_failed_moves = true);
 
 MemberHealth get_member_health(const Member& member, const LogStatus* status);
 
@@ -53,6 +55,7 @@ struct ElectionInput {
   ProposerId proposer = 0;
   Epoch last_used_epoch = 0;
   Membership membership = Membership();  // The newest members that any report names.
+  Epoch elected_epoch = 0;               // See Prepare::elected_epoch.
   MemberReports reports{};
   MemberReports predecessor_reports{};
   // For a member move: the node that takes over in its site, and its status.

@@ -206,6 +206,7 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
                       .lease_evidence = members_.get_lease_evidence()};
   input.own_commit = replicator_->get_buffer().get_base();
   input.is_by_leader = true;
+  input.elected_epoch = members_.get_elected_epoch();
   merge_membership(input.membership, membership_);
   input.reports = get_reports(input.membership);
   input.predecessor_reports = members_.get_predecessor_reports(input.membership);

@@ -183,7 +183,14 @@ void MemberTracker::update_membership() {
   for (const Peer& peer : peers_) {
     if (peer.status && peer.status->exists) reports.push_back({peer.node.name, &*peer.status});
   }
-  if (!reports.empty()) membership_ = merge_reported_memberships(reports);
+  const bool drops_failed_moves = context_.get_cluster_version() >= ClusterVersion::k2 &&
+                                  !reach_injection_point("bug_revive_failed_move");
+  if (!reports.empty()) membership_ = merge_reported_memberships(reports, drops_failed_moves);
+  elected_epoch_ = 0;
+  for (const NodeReport& report : reports) {
+    if (drops_failed_moves)
+      elected_epoch_ = std::max(elected_epoch_, report.status->state.followed_epoch);
+  }
   if (!membership_) return;
   // The configuration knows better than the stored membership where a node listens.
   for (Member& member : *membership_) {

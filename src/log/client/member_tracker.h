@@ -63,6 +63,8 @@ class MemberTracker {
   // Empty until a node has reported it.
   const std::optional<Membership>& get_membership() const { return membership_; }
   MemberReports get_reports() const;
+  // Returns the Prepare::elected_epoch that belongs to get_membership().
+  Epoch get_elected_epoch() const { return elected_epoch_; }
   MemberReports get_predecessor_reports(const Membership& membership) const;
   const Peer* find_peer(std::string_view node_name) const;
   const LogStatus* find_status(std::string_view node_name) const;
@@ -91,6 +93,7 @@ class MemberTracker {
   std::vector<NodeAddress> confirmed_nodes_;
   std::vector<Peer> peers_;
   std::optional<Membership> membership_;
+  Epoch elected_epoch_ = 0;
   LeaseObserver lease_observer_{context_, shard_id_};
   MonotonicTime next_observation_time_ = MonotonicTime::max();
   bool has_changed_ = true;

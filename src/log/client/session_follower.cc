@@ -116,6 +116,7 @@ MonotonicTime Session::consider_election(MonotonicTime now) {
                         .log_nodes = context_.get_log_nodes(),
                         .lease_evidence = members_.get_lease_evidence()};
     input.predecessor_reports = members_.get_predecessor_reports(input.membership);
+    input.elected_epoch = members_.get_elected_epoch();
     input.own_commit = applied_;
     guard_.restrict_election(input, now);
     election = Election::plan(input);

@@ -149,7 +149,8 @@ bool Acceptor::promise(const Prepare& prepare, MonotonicTime now) {
     return false;
   }
   // The proposer may be counting the promise of an incarnation that has been replaced.
-  if (has_newer_member(state_.membership, prepare.known_membership) &&
+  if (state_.promised_epoch > prepare.elected_epoch &&
+      has_newer_member(state_.membership, prepare.known_membership) &&
       !reach_injection_point("bug_count_superseded_incarnation")) {
     reach_injection_point("log_prepare_refused_by_membership");
     return false;

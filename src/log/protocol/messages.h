@@ -148,6 +148,9 @@ struct Prepare {
   Membership proposed_membership = Membership();
   LeaseEvidence lease_evidence;
   std::optional<Exclusion> exclusion;
+  // `known_membership` includes the members of this won epoch. It therefore overrules what an
+  // acceptor has promised up to that epoch, as that epoch's Lead would.
+  Epoch elected_epoch = 0;
 };
 
 struct PrepareResult {

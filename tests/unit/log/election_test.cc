@@ -102,7 +102,7 @@ TEST_F(ElectionTest, MovedMemberSupersedesAnyLaterGenerationOfFormerNode) {
   EXPECT_TRUE(supersedes(moved, {{"log-b", "b"}, 201, election.get_epoch() + 1}));
 }
 
-TEST(ReportedMemberships, FailedProposalCountsOnlyOnCurrentMember) {
+TEST(ReportedMemberships, FailedMoveCountsOnlyOnMemberOfUnfinalizedCluster) {
   LogStatus elected;
   elected.state.followed_epoch = 6;
   elected.state.membership = make_membership();
@@ -112,8 +112,11 @@ TEST(ReportedMemberships, FailedProposalCountsOnlyOnCurrentMember) {
   outdated.state.membership[2] = {{"log-c2", "c"}, 400, 5};
   EXPECT_EQ(merge_reported_memberships({{{"log-c2", &outdated}, {"log-a", &elected}}}),
             elected.state.membership);
-  // A member would refuse a candidate that does not know its view.
   EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}}),
+            elected.state.membership);
+  // A member of release 0.2.0 would refuse a candidate that does not know its view.
+  EXPECT_EQ(merge_reported_memberships({{{"log-b", &outdated}, {"log-a", &elected}}},
+                                       /*drops_failed_moves=*/false),
             outdated.state.membership);
 }
 
