@@ -71,6 +71,28 @@ under glibc, but not sets, `LIMIT` or musl. So the server refuses a replicated `
 serves `MOVE` into the database and the options of Redis 8 that KeelKV lacks. Fetching only the destination key was rejected: its `DUMP` has no
 offset in common with the writes that have read it since. Repeated reloads back off to one a minute.
 
+## Load rate and pause
+
+A cluster node writes its snapshot in the order of slots. Consecutive batches therefore all went to one shard of the target: in a profile, the busiest worker
+of the nodes had 37 times the samples of the least busy. One thread now only finds the boundaries of equal parts of the file, and each part gets a thread that parses and sends it.
+
+`bench/live_migration.py` gave these medians and ranges in three alternating runs on an idle 32-core machine. It loads 410 MB from three Valkey shards into 12 shards.
+
+| Reader | Threads | Logs and spool | MB/s |
+|---|--:|---|--:|
+| Consecutive batches | 12 | Disk | 45 (43 to 57) |
+| Consecutive batches | 24 | Disk | 58 (52 to 59) |
+| Consecutive batches | 12 | tmpfs | 51 (49 to 58) |
+| **Distant parts** | 24 | Disk | 111 (91 to 111) |
+| Distant parts | 48 | Disk | 111 (101 to 113) |
+| Distant parts | 24 | tmpfs | 106 (104 to 107) |
+
+The target of 200 MB/s is missed. Of 3.7 s, about 1.3 s pass before the snapshots have arrived, and the rest runs at about 165 MB/s. Neither threads nor the disk limit that,
+so the 12 workers probably do: each copy rebuilds every value element by element. Loading during the transfer was not tried.
+
+Under 100,000 writes/s, and with a million keys that expire within 45 s, the pause was 86 to 107 ms. `--dry-run` estimated 62 to 67 ms; it sends
+reads in place of the writes to each slot.
+
 ## The differential test
 
 `tests/differential/test_migration_against_replica.py` runs histories of 120 random commands on Valkey 9.1 or Redis 8.8, with lifetimes of
@@ -85,5 +107,5 @@ source's own replica, without a reload. With the deliberate bug `bug_expire_duri
   and a lagging Valkey 9.1 lost an `MSETEX XX`. KeelKV had the primary's value in each of the four cases examined, so the test accepts either.
 - Valkey 9.1 does not replicate the key that a `BITFIELD` with `OVERFLOW FAIL` creates. KeelKV agrees with the replica there, and `verify` reports it.
 
-Each row of the first table has a test in `test_migration_state.py` or `test_live_migration.py` that fails on 0.2. The first test of two cutovers
+After these changes, ten runs of 3,000 histories passed. Each row of the first table has a test in `test_migration_state.py` or `test_live_migration.py` that fails on 0.2. The first test of two cutovers
 started six within 75 ms, and passed on 0.2 too. It now suspends the first cutover during its pause.

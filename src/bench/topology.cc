@@ -16,8 +16,8 @@ Result<Topology> parse_topology(const Result<resp::Reply>& reply, const io::Endp
 const std::string& find_server_site(const io::Endpoint& endpoint, const Options& options) {
   auto node = options.server_sites.upper_bound(endpoint);
   const bool is_known =
-      node != options.server_sites.begin() && (--node)->first.host == endpoint.host;
-  return is_known ? node->second : options.client_site;
+      node != options.server_sites.begin() && std::prev(node)->first.host == endpoint.host;
+  return is_known ? std::prev(node)->second : options.client_site;
 }
 
 }  // namespace

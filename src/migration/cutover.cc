@@ -163,6 +163,7 @@ class Cutover {
   Result<std::vector<ReplicationInfo>> wait_for_import(MonotonicTime deadline) {
     KEELKV_ASSIGN_OR_RETURN(auto infos, read_replication_info(source_, shards_));
     std::vector<Slot> first_slots;
+    first_slots.reserve(shards_.size());
     for (const SourceShard& shard : shards_) first_slots.push_back(shard.slots.front());
     for (std::size_t index = 0;; std::this_thread::sleep_for(kPollInterval)) {
       KEELKV_RETURN_IF_ERROR(check_interruption());
