@@ -38,7 +38,7 @@ soak: build-tests
 
 # Each run enables a deliberate bug on real processes, and passes only if a checker reports it.
 test-bugs: build-tests
-	$(PYTEST) -m soak -k catches tests/fault
+	$(PYTEST) -m soak -k "catches or bug_" tests/fault tests/integration tests/differential
 
 verify: test-bugs
 	$(PYTEST) -m "not soak" tests/history tests/fault tests/clients/test_stock_clients.py \
