@@ -49,8 +49,10 @@ def example(monkeypatch):
     return __import__("backend")
 
 
-def test_demo_is_idempotent(start_cluster):
-    address = get_site_addresses(start_cluster(shard_count=3), "a")[0]
+@pytest.mark.parametrize("uses_site_address", [False, True])
+def test_demo_is_idempotent(start_cluster, uses_site_address):
+    cluster = start_cluster(shard_count=3)
+    address = get_site_addresses(cluster, "a")[0] if uses_site_address else cluster.address
     command = [sys.executable, EXAMPLE_DIRECTORY / "demo.py", address]
     for _ in range(2):
         assert subprocess.check_output(command, text=True, timeout=60) == EXPECTED_OUTPUT

@@ -40,6 +40,26 @@ def check_no_outcome_is_uncertain(operations):
     assert not check_history(operations)
 
 
+def test_restart_with_this_release_keeps_every_write(previous_cluster, start_load):
+    cluster = previous_cluster
+    load = start_load(cluster)
+    cluster.run_cluster("snapshot")
+    load.wait_for_progress()
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    assert Path(f"/proc/{cluster.get_node('data-a1')['pid']}/exe").samefile(KEELKV)
+    load.wait_for_progress()
+    cluster.wait_until_healthy()
+    # The new log node refills from files that the previous release wrote.
+    cluster.wipe_nodes("log-a1")
+    cluster.start_nodes("log-a1")
+    cluster.wait_until_healthy()
+    cluster.run_cluster("reshard", "--shards", 4)
+    cluster.run_cluster("snapshot")
+    load.finish()
+
+
 def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
     cluster = previous_cluster
     load = start_load(cluster)

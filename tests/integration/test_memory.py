@@ -168,7 +168,7 @@ def test_tokens_are_small_counted_and_can_be_purged(start_cluster):
             connection.execute_pipeline(commands[first_index : first_index + 500])
         info = read_info(connection, "memory")
         assert int(info["used_memory"]) < 86 * token_count
-        assert 48 <= int(info["used_memory_idempotency_tokens"]) / token_count <= 78
+        assert 64 <= int(info["used_memory_idempotency_tokens"]) / token_count <= 78
         wait_for_token_count(token_count)
         assert connection.execute(*commands[0]) == 1
         assert connection.execute("FLUSHTOKENS") == "OK"
