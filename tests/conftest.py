@@ -1,7 +1,6 @@
 """Fixtures shared by all Python tests."""
 
 import itertools
-import os
 import shutil
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -11,8 +10,9 @@ from typing import Any
 
 import pytest
 
-from harness import LocalCluster, ValkeyCluster, find_tool
+from harness import LocalCluster, ValkeyCluster
 from harness.migration import Migration, StandaloneServer
+from harness.peers import REFERENCE_SERVER
 from history.checked_load import CheckedLoad
 
 
@@ -20,6 +20,10 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption(
         "--site-clients", action="store_true", help="add site clients to every checked load"
     )
+
+
+def pytest_report_header() -> str:
+    return f"reference server: {REFERENCE_SERVER}"
 
 
 def release_cluster(cluster: LocalCluster) -> None:
@@ -84,28 +88,15 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
     shutil.rmtree(directory)
 
 
-@pytest.fixture(scope="session")
-def require_conda_tools() -> None:
-    """Skips the test, except in CI, unless Valkey and redis-py from conda-forge are installed."""
-    try:
-        find_tool("valkey-server")
-    except FileNotFoundError as error:
-        if os.environ.get("CI"):
-            raise
-        pytest.skip(str(error))
-
-
 @pytest.fixture
-def valkey(tmp_path: Path, require_conda_tools: None) -> Iterator[ValkeyCluster]:
+def valkey(tmp_path: Path) -> Iterator[ValkeyCluster]:
     """A new one-shard Valkey cluster."""
     with ValkeyCluster(tmp_path / "valkey") as running_cluster:
         yield running_cluster
 
 
 @pytest.fixture
-def start_standalone(
-    tmp_path: Path, require_conda_tools: None
-) -> Iterator[Callable[..., StandaloneServer]]:
+def start_standalone(tmp_path: Path) -> Iterator[Callable[..., StandaloneServer]]:
     """A function that starts a standalone Valkey, or the server whose executable it gets."""
     directories = (tmp_path / f"standalone{index}" for index in itertools.count())
     with ExitStack() as cleanup:

@@ -10,12 +10,16 @@ Each line of standard input sets the number of acknowledged increments that ever
 The counters are printed as a line of JSON every 50 ms, until standard input closes.
 """
 
+import copy
 import json
+import logging
 import os
 import sys
 import threading
 import time
+from types import SimpleNamespace
 
+import redis
 from redis.backoff import NoBackoff
 from redis.cluster import ClusterNode, RedisCluster
 from redis.retry import Retry
@@ -23,6 +27,21 @@ from redis.retry import Retry
 TIMEOUT_S = 1
 POLL_INTERVAL_S = 0.02
 REPORT_INTERVAL_S = 0.05
+IS_DEBIAN_VERSION = redis.VERSION < (5,)
+
+
+class AtMostOnceCluster(RedisCluster):
+    """Debian's redis-py 4.3 has no setting that keeps it from resending a command."""
+
+    RedisClusterRequestTTL = 1
+    ERRORS_ALLOW_RETRY = ()
+
+    def execute_command(self, *arguments, **options):
+        try:
+            return super().execute_command(*arguments, **options)
+        except redis.exceptions.ClusterError:
+            self.nodes_manager.initialize()
+            raise
 
 
 def connect_to_cluster(addresses, mode):
@@ -32,6 +51,8 @@ def connect_to_cluster(addresses, mode):
         options.update(socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
     if mode == "at_most_once":
         options.update(retry=Retry(NoBackoff(), 0))
+        if IS_DEBIAN_VERSION:
+            return AtMostOnceCluster(startup_nodes=nodes, decode_responses=True, **options)
     return RedisCluster(startup_nodes=nodes, decode_responses=True, **options)
 
 
@@ -77,6 +98,11 @@ def print_counters(counters):
 
 
 def main():
+    if IS_DEBIAN_VERSION:
+        # redis-py 4.3 logs a traceback for each redirect. To reconnect to a seed, it also makes a
+        # deep copy of options that contain a lock, which always fails.
+        logging.disable()
+        redis.cluster.copy = SimpleNamespace(deepcopy=copy.copy)
     arguments = json.loads(sys.argv[1])
     cluster = connect_to_cluster(arguments["addresses"], arguments["mode"])
     check_game_commands(cluster)

@@ -3,15 +3,18 @@
 import subprocess
 from pathlib import Path
 
-from harness.paths import TOOLS_DIRECTORY
+from harness.client_sites import get_site_addresses
+from harness.peers import CLIENT_PYTHON, HAS_CURRENT_PEERS
 
-CLIENT_COMMAND = [TOOLS_DIRECTORY / "bin" / "python", Path(__file__).parent / "keyless_client.py"]
+CLIENT_COMMAND = [CLIENT_PYTHON, Path(__file__).parent / "keyless_client.py"]
 
 
-def test_redis_py_sends_keyless_commands_after_a_handover(start_cluster, require_conda_tools):
+def test_redis_py_sends_keyless_commands_after_a_handover(start_cluster):
     cluster = start_cluster(shard_count=2)
+    # redis-py 4.3 never updates the role of a node that it knows, so it needs a site address.
+    address = cluster.address if HAS_CURRENT_PEERS else get_site_addresses(cluster, "a")[0]
     with subprocess.Popen(
-        [*CLIENT_COMMAND, cluster.address], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        [*CLIENT_COMMAND, address], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
     ) as client:
         assert client.stdout.readline() == "connected\n"
         for shard_id in range(2):

@@ -4,6 +4,7 @@ import subprocess
 import urllib.request
 
 from harness import PortRange, find_tool, wait_until
+from harness.peers import HAS_CURRENT_PEERS, REFERENCE_NAME
 from harness.resp import is_listening
 
 TOOL_TIMEOUT_S = 120
@@ -28,17 +29,18 @@ def test_redis_cli_follows_redirects_across_failover(start_cluster):
         assert run_tool("redis-cli", "-c", "-p", port, "GET", key) == f"{key}\n"
 
 
-def test_valkey_cli_checks_cluster(shared_cluster, require_conda_tools):
-    output = run_tool("valkey-cli", "--cluster", "check", shared_cluster.address)
+def test_valkey_cli_checks_cluster(shared_cluster):
+    output = run_tool(f"{REFERENCE_NAME}-cli", "--cluster", "check", shared_cluster.address)
     assert "All nodes agree about slots configuration" in output
     assert "All 16384 slots covered" in output
 
 
-def test_valkey_benchmark_runs(shared_cluster, require_conda_tools):
+def test_valkey_benchmark_runs(shared_cluster):
     # The FCALL test is left out: its keys ignore the slots, so it fails against Valkey too.
     names = "ping,set,get,incr,lpush,rpop,sadd,hset,spop,zadd,zpopmin,lrange_100,mset,mget,xadd"
     arguments = ["--cluster", "-p", shared_cluster.base_port, "-n", 500, "-r", 100, "-t", names]
-    assert "XADD" in run_tool("valkey-benchmark", "-q", *arguments)
+    last_test_name = "XADD" if HAS_CURRENT_PEERS else "MSET"
+    assert last_test_name in run_tool(f"{REFERENCE_NAME}-benchmark", "-q", *arguments)
 
 
 def test_redis_exporter_scrapes_primary(shared_cluster):

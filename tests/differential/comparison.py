@@ -7,8 +7,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import IO, Any, NamedTuple
 
+from differential import redis_7
 from differential.generator import Command, CommandGenerator, list_keys
 from harness.paths import BUILD_DIRECTORY
+from harness.peers import HAS_CURRENT_PEERS
 from harness.resp import encode_command, split_address
 
 SOCKET_TIMEOUT_S = 60
@@ -107,7 +109,8 @@ def normalize_scores(reply: Reply) -> Reply:
 def normalize_reply(command: Command, reply: Reply) -> object:
     name = command[0].upper()
     if reply.marker == "-":
-        return reply
+        # Redis 7.0 has the same error codes, but other messages.
+        return reply if HAS_CURRENT_PEERS else Reply("-", reply.value.split()[0])
     if name in RANDOM_COMMANDS:
         return get_shape(reply)
     if name in UNORDERED_COMMANDS or name == "HGETALL":
@@ -155,11 +158,14 @@ class Comparison:
 
     def run_commands(self, generator: CommandGenerator, command_count: int) -> None:
         for index in range(1, command_count + 1):
-            self.compare_command(generator.generate_command())
+            # Redis 7.0 validates the arguments of a damaged command in another order.
+            self.compare_command(generator.generate_command(may_mutate=HAS_CURRENT_PEERS))
             if index % COMMANDS_PER_STATE_CHECK == 0:
                 self.compare_state()
 
     def compare_command(self, command: Command) -> Reply:
+        if not HAS_CURRENT_PEERS and not redis_7.is_comparable(command):
+            return Reply("_", None)
         # Valkey goes first: a damaged command can name keys of several slots, which only a
         # server refuses.
         expected = self._reference.execute(*command)

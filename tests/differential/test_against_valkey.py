@@ -33,7 +33,7 @@ UNTESTED_COMMANDS = {
 
 
 @pytest.fixture
-def reference(tmp_path: Path, require_conda_tools: None) -> Iterator[ValkeyCluster]:
+def reference(tmp_path: Path) -> Iterator[ValkeyCluster]:
     # The frequent timer makes blocking commands time out promptly.
     with ValkeyCluster(tmp_path / "valkey", server_arguments=["--hz", 500]) as running_cluster:
         yield running_cluster

@@ -1,11 +1,13 @@
 """Commands that are large enough to run on a fork agree with Valkey, on a replica too."""
 
 import random
+import re
 from pathlib import Path
 from typing import Any
 
 from harness import Connection, LocalCluster, ReplyError, ValkeyCluster
 from harness.large_values import fill_key
+from harness.peers import HAS_CURRENT_PEERS
 
 ELEMENT_COUNT = 30_000
 TAG = "{large}"
@@ -60,7 +62,10 @@ def execute_request(connection: Connection, request: str) -> str:
     commands = [command.replace("@", TAG).split() for command in request.split(" ; ")]
     replies = connection.execute_pipeline(commands)
     assert not any(isinstance(reply, ReplyError) for reply in replies), replies
-    return repr(replies)
+    if HAS_CURRENT_PEERS:
+        return repr(replies)
+    # Redis 7.0 prints a score with 17 digits instead of the fewest.
+    return re.sub(r"\d+\.\d+(e[+-]\d+)?", lambda score: repr(float(score[0])), repr(replies))
 
 
 def read_result(connection: Connection) -> tuple[Any, int]:
@@ -76,9 +81,7 @@ def read_result(connection: Connection) -> tuple[Any, int]:
     return value, connection.execute("PEXPIRETIME", key)
 
 
-def test_replies_and_results_agree(
-    cluster: LocalCluster, tmp_path: Path, require_conda_tools: None
-) -> None:
+def test_replies_and_results_agree(cluster: LocalCluster, tmp_path: Path) -> None:
     with (
         ValkeyCluster(tmp_path / "valkey") as reference,
         Connection(reference.address) as valkey,

@@ -7,11 +7,11 @@ import time
 import pytest
 
 from differential.generator import KEY_PREFIX, CommandGenerator
+from differential.redis_7 import is_numeric_sort
 from differential.templates import EXPIRY, FIELDS, GEO_ORIGIN, GEO_SHAPE
-from harness import Connection, find_tool, wait_until
-from harness.paths import CURRENT_REDIS, KEELKV_INSTRUMENTED
-
-pytestmark = pytest.mark.usefixtures("require_conda_tools")
+from harness import Connection, wait_until
+from harness.paths import KEELKV_INSTRUMENTED
+from harness.peers import HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, NEWEST_REDIS, REFERENCE_SERVER
 
 # Each history has its own hash tag. It is short, so that later writes rarely hide a difference.
 HISTORY_LENGTH = 120
@@ -85,6 +85,8 @@ def generate_history(seed, is_redis):
     history = []
     while len(history) < HISTORY_LENGTH:
         commands = [generator.generate_command(may_mutate=False) for _ in range(4)]
+        if not HAS_CURRENT_PEERS:
+            commands = [command for command in commands if not is_numeric_sort(command)]
         # A transaction keeps blocking commands from waiting.
         is_transaction = choices.random() < 0.2 or any(name[0] in "Bb" for name, *_ in commands)
         history += [["MULTI"], *commands, ["EXEC"]] if is_transaction else commands
@@ -127,6 +129,8 @@ def read_value(server, key):
     fields = convert_pairs(server.execute("HGETALL", key))
     if not fields:
         return None
+    if not HAS_FIELD_EXPIRY:
+        return fields
     return fields, server.execute("HPEXPIRETIME", key, "FIELDS", len(fields), *sorted(fields))
 
 
@@ -158,7 +162,7 @@ def run_histories(source, seeds, is_redis):
 def compare_with_replica(start_cluster, start_standalone, start_migration):
     def compare(server_name, seed, history_count, **environment):
         is_redis = server_name == "redis"
-        executable = CURRENT_REDIS if is_redis else find_tool("valkey-server")
+        executable = NEWEST_REDIS if is_redis else REFERENCE_SERVER
         source, replica = start_standalone(executable), start_standalone(executable)
         source.execute("CONFIG", "SET", "stream-node-max-entries", 2, "repl-backlog-size", "200mb")
         replica.follow_primary(source)
@@ -210,7 +214,7 @@ def test_migration_equals_native_replica(compare_with_replica, server_name, seed
 
 
 @pytest.mark.soak
-def test_comparison_finds_expiry_on_the_target(compare_with_replica):
+def test_comparison_catches_expiry_on_the_target(compare_with_replica):
     with pytest.raises(AssertionError, match=r"KeelKV has|\(in \w+ of key"):
         compare_with_replica("valkey", 0, 300, KEELKV_ENABLE="bug_expire_during_migration")
 

@@ -11,6 +11,7 @@ import pytest
 
 from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, compute_slot, encode_command
 from harness.cluster_client import NOT_EXECUTED_CODES
+from harness.waiting import wait_until
 
 SETTINGS = {"log.lease_duration": "5s", "server.write_timeout": "3s"}
 EXECUTION_WAIT_S = 0.2
@@ -201,8 +202,8 @@ def test_random_key_does_not_leak(start_cluster, setup, write):
     assert writer.find_leaks() + reader.find_leaks() == []
 
 
-def test_expiry_does_not_leak(start_cluster):
-    cluster = start_cluster(settings=SETTINGS)
+def try_block_expiry(cluster):
+    """Returns probes for data whose expiry cannot commit, or none if the log paused too late."""
     address = cluster.wait_for_primary()["address"]
     texts = ["GET key", "EXISTS key", "TYPE key", "HGET hash field", "HLEN hash", "KEYS *"]
     probes = [Probe(address, text) for text in texts]
@@ -215,8 +216,15 @@ def test_expiry_does_not_leak(start_cluster):
         probe.record_committed_reply()
     cluster.pause_nodes("log-b1", "log-c1")
     if time.time() > expiry_time - EXECUTION_WAIT_S:
-        pytest.skip(f"the setup took {EXPIRY_S} s, so the expiry may have committed")
-    time.sleep(expiry_time + EXECUTION_WAIT_S - time.time())
+        cluster.resume_nodes("log-b1", "log-c1")
+        return []
+    time.sleep(max(0, expiry_time + EXECUTION_WAIT_S - time.time()))
+    return probes
+
+
+def test_expiry_does_not_leak(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    probes = wait_until(lambda: try_block_expiry(cluster), "the log pauses before the deadline")
     for probe in probes:
         probe.send_commands()
     time.sleep(OBSERVATION_S)

@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-from harness.paths import KEELKV, KEELKV_INSTRUMENTED, find_tool
+from harness.paths import KEELKV, KEELKV_INSTRUMENTED
+from harness.peers import HAS_CURRENT_PEERS, REFERENCE_SERVER
 from harness.ports import PortRange
 from harness.processes import run_keelkv
 from harness.resp import Connection, is_listening
@@ -21,13 +22,15 @@ class Target(Protocol):
 class StandaloneServer(Connection):
     """A server with a configuration file in `directory`, and a connection that returns bytes."""
 
-    def __init__(self, directory: Path, executable: Path | None = None) -> None:
+    def __init__(self, directory: Path, executable: Path = REFERENCE_SERVER) -> None:
         directory.mkdir()
         self._directory = directory
-        self._executable = executable or find_tool("valkey-server")
+        self._executable = executable
         self._ports = PortRange()
         (directory / "server.conf").write_text(
             f'bind 127.0.0.1\nport {self._ports.base_port}\nsave ""\nrepl-diskless-sync-delay 0\n'
+            # This is the default of Valkey, and ten times that of Redis.
+            "repl-backlog-size 10mb\n"
         )
         self.start_process()
 
@@ -133,6 +136,18 @@ class Migration:
         print(self.run_command("cutover", "--timeout", 60).stdout)
         assert self.process.wait(60) == 0
         assert "keys are equal" in self.run_command("verify").stdout
+
+
+def is_paused(server: Connection) -> bool:
+    """Returns whether CLIENT PAUSE is in effect on the reference server `server`."""
+    if HAS_CURRENT_PEERS:
+        return "paused_actions:write" in str(server.execute("INFO", "clients"))
+    # Redis 7.0 does not report a pause. It blocks PFCOUNT during one, on a replica too.
+    with Connection(server.address) as probe:
+        list_command = ("CLIENT", "LIST", "ID", probe.execute("CLIENT", "ID"))
+        probe.send_command("PFCOUNT", "probe")
+        wait_until(lambda: "cmd=pfcount" in str(server.execute(*list_command)), "PFCOUNT arrives")
+        return " flags=b " in str(server.execute(*list_command))
 
 
 def execute_all(connection: Connection, commands: list[Any]) -> None:

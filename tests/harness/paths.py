@@ -11,7 +11,6 @@ KEELKV = BUILD_DIRECTORY / "keelkv"
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
 CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
 PREVIOUS_KEELKV = REPOSITORY_ROOT / "build" / "previous-release" / "keelkv"
-CURRENT_REDIS = REPOSITORY_ROOT / "build" / "redis" / "bin" / "redis-server"
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 

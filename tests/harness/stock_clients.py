@@ -4,12 +4,13 @@ import json
 import subprocess
 import threading
 
-from harness.paths import REPOSITORY_ROOT, TOOLS_DIRECTORY
+from harness.paths import REPOSITORY_ROOT
+from harness.peers import CLIENT_PYTHON
 from harness.waiting import wait_until
 
 CLIENTS_DIRECTORY = REPOSITORY_ROOT / "tests" / "clients"
 CLIENT_COMMANDS = {
-    "redis-py": [TOOLS_DIRECTORY / "bin" / "python", CLIENTS_DIRECTORY / "counter_client.py"],
+    "redis-py": [CLIENT_PYTHON, CLIENTS_DIRECTORY / "counter_client.py"],
     "ioredis": ["node", CLIENTS_DIRECTORY / "counter_client.mjs"],
     "node-redis": ["node", CLIENTS_DIRECTORY / "counter_client.mjs"],
     "glide": ["node", CLIENTS_DIRECTORY / "counter_client.mjs"],

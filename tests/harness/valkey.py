@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness.cluster_client import SLOT_COUNT
 from harness.managed_cluster import ManagedCluster
-from harness.paths import find_tool
+from harness.peers import REFERENCE_SERVER
 from harness.ports import PortRange
 from harness.resp import Connection, is_listening
 from harness.waiting import wait_until
@@ -18,6 +18,7 @@ class ValkeyCluster(ManagedCluster):
     """`shard_count` primaries with `replica_count` replicas each, without persistence.
 
     `server_arguments` override that configuration. `addresses` lists the primaries first.
+    Without Valkey, the servers are Debian's Redis.
     """
 
     def __init__(
@@ -63,7 +64,7 @@ class ValkeyCluster(ManagedCluster):
         node_directory = self.directory / str(port)
         node_directory.mkdir(parents=True, exist_ok=True)
         command = [
-            find_tool("valkey-server"),
+            REFERENCE_SERVER,
             *("--bind", "127.0.0.1", "--port", port, "--dir", node_directory),
             *(
                 "--cluster-enabled",

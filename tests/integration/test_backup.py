@@ -21,6 +21,8 @@ from harness.backup import (
     wait_until_archived,
     write_keys,
 )
+from harness.fake_s3 import start_fake_s3
+from harness.peers import HAS_CURRENT_PEERS
 from harness.s3_server import S3_CREDENTIALS, start_s3_server
 
 LIBRARY = "#!lua name=game\nredis.register_function('answer', function() return 42 end)"
@@ -93,9 +95,14 @@ def directory_archive(tmp_path):
 
 
 @pytest.fixture
-def s3_archive(tmp_path, require_conda_tools):
-    with start_s3_server(tmp_path / "s3") as options:
-        yield ["--archive", "s3://backups/game 1", *options]
+def s3_archive(tmp_path):
+    archive = ["--archive", "s3://backups/game 1"]
+    if HAS_CURRENT_PEERS:
+        with start_s3_server(tmp_path / "s3") as options:
+            yield [*archive, *options]
+    else:
+        with start_fake_s3() as server:
+            yield [*archive, "--s3-endpoint", server.endpoint]
 
 
 @pytest.mark.parametrize("archive_fixture", ["directory_archive", "s3_archive"])

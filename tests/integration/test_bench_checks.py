@@ -9,7 +9,7 @@ SMALL_RUN = {"players": 200, "requests": 20_000, "connections": 8, "pipeline": 4
 
 
 @pytest.fixture(scope="module")
-def server(tmp_path_factory, require_conda_tools):
+def server(tmp_path_factory):
     with ValkeyCluster(tmp_path_factory.mktemp("valkey"), shard_count=2) as valkey:
         yield valkey
 

@@ -1,7 +1,6 @@
 """Moves data between KeelKV and the packaged Redis and Valkey, as RDB files and DUMP payloads."""
 
 import random
-import shutil
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -17,10 +16,10 @@ from harness import (
     LocalCluster,
     PortRange,
     ValkeyCluster,
-    find_tool,
     run_keelkv,
     wait_until,
 )
+from harness.peers import DEBIAN_REDIS, HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, REFERENCE_SERVER
 from harness.resp import is_listening
 
 # In 2100.
@@ -101,9 +100,12 @@ def convert_pairs(items: list[Any]) -> dict[bytes, Any]:
 def read_stream(server: Connection, key: bytes) -> object:
     info = convert_pairs(server.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
     groups = [convert_pairs(group) for group in info[b"groups"]]
+    group_names = [b"name", b"last-delivered-id", b"pending"]
+    # Redis 7.0 does not replicate this field.
+    group_names += [b"entries-read"] if HAS_CURRENT_PEERS else []
     # The other fields depend on the server's version.
     return [info[name] for name in (b"entries", b"last-generated-id", b"entries-added")], [
-        [group[name] for name in (b"name", b"last-delivered-id", b"entries-read", b"pending")]
+        [group[name] for name in group_names]
         + [consumer[:4] + consumer[-2:] for consumer in group[b"consumers"]]
         for group in groups
     ]
@@ -123,7 +125,7 @@ def read_value(server: Connection, key: bytes) -> object:
         case b"stream":
             return read_stream(server, key)
     fields = convert_pairs(server.execute("HGETALL", key))
-    if not key.startswith(b"expiring"):
+    if not (HAS_FIELD_EXPIRY and key.startswith(b"expiring")):
         return fields
     return fields, server.execute("HPEXPIRETIME", key, "FIELDS", len(fields), *sorted(fields))
 
@@ -146,22 +148,15 @@ def assert_same_data(actual: Dataset, expected: Dataset) -> None:
     assert [key for key in expected if actual[key] != expected[key]] == []
 
 
-@pytest.mark.parametrize("server_name", ["redis", "valkey"])
+@pytest.mark.parametrize(
+    "executable", sorted({DEBIAN_REDIS, REFERENCE_SERVER}), ids=lambda path: path.name
+)
 def test_file_survives_import_and_export(
-    server_name: str,
-    start_cluster: Callable[..., LocalCluster],
-    tmp_path: Path,
-    request: pytest.FixtureRequest,
+    executable: Path, start_cluster: Callable[..., LocalCluster], tmp_path: Path
 ) -> None:
-    if server_name == "valkey":
-        request.getfixturevalue("require_conda_tools")
-        executable = find_tool("valkey-server")
-    else:
-        # Debian's redis-tools has the server under another name, which selects its mode.
-        executable = Path(shutil.copy("/usr/bin/redis-check-rdb", tmp_path / "redis-server"))
     with start_server(executable, tmp_path / "source") as source:
         # The last size is large enough to be imported in pieces.
-        fill_server(source, [5, 700, 36_000], has_field_expiry=server_name == "valkey")
+        fill_server(source, [5, 700, 36_000], has_field_expiry=executable != DEBIAN_REDIS)
         source.execute("SAVE")
         expected = read_dataset(source)
 
@@ -174,7 +169,7 @@ def test_file_survives_import_and_export(
     run_keelkv("export", "--address", cluster.address, tmp_path / "target/dump.rdb")
     result = run_keelkv("import", "--check", tmp_path / "target/dump.rdb")
     assert f"Checked {len(expected)} keys and 1 function libraries" in result.stdout
-    if server_name == "redis":
+    if executable == DEBIAN_REDIS:
         return  # Redis 7.0 predates RDB version 11.
     with start_server(executable, tmp_path / "target") as target:
         assert_same_data(read_dataset(target), expected)
@@ -182,7 +177,7 @@ def test_file_survives_import_and_export(
 
 
 def test_slot_ranges_load_into_a_valkey_cluster(
-    start_cluster: Callable[..., LocalCluster], tmp_path: Path, require_conda_tools: None
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path
 ) -> None:
     cluster = start_cluster(shard_count=3)
     keys = [f"key:{index}" for index in range(200)]
@@ -199,9 +194,11 @@ def test_slot_ranges_load_into_a_valkey_cluster(
     with valkey:
         valkey.stop_servers()
         for index, slots in enumerate(["0-99,100,101-8191", "8192-16383"]):
-            run_keelkv(
-                *export, slots, valkey.directory / str(valkey.base_port + index) / "dump.rdb"
-            )
+            path = valkey.directory / str(valkey.base_port + index) / "dump.rdb"
+            run_keelkv(*export, slots, path)
+            if not HAS_CURRENT_PEERS:
+                # Redis 7.0 reads up to RDB version 10, which encodes strings in the same way.
+                path.write_bytes(encode_file(path.read_bytes()[9:-9], b"REDIS0010"))
         valkey.restart_servers()
         with ClusterClient(valkey.addresses) as client:
             assert [client.execute("GET", key) for key in keys] == keys
@@ -212,17 +209,18 @@ def test_slot_ranges_load_into_a_valkey_cluster(
         assert key_count == len(keys)
 
 
-def test_payloads_work_in_both_directions(
-    cluster: LocalCluster, tmp_path: Path, require_conda_tools: None
-) -> None:
+def test_payloads_work_in_both_directions(cluster: LocalCluster, tmp_path: Path) -> None:
     with (
-        start_server(find_tool("valkey-server"), tmp_path / "valkey") as valkey,
+        start_server(REFERENCE_SERVER, tmp_path / "valkey") as valkey,
         Connection(cluster.wait_for_primary()["address"], decode=False) as primary,
     ):
         valkey.execute("CONFIG", "SET", "sanitize-dump-payload", "yes")
-        fill_server(valkey, [5, 700], has_field_expiry=True)
+        fill_server(valkey, [5, 700], has_field_expiry=HAS_FIELD_EXPIRY)
         expected = read_dataset(valkey)
-        for source, target in ((valkey, primary), (primary, valkey)):
+        directions = [(valkey, primary)]
+        # Redis 7.0 predates RDB version 11, so KeelKV then reads its own payloads.
+        directions.append((primary, valkey if HAS_CURRENT_PEERS else primary))
+        for source, target in directions:
             for key, (_, deadline) in expected.items():
                 payload = source.execute("DUMP", key)
                 target.execute("RESTORE", key, max(deadline, 0), payload, "REPLACE", "ABSTTL")
@@ -238,9 +236,8 @@ def encode_string_key(name: bytes) -> bytes:
     return b"\0" + bytes([len(name)]) + name + b"\1v"
 
 
-def test_stream_elements_of_ambiguous_size(cluster, tmp_path, require_conda_tools):
-    executable = find_tool("valkey-server")
-    with start_server(executable, tmp_path / "source") as source:
+def test_stream_elements_of_ambiguous_size(cluster, tmp_path):
+    with start_server(REFERENCE_SERVER, tmp_path / "source") as source:
         for index, size in enumerate([16_377, 16_378, 16_379, 2_097_146], start=1):
             source.execute("XADD", "values", f"{index}-1", "field", "v" * size)
             source.execute("XADD", "names", f"{index}-1", "f" * size, "value")
@@ -251,8 +248,10 @@ def test_stream_elements_of_ambiguous_size(cluster, tmp_path, require_conda_tool
 
     (tmp_path / "target").mkdir()
     run_keelkv("export", "--address", cluster.address, tmp_path / "target/dump.rdb")
-    with start_server(executable, tmp_path / "target") as target:
-        assert_same_data(read_dataset(target), expected)
+    # Redis 7.0 predates RDB version 11.
+    if HAS_CURRENT_PEERS:
+        with start_server(REFERENCE_SERVER, tmp_path / "target") as target:
+            assert_same_data(read_dataset(target), expected)
     run_keelkv("export", "--address", cluster.address, "--format", "redis", tmp_path / "redis.rdb")
     assert (tmp_path / "redis.rdb").read_bytes().startswith(b"REDIS0014")
 

@@ -1,7 +1,6 @@
 """Migrates a running Valkey with `keelkv import --follow` and `keelkv migration`."""
 
 import re
-import shutil
 import signal
 import threading
 import time
@@ -21,8 +20,16 @@ from harness import (
     wait_until,
 )
 from harness.client_sites import get_site_addresses
-from harness.migration import execute_all
-from harness.paths import CURRENT_REDIS, REPOSITORY_ROOT
+from harness.migration import execute_all, is_paused
+from harness.paths import REPOSITORY_ROOT
+from harness.peers import (
+    DEBIAN_REDIS,
+    HAS_CURRENT_PEERS,
+    HAS_FIELD_EXPIRY,
+    NEWEST_REDIS,
+    make_expiring_hash_command,
+    make_field_deadline_command,
+)
 from harness.recording_proxy import RecordingProxy
 from test_import_export import (
     DEADLINE_MS,
@@ -32,8 +39,6 @@ from test_import_export import (
     make_stream_commands,
     read_dataset,
 )
-
-pytestmark = pytest.mark.usefixtures("require_conda_tools")
 
 
 def remove_seen_times(value):
@@ -127,25 +132,27 @@ def test_writes_apply_once_through_faults_and_resharding(cluster, standalone, st
 @pytest.mark.parametrize("is_diskless", ["yes", "no"])
 def test_every_type_is_loaded_and_followed(cluster, standalone, start_migration, is_diskless):
     standalone.execute("CONFIG", "SET", "repl-diskless-sync", is_diskless)
-    fill_server(standalone, [5, 30_000], has_field_expiry=True)
+    fill_server(standalone, [5, 30_000], has_field_expiry=HAS_FIELD_EXPIRY)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
+    hash_payload = standalone.execute("DUMP", "expiring:5" if HAS_FIELD_EXPIRY else "hash:5")
+    field_write = ("HSETEX", "expiring:new", "EX", 5000, "FIELDS", 1, "pxat", 1)
     standalone.execute("FUNCTION", "FLUSH")
-    fill_server(standalone, [6, 3000], has_field_expiry=True)
+    fill_server(standalone, [6, 3000], has_field_expiry=HAS_FIELD_EXPIRY)
     execute_all(
         standalone,
         [
             ("MULTI",),
             ("MSET", "a", 1, "b", 2, "c", 3),
-            ("MSETEX", 2, "d", 4, "e", 5, "NX", "EX", 5000),
+            *([("MSETEX", 2, "d", 4, "e", 5, "NX", "EX", 5000)] if HAS_CURRENT_PEERS else []),
             ("INCRBYFLOAT", "d", 0.1),
             ("DEL", "a", "b"),
             ("EXEC",),
             ("EVAL", "redis.call('SPOP', 'set:6'); redis.call('EXPIRE', 'c', 5000)", 0),
-            ("RESTORE", "{x}1", 5_000_000, standalone.execute("DUMP", "expiring:5")),
+            ("RESTORE", "{x}1", 5_000_000, hash_payload),
             ("RENAME", "{x}1", "expiring{x}2"),
             ("COPY", "expiring{x}2", "expiring{x}3"),
-            ("HSETEX", "expiring:new", "EX", 5000, "FIELDS", 1, "pxat", 1),
+            *([field_write] if HAS_FIELD_EXPIRY else []),
             ("PUBLISH", "channel", "message"),
             *make_stream_commands("trimmed", 300),
             ("XADD", "trimmed", "MAXLEN", "~", 50, "*", "field", "value"),
@@ -210,7 +217,7 @@ def test_late_piece_of_an_abandoned_value_leaves_no_key(cluster, standalone, sta
 def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_migration):
     def write_fields(key, indexes, deadline_ms):
         pairs = [item for index in indexes for item in (f"field {index}", index)]
-        standalone.execute("HSETEX", key, "PXAT", deadline_ms, "FIELDS", len(indexes), *pairs)
+        standalone.execute(*make_expiring_hash_command(key, deadline_ms, *pairs))
 
     key = b"expiring \0{large}"
     for first_index in range(0, 200_000, 1000):
@@ -219,8 +226,11 @@ def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_mig
     migration.wait_until_following()
     write_fields("expiring{large}new", range(1000), DEADLINE_MS)
     standalone.execute("HSET", "expiring{large}new", "a", 1, "fields", 2, "c", 3)
-    standalone.execute("HPEXPIREAT", "expiring{large}new", DEADLINE_MS, "FIELDS", 2, "a", "fields")
-    standalone.execute("HGETEX", "expiring{large}new", "PXAT", DEADLINE_MS, "FIELDS", 1, "c")
+    standalone.execute(
+        *make_field_deadline_command("expiring{large}new", DEADLINE_MS, ["a", "fields"])
+    )
+    if HAS_FIELD_EXPIRY:
+        standalone.execute("HGETEX", "expiring{large}new", "PXAT", DEADLINE_MS, "FIELDS", 1, "c")
     near_deadline_ms = int(time.time() * 1000) + 85_000
     write_fields(key, range(5000), near_deadline_ms)
     write_fields("expiring{large}new", range(900, 1100), near_deadline_ms)
@@ -229,7 +239,7 @@ def test_field_deadlines_of_a_large_hash_are_kept(cluster, standalone, start_mig
     assert migration.run_command("cutover", "--timeout", 60, check=False).returncode == 1
     standalone.execute("ACL", "SETUSER", "default", "+client|pause")
     fields = [f"field {index}" for index in range(5000, 9100)]
-    standalone.execute("HPEXPIREAT", key, DEADLINE_MS, "LT", "FIELDS", len(fields), *fields)
+    standalone.execute(*make_field_deadline_command(key, DEADLINE_MS, fields, "LT"))
     migration.cut_over()
     assert_target_equals_source(cluster, standalone)
 
@@ -311,16 +321,18 @@ def test_keys_move_between_databases(cluster, standalone, start_migration):
 def test_results_of_options_that_keelkv_lacks_are_reloaded(
     cluster, start_standalone, start_migration
 ):
-    source = start_standalone(CURRENT_REDIS)
+    source = start_standalone(NEWEST_REDIS)
     execute_all(source, [("MSET", "{a}1", "x", "{a}2", "y"), ("SADD", "{a}set", 1)])
     execute_all(source, make_stream_commands("stream", 9))
     migration = start_migration(cluster, [source.address])
     migration.wait_until_following()
-    for command in [
+    commands = [
         ("BITOP", "DIFF", "{a}3", "{a}2", "{a}1"),
         ("ZUNIONSTORE", "{a}counts", 2, "{a}set", "{a}set", "AGGREGATE", "COUNT"),
         ("XTRIM", "stream", "MAXLEN", 7, "DELREF"),
-    ]:
+    ]
+    # Redis 7.0 has none of these options.
+    for command in commands if HAS_CURRENT_PEERS else [("SWAPDB", 0, 0)]:
         source.execute(*command)
         migration.wait_for_output(f'reloading: .*"{command[0]}"')
         migration.wait_until_equal()
@@ -347,10 +359,8 @@ def test_documented_acl_rules_suffice(cluster, valkey, start_migration, tmp_path
     migration.cut_over()
 
 
-def test_redis_is_migrated(cluster, start_standalone, start_migration, tmp_path):
-    # Debian's redis-tools has the server under another name, which selects its mode.
-    executable = shutil.copy("/usr/bin/redis-check-rdb", tmp_path / "redis-server")
-    source = start_standalone(executable)
+def test_redis_is_migrated(cluster, start_standalone, start_migration):
+    source = start_standalone(DEBIAN_REDIS)
     migration = start_migration(cluster, [source.address])
     migration.wait_until_following()
     fill_server(source, [5, 300], has_field_expiry=False)
@@ -378,7 +388,7 @@ def test_only_the_source_expires_keys(cluster, standalone, start_migration):
     execute_all(
         standalone,
         [
-            ("HSETEX", "expiring", "PXAT", deadline_ms, "FIELDS", 1, "field", 1),
+            make_expiring_hash_command("expiring", deadline_ms, "field", 1),
             *[("SET", key, 1, "PXAT", deadline_ms) for key in ("expired", "extended", "persisted")],
         ],
     )
@@ -386,7 +396,8 @@ def test_only_the_source_expires_keys(cluster, standalone, start_migration):
         wait_until(lambda: primary.execute("EXISTS", "persisted"), "the keys are copied")
     migration.kill_import()
     assert standalone.execute("PEXPIREAT", "extended", DEADLINE_MS, "GT") == 1
-    assert standalone.execute("HPEXPIREAT", "expiring", DEADLINE_MS, "FIELDS", 1, "field") == [1]
+    reply = standalone.execute(*make_field_deadline_command("expiring", DEADLINE_MS, ["field"]))
+    assert reply == ([1] if HAS_FIELD_EXPIRY else 1)
     execute_all(standalone, [("INCR", "expired"), ("PERSIST", "persisted")])
     wait_until(lambda: not standalone.execute("EXISTS", "expired"), "the deadline has passed")
     standalone.execute("SET", "near", 1, "EX", 85)
@@ -492,7 +503,7 @@ def test_unreproducible_write_stops_the_import(cluster, standalone, start_migrat
 def test_only_a_successful_cutover_leaves_the_source_paused(cluster, standalone, start_migration):
     standalone.execute("CONFIG", "SET", "repl-ping-replica-period", 3600)
     standalone.execute("SET", "key", 1, "PXAT", DEADLINE_MS)
-    standalone.execute("HSETEX", "expiring", "PXAT", DEADLINE_MS, "FIELDS", 1, "field", 1)
+    standalone.execute(*make_expiring_hash_command("expiring", DEADLINE_MS, "field", 1))
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
     standalone.execute("FUNCTION", "LOAD", LIBRARY)
@@ -507,26 +518,26 @@ def test_only_a_successful_cutover_leaves_the_source_paused(cluster, standalone,
     assert standalone.execute("INCR", "key") == 2
 
     standalone.execute("PEXPIREAT", "key", DEADLINE_MS - 5, "LT")
-    standalone.execute("HPEXPIREAT", "expiring", DEADLINE_MS - 5, "LT", "FIELDS", 1, "field")
+    standalone.execute(*make_field_deadline_command("expiring", DEADLINE_MS - 5, ["field"], "LT"))
     migration.wait_until_equal()
 
     migration.kill_import()
     migration.start_import()
     migration.wait_until_following()
     migration.cut_over()
-    assert b"paused_actions:write" in standalone.execute("INFO", "clients")
+    assert is_paused(standalone)
     result = run_keelkv("import", "--follow", *migration.arguments, check=False)
     assert "needs an empty cluster" in result.stderr
     assert_target_equals_source(cluster, standalone)
 
 
 def test_verify_reports_each_difference(cluster, standalone, start_migration):
-    fill_server(standalone, [5], has_field_expiry=True)
+    fill_server(standalone, [5], has_field_expiry=HAS_FIELD_EXPIRY)
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
     execute_all(standalone, [("PFADD", "sketch", *range(100)), ("PFCOUNT", "sketch")])
     migration.cut_over()
-    field = standalone.execute("HKEYS", "expiring:5")[0]
+    field = standalone.execute("HKEYS", "expiring:5" if HAS_FIELD_EXPIRY else "hash:5")[0]
     changes = [
         ("DEL", "integer:6"),
         ("SET", "extra", 1),
@@ -536,10 +547,11 @@ def test_verify_reports_each_difference(cluster, standalone, start_migration):
         ("SPOP", "set:5"),
         ("ZINCRBY", "zset:5", 0.01, "fraction"),
         ("HSET", "hash:5", field, "changed"),
-        ("HPEXPIREAT", "expiring:5", DEADLINE_MS + 9, "FIELDS", 1, field),
         ("XACK", "stream:5", "workers", "1-0"),
         ("PFADD", "sketch", "new"),
     ]
+    if HAS_FIELD_EXPIRY:
+        changes.append(("HPEXPIREAT", "expiring:5", DEADLINE_MS + 9, "FIELDS", 1, field))
     with cluster.connect_to_primary() as primary:
         execute_all(primary, [*changes, ("FUNCTION", "FLUSH")])
     result = migration.run_command("verify", check=False)

@@ -7,14 +7,9 @@ from contextlib import contextmanager
 import pytest
 
 from harness import Connection, ReplyError, ValkeyCluster, run_keelkv, wait_until
-from harness.migration import execute_all
+from harness.migration import execute_all, is_paused
+from harness.peers import HAS_FIELD_EXPIRY
 from test_import_export import DEADLINE_MS, LIBRARY
-
-pytestmark = pytest.mark.usefixtures("require_conda_tools")
-
-
-def is_paused(server):
-    return "paused_actions:write" in str(server.execute("INFO", "clients"))
 
 
 def assert_refuses_writes(server, key="key"):
@@ -271,12 +266,17 @@ def test_incomplete_copy_is_detached_only_on_request(cluster, standalone, start_
 def test_verify_ignores_expired_fields(cluster, standalone, start_migration):
     migration = start_migration(cluster, [standalone.address])
     migration.wait_until_following()
+    if HAS_FIELD_EXPIRY:
+        keys = ("partly", "wholly")
+        writes = [("HSETEX", key, "PX", 200, "FIELDS", 1, "field", 1) for key in keys]
+    else:
+        writes = [("HSET", "wholly", "field", 1), ("PEXPIRE", "wholly", 200)]
     # The pause keeps the source from deleting the fields, as that of the cutover does.
     execute_all(
         standalone,
         [
             ("HSET", "partly", "kept", 1),
-            *[("HSETEX", key, "PX", 200, "FIELDS", 1, "field", 1) for key in ("partly", "wholly")],
+            *writes,
             ("CLIENT", "PAUSE", 600_000, "WRITE"),
         ],
     )
