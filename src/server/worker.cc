@@ -53,7 +53,8 @@ class Worker::Shutdown {
     const MonotonicTime now = MonotonicClock::now();
     if (phase_ == Phase::kHandingOver && (hand_over_primaries() || now >= deadline_)) {
       phase_ = Phase::kRedirecting;
-      deadline_ = now + kRedirectionDuration;
+      // A site's client may know no other node, so it must not miss its redirection.
+      deadline_ = now + (has_site_clients(now) ? ViewUsage::kDrainDuration : kRedirectionDuration);
     }
     if (phase_ == Phase::kRedirecting && (!has_sessions() || now >= deadline_)) {
       phase_ = Phase::kClosing;
@@ -78,6 +79,12 @@ class Worker::Shutdown {
                      (port->get_sessions().empty() || !shard->get_primary_node().empty());
     }
     return is_finished;
+  }
+
+  bool has_site_clients(MonotonicTime now) const {
+    return std::ranges::any_of(worker_.ports_, [now](const auto& entry) {
+      return entry.second->get_view_usage().get_used_view_mask(now) != 0;
+    });
   }
 
   bool has_sessions() const {
