@@ -2,7 +2,7 @@
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from threading import Event
 
 import pytest
@@ -13,6 +13,7 @@ from harness.info import read_info
 from harness.large_values import fill_sorted_set
 from harness.local_cluster import SITES
 from harness.metrics import get_metrics_address, read_metrics
+from harness.paths import KEELKV_INSTRUMENTED
 from harness.resp import encode_command
 
 
@@ -234,6 +235,25 @@ def test_gateway_without_a_primary_tells_sent_writes_from_unsent_ones(cluster):
         assert [reply.code for reply in replies] == ["CLUSTERDOWN", "UNCERTAIN"]
         with pytest.raises(ReplyError, match="CLUSTERDOWN"):
             connection.execute("INCR", "key")
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+def test_request_that_crashes_each_primary_leaves_one_copy(start_cluster, replica_index):
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED,
+        environment={"KEELKV_CRASH_AT": "server_token_replayed"},
+        settings={"server.write_timeout": "20s"},
+    )
+    site = list_replica_sites(cluster)[replica_index]
+    request = ("IDEMPOTENT", "{key}token", "INCR", "key")
+    with Connection(find_gateway(cluster, site)) as connection:
+        assert connection.execute(*request) == 1
+        # The connection closes if the gateway is itself the second primary.
+        with suppress(ConnectionError):
+            assert connection.execute_pipeline([request])[0].code == "CLUSTERDOWN"
+    assert any(cluster.get_node(f"data-{name}1")["pid"] for name in SITES)
+    with cluster.create_client() as client:
+        assert client.execute("GET", "key") == "1"
 
 
 def test_early_reply_is_visible_at_once_and_needs_the_gateways_member(start_cluster):

@@ -46,7 +46,7 @@ void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
 
 void Gateway::update_stream() {
   next_update_time_ = MonotonicTime::max();
-  if (state_ != State::kClosed && is_stream_outdated()) end_stream();
+  if (state_ != State::kClosed && is_stream_outdated()) end_lost_stream();
   if (!has_clients() || (is_active() && durability_waiters_.empty())) return;
   const MonotonicTime now = port_.read_clock();
   if (state_ == State::kClosed && now >= next_open_time_) open_stream();
@@ -112,6 +112,13 @@ void Gateway::end_stream() {
   port_.schedule_deferred_work();
 }
 
+void Gateway::end_lost_stream() {
+  if (is_active()) {
+    visit_clients([this](GatewayClient& client) { client.handle_primary_loss(primary_node_); });
+  }
+  end_stream();
+}
+
 void Gateway::handle_copy_change() {
   handle_log_gap();
   if (state_ != State::kClosed) end_stream();
@@ -159,7 +166,7 @@ void Gateway::handle_link_room() {
 
 void Gateway::handle_link_close() {
   link_ = nullptr;
-  end_stream();
+  end_lost_stream();
 }
 
 bool Gateway::handle_item(const Item& item) {

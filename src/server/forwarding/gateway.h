@@ -100,6 +100,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   void open_stream();
   void try_activate_stream();
   void end_stream();
+  // Ends a stream that the primary has not closed.
+  void end_lost_stream();
   void apply_timeout(MonotonicTime now);
   Duration get_timeout() const;
   void advance_durable_lsn(Lsn lsn);

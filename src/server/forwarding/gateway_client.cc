@@ -231,6 +231,7 @@ bool GatewayClient::handle_item(const Item& item) {
     case ItemType::kBlocked:
       blocked_sequence_ = item.sequence;
       resend_count_ = 0;
+      last_loss_ = {};
       wake();
       return true;
     case ItemType::kMessages: {
@@ -372,6 +373,14 @@ void GatewayClient::answer_logged_requests(SequenceNumber end_sequence,
   }
 }
 
+// One failure stops only one copy of a shard, however often it interrupts a stream. A request that
+// has been on two stopped nodes may be the cause, and must not reach the third.
+void GatewayClient::handle_primary_loss(const std::string& node) {
+  if (node != last_loss_.node) last_loss_.repeated_end_sequence = last_loss_.end_sequence;
+  last_loss_.node = node;
+  last_loss_.end_sequence = first_unsent_sequence_;
+}
+
 void GatewayClient::handle_stream_end() {
   is_known_to_primary_ = false;
   must_send_state_ = true;
@@ -383,7 +392,8 @@ void GatewayClient::handle_stream_end() {
 }
 
 void GatewayClient::handle_stream_start() {
-  if (has_sent_request() && ++resend_count_ > kMaxResendCount) {
+  if (has_sent_request() &&
+      (++resend_count_ > kMaxResendCount || first_sequence_ < last_loss_.repeated_end_sequence)) {
     reach_injection_point("gateway_resend_limit_reached");
     answer_logged_requests(first_unsent_sequence_, first_sequence_);
   } else if (has_sent_request()) {

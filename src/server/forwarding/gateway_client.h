@@ -64,6 +64,8 @@ class GatewayClient {
   // `reader` is behind the session index of a receipt's body.
   void handle_receipt(ByteReader& reader, const shard::ReceiptListener::Context& context);
   void handle_log_gap();
+  // Precedes handle_stream_end() if the primary on `node` has stopped without closing the stream.
+  void handle_primary_loss(const std::string& node);
   void handle_stream_end();
   // The log has shown that none of the remaining requests was applied, and none will be.
   void handle_stream_start();
@@ -84,6 +86,14 @@ class GatewayClient {
     bool is_muted = false;
     bool follows_watch = false;
     bool has_record = false;
+  };
+
+  // The requests before `end_sequence` may have crashed the primary on `node`.
+  struct PrimaryLoss {
+    std::string node;
+    SequenceNumber end_sequence = 0;
+    // The requests before this one may have crashed another node too.
+    SequenceNumber repeated_end_sequence = 0;
   };
 
   SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
@@ -138,6 +148,7 @@ class GatewayClient {
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
+  PrimaryLoss last_loss_;
 };
 
 }  // namespace keelkv::server
