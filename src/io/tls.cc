@@ -100,6 +100,16 @@ Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOption
   return earliest_expiry;
 }
 
+// The first handshake would otherwise decode these, and publish them to the other threads with an
+// atomic flag in libcrypto, which ThreadSanitizer does not see.
+void decode_trusted_extensions(SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)))
+      X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
+  }
+}
+
 void move_ciphertext(SSL* ssl, std::string& ciphertext) {
   std::array<char, kRecordBytes + 256> buffer;
   int size = 0;
@@ -145,6 +155,7 @@ Status TlsContext::reload() {
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
   KEELKV_ASSIGN_OR_RETURN(expiry_time_, check_own_certificate(context, options_));
+  decode_trusted_extensions(context);
   context_ = owner;
   return {};
 }
