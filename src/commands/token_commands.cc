@@ -35,9 +35,11 @@ void execute_tokendel(CommandContext& context) {
   reader.expect_end();
   store::Key key =
       context.transaction.open_token(get_key_slot(context.arguments[1]), context.arguments[2]);
-  context.reply.write_integer(key.exists() ? 1 : 0);
-  if (key.exists() && invalidates) {
-    const TokenValue stored = TokenValue::decode(key.get_string());
+  const TokenValue stored = TokenValue::decode(key.get_string());
+  // A missing token has version 0, and so have the entries of a migration, which share the table.
+  if (stored.version == 0) return context.reply.write_integer(0);
+  context.reply.write_integer(1);
+  if (invalidates) {
     const TokenValue value{.version = stored.version, .scope = stored.scope};
     context.transaction.set_string(key, value.encode(), key.get_deadline());
   } else {

@@ -305,3 +305,11 @@ def test_invalid_arguments_change_nothing(cluster, archive):
         assert result.returncode != 0 and message in result.stderr
     assert "Restored 0 keys" in repair_keys(archive, cluster, time_option[1], "--match", "").stdout
     assert read_cluster(cluster) == expected
+
+
+def test_token_invalidation_ignores_the_entry_of_a_migration(cluster):
+    invalidation = ("TOKENDEL", "{a}", "migration:1", "INVALIDATE")
+    with cluster.connect_to_primary() as primary:
+        primary.execute("MIGRATION", "BEGIN", "{a}", 7)
+        primary.execute("MIGRATION", "LOAD", "{a}", 7, 0, 0, len(invalidation), *invalidation)
+        assert primary.execute("MIGRATION", "READ", "{a}") == [0, ""]
