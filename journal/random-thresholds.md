@@ -47,7 +47,7 @@ Wrong guesses:
   precedes writes that executed earlier, and a waiting request keeps the time of its first clock sample. No promise excludes
   this: each operation's time lies between its request and its reply, and no reply shows a key that an earlier reply showed expired.
   The model now requires exactly that. So a client must not conclude from its own clock that writes under an expired lease have become
-  visible. It has to read the lease.
+  visible. It has to read the lease. [A review](test-review.md) found that the effects of writes have to be compared too.
 - The database's digest ignores the order of a list. The search therefore skipped valid orders, until the model added that order.
 - Runs without faults were expected to find the deliberate bugs sooner. They were no faster, and were dropped. What helped was letting most blocks write one key only,
   so that their sources stay unlocked.

@@ -130,16 +130,24 @@ class OrderSearch {
   }
 
   // Each operation reads the time somewhere between its start and its end, so the next one in the
-  // order may have an earlier time. That must not be visible: once a reply has shown that a
-  // deadline has passed, it has for all later operations.
+  // order may have an earlier time. That must not be visible: once a reply or the effect of a write
+  // has shown that a deadline has passed, it has for all later operations.
   bool execute_operation(const Operation& operation) {
-    if (const std::size_t own_time_index = find_min_time_index(operation);
-        own_time_index > time_index_) {
-      const Lsn savepoint = model_.get_savepoint();
-      if (!execute_at(operation, own_time_index)) return false;
-      model_.roll_back_to(savepoint);
-    }
-    return execute_at(operation, time_index_);
+    const std::size_t own_time_index = find_min_time_index(operation);
+    if (own_time_index <= time_index_) return execute_at(operation, time_index_);
+    const auto compute_live_digest = [&]() -> std::uint64_t {
+      if (!operation.is_write) return 0;
+      const Lsn write_savepoint = model_.get_savepoint();
+      model_.delete_expired_data(times_[own_time_index] + 1);
+      const std::uint64_t digest = model_.compute_digest();
+      model_.roll_back_to(write_savepoint);
+      return digest;
+    };
+    const Lsn savepoint = model_.get_savepoint();
+    if (!execute_at(operation, own_time_index)) return false;
+    const std::uint64_t own_digest = compute_live_digest();
+    model_.roll_back_to(savepoint);
+    return execute_at(operation, time_index_) && compute_live_digest() == own_digest;
   }
 
   void append_to_order(std::size_t index) {

@@ -29,6 +29,11 @@ resp::Reply SequentialModel::execute_command(const Command& command, UnixMillise
   return reply;
 }
 
+void SequentialModel::delete_expired_data(UnixMilliseconds now_ms) {
+  for (const resp::Reply& key : execute_command({"KEYS", "*"}, /*now_ms=*/1).elements)
+    execute_command({"EXISTS", key.text}, now_ms);
+}
+
 std::uint64_t SequentialModel::compute_digest() {
   std::uint64_t digest = database_.get_digest();
   store::Transaction& transaction = database_.begin({.mode = store::TransactionMode::kReplica});

@@ -12,6 +12,7 @@ class SequentialModel {
   SequentialModel();
 
   resp::Reply execute_command(const Command& command, UnixMilliseconds now_ms);
+  void delete_expired_data(UnixMilliseconds now_ms);
 
   Lsn get_savepoint() const { return lsn_; }
   void roll_back_to(Lsn savepoint);

@@ -70,5 +70,25 @@ TEST_F(SlotCheckTest, DeadlinePassesOnceAndOnTime) {
   EXPECT_FALSE(accepts_read(93, 113, 1));
 }
 
+TEST_F(SlotCheckTest, WriteAfterADeadlineDoesNotExpireWithTheOldValue) {
+  history_.deadlines = {100};
+  add_operation(1, 2, "SADD key a", 1);
+  add_operation(3, 4, "PEXPIREAT key 100", 1);
+  add_operation(110, 120, "SADD key b", 1);
+  Operation& read = add_operation(130, 140, "EXISTS key", 0);
+  EXPECT_FALSE(is_linearizable());
+  read.replies[0].integer = 1;
+  EXPECT_TRUE(is_linearizable());
+}
+
+TEST_F(SlotCheckTest, WriteOfAnotherKeyDoesNotShowThatADeadlineHasPassed) {
+  history_.deadlines = {100};
+  add_operation(1, 2, "SADD key a", 1);
+  add_operation(3, 4, "PEXPIREAT key 100", 1);
+  add_operation(90, 130, "EXISTS key other", 2);
+  add_operation(110, 120, "SADD other a", 1);
+  EXPECT_TRUE(is_linearizable());
+}
+
 }  // namespace
 }  // namespace keelkv::slot_check

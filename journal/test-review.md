@@ -1,0 +1,64 @@
+# Review of the tests that changed after 0.2.0
+
+A test that is edited by the author of a change can lose the assertion that the change would fail. Every edit of a file that was in `tests/` or
+`spec/` at bce800a was therefore read separately, up to 236db93, together with four edits of new tests that followed a failure. The verdicts are model-labelled.
+
+## Tests of 0.2.0
+
+Files that only gained tests, or followed a renamed function or type, are not listed.
+
+| Edit | Verdict | Reason or action |
+|---|---|---|
+| `test_upgrade.py` replaced the restart of the whole cluster with a rolling upgrade | Weaker | Nothing refilled a log node from the old files, or resharded, before the finalization. The old test is back. |
+| `test_upgrade.py` no longer expects a node of the previous release to be refused at once | Stricter | The refusal is now checked after the finalization, for a connection and for a data directory. |
+| `test_demo_is_idempotent` moved to a site address | Weaker | It now runs on a direct address too. |
+| `test_memory.py` allows 16 more bytes per token | Weaker, by design | [Tokens name their keys](key-repair.md). Only the upper bounds had moved. The lower one now has too, so the range is as narrow as before. |
+| `resharding_test.cc` accepts a refused count or scan | Stricter on results, weaker on refusals, by design | The documented refusal replaces a wrong total, and a new steady reader finds such totals. A single count without faults must still succeed. |
+| `CorePinnerTest` calls `configure_new_thread` | Weaker, by design | A default affinity made `pthread_create` fail after a change of the cpuset. A plain thread, such as a segment download, now inherits the pinned core until the confiner's next period. `ThreadConfinerTest` requires that it leaves. |
+| `test_work_limits.py` exempts `CLUSTERSCAN` and `RESTORE-ASKING` | As strict | Both are new. Their time on the worker is not measured. |
+| The differential test exempts `CLUSTERSCAN`, `TOKENDEL` and `TOKENSCAN` | As strict | They are new, and seed 10 is unchanged. |
+| `test_cluster_wide_state.py` no longer sleeps after `ACL DELUSER` | Stricter | The revocation must hold when the reply arrives. |
+| `test_wall_clocks.py` adds `DBSIZE` and `COUNTKEYSINSLOT` | Stricter | |
+| `test_live_migration.py` uses crash points and ACL rules instead of editing the import's keys, and sets no script timeout | As strict | Those keys and scripts are gone. Each scenario keeps its final comparison. |
+| The asynchronous journal is forced by an injection point instead of a setting | As strict | Two concurrent syncs are the default. |
+| node-redis gets `pingInterval` | As strict | It is a documented setting, and the runs with defaults lack it. |
+| `is_process_running` counts a zombie with live threads as running | Stricter | |
+| The Spin run `EARLY_VOTE` became `OFFER_WITH_REBOOT` | Stricter | It is the same configuration with optional offers. |
+| The models let an acceptor do more: `OVERRULES`, and expiry on two other machines | Stricter | The same assertions must hold for more behaviors. |
+| `election_test.cc` expects a failed move to be dropped | Stricter | The old expectation stays for a cluster that is not finalized. |
+| `fork_test.cc` asks `is_layered` instead of `Fork::is_cheap` | As strict | It observes the merge directly. |
+| `BalancingPolicyTest` gives delays instead of cycle times | Stricter | Each case stays, and three are new. |
+| Tests of moving copies, append pacing, input batching and io_uring are deleted | As strict | Each left in the commit that removed its mechanism. Seeds 112 to 115 of the mixed faults still run. |
+| Simulated nodes use the newest cluster version | Weaker for mixed clusters | The rules of an unfinalized cluster are left to unit tests, one scenario and `test_upgrade.py`. This is open. |
+
+## New tests that were edited after a failure
+
+| Edit | Verdict | Reason or action |
+|---|---|---|
+| The slot checker lets an operation have an earlier time than its predecessor | Weaker than intended | See below. It is corrected. |
+| The runs with deliberate bugs use threshold seed 20 instead of 1 | Stricter | The failure was a missed bug, not a wrong result: seed 1 hardly forks. It stays in the long runs. |
+| The rolling upgrade accepts a request that met a closing connection | Weaker than its first version, which was wrong | The recorder keeps sending to a process that exits. Each such request is checked as refused, so a visible effect fails the test. So do an `UNCERTAIN` and an unknown write of the game. An effect that is overwritten before any read stays unseen. |
+
+The [relaxed time model](random-thresholds.md) contradicts no promise. A key is hidden from every request that is sent after its deadline, and stays gone,
+but a request that was sent earlier may see it, wherever it is ordered.
+
+Its implementation allowed more. It compared an operation's replies at its own time and at the earlier time of the order, and then kept the *effect*
+of the earlier time. `SADD key b`, sent after the deadline of `key`, returns 1 at both. The checker thus accepted a history in which `b` joined the expired
+set and vanished with it, which is the loss of an acknowledged write. It now also requires the same live data after both executions.
+`WriteAfterADeadlineDoesNotExpireWithTheOldValue` fails without that. Seeds 0 to 749 pass the stricter checker, so they had hidden no such loss.
+
+## A Prepare that overrules a promise
+
+Since 236db93, an acceptor skips its membership check if it has promised nothing after `Prepare::elected_epoch`. The check exists so that no
+candidate counts an incarnation that a won election W has replaced. These attempts to construct a loss failed:
+
+| Attempt | Why it fails |
+|---|---|
+| A promiser of W is overruled | Its promise is at least W, so the named epoch E is too. E's quorum met W's, so by induction E has W's members or later ones, and so has the candidate. |
+| W wins only after E, with old promises | One of W's promisers later promised E, and refused it unless it knew W's members. |
+| The candidate names E without E's members | Both come from the same reports, in `MemberTracker::update_membership`. A leader only merges later members into them. |
+| An overruled predecessor votes for a second successor | The first move lacks a quorum for good, as in the second row. |
+
+`member_moves.pml` with three epochs, two moves and a rollback has no error in 2,935,982 states. Without the condition on the promised epoch, or without
+the one on the members, Spin finds a lost commit within 7,000 states, so the model does exercise the rule. Seeds 500,000 to 501,499 pass in each of
+the simulator's tests of log faults, dark sites and reverted commits.
