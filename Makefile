@@ -50,24 +50,41 @@ lint: configure
 format:
 	scripts/lint --fix-format
 
+# These tests of running clusters depend neither on resident memory nor on a release build's speed.
+SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_forwarding.py \
+  tests/fault/test_compression.py::test_estimate_and_patterns_agree_with_the_memory_of_a_cluster \
+  tests/integration/test_budgets.py::test_silent_site_only_delays_a_reservation \
+  tests/integration/test_budgets.py::test_large_pop_with_a_token_works_at_the_limit \
+  tests/integration/test_live_migration.py::test_every_type_is_loaded_and_followed \
+  tests/integration/test_migration_state.py::test_malformed_migration_commands_change_nothing \
+  tests/integration/test_client_tracking.py tests/integration/server
+
+# A node writes its reports to its own output, so they are collected in files.
+MEMORY_REPORTS := $(CURDIR)/build/sanitize/reports
+RACE_REPORTS := $(CURDIR)/build/threads/reports
+
 sanitize: configure
 	scripts/install-test-packages
 	$(CMAKE_CONFIGURE) -B build/sanitize -DKEELKV_SANITIZERS=address,undefined
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
-	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(PYTEST) tests/integration/server
-
-# A node writes its reports to its own output, so they are collected in files.
-RACE_REPORTS := $(CURDIR)/build/threads/reports
+	rm -rf $(MEMORY_REPORTS) && mkdir $(MEMORY_REPORTS)
+	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize ASAN_OPTIONS=log_path=$(MEMORY_REPORTS)/report \
+	  $(PYTEST) -m "not soak" $(SANITIZED_TESTS) \
+	  tests/fault/test_compression.py::test_checked_history_with_every_value_compressed
+	! grep -r -B 200 SUMMARY $(MEMORY_REPORTS)
 
 sanitize-threads: configure
 	scripts/install-test-packages
 	$(CMAKE_CONFIGURE) -B build/threads -DKEELKV_SANITIZERS=thread
-	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented
+	cmake --build build/threads -j $(JOBS) --target keelkv keelkv_instrumented slot_checker io_test
+	build/threads/io_test --gtest_brief=1 --gtest_filter='*ThreadPool*:*ThreadConfiner*'
 	rm -rf $(RACE_REPORTS) && mkdir $(RACE_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/threads TSAN_OPTIONS=log_path=$(RACE_REPORTS)/report \
-	  $(PYTEST) -m "not soak" tests/integration/server tests/integration/test_snapshots.py \
-	  tests/fault/test_random_faults.py tests/fault/test_resharding.py \
+	  $(PYTEST) -m "not soak" $(SANITIZED_TESTS) tests/integration/test_snapshots.py \
+	  tests/fault/test_random_faults.py::test_random_faults_with_site_clients \
+	  tests/fault/test_random_faults.py::test_random_faults_with_async_journal_writes \
+	  tests/fault/test_resharding.py \
 	  tests/fault/test_slow_requests.py::test_snapshot_and_resharding_finish_beside_constant_slow_scripts
 	! grep -r . $(RACE_REPORTS)
 
