@@ -242,8 +242,9 @@ class LogNode final : private Endpoint {
     if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) channel.send_message(get_status());
   }
 
-  std::uint64_t count_stored_bytes() const {
-    std::uint64_t stored_bytes = configuration_.log.journal_bytes;
+  std::uint64_t count_stored_bytes(bool is_disk_full) const {
+    // A reserve file of the journal's size exists until the disk is full.
+    std::uint64_t stored_bytes = (is_disk_full ? 1 : 2) * configuration_.log.journal_bytes;
     for (const ShardId shard : storage_->list_logs()) {
       const LogContents& log = storage_->find_log(shard)->get_contents();
       stored_bytes += log.get_size_bytes();
@@ -264,7 +265,7 @@ class LogNode final : private Endpoint {
         .shards = service_->list_logs(),
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
-    status.stored_bytes = count_stored_bytes();
+    status.stored_bytes = count_stored_bytes(statistics.is_disk_full);
     status.release = KEELKV_VERSION;
     status.stored_version = storage_->get_cluster_version();
     status.outdated_peers = context_.versions->list_outdated_peers(MonotonicClock::now());
