@@ -13,6 +13,8 @@ namespace keelkv::store {
 namespace {
 
 constexpr std::size_t kMinMemoryBytes = 192;
+// A smaller value saves little for each decompression, so it ages at half the speed.
+constexpr std::size_t kMinPromptlyAgingBytes = kKiB;
 constexpr std::size_t kMinSavedBytes = 64;
 constexpr double kMinSavedRatio = 0.125;
 
@@ -23,6 +25,8 @@ constexpr std::size_t kWorkPerStep = 8 * kKiB;
 constexpr std::size_t kInstalledCountPerStep = 16;
 constexpr std::size_t kBatchBytes = 256 * kKiB;
 constexpr std::size_t kMaxSubmittedBatchCount = 8;
+// Each batch wakes a thread, and makes the worker poll for its result.
+constexpr Duration kPartialBatchInterval = 1s;
 
 constexpr std::size_t kMinAssistedGrowthBytes = 16 * kKiB;
 constexpr std::size_t kAssistWorkPerGrownByte = 2;
@@ -116,7 +120,10 @@ KeyCompressor::Progress KeyCompressor::run_step(MonotonicTime now) {
     if (open_batch_->serialized_values.size() >= kBatchBytes) submit_batch();
     if (work >= kWorkPerStep) return Progress::kBusy;
   }
-  submit_batch();
+  if (table_ == kSlotCount || now >= next_partial_batch_time_) {
+    next_partial_batch_time_ = now + kPartialBatchInterval;
+    submit_batch();
+  }
   if (!submitted_batches_.empty()) return Progress::kWaiting;
   if (due_count == SIZE_MAX) start_next_pass();
   return Progress::kIdle;
@@ -172,14 +179,21 @@ std::optional<std::size_t> KeyCompressor::scan_next_keys(int min_age, Batch& bat
   scanned_count_ += entries.size();
 
   const std::size_t previous_bytes = batch.serialized_values.size();
+  const bool skips_small_values = min_age > 1 && pass_number_ % 2 == 0;
+  const std::size_t min_bytes = skips_small_values ? kMinPromptlyAgingBytes : kMinMemoryBytes;
   for (Entry* entry : entries) {
     const int age = entry->get_age();
     if (entry->is_compressed()) {
       if (age != 0) entry->set_age(0);
     } else if (age < min_age) {
-      // A short string stays at age 0, so that its reads take no branch and write no memory.
-      if (!entry->is_inline() || is_eligible(*entry)) entry->set_age(age + 1);
+      // A short value stays at age 0, so that its reads take no branch and write no memory.
+      // The size of a container costs two cache misses, so an active one is not measured.
+      const bool is_unmeasured = age == 0 && !entry->is_inline();
+      if (is_unmeasured ||
+          get_entry_memory_bytes(*entry) >= (age == 0 ? kMinMemoryBytes : min_bytes))
+        entry->set_age(age + 1);
     } else if (age != Entry::kMaxAge && is_eligible(*entry) &&
+               (!skips_small_values || get_entry_memory_bytes(*entry) >= min_bytes) &&
                state_.undo_log.find_newest(locate_key(table, entry->get_name())) == nullptr) {
       entry->set_age(Entry::kMaxAge);
       const std::size_t offset = batch.serialized_values.size();

@@ -64,6 +64,7 @@ class KeyCompressor {
   std::size_t scanned_count_ = 0;
 
   std::shared_ptr<Batch> open_batch_;
+  MonotonicTime next_partial_batch_time_;
   std::deque<std::shared_ptr<Batch>> submitted_batches_;
   std::size_t assisted_memory_bytes_ = 0;
 };

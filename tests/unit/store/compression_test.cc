@@ -91,7 +91,7 @@ class CompressionTest : public testing::Test {
       for (const char letter : {'a', 'b'})
         transaction.push_element(key, ListEnd::kBack, std::string(300, letter));
     });
-    advance_time(1min, /*runs_tasks=*/false);
+    advance_time(2min, /*runs_tasks=*/false);
     execute("list", [](Transaction& transaction, Key& key) {
       transaction.set_element(key, 0, std::string(300, 'b'));
       transaction.set_element(key, 1, std::string(300, 'a'));
@@ -121,6 +121,16 @@ TEST_F(CompressionTest, OnlyIdleKeysThatShrinkAreCompressed) {
   check_records(10);
   advance_time(17s);
   EXPECT_EQ(count_compressed_keys(), kKeyCount - 10);
+}
+
+TEST_F(CompressionTest, SmallValueMustBeIdleForLonger) {
+  write_string("small", std::string(500, 'x'));
+  advance_time(46s);
+  write_string("small", std::string(500, 'y'));
+  advance_time(44s);
+  EXPECT_EQ(count_compressed_keys(), 0);
+  advance_time(32s);
+  EXPECT_EQ(count_compressed_keys(), 1);
 }
 
 TEST_F(CompressionTest, ScanCostsNoMemoryAndRepeatedReadsExpandALimitedShare) {
