@@ -91,3 +91,44 @@ scans of every key, a promotion, a rebuild and a resharding, with no error and a
 
 The simulator found one bug, only at seed 269. A fork that wrote a compressed key and undid the write got the compressed entry back. That entry was installed with an undo record, the next read replaced it, and a
 rollback then followed a dangling pointer. Forks now keep what they expand, and expansion checks that no undo record points to the entry.
+
+On a machine with three times as many runnable threads as cores, the load of more players than memory once got `OOM`: the background threads had no CPU time, and the assist began too late and
+did at most 2 MiB per commit. It now starts at 80% if those threads are behind, and does up to 8 MiB. The load still failed in one of three runs: at 110 MB/s, it crossed the last 20% before
+the paced passes had aged any key. Fast growth therefore starts the assist at 80% too. 13 loads in a row then passed. Far below the limit, starved threads still only delay compression: one run there ended at 0.885 instead of 0.502.
+Another test showed that small values which gained too little before their pattern had a dictionary were never tried again. They now are, once.
+
+## Memory
+
+`bench/player_memory.py` loads one shard with default settings, writes six times to each player, and then keeps a tenth of them active for two minutes. The figures are resident bytes of the first data node per logical
+byte, from one run each. Valkey 9.1 keeps every container in listpacks and defragments actively, and was measured with 1 GB.
+
+| Records | Valkey | 1 GB of players | 3 GB of players |
+|---|---|---|---|
+| JSON | 1.170 | 0.361 | 0.303 |
+| Protobuf | 1.178 | 0.543 | 0.502 |
+| Already compressed | 1.176 | 1.131, before the change of size classes | 1.024 |
+| Public set 1 | 1.175 | 0.399 | 0.344 |
+| Public set 2 | 1.174 | 0.403 | 0.351 |
+
+The targets were 0.38 for JSON and 0.58 for Protobuf. Public records miss it at 1 GB, where about 90 MB are not data: the executable, buffers, tolerated fragmentation, and the allocator's
+metadata for the uncompressed peak.
+
+## Latency and CPU
+
+An idle 32-core machine, three alternating runs of 6 s, of which the first had up to six cores of steal. To reach a steady state that soon, `compress_after` was 2 or 3 s instead of 30 s, so keys
+are compressed and expanded far more often than by default. Times are in milliseconds, and the floor's p99 was 2.5 to 2.9.
+
+| Load | Compression | Write p99 | Read p99 | Data node cores |
+|---|---|---|---|---|
+| Players, 168,000/s, 30% for any player | Off | 10.8, 6.2, 6.0 | 5.2, 2.1, 0.8 | 8.5, 8.6, 7.1 |
+| | On | 21.2, 6.1, 5.8 | 12.3, 2.9, 2.9 | 11.1, 10.2, 10.3 |
+| Game, 168,000/s | Off | 17.8, 4.6, 3.8 | 9.4, 0.6, 0.6 | 7.2, 6.1, 6.2 |
+| | On | 21.5, 5.6, 4.3 | 14.3, 2.5, 1.3 | 8.6, 10.0, 9.6 |
+| Game, 1.8 million/s | Off | 7.9, 5.0, 4.5 | 7.2, 4.7, 4.2 | 11.5, 11.6, 11.4 |
+| | On | 14.4, 7.5, 8.0 | 13.5, 6.8, 7.2 | 12.8, 12.7, 13.7 |
+
+With 30% of the requests for any player, reads stay within the latency limit in the two quiet runs. Writes miss it with and without compression. A copy of 1 GB is rebuilt in 0.38 to 0.43 s instead of 0.79 to 0.85 s.
+
+The game workload, whose values are small and nearly random, was clearly slower at that setting. One cause does not depend on it: a worker polled for a batch every 2 ms, found a key or two due, and submitted the next batch. Partial batches
+now leave once a second, and values below 1 KiB age at half the speed. At the default of 30 s, with a quarter of the game's 168,000 requests a second offered on a busy machine, that lowered the compression threads of three nodes from 806 to 68
+wake-ups a second, and from 0.080 to 0.024 cores. **The latency was not measured again after that change, nor at the default setting.**

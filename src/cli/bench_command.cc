@@ -67,7 +67,7 @@ Status add_sites(const BenchArguments& arguments, bench::Options& options) {
 }
 
 Result<std::shared_ptr<const std::vector<std::string>>> read_records(const std::string& path) {
-  const auto records = std::make_shared<std::vector<std::string>>();
+  auto records = std::make_shared<std::vector<std::string>>();
   std::ifstream file(path);
   if (!file) return make_system_error(errno, "cannot open " + path);
   for (std::string line; std::getline(file, line);) {

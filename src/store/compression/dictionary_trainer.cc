@@ -60,7 +60,8 @@ DictionaryTrainer::EncoderPointer DictionaryTrainer::sample_and_select_encoder(
   lock.unlock();
   encoder = train_encoder(samples, std::move(encoder));
   lock.lock();
-  group.encoder = encoder;
+  if (!std::exchange(group.encoder, encoder)->get_dictionary() && encoder->get_dictionary())
+    ++trained_group_count_;
   return encoder;
 }
 

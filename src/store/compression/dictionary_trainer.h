@@ -20,6 +20,9 @@ class DictionaryTrainer {
   EncoderPointer sample_and_select_encoder(std::string_view name, ValueType type,
                                            std::string_view serialized);
 
+  // This rises whenever a pattern gets its first dictionary.
+  std::size_t get_trained_group_count() const { return trained_group_count_; }
+
  private:
   using GroupId = std::pair<ValueType, std::string>;
 
@@ -40,6 +43,7 @@ class DictionaryTrainer {
   // Returns `current` unless the new dictionary is clearly better.
   static EncoderPointer train_encoder(const Samples& samples, EncoderPointer current);
 
+  std::atomic<std::size_t> trained_group_count_ = 0;
   std::mutex mutex_;
   std::map<GroupId, Group> groups_;
   std::map<GroupId, std::size_t> key_counts_without_group_;

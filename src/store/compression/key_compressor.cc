@@ -29,8 +29,9 @@ constexpr std::size_t kMaxSubmittedBatchCount = 8;
 constexpr Duration kPartialBatchInterval = 1s;
 
 constexpr std::size_t kMinAssistedGrowthBytes = 16 * kKiB;
+constexpr std::size_t kMaxUnassistedGrowthBytes = kMiB;
 constexpr std::size_t kAssistWorkPerGrownByte = 2;
-constexpr std::size_t kMaxAssistWork = 2 * kMiB;
+constexpr std::size_t kMaxAssistWork = 8 * kMiB;
 
 // Tests set this to compress after each commit, whatever the size, the age and the gain.
 constexpr Threshold kEagerWork{"eager_compression_work", 0, 0, 4 * kKiB};
@@ -97,10 +98,7 @@ struct KeyCompressor::Batch {
 KeyCompressor::Progress KeyCompressor::run_step(MonotonicTime now) {
   state_.key_expander.keep_expansions();
   if (install_next_results()) return Progress::kBusy;
-  if (submitted_batches_.size() >= kMaxSubmittedBatchCount ||
-      context_->task_count >= context_->max_task_count) {
-    return Progress::kWaiting;
-  }
+  if (is_backlog_full()) return Progress::kWaiting;
   const std::size_t key_count = state_.keyspace.get_counts().key_count;
   const Policy policy = choose_policy(*context_, key_count);
   if (!pass_start_time_) {
@@ -120,7 +118,9 @@ KeyCompressor::Progress KeyCompressor::run_step(MonotonicTime now) {
     if (open_batch_->serialized_values.size() >= kBatchBytes) submit_batch();
     if (work >= kWorkPerStep) return Progress::kBusy;
   }
-  if (table_ == kSlotCount || now >= next_partial_batch_time_) {
+  if (table_ == kSlotCount) submit_batch();
+  if (now >= next_partial_batch_time_) {
+    recent_memory_bytes_ = state_.allocator.get_memory_bytes();
     next_partial_batch_time_ = now + kPartialBatchInterval;
     submit_batch();
   }
@@ -137,8 +137,10 @@ void KeyCompressor::assist_after_writes() {
   }
   if (context_ == nullptr) return;
   const std::size_t memory_bytes = state_.allocator.get_memory_bytes();
-  if (context_->pressure.load(std::memory_order_relaxed) == MemoryPressure::kCritical &&
-      memory_bytes > assisted_memory_bytes_) [[unlikely]] {
+  const MemoryPressure pressure = context_->pressure.load(std::memory_order_relaxed);
+  if (pressure != MemoryPressure::kNone && memory_bytes > assisted_memory_bytes_ &&
+      (pressure == MemoryPressure::kCritical || is_backlog_full() ||
+       memory_bytes > recent_memory_bytes_ + kMaxUnassistedGrowthBytes)) [[unlikely]] {
     const std::size_t growth_bytes = memory_bytes - assisted_memory_bytes_;
     if (growth_bytes < kMinAssistedGrowthBytes) return;
     compress_synchronously(1, std::min(kAssistWorkPerGrownByte * growth_bytes, kMaxAssistWork),
@@ -192,8 +194,9 @@ std::optional<std::size_t> KeyCompressor::scan_next_keys(int min_age, Batch& bat
       if (is_unmeasured ||
           get_entry_memory_bytes(*entry) >= (age == 0 ? kMinMemoryBytes : min_bytes))
         entry->set_age(age + 1);
-    } else if (age != Entry::kMaxAge && is_eligible(*entry) &&
-               (!skips_small_values || get_entry_memory_bytes(*entry) >= min_bytes) &&
+    } else if ((age != Entry::kMaxAge || retries_rejected_values_) && is_eligible(*entry) &&
+               (!skips_small_values || age == Entry::kMaxAge ||
+                get_entry_memory_bytes(*entry) >= min_bytes) &&
                state_.undo_log.find_newest(locate_key(table, entry->get_name())) == nullptr) {
       entry->set_age(Entry::kMaxAge);
       const std::size_t offset = batch.serialized_values.size();
@@ -214,7 +217,15 @@ bool KeyCompressor::is_eligible(const Entry& entry) {
                               !value->has_field_deadlines() && is_within_compression_limits(entry));
 }
 
+bool KeyCompressor::is_backlog_full() const {
+  return submitted_batches_.size() >= kMaxSubmittedBatchCount ||
+         context_->task_count >= context_->max_task_count;
+}
+
 void KeyCompressor::start_next_pass() {
+  const std::size_t trained_count =
+      context_ == nullptr ? 0 : context_->trainer.get_trained_group_count();
+  retries_rejected_values_ = std::exchange(trained_group_count_, trained_count) != trained_count;
   ++pass_number_;
   pass_start_time_.reset();
   table_ = position_ = scanned_count_ = 0;

@@ -33,8 +33,9 @@ class KeyCompressor {
   // Works for some tens of microseconds. Precondition: it has a context.
   Progress run_step(MonotonicTime now);
 
-  // Call this after writes. Under MemoryPressure::kCritical it compresses on the calling thread, in
-  // proportion to the growth of the data, which slows writes and replay down to what fits.
+  // Call this after writes. Under MemoryPressure::kCritical, or under kHigh if the data grows fast
+  // or the tasks are behind, it compresses on the calling thread in proportion to the growth. That
+  // slows writes and replay down to what fits.
   void assist_after_writes();
 
   // Compresses every key that gains from it, on the calling thread.
@@ -47,6 +48,7 @@ class KeyCompressor {
   // Returns the work, in bytes of input to the compressor, or nothing at the end of a pass.
   std::optional<std::size_t> scan_next_keys(int min_age, Batch& batch);
   static bool is_eligible(const Entry& entry);
+  bool is_backlog_full() const;
   void start_next_pass();
   void submit_batch();
   // Returns false if no result is ready.
@@ -62,11 +64,16 @@ class KeyCompressor {
   std::size_t table_ = 0;
   std::uint64_t position_ = 0;
   std::size_t scanned_count_ = 0;
+  // A value that gained too little without a dictionary is tried again in the pass after one
+  // appears.
+  std::size_t trained_group_count_ = 0;
+  bool retries_rejected_values_ = false;
 
   std::shared_ptr<Batch> open_batch_;
   MonotonicTime next_partial_batch_time_;
   std::deque<std::shared_ptr<Batch>> submitted_batches_;
   std::size_t assisted_memory_bytes_ = 0;
+  std::size_t recent_memory_bytes_ = 0;  // This is at most about a second old.
 };
 
 }  // namespace keelkv::store
