@@ -28,12 +28,12 @@ Only the last was built.
 | A small service on every peer port | Chosen. One ledger class serves memory on data nodes and disk space on log nodes, and the log protocol does not change. |
 
 The handlers estimate the result's size before they build it, so the first request usually asks for most of it, and one of several
-concurrent writes gets through. If two writes hold different nodes, the younger is refused and the older asks again for up to 500 ms.
+concurrent writes gets through. If two writes hold different nodes, the younger is refused and the older asks again for up to 1 s.
 The wall clock decides only that order.
 
 A reservation is repeated every 25 ms and expires after 2 s, so a lost primary or a half-open connection leaks nothing. A peer that
-is silent for 250 ms is skipped until it answers. A late refusal still aborts an open group. After a commit, the space stays reserved for
-200 ms, until the node's own figures include it.
+is silent for 500 ms is skipped until it answers. A late refusal still aborts an open group. After a commit, the space stays reserved for
+500 ms, until the node's own figures include it.
 
 On the log, a group reserves its memory or twice its logged bytes, whichever is more, because the next snapshot holds the result again
 before the log can be trimmed. This refuses a very compressible result that would have fitted.
@@ -49,8 +49,12 @@ and reserves. A script does so at its end, and is undone if it is refused.
 `test_budgets.py` has the reported cases at small limits, and each fails on release 0.2. Of six concurrent stores that do not all fit, at
 least one succeeds, the others get `OOM`, no small write fails, and the log nodes restart.
 
+The test of three concurrent `COPY`s once let all three succeed, on a heavily overloaded machine. Its first sizes allowed that: six hashes
+took 155 MiB, an idle process 36 MiB, and the limit was 192 MiB. A peer that missed the reply timeout, then 250 ms, or a replica that missed the
+settling time, then 200 ms, would have had the same result. The run left no evidence of which it was, so the hashes grew and both times rose.
+
 ## Limits
 
 - Ordinary writes ignore reservations. If they fill a node or a disk meanwhile, the group aborts.
-- A replica that is more than 200 ms behind at the commit can promise the same memory again. [returning-copies.md](returning-copies.md) is the last defense.
+- A replica that is more than 500 ms behind at the commit, or takes that long to answer, can promise the same memory again. [returning-copies.md](returning-copies.md) is the last defense.
 - The simulator does not run the service. Its ledger has unit tests, and the rest is tested on real processes.

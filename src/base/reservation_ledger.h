@@ -35,7 +35,7 @@ class ReservationLedger {
   // A reservation ends unless it is renewed within this time.
   static constexpr Duration kLeaseDuration = 2s;
   // A committed write keeps its reservation until the node's measurements include the result.
-  static constexpr Duration kSettlingDuration = 200ms;
+  static constexpr Duration kSettlingDuration = 500ms;
 
   struct Capacity {
     std::int64_t free_bytes = 0;  // The unused parts of all reservations must fit into this.

@@ -15,9 +15,9 @@ namespace keelkv::io {
 class ReservationClient {
  public:
   // A peer that has not answered for this long delays no reservation until it answers again.
-  static constexpr Duration kReplyTimeout = 250ms;
+  static constexpr Duration kReplyTimeout = 500ms;
   // ReservationDecision::kContended counts as a refusal after this time.
-  static constexpr Duration kContentionTimeout = 500ms;
+  static constexpr Duration kContentionTimeout = 1s;
 
   struct Options {
     std::vector<PeerAddress> peers;

@@ -137,8 +137,9 @@ def test_sort_space_and_results_of_a_block_are_reserved(start_cluster):
 def test_concurrent_copies_reserve_their_eventual_cost_on_every_node(start_cluster, prefix):
     cluster = start_cluster(shard_count=3, settings=SETTINGS)
     primaries = connect_to_primaries(cluster, 3)
+    # Six of these hashes exceed the limit beside even an empty process, and four leave it 80 MiB.
     for connection, tag in primaries:
-        fill_hash(connection, tag, 26_000)
+        fill_hash(connection, tag, 28_000)
     cluster.wait_until_replicated()
     with record_write_failures(cluster.connect_to_primary(), primaries[0][1] + "probe") as failures:
         replies = execute_concurrently(
