@@ -18,7 +18,8 @@ std::uint64_t compute_max_handover_lag(const CopyStatus& primary) {
   const std::uint64_t record_bytes = primary.log_bytes / (record_count + 1) + 1;
   return std::min<std::uint64_t>(
       kMaxHandoverLagRecords,
-      kMaxHandoverLagBytes / record_bytes + kReportSkewSeconds * primary.commands_per_second);
+      kMaxHandoverLagBytes / record_bytes +
+          static_cast<std::uint64_t>(kReportSkewSeconds * primary.commands_per_second));
 }
 
 }  // namespace
