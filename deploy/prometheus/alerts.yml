@@ -100,7 +100,7 @@ groups:
   - name: keelkv-storage
     rules:
       - alert: KeelKVSnapshotsOverdue
-        # With the default settings, a snapshot is due when the log is half as large as the data.
+        # With the default settings, a snapshot is due when the log is as large as the data.
         expr: keelkv_shard_log_bytes > 2 * keelkv_shard_memory_bytes + 2^30 and keelkv_shard_primary == 1
         for: 15m
         labels: {severity: warning}
