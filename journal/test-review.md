@@ -47,6 +47,19 @@ of the earlier time. `SADD key b`, sent after the deadline of `key`, returns 1 a
 set and vanished with it, which is the loss of an acknowledged write. It now also requires the same live data after both executions.
 `WriteAfterADeadlineDoesNotExpireWithTheOldValue` fails without that. Seeds 0 to 749 pass the stricter checker, so they had hidden no such loss.
 
+## The edits of aef1e15 and 1c9babb
+
+These two commits came after the first review, or resulted from it. A model that wrote neither of them read them.
+
+| Edit | Verdict | Reason or action |
+|---|---|---|
+| The slot checker compares the live data after a late write | Stricter | Both comparisons of the replies remain, and the digests are a further condition. The deletions before each digest are rolled back, so the order continues from the same state as before. The five unit tests of the checker pass. |
+| `test_expiry_does_not_leak` repeats a setup that was too slow | Stricter | That case was a skip, and now fails after 60 s. Only the clock decides on a repetition, before any probe is sent, so no leak is retried. The probes and the assertion are unchanged. |
+| A standalone source has a replication backlog of 10 MB | As strict | That is Valkey's default, as `CONFIG GET` confirms, so only Redis sources change. The test of a lost backlog sets its own size of 16 KiB. |
+| The branches on `HAS_CURRENT_PEERS`, when it is true | As strict | Each sends the former commands and makes the former assertions. The variable `CI` forces this case. |
+| The same branches when it is false | Stricter, with the exception below | They compare less than with Valkey, but those tests used to be skipped. [testing.md](../docs/contributors/testing.md#third-party-servers-and-clients) lists the gaps. |
+| `read_stream` omits a group's `entries-read` without current peers | Weaker | Redis 7.0 only fails to replicate that field. The import of its RDB file had never been skipped, and lost the comparison too. Now only the migration tests omit the field. |
+
 ## A Prepare that overrules a promise
 
 Since 236db93, an acceptor skips its membership check if it has promised nothing after `Prepare::elected_epoch`. The check exists so that no

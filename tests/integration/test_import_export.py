@@ -100,12 +100,10 @@ def convert_pairs(items: list[Any]) -> dict[bytes, Any]:
 def read_stream(server: Connection, key: bytes) -> object:
     info = convert_pairs(server.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
     groups = [convert_pairs(group) for group in info[b"groups"]]
-    group_names = [b"name", b"last-delivered-id", b"pending"]
-    # Redis 7.0 does not replicate this field.
-    group_names += [b"entries-read"] if HAS_CURRENT_PEERS else []
+    group_names = (b"name", b"last-delivered-id", b"entries-read", b"pending")
     # The other fields depend on the server's version.
     return [info[name] for name in (b"entries", b"last-generated-id", b"entries-added")], [
-        [group[name] for name in group_names]
+        [(name, group[name]) for name in group_names]
         + [consumer[:4] + consumer[-2:] for consumer in group[b"consumers"]]
         for group in groups
     ]

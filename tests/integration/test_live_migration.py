@@ -40,18 +40,22 @@ from test_import_export import (
     read_dataset,
 )
 
+# A replica of Valkey takes seen-time from its own clock too. Redis 7.0 also omits entries-read.
+UNREPLICATED_FIELDS = [b"seen-time"] + ([] if HAS_CURRENT_PEERS else [b"entries-read"])
 
-def remove_seen_times(value):
-    """Replication does not carry them: a replica of Valkey uses its own clock too."""
+
+def remove_unreplicated_fields(value):
     if not isinstance(value, (list, tuple)):
         return value
     return [
-        remove_seen_times(item) for name, item in zip([None, *value], value) if name != b"seen-time"
+        remove_unreplicated_fields(item)
+        for name, item in zip([None, *value], value)
+        if name not in UNREPLICATED_FIELDS
     ]
 
 
 def read_replicated_data(server):
-    return {key: remove_seen_times(value) for key, value in read_dataset(server).items()}
+    return {key: remove_unreplicated_fields(value) for key, value in read_dataset(server).items()}
 
 
 def assert_target_equals_source(cluster, source):
