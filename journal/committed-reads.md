@@ -1,5 +1,7 @@
 # Reading keys that are being written
 
+[Early replies](early-replies.md) later added an exception: while an offered record is uncommitted, reads take the latest version.
+
 ## Problem
 
 A primary changes memory before the commit. A read of such a key must not show the new value early, and a

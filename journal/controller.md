@@ -1,5 +1,7 @@
 # The cluster map and the controller
 
+[status-exchange.md](status-exchange.md) supersedes the all-to-all status exchange described here.
+
 ## Problem
 
 Something must remember which nodes exist, where copies and log members are, and who owns each slot,

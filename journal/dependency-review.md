@@ -65,7 +65,7 @@ Another model read what the first had left out, and ran the checks below.
 | Subject | Method | Result |
 |---|---|---|
 | Elections, membership, replication | Reading, then simulator scenarios | One way to lose data, and two ways to miss a timeout: [log-protocol.md](log-protocol.md#former-members-that-form-a-quorum) |
-| The reply gate, role changes, slot moves, leases, segment copies, the tail cache | Reading against I1-I10 | Nothing |
+| The reply gate, role changes, slot moves, leases, segment copies, the tail cache | Reading against the safety invariants | Nothing |
 | Threads | ThreadSanitizer: eight unit suites, and 104 tests on real processes with random faults, snapshots, resharding and lost disks | Fault 4, in `keelkv bench` only. No report from a node. After the fix, `make sanitize-threads` (78 tests, 102 faults) gave none at commit `9409c57`. |
 | Lua patterns, `cmsgpack`, `struct` | 100,000 random scripts against Valkey 9.1, a quarter of them on patterns | No difference in patterns. KeelKV also unpacks MessagePack's binary type, and keeps the sign of integers from 2^63. `struct.pack` differs for numbers from 2^64, whose conversion C leaves undefined. |
 | S3 signing | Amazon's published example, now a unit test | Equal |

@@ -1,5 +1,7 @@
 # Testing the commands against Valkey
 
+[debian-peers.md](debian-peers.md) describes the comparison on a machine without Valkey.
+
 ## Problem
 
 Expectations written into tests repeat the implementation's reading of the documentation. Valkey's suite is independent, but

@@ -1,6 +1,6 @@
 # The figures of commit 9d4fcc2
 
-This was the performance page of that release. Its targets have since been tightened.
+This was the performance page of that release. Its targets have since been tightened, and [performance.md](../docs/performance.md) has the current figures.
 
 On one 32-vCPU machine, 64 shards in three copies carry the game's full peak of 1.5 million reads and
 300,000 durable writes a second on 14.3 server cores, with no error and no wrong answer.

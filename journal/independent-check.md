@@ -218,7 +218,7 @@ An exact count would visit every key that has a deadline, or [add an index to ev
 | `test_random_faults` renames "lease" to "confirmed" | **Weaker:** lease reads lost their random faults on real processes. A soak test with the same four soak seeds restores them. |
 | `planner_test` drops "changed concurrently" | That request no longer exists. `test_cluster_wide_state.py` and the control simulation cover its replacement. |
 | `archive_test` | Stricter: exact ranges and both edges of a gap. The published S3 signature example went with the signer; the fake S3 server and SeaweedFS verify signatures. |
-| `test_upgrade` restarts the whole cluster | **Weaker, as is the promise:** mixed versions are refused, so nothing tests a rolling upgrade. |
+| `test_upgrade` restarts the whole cluster | **Weaker, as is the promise:** mixed versions are refused, so nothing tests a rolling upgrade. [rolling-upgrades.md](rolling-upgrades.md) supersedes this. |
 | `CopyRecoversWhenItsSnapshotVanishes` is a scenario instead of one seed | Stricter: it asserts that it reaches the case |
 | The simulator's workloads | Stricter overall: three more faults, and checked deadlines. Eight of 12 keys keep a whole history instead of ten, and the record workload stops writing when space is exhausted, as a shard does. |
 | The balancing policy's inputs, the histogram's buckets, port placement, the map's format version | They follow the new designs, and are as exact. A peer at 95% load may now receive sockets if its cycle is short. |

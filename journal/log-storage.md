@@ -33,7 +33,8 @@ At commit 33752f6. CPU is the event loop plus the journal threads of one node.
 | 300,000 | Two in flight | 868 | 1,818 (to 2,719) | 3,900 | 1.03 |
 | 300,000 | On the event loop | 1,458 | 3,309 | 1,900 | 0.55 |
 
-**One sync in flight, on its own thread, is the default.**
+**One sync in flight, on its own thread, became the default.** The default is now [two in flight](peak-latency.md#the-disks-core-and-journal-writes-in-flight),
+[submitted from the loop](journal-writes.md).
 
 - I expected two in flight to save about half a sync, because an append would no longer wait for the
   previous one. It saves some 60 us at 10,000/s, inside the spread of the runs, and nothing at the

@@ -107,6 +107,7 @@ that, from one run with steal. Three runs of 4 s with 300,000 players, at commit
 - **AIO, which had lost by 3 ms ([log-storage.md](log-storage.md)), wins once that core is free.** It stays a switch, because nothing keeps a busy thread off that core on a
   user's machine. I tried to remove that condition, by letting pinned loops call `sched_yield` in each iteration, or by giving them a long time slice so that the kernel's worker
   preempts them. The host withheld up to 9 cores during that comparison, and write p99 was 14 to 67 ms in no order. It decides nothing, neither was kept, and it is the next thing to repeat.
+  [journal-writes.md](journal-writes.md) supersedes this, and makes AIO the default.
 - Clean reads have a p99 of about 3 ms in every variant, far above the sum of their stages. My guess, not checked: at this rate nearly every connection has a write in flight, so the
   few reads that count as clean are mostly those sent right after a pause.
 

@@ -1,5 +1,7 @@
 # Read modes: lease, confirmed and quorum
 
+The interval between confirmations was later removed ([commit-path.md](commit-path.md)), and [stopped-log-clock.md](stopped-log-clock.md) adds another way for a lease to end.
+
 ## Problem
 
 A primary may answer a read only if no other primary had served when the read arrived. The first default

@@ -1,5 +1,7 @@
 # Scheduling requests on a worker
 
+The order of an iteration was changed in [stage-timings.md](stage-timings.md) and [saturated-shard.md](saturated-shard.md).
+
 ## Problem
 
 A worker serves several shards and thousands of connections. A request should not wait for another

@@ -1,6 +1,7 @@
 # Scale-out, and the first runs on separate machines
 
-The current figures are in journal/separate-machines.md. This is how they came about.
+Later figures are in [separate-machines.md](separate-machines.md), and this entry says how they came about.
+[status-exchange.md](status-exchange.md) supersedes the status intervals that grew with the node count.
 
 ## What limits scaling from 3 to 24 data machines
 

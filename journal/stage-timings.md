@@ -1,5 +1,7 @@
 # Where a request waits, and the order of an iteration
 
+Input batching was later removed ([commit-path.md](commit-path.md)), and [saturated-shard.md](saturated-shard.md) limits the sending in an iteration.
+
 ## Problem
 
 At the peak, write p99 was 5 to 8 ms over a floor of 2.6, and nothing said which thread the rest was spent in.

@@ -35,6 +35,13 @@ def test_configuration_page_lists_exactly_the_parsed_settings():
     assert documented == parsed
 
 
+def test_journal_index_lists_every_entry_once():
+    entry_names = {path.name for path in REPOSITORY_ROOT.glob("journal/*.md")} - {"README.md"}
+    listed_names = re.findall(r"(?m)^- \[.+?\]\((.+?)\): \S", read_file("journal/README.md"))
+    assert "baseline.md" in entry_names
+    assert sorted(listed_names) == sorted(entry_names)
+
+
 def test_relative_links_name_existing_files_and_headings():
     patterns = ("*.md", "docs/**/*.md", "journal/*.md", "spec/*.md", "examples/**/*.md")
     broken_links = []

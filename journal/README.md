@@ -1,0 +1,128 @@
+# The design journal
+
+Each entry records one decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the
+code of its time, and points to any entry that supersedes it. The [manual](../README.md#documentation) describes the present.
+
+## The log protocol and failover
+
+- [prior-art.md](prior-art.md): The primary orders its own records, and the published faults of similar systems became rules or tests.
+- [log-protocol.md](log-protocol.md): A lagging member catches up from another member, and incarnations and tombstones keep old disks and former members from voting.
+- [member-moves.md](member-moves.md): A moved member's predecessor counts in elections until its successor votes, so a move survives the loss of any site.
+- [member-exclusion.md](member-exclusion.md): The leader excludes an unreachable member, so that another log node can reboot while a site is down.
+- [lagging-members.md](lagging-members.md): A member that stays behind is moved to another log node, and the primary is not throttled.
+- [lost-commits.md](lost-commits.md): Evidence of a commit blocks an election that would lose it, and a returning member quarantines lost records.
+- [forced-recovery-consent.md](forced-recovery-consent.md): A forced recovery waits for every member that the operator was shown as reachable.
+- [read-modes.md](read-modes.md): By default, a second machine's clock in the primary's site confirms each read.
+- [stopped-log-clock.md](stopped-log-clock.md): A lease also ends when two other machines have timed it, so a stopped clock cannot prevent a failover.
+- [failover-time.md](failover-time.md): Leases adapt their duration, and a crashed node's sockets close before its memory is freed.
+- [silent-catch-up-peer.md](silent-catch-up-peer.md): A short catch-up uses short timeouts, so that a failover does not wait for the silent site.
+- [gray-failures.md](gray-failures.md): A primary is handed over when it reaches the log nodes much more slowly than its replicas do.
+- [lsn-and-epoch-types.md](lsn-and-epoch-types.md): LSNs and epochs are distinct types that still convert to integers.
+
+## Storage and snapshots
+
+- [log-storage.md](log-storage.md): All logs of a node share one preallocated journal, and segments are written behind it.
+- [journal-writes.md](journal-writes.md): The event loop writes the journal with Linux AIO, unless the core of the disk's interrupt is busy.
+- [snapshots.md](snapshots.md): A snapshot scans the keys and writes each one before its first change, without `fork()`.
+- [snapshot-storage.md](snapshot-storage.md): Log nodes pace snapshot I/O, and converge on the newest snapshot by comparing with each other.
+
+## Site addresses
+
+- [site-ports.md](site-ports.md): The port that a client connects to identifies its site, on every node that may serve it.
+- [forwarding.md](forwarding.md): A gateway learns the outcome of its requests from receipts and fences in the log.
+- [offers.md](offers.md): A gateway applies the commit rule itself, to the leader's offer and its own member's acknowledgement.
+- [early-replies.md](early-replies.md): A reply travels with its offer, so a write from another site takes one round trip.
+- [site-address-figures.md](site-address-figures.md): The benchmark places clients in all three sites, and compares direct and site addresses.
+- [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.
+
+## Executing commands
+
+- [executor.md](executor.md): The executor performs no I/O, and repeats a slow request on a thread that owns the shard's data.
+- [request-states.md](request-states.md): A request has one state machine, and every wait has a bound.
+- [overload.md](overload.md): The measured commit time scales a shard's backlog limit, and excess writes are refused before they execute.
+- [reply-gate.md](reply-gate.md): A deposed primary keeps its held replies until the log shows their outcome.
+- [committed-reads.md](committed-reads.md): A read of a key that is being written derives the committed version from undo records.
+- [command-handlers.md](command-handlers.md): Handlers validate before they write and report errors with exceptions, and one writer bounds all replies.
+- [large-commands.md](large-commands.md): A large command runs on a fork of its keys, and its result commits as a group of records.
+- [stacked-layers.md](stacked-layers.md): A value with many changes is shared by adding a layer, so `COPY` stays constant in time.
+- [slow-replay.md](slow-replay.md): A replica estimates the work of each effect, and replays a slow record on another thread.
+- [background-fairness.md](background-fairness.md): Each shard can always run one large read and one other task, and a read is cancelled when its client leaves.
+- [script-sandbox.md](script-sandbox.md): Scripts run on Debian's unpatched Lua, which is guarded from outside.
+- [idempotency-tokens.md](idempotency-tokens.md): A token wraps its command and is routed like a key, so stock clients need no change.
+- [expiry.md](expiry.md): A logged watermark hides expired data, which bounds the deletions of one request.
+- [shard-time.md](shard-time.md): A shard's time is the median of several machines' clocks.
+- [client-tracking.md](client-tracking.md): The port that owns a connection tracks its keys, and invalidates them only after the commit.
+- [wait-for-replicas.md](wait-for-replicas.md): `WAIT` polls the replicas' positions, and does not wait for one that is down.
+
+## Data structures and memory
+
+- [keyspace-table.md](keyspace-table.md): Keys are stored by extendible hashing over sorted segments, so a hash is a scan cursor.
+- [sorted-set-layout.md](sorted-set-layout.md): A sorted set is a counted B+tree whose leaves hold the members.
+- [shared-field-names.md](shared-field-names.md): Packed hashes refer to frequent field names by number.
+- [streams-as-sorted-sets.md](streams-as-sorted-sets.md): A stream is a sorted set of encoded records, and so needs no durability code of its own.
+- [allocator.md](allocator.md): The allocator is jemalloc, with the data in prefaulted huge pages.
+- [defragmentation.md](defragmentation.md): The limit applies to resident memory, and one scan moves allocations out of partly used slabs.
+- [compression.md](compression.md): Idle values are compressed with zstd and dictionaries that are trained for each key pattern.
+- [memory-budget.md](memory-budget.md): Large commands and client buffers reserve from one budget, so that they cannot make other writes fail.
+- [remote-reservations.md](remote-reservations.md): A large write first reserves memory and log space on the other nodes.
+- [returning-copies.md](returning-copies.md): A returning node leaves the copies empty that no longer fit into its memory.
+
+## Threads and latency
+
+- [threading-model.md](threading-model.md): One worker owns a shard copy, and passes socket I/O to other workers when it is saturated.
+- [event-loop.md](event-loop.md): The loop uses epoll and sleeps by default. The io_uring backend was later removed.
+- [request-scheduling.md](request-scheduling.md): A worker prefetches the keys of many sessions together, and limits each session's turn.
+- [background-work.md](background-work.md): Background work gets the idle time, and fixed shares on a busy worker.
+- [core-pinning.md](core-pinning.md): A busy thread pins itself to a free core.
+- [request-cost.md](request-cost.md): The CPU time of pipelined requests was reduced in separately measured steps, including prefetching and compact effects.
+- [peak-latency.md](peak-latency.md): The write tail at the peak is time spent waiting. This entry compares the remedies, among them a second journal write in flight.
+- [stage-timings.md](stage-timings.md): Workers sample where requests wait, and read the log nodes' answers between their sends.
+- [commit-path.md](commit-path.md): An iteration of the event loop is the only batch, and the mechanisms without a gain of their own were removed.
+- [saturated-shard.md](saturated-shard.md): A worker limits its sending in each iteration, and offloads sockets by delay instead of utilization.
+- [append-pacing.md](append-pacing.md): Feeds are paced at 2 ms. Appends that no commit waited for were deferred, which was later removed.
+- [input-batching.md](input-batching.md): Frequent unpipelined requests were read in batches, which was later removed.
+- [moving-copies.md](moving-copies.md): Shard copies moved between workers by load, which was later removed.
+
+## The cluster and its operation
+
+- [controller.md](controller.md): The cluster map is the state of a system log, and the controller's planner keeps no state.
+- [status-exchange.md](status-exchange.md): One observer in each site collects the status, so failure detection does not slow down with the node count.
+- [cluster-wide-state.md](cluster-wide-state.md): The controller executes changes of users and settings, and a node serves only while its users are known to be current.
+- [resharding.md](resharding.md): Slot moves are paced, and slow down the writes that would outrun them.
+- [keyless-commands.md](keyless-commands.md): A slot move waits for a client that sends a command without keys to every primary.
+- [rolling-upgrades.md](rolling-upgrades.md): A cluster version gates new formats, and the operator raises it after the last restart.
+- [host-names.md](host-names.md): A node uses the last address of a name at once, and refreshes it in the background.
+- [secrets-and-certificates.md](secrets-and-certificates.md): Any TLS option selects TLS, and the alerts that could not fire were corrected.
+
+## Backup and migration
+
+- [backup.md](backup.md): A separate process archives logs and snapshots, and asks the log nodes to delay their trims.
+- [backup-restorable-times.md](backup-restorable-times.md): One function of the catalog decides what is restorable, for the status and for the restore.
+- [key-repair.md](key-repair.md): A repair of selected keys is a filtered restore, which also deletes the tokens of undone writes.
+- [import-export.md](import-export.md): Imports use the client protocol instead of writing snapshots.
+- [live-migration.md](live-migration.md): The first live migration followed its source as a replica, and kept its state in ordinary keys.
+- [migration-state.md](migration-state.md): A migration is now a fenced state of the cluster, which refuses other writes.
+
+## Testing and reviews
+
+- [model.md](model.md): The Spin model has no channels, and lets any request arrive late, repeatedly or never.
+- [simulator.md](simulator.md): The production code runs deterministically, under a random subset of the faults for each seed.
+- [history-checker.md](history-checker.md): A purpose-built checker handles unknown outcomes, replica reads and pipelines, and must reject wrong histories.
+- [random-thresholds.md](random-thresholds.md): Tests randomize the limits that select code paths, and check linearizability across keys.
+- [differential-testing.md](differential-testing.md): Commands from a grammar are compared with Valkey, and each write is also undone and replayed.
+- [debian-peers.md](debian-peers.md): Without current third-party servers and clients, the tests use Debian's instead of skipping.
+- [valkey-test-suite.md](valkey-test-suite.md): KeelKV passed 98.3% of Valkey's applicable tests, and each failure has a reason.
+- [independent-check.md](independent-check.md): The documented promises were checked through the client protocol alone, under faults and load.
+- [dependency-review.md](dependency-review.md): The code was read against the behavior of its dependencies, and the faults that this found were fixed.
+- [test-review.md](test-review.md): Each test edit after 0.2.0 has a verdict on its strictness, and lost assertions were restored.
+
+## Instruments and measurements
+
+- [load-generator.md](load-generator.md): Values are a function of a seed, a player and a version, so every answer is checked without storing it.
+- [delay-relay.md](delay-relay.md): A user-space relay delays the traffic between local sites, and polls for the last 50 µs.
+- [baseline.md](baseline.md): Commit d197716 is the baseline for later gains.
+- [command-speed.md](command-speed.md): The CPU time of each command family is compared with Valkey's.
+- [figures-0.1.md](figures-0.1.md): This is the performance page of commit 9d4fcc2, which is kept for comparison.
+- [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
+- [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
+- [real-size.md](real-size.md): Eight compressed shards of 31 GB ran through a cold start, the loss of a site and its rebuild.
