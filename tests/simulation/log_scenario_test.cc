@@ -319,6 +319,21 @@ TEST_F(LogScenario, CreationNeedsAllNodesAndDeletionRemovesLog) {
   EXPECT_EQ(get_log_node(kSiteC).find_log(kNewShardId), nullptr);
 }
 
+TEST_F(LogScenario, CreationWaitsUntilEveryMemberHasSyncedTheLog) {
+  start();
+  constexpr ShardId kNewShardId = 7;
+  std::optional<Status> result;
+  get_log_node(kSiteB).stall_disk_for(2s);
+  get_data_node(kSiteA).get_log_client().create_log(
+      kNewShardId,
+      {get_log_node(0).get_address(), get_log_node(1).get_address(), get_log_node(2).get_address()},
+      [&](Status status) { result = std::move(status); });
+  run_for(1s);
+  EXPECT_FALSE(result);
+  run_for(2s);
+  EXPECT_TRUE(result && *result);
+}
+
 TEST_F(LogScenario, IdleShardsSendFewMessages) {
   constexpr std::uint32_t kShardCount = 64;
   start({.shard_count = kShardCount}, {.mean_write_interval = 500ms});

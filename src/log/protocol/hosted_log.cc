@@ -46,15 +46,8 @@ void HostedLog::handle_message(ConnectionId connection, const Message& message) 
                  [&](const Unwatch&) { remove_watcher(connection); },
                  [&](const FeedCredit& body) { handle_feed_credit(connection, body); },
                  [&](const ReadRequest& body) { handle_read(connection, body); },
-                 [&](const StatusRequest& body) {
-                   context_.sender.send(connection, shard_id_,
-                                        StatusResult{body.request_id, make_status(),
-                                                     context_.environment.get_time()});
-                 },
-                 [&](const CreateLog& body) {
-                   acceptor_.create_log(body.membership);
-                   schedule_status();
-                 },
+                 [&](const StatusRequest& body) { handle_status_request(connection, body); },
+                 [&](const CreateLog& body) { handle_creation(body); },
                  [&](const DeleteLog& body) {
                    acceptor_.delete_log(body);
                    schedule_acknowledgement();
@@ -100,6 +93,10 @@ void HostedLog::schedule_acknowledgement() {
 void HostedLog::send_synced_replies() {
   if (has_unsequenced_match_) schedule_acknowledgement();
   const std::uint64_t synced_sequence = context_.storage.get_synced_sequence();
+  if (!deferred_status_requests_.empty() && creation_sequence_ <= synced_sequence) {
+    for (const auto& [connection, request] : std::exchange(deferred_status_requests_, {}))
+      handle_status_request(connection, request);
+  }
   if (unsynced_promise_ && unsynced_promise_->write_sequence <= synced_sequence) {
     const auto [sequence, connection, epoch] = *std::exchange(unsynced_promise_, std::nullopt);
     const bool is_promised = acceptor_.get_state().promised_epoch == epoch;
@@ -154,6 +151,25 @@ void HostedLog::send_status_if_changed(MonotonicTime now) {
   const MessageBody body = std::move(status);
   for (const Watcher& watcher : watchers_)
     context_.sender.send(watcher.connection, shard_id_, body);
+}
+
+void HostedLog::handle_creation(const CreateLog& request) {
+  if (acceptor_.get_log() != nullptr) return;
+  acceptor_.create_log(request.membership);
+  creation_sequence_ = context_.storage.get_write_sequence();
+  schedule_status();
+}
+
+// The creator activates the shard on this answer. A member that lost the log in a reboot afterwards
+// would count as a lost disk.
+void HostedLog::handle_status_request(ConnectionId connection, const StatusRequest& request) {
+  if (creation_sequence_ > context_.storage.get_synced_sequence()) {
+    deferred_status_requests_[connection] = request;
+    return;
+  }
+  context_.sender.send(
+      connection, shard_id_,
+      StatusResult{request.request_id, make_status(), context_.environment.get_time()});
 }
 
 void HostedLog::handle_append(ConnectionId connection, const Append& request,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -42,7 +43,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   // Sends the promises and the acknowledgement that the synced sequence covers.
   void send_synced_replies();
   bool is_waiting_for_sync() const {
-    return has_unsequenced_match_ || !unsynced_matches_.empty() || unsynced_promise_;
+    return has_unsequenced_match_ || !unsynced_matches_.empty() || unsynced_promise_ ||
+           !deferred_status_requests_.empty();
   }
 
   bool has_unsent_commits() const { return acceptor_.get_commit_lsn() != fed_commit_lsn_; }
@@ -83,6 +85,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
     Epoch epoch = 0;
   };
 
+  void handle_creation(const CreateLog& request);
+  void handle_status_request(ConnectionId connection, const StatusRequest& request);
   void handle_append(ConnectionId connection, const Append& request, std::string_view entries);
   void handle_lead(ConnectionId connection, const Lead& lead);
   void handle_prepare(ConnectionId connection, const Prepare& prepare);
@@ -112,6 +116,8 @@ class HostedLog : public std::enable_shared_from_this<HostedLog> {
   Lsn durable_lsn_ = 0;
   bool has_unsequenced_match_ = false;  // See StoredLog::get_sequenced_lsn().
   std::optional<UnsyncedPromise> unsynced_promise_;
+  std::uint64_t creation_sequence_ = 0;
+  std::map<ConnectionId, StatusRequest> deferred_status_requests_;
 
   std::vector<Watcher> watchers_;
   std::optional<CatchUpRead> last_catch_up_read_;
