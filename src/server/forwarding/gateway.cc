@@ -12,6 +12,14 @@ namespace {
 constexpr Duration kUrgentRetryInterval = 2ms;
 constexpr Duration kIdleRetryInterval = 50ms;
 
+// A copy that cannot reach the primary's site sees its lease on only one member, so it tries the
+// last elected node too. A node that does not lead logs no fence.
+std::string_view get_probable_primary(shard::Shard& shard, std::string_view own_name) {
+  if (!shard.get_primary_node().empty()) return shard.get_primary_node();
+  const std::string_view leader_name = shard.get_log_session().get_status().leader_name;
+  return leader_name == own_name ? std::string_view() : leader_name;
+}
+
 }  // namespace
 
 Gateway::~Gateway() {
@@ -68,8 +76,9 @@ bool Gateway::is_stream_outdated() const {
 
 void Gateway::open_stream() {
   shard::Shard* const shard = port_.find_shard();
-  if (shard == nullptr || shard->get_primary_node().empty()) return;
-  primary_node_ = shard->get_primary_node();
+  if (shard == nullptr) return;
+  primary_node_ = get_probable_primary(*shard, port_.get_context().node_name);
+  if (primary_node_.empty()) return;
   link_ = port_.find_link(primary_node_);
   if (link_ == nullptr) return;
   const ExecutorContext& context = port_.get_context();

@@ -10,12 +10,30 @@
 namespace keelkv::server {
 namespace {
 
-constexpr Duration kIdleTimeout = 1s;
+// A connection that merely has to be opened, or reopened, needs no proxy.
+constexpr Duration kProxyDelay = 50ms;
 // No stream has the number 0, with which any other frame would start.
 constexpr std::string_view kPlacementPrefix{"\0", 1};
 
-std::string make_service_name(std::size_t worker_index) {
-  return fmt::format("forwarding/{}", worker_index);
+// The service passes its connections to `workers` in turn.
+io::PeerListener::Service make_service(std::vector<Worker*> workers,
+                                       void (WorkerLinks::*accept)(io::ReleasedStream)) {
+  using Channels = std::map<const io::PeerChannel*, std::unique_ptr<io::PeerChannel>>;
+  return [workers = std::move(workers), accept, connection_count = 0UZ,
+          owned_channels = std::make_shared<Channels>()](
+             const io::PeerHello&, std::unique_ptr<io::PeerChannel> owned_channel) mutable {
+    Worker* const worker = workers[connection_count++ % workers.size()];
+    io::PeerChannel* const channel = owned_channel.get();
+    Channels* const channels = owned_channels.get();
+    channels->emplace(channel, std::move(owned_channel));
+    channel->set_callbacks({.handle_close = [=](const Error&) { channels->erase(channel); }});
+    channel->release([=](io::ReleasedStream connection) {
+      worker->post([worker, accept, connection = std::move(connection)]() mutable {
+        (worker->get_links().*accept)(std::move(connection));
+      });
+      channels->erase(channel);
+    });
+  };
 }
 
 }  // namespace
@@ -72,7 +90,7 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
                  {.handle_frame = std::bind_front(&IncomingLink::receive_frame, this),
                   .handle_close = [this](const Error&) { links_.incoming_links_.erase(this); },
                   .handle_output_drained = [this] { set_queued_bytes(0); }},
-                 kIdleTimeout) {
+                 kLinkIdleTimeout) {
     send_placement();
   }
 
@@ -94,28 +112,42 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
 
 class WorkerLinks::OutgoingLink final : public NetworkLink {
  public:
-  OutgoingLink(Worker& worker, Peer& peer, std::size_t worker_index)
+  OutgoingLink(Worker& worker, Peer& peer, std::size_t worker_index,
+               std::optional<log::NodeAddress> proxy = {})
       : NetworkLink(worker.get_links(), {}),
         worker_(worker),
         peer_(peer),
-        worker_index_(worker_index) {
+        worker_index_(worker_index),
+        proxy_(std::move(proxy)) {
     connect();
   }
 
   io::PeerChannel* find_channel() override { return connection_->get_channel(); }
+  // Returns nothing once the peer's worker has answered.
+  std::optional<MonotonicTime> get_outage_start_time() const { return outage_start_time_; }
 
  private:
   void connect() {
+    const log::NodeAddress& node = proxy_ ? *proxy_ : peer_.address;
     connection_.emplace(
         worker_.get_loop(), worker_.get_node().peer_context,
-        io::PeerAddress{
-            peer_.address.name, peer_.address.site, {peer_.address.host, peer_.address.port}},
-        make_service_name(worker_index_),
+        io::PeerAddress{node.name, node.site, {node.host, node.port}},
+        proxy_ ? std::string(kProxyServiceName) : make_forwarding_service_name(worker_index_),
         io::PeerChannel::Callbacks{
             .handle_frame = std::bind_front(&OutgoingLink::receive_frame, this),
-            .handle_close = [this](const Error&) { close_streams(); },
+            .handle_close = [this](const Error&) { handle_close(); },
+            .handle_open = [this] { handle_open(); },
             .handle_output_drained = [this] { set_queued_bytes(0); }},
-        kIdleTimeout);
+        kLinkIdleTimeout);
+  }
+
+  void handle_open() {
+    if (proxy_) find_channel()->send_message(ProxyTarget{peer_.address.name, worker_index_});
+  }
+
+  void handle_close() {
+    if (!outage_start_time_) outage_start_time_ = MonotonicClock::now();
+    close_streams();
   }
 
   void receive_frame(std::string_view frame) {
@@ -124,7 +156,7 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
                               : handle_frame(frame);
     if (status) return;
     log_warning("reopening the link to node {:?}: {}", peer_.address.name, status.error().message);
-    close_streams();
+    handle_close();
     connect();
   }
 
@@ -132,12 +164,19 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
     KEELKV_ASSIGN_OR_RETURN(peer_.placement, decode<Placement>(bytes));
     const std::size_t end_index = std::max(peer_.placement.worker_count, worker_index_ + 1);
     peer_.links.erase(peer_.links.lower_bound(end_index), peer_.links.end());
+    outage_start_time_.reset();
+    std::erase_if(peer_.proxied_links, [&](const auto& entry) {
+      const std::size_t index = entry.first.first;
+      return index >= end_index || (!proxy_ && index == worker_index_);
+    });
     return {};
   }
 
   Worker& worker_;
   Peer& peer_;
   const std::size_t worker_index_;
+  const std::optional<log::NodeAddress> proxy_;
+  std::optional<MonotonicTime> outage_start_time_ = MonotonicClock::now();
   std::optional<io::PeerLink> connection_;
 };
 
@@ -176,23 +215,49 @@ Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
   if (node_name == worker_.get_node().self.name) return local_gateway_end_.get();
   auto entry = peers_.find(node_name);
   if (entry == peers_.end()) {
-    const std::vector<log::NodeAddress>& addresses = worker_.get_state().topology->data_nodes;
-    const auto address = std::ranges::find(addresses, node_name, &log::NodeAddress::name);
-    if (address == addresses.end()) return nullptr;
+    const log::NodeAddress* const address = find_data_node(node_name);
+    if (address == nullptr) return nullptr;
     entry = peers_.try_emplace(node_name, *address).first;
   }
   Peer& peer = entry->second;
   // Every node has a worker 0, which reports the placement if the others have ceased to exist.
-  const auto get_link = [&](std::size_t worker_index) -> OutgoingLink& {
-    std::unique_ptr<OutgoingLink>& link = peer.links[worker_index];
-    if (!link) link = std::make_unique<OutgoingLink>(worker_, peer, worker_index);
-    return *link;
-  };
-  get_link(0);
+  find_worker_link(peer, 0, shard_id);
   const auto worker_index = peer.placement.worker_indexes.find(shard_id);
   if (worker_index == peer.placement.worker_indexes.end()) return nullptr;
-  OutgoingLink& link = get_link(worker_index->second);
-  return link.find_channel() == nullptr ? nullptr : &link;
+  return find_worker_link(peer, worker_index->second, shard_id);
+}
+
+Link* WorkerLinks::find_worker_link(Peer& peer, std::size_t worker_index, ShardId shard_id) {
+  std::unique_ptr<OutgoingLink>& direct_link = peer.links[worker_index];
+  if (!direct_link) direct_link = std::make_unique<OutgoingLink>(worker_, peer, worker_index);
+  const std::optional<MonotonicTime> outage_start_time = direct_link->get_outage_start_time();
+  if (!outage_start_time) return direct_link.get();
+  const control::ShardRoute* const route = worker_.get_state().topology->find_shard(shard_id);
+  if (route == nullptr || MonotonicClock::now() < *outage_start_time + kProxyDelay) return nullptr;
+  for (const control::Endpoint& copy : route->copies) {
+    const log::NodeAddress* const proxy = find_data_node(copy.node_name);
+    if (proxy == nullptr || copy.site == peer.address.site ||
+        copy.site == worker_.get_node().self.site) {
+      continue;
+    }
+    std::unique_ptr<OutgoingLink>& link = peer.proxied_links[{worker_index, proxy->name}];
+    if (!link) link = std::make_unique<OutgoingLink>(worker_, peer, worker_index, *proxy);
+    if (!link->get_outage_start_time()) return link.get();
+  }
+  return nullptr;
+}
+
+const log::NodeAddress* WorkerLinks::find_data_node(const std::string& node_name) const {
+  const std::vector<log::NodeAddress>& addresses = worker_.get_state().topology->data_nodes;
+  const auto address = std::ranges::find(addresses, node_name, &log::NodeAddress::name);
+  return address == addresses.end() ? nullptr : &*address;
+}
+
+void WorkerLinks::accept_proxy_connection(io::ReleasedStream connection) {
+  auto proxy = std::make_unique<LinkProxy>(worker_, std::move(connection),
+                                           [this](const LinkProxy* key) { proxies_.erase(key); });
+  const LinkProxy* const key = proxy.get();
+  proxies_.emplace(key, std::move(proxy));
 }
 
 void WorkerLinks::accept_connection(io::ReleasedStream connection) {
@@ -218,24 +283,13 @@ void WorkerLinks::apply_topology() {
 }
 
 std::map<std::string, io::PeerListener::Service> make_forwarding_services(NodeContext& node) {
-  using Channels = std::map<const io::PeerChannel*, std::unique_ptr<io::PeerChannel>>;
   std::map<std::string, io::PeerListener::Service> services;
   for (Worker* worker : node.workers) {
-    services[make_service_name(worker->get_index())] =
-        [worker, owned_channels = std::make_shared<Channels>()](
-            const io::PeerHello&, std::unique_ptr<io::PeerChannel> owned_channel) {
-          io::PeerChannel* const channel = owned_channel.get();
-          Channels* const channels = owned_channels.get();
-          channels->emplace(channel, std::move(owned_channel));
-          channel->set_callbacks({.handle_close = [=](const Error&) { channels->erase(channel); }});
-          channel->release([=](io::ReleasedStream connection) {
-            worker->post([worker, connection = std::move(connection)]() mutable {
-              worker->get_links().accept_connection(std::move(connection));
-            });
-            channels->erase(channel);
-          });
-        };
+    services[make_forwarding_service_name(worker->get_index())] =
+        make_service({worker}, &WorkerLinks::accept_connection);
   }
+  services.emplace(kProxyServiceName,
+                   make_service(node.workers, &WorkerLinks::accept_proxy_connection));
   return services;
 }
 
