@@ -22,8 +22,8 @@ class DarkSiteFaults {
   void inject_fault() {
     using Self = DarkSiteFaults;
     constexpr std::array kFaults{
-        &Self::change_dark_site,  &Self::reboot_member, &Self::lose_disk,  &Self::copy_disk,
-        &Self::restart_data_node, &Self::pause_node,    &Self::move_member};
+        &Self::change_dark_site,  &Self::reboot_member, &Self::lose_disk,   &Self::copy_disk,
+        &Self::restart_data_node, &Self::pause_node,    &Self::move_member, &Self::bypass_member};
     (this->*kFaults[scheduler_.draw_index(kFaults.size())])();
   }
 
@@ -53,6 +53,21 @@ class DarkSiteFaults {
     cluster_.get_log_node(dark_index_).start();
   }
 
+  // The dark site returns briefly while another fails, and then the third one loses its disk.
+  void bypass_member() {
+    const std::size_t excluded_index = dark_index_;
+    set_site_dark(false);
+    dark_index_ = draw_other_site();
+    const std::size_t third_index = log::kMemberCount - excluded_index - dark_index_;
+    set_site_dark(true);
+    scheduler_.run_until(scheduler_.draw_duration(200ms, 2s));
+    if (scheduler_.draw_chance(0.5)) restart_data_node_of_site(third_index);
+    set_site_dark(false);
+    dark_index_ = excluded_index;
+    set_site_dark(true);
+    lose_disk_of_node(third_index);
+  }
+
   void reboot_member() { reboot_node(cluster_.get_log_node(draw_log_node())); }
 
   static void reboot_node(SimulatedLogNode& node) {
@@ -60,9 +75,10 @@ class DarkSiteFaults {
     node.start();
   }
 
-  void lose_disk() {
+  void lose_disk() { lose_disk_of_node(draw_log_node()); }
+
+  void lose_disk_of_node(std::size_t index) {
     if (!cluster_.are_all_members_voting()) return;
-    const std::size_t index = draw_log_node();
     SimulatedLogNode& node = cluster_.get_log_node(index);
     scheduler_.draw_chance(0.5) ? node.wipe_disk() : node.restore_disk(disk_images_[index]);
     reboot_node(node);
@@ -73,8 +89,10 @@ class DarkSiteFaults {
     disk_images_[index] = cluster_.get_log_node(index).copy_disk();
   }
 
-  void restart_data_node() {
-    SimulatedDataNode& node = cluster_.get_data_node(scheduler_.draw_index(log::kMemberCount));
+  void restart_data_node() { restart_data_node_of_site(scheduler_.draw_index(log::kMemberCount)); }
+
+  void restart_data_node_of_site(std::size_t index) {
+    SimulatedDataNode& node = cluster_.get_data_node(index);
     node.kill();
     node.start(cluster_.get_application());
   }
