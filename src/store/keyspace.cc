@@ -152,6 +152,7 @@ void Keyspace::reserve(TableId table, std::size_t key_count) {
 }
 
 void Keyspace::count_field_deadlines(TableId id, int difference) {
+  if (is_token_table(id)) return;  // Such a table keeps its token memory in this counter.
   get_table(id).field_deadline_count += difference;
   if (is_served(id)) counts_.field_deadline_count += difference;
 }

@@ -230,8 +230,7 @@ class HistoryTest : public testing::TestWithParam<int> {
     return {.key_count = 6, .member_count = 150, .bulk_size = 200, .replacement_percent = 3};
   }
 
-  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam() % kFirstCompressingSeed),
-                           get_options()};
+  RandomWorkload workload_{static_cast<std::uint64_t>(GetParam()), get_options()};
   Database primary_;
   Database replica_;
   Defragmenter primary_defragmenter_{Relocator::Policy::kEverything, /*step_budget=*/50};
