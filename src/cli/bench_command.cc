@@ -66,7 +66,7 @@ Status add_sites(const BenchArguments& arguments, bench::Options& options) {
   return {};
 }
 
-Result<std::shared_ptr<const std::vector<std::string>>> read_records(const std::string& path) {
+Result<std::shared_ptr<std::vector<std::string>>> read_records(const std::string& path) {
   auto records = std::make_shared<std::vector<std::string>>();
   std::ifstream file(path);
   if (!file) return make_system_error(errno, "cannot open " + path);
