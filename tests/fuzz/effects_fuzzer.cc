@@ -3,29 +3,14 @@
 #include <cstdint>
 
 #include "base/check.h"
-#include "base/overloaded.h"
 #include "store/effect_applier.h"
 #include "store/effects.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
+#include "support/effect_limits.h"
 
 namespace keelkv::store {
 namespace {
-
-// Valid effects can ask for gigabytes, which would only slow the fuzzer down.
-bool asks_for_much_memory(std::string_view effects) {
-  EffectReader reader(effects);
-  for (KeyedEffect next; reader.read_next(next);) {
-    const std::uint64_t size = std::visit(
-        Overloaded{[](const effect::CreateValue& creation) { return creation.expected_size; },
-                   [](const effect::ReserveTable& reservation) { return reservation.key_count; },
-                   [](const effect::WriteRange& change) { return change.offset; },
-                   [](const auto&) { return std::uint64_t{0}; }},
-        next.effect);
-    if (size > 100'000) return true;
-  }
-  return false;
-}
 
 void check_snapshot(Database& database) {
   SnapshotWriter writer(database, {.section_bytes = 50, .max_immediate_value_bytes = 100});

@@ -7,6 +7,19 @@
 
 namespace keelkv::server {
 
+// The test carries the frames of this link.
+struct ScriptedLink final : Link {
+  using Link::Link;
+  using Link::set_queued_bytes;
+
+  void schedule_flush() override {}
+  std::string take_frame() {
+    std::string result;
+    flush_items([&result](std::string_view frame) { result = frame; });
+    return result;
+  }
+};
+
 // The executor of a primary whose log, clock and offload thread the test controls.
 class ScriptedPort final : private TestWorker {
  public:
@@ -31,6 +44,7 @@ class ScriptedPort final : private TestWorker {
 
   std::multimap<MonotonicTime, std::function<void()>> actions;
   std::vector<std::string> published_payloads;
+  Link* link_to_primary = nullptr;
   shard::ScriptedCopy copy;
   TestPort port;
 
@@ -39,6 +53,7 @@ class ScriptedPort final : private TestWorker {
   void schedule_at(MonotonicTime time, std::function<void()> action) override {
     actions.emplace(time, std::move(action));
   }
+  Link* find_link(const std::string& /*node_name*/) override { return link_to_primary; }
   void schedule_offload_step(std::function<void()> /*action*/) override {}
   void handle_message(const Message& message) override {
     published_payloads.push_back(message.payload);

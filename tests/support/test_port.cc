@@ -1,6 +1,7 @@
 #include "support/test_port.h"
 
 #include "base/check.h"
+#include "server/executor/migration_commands.h"
 #include "server/executor/transaction_commands.h"
 
 namespace keelkv::server {
@@ -30,6 +31,7 @@ const commands::CommandTable& get_command_table() {
                      make_session_row<execute_publish>("publish", 3, 0, 0),
                      make_session_row<execute_readonly>("readonly", 1, commands::kNoScript, 0)};
     std::ranges::copy(get_transaction_commands(), std::back_inserter(rows));
+    std::ranges::copy(get_migration_commands(), std::back_inserter(rows));
     return rows;
   }());
   return table;
@@ -120,9 +122,10 @@ void TestConnection::append_input(std::string_view bytes) {
   unparsed_input_ += bytes;
   while (true) {
     std::vector<std::string_view> arguments;
-    const resp::ParseResult result = resp::RequestParser().parse(unparsed_input_, arguments);
+    resp::RequestParser parser;  // It owns the arguments of an inline request.
+    const resp::ParseResult result = parser.parse(unparsed_input_, arguments);
     if (result.status != resp::ParseStatus::kComplete) return;
-    send_command({arguments.begin(), arguments.end()});
+    if (!arguments.empty()) send_command({arguments.begin(), arguments.end()});
     unparsed_input_.erase(0, result.byte_count);
   }
 }

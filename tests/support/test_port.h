@@ -39,7 +39,7 @@ struct TestContext {
   SteppedOffloadThread offload_thread;
 };
 
-// It has the data commands, the transaction commands, PING, PUBLISH and READONLY.
+// It has the data commands, the transaction commands, MIGRATION, PING, PUBLISH and READONLY.
 class TestPort final : public TestContext, public PortExecutor {
  public:
   // The bytes of `site` must outlive the port.

@@ -12,18 +12,6 @@ namespace {
 
 using testing::ElementsAre;
 
-struct TestLink final : Link {
-  using Link::Link;
-  using Link::set_queued_bytes;
-
-  void schedule_flush() override {}
-  std::string take_frame() {
-    std::string result;
-    flush_items([&result](std::string_view frame) { result = frame; });
-    return result;
-  }
-};
-
 struct TestReceiver final : Link::Receiver {
   bool handle_item(const Item& item) override {
     events.emplace_back(item.type == ItemType::kCloseStream ? "stream closed" : item.payload);
@@ -40,11 +28,12 @@ struct LinkTest : testing::Test {
 
   TestReceiver gateway;
   TestReceiver primary;
-  TestLink gateway_end;
-  TestLink primary_end{[this](Link& link, StreamNumber number, ShardId id, const StreamRequest&) {
-    if (id == kServedShardId) link.attach_receiver(number, primary);
-    return id == kServedShardId;
-  }};
+  ScriptedLink gateway_end;
+  ScriptedLink primary_end{
+      [this](Link& link, StreamNumber number, ShardId id, const StreamRequest&) {
+        if (id == kServedShardId) link.attach_receiver(number, primary);
+        return id == kServedShardId;
+      }};
 };
 
 TEST_F(LinkTest, RefusedStreamIsClosedAndItsItemsAreDropped) {
@@ -62,7 +51,7 @@ TEST_F(LinkTest, RefusedStreamIsClosedAndItsItemsAreDropped) {
 TEST_F(LinkTest, TruncatedOrInvalidItemIsAnError) {
   const StreamNumber number = gateway_end.open_stream(kServedShardId, {}, gateway);
   const std::string opening_frame = gateway_end.take_frame();
-  EXPECT_FALSE(TestLink().handle_frame(opening_frame));
+  EXPECT_FALSE(ScriptedLink().handle_frame(opening_frame));
   ASSERT_TRUE(primary_end.handle_frame(opening_frame));
   gateway_end.send_item(number, {ItemType::kRequests, 300, 70'000, 1, "invalid"});
   const std::string frame = gateway_end.take_frame();
@@ -112,8 +101,8 @@ struct PrimaryStreamTest : testing::Test {
 
   ScriptedPort node;
   TestReceiver gateway;
-  TestLink gateway_end;
-  TestLink primary_end{
+  ScriptedLink gateway_end;
+  ScriptedLink primary_end{
       [this](Link& link, StreamNumber new_number, ShardId, const StreamRequest& request) {
         return node.port.get_primary_streams().accept_stream(link, new_number, request);
       }};
