@@ -109,6 +109,8 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   }
   memory_bytes_ += table.keys.get_memory_bytes();
   if (is_token_table(location.table)) [[unlikely]] {
+    // A value that has changed its size in place leaves a remainder.
+    if (table.keys.get_size() == 0) table.token_unit_count = 0;
     add_token_totals(table, 1);
   }
 }
