@@ -53,6 +53,7 @@ format:
 # These tests of running clusters depend neither on resident memory nor on a release build's speed.
 SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_forwarding.py \
   tests/fault/test_compression.py::test_estimate_and_patterns_agree_with_the_memory_of_a_cluster \
+  tests/fault/test_site_sessions.py::test_route_to_the_primarys_site_fails \
   tests/integration/test_budgets.py::test_silent_site_only_delays_a_reservation \
   tests/integration/test_budgets.py::test_large_pop_with_a_token_works_at_the_limit \
   tests/integration/test_live_migration.py::test_every_type_is_loaded_and_followed \

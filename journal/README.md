@@ -114,6 +114,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [valkey-test-suite.md](valkey-test-suite.md): KeelKV passed 98.3% of Valkey's applicable tests, and each failure has a reason.
 - [independent-check.md](independent-check.md): The documented promises were checked through the client protocol alone, under faults and load.
 - [dependency-review.md](dependency-review.md): The code was read against the behavior of its dependencies, and the faults that this found were fixed.
+- [sanitizers-and-fuzzers.md](sanitizers-and-fuzzers.md): A gateway stops resending a request after two nodes have stopped with it, and the new threads and parsers run under sanitizers and fuzzers.
 - [test-review.md](test-review.md): Each test edit after 0.2.0 has a verdict on its strictness, and lost assertions were restored.
 
 ## Instruments and measurements
