@@ -241,6 +241,7 @@ class Shard final : private log::SessionListener,
   Lsn get_commit_lsn() const { return session_->get_commit_lsn(); }
   // The data node of the primary, or an empty string while none is known.
   const std::string& get_primary_node() const { return primary_node_; }
+  bool is_local_clock_stopped() const { return time_.is_local_clock_stopped; }
   const SlotOwnership& get_slot_ownership() const override { return slots_; }
   const DivergenceMonitor& get_divergence_monitor() const { return divergence_; }
   // Nanoseconds from a sampled record's execution to its commit. The caller may reset it.

@@ -122,6 +122,22 @@ def test_route_to_the_primarys_site_fails(start_cluster, start_sessions, directi
     assert not any(+client.error_counts for client in clients)
 
 
+def test_clock_of_the_primary_stops(start_cluster, start_sessions):
+    cluster = start_cluster(settings=LONG_TIMEOUT_SETTINGS, has_clock_shim=True)
+    clients = [PipelineClient(cluster, seed, views=["a"]) for seed in range(6)]
+    load = start_sessions(cluster, clients)
+    clock = cluster.get_clocks("data-b1").elapsed
+    for _ in range(2):
+        cluster.run_cluster("failover", "--shard", 0, "--to", "data-b1")
+        load.wait_for_progress()
+        clock.stop()
+        cluster.wait_for_primary(other_than="data-b1")
+        clock.resume()
+        cluster.wait_until_healthy()
+    load.finish()
+    assert not any(+client.error_counts for client in clients)
+
+
 @pytest.mark.parametrize("command, key_name", [("INCR", "count"), ("DEL", "board")])
 def test_pipeline_check_rejects_a_foreign_write(shared_cluster, command, key_name):
     client = PipelineClient(shared_cluster, seed=len(command))

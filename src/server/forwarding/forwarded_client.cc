@@ -36,6 +36,8 @@ void ForwardedClient::abort() {
   stream_.schedule_client_removal(index_);
 }
 
+bool ForwardedClient::try_close_for_failover() { return stream_.try_close_for_failover(); }
+
 // --- Requests ---
 
 bool ForwardedClient::handle_item(const Item& item) {

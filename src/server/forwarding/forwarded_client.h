@@ -52,6 +52,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   void send_replies();
   // Disconnects the client.
   void abort();
+  // See PrimaryStream::try_close_for_failover().
+  bool try_close_for_failover();
   std::size_t get_buffered_bytes() const { return backlog_bytes_ + unlogged_replies_.size(); }
 
   // shard::ReceiptSource

@@ -52,8 +52,26 @@ bool PrimaryStream::update() {
   return true;
 }
 
+// A worker whose clock has stopped renews no lease, and can decide no deadline. A local stream must
+// last for the whole term, because its gateway reads no receipts meanwhile.
+bool PrimaryStream::is_failover_pending() const {
+  return is_remote() && port_.find_shard()->is_local_clock_stopped();
+}
+
+bool PrimaryStream::try_close_for_failover() {
+  if (!is_failover_pending()) return false;
+  if (link_ != nullptr) close();
+  return true;
+}
+
+void PrimaryStream::close() {
+  link_->close_stream(number_);
+  handle_link_close();
+}
+
 void PrimaryStream::advance_fence() {
-  if (fence_.term_id == 0) fence_ = port_.find_shard()->try_log_fence(request_.node_name);
+  if (fence_.term_id == 0 && !is_failover_pending())
+    fence_ = port_.find_shard()->try_log_fence(request_.node_name);
   if (fence_.term_id == 0) return tracker_.wait_for_state_change(*this);
   if (!tracker_.is_committed(fence_)) return tracker_.wait_for_commit(*this, fence_.lsn);
   is_open_ = true;
@@ -94,8 +112,7 @@ bool PrimaryStream::try_offer(Lsn lsn) {
 
 bool PrimaryStream::handle_item(const Item& item) {
   if (item.type == ItemType::kCloseStream) {
-    link_->close_stream(number_);
-    handle_link_close();
+    close();
     return true;
   }
   if (!is_open_ || item.session_index > kMaxSessionIndex) return false;

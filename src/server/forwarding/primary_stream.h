@@ -40,6 +40,9 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   Lsn get_fence_lsn() const { return fence_.lsn; }
   // Once this is false, no request of the stream may execute.
   bool is_serving() const { return link_ != nullptr && is_in_term(); }
+  // Ends the stream and returns true if this primary is about to be replaced. The gateway then
+  // sends the unanswered requests to the successor.
+  bool try_close_for_failover();
   void send_item(const Item& item) { link_->send_item(number_, item); }
   // After this has returned false, the client is woken.
   bool has_room(SessionIndex index, std::size_t byte_count);
@@ -61,6 +64,8 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   void wake() override;
 
   bool is_in_term() const;
+  bool is_failover_pending() const;
+  void close();
   void advance_fence();
   ForwardedClient* find_client(SessionIndex index) const {
     return index < clients_.size() ? clients_[index].get() : nullptr;
