@@ -19,6 +19,58 @@ With the relay's default three threads, direct clients at density had a write p9
 credited site addresses with a gain that was the relay's overload, so these scenarios use six threads for every kind of client. The relay still adds more to the tail of direct clients, whose 2,400
 connections it carries.
 
+## Sites 1 ms apart
+
+One 32-vCPU EPYC guest **on a shared host, which took up to 4 vCPUs from it**, so tails differ by 2x or more between runs. The scenarios are `density-` and `peak-` with `direct` or `site` of `bench/variants.py`, with 200,000 players.
+Three runs of 4 s alternated, with one relay and generator. Single figures are medians. The floor's p50 was 2.4-2.9 ms. [early-replies.md](early-replies.md) has runs on an idle machine.
+
+| Density | Write p50 (ms) | Write p99 (ms) | Read p50 | Hot read p99 | Server cores | MB/s between sites |
+|---|---|---|---|---|---|---|
+| Baseline d197716, direct | 4.9, 6.2, 7.1 | 8.4, 14.0, 19.7 | 2.2 | 7.5 | 6.4 | 38 |
+| Version 0.2, direct (one run had a port conflict) | 6.1, 6.6 | 46.7, 12.7 | 2.6 | 18.2 | 6.7 | 37 |
+| Version 0.3, direct | 5.8, 4.7, 6.6 | 13.0, 7.3, 18.6 | 2.3 | 7.1 | 8.2 | 38 |
+| Forwarding alone | 7.5, 4.8, 4.9 | 17.3, 8.4, 9.3 | 2.3 | 5.0 | 10.0 | 42 |
+| **Early replies** | 3.7, 2.9, 3.0 | 10.4, 7.1, 7.4 | 2.3 | 4.9 | 10.5 | 42 |
+
+| Peak | Write p50 (ms) | Write p99 (ms) | Read p50 | Hot read p99 | Server cores | MB/s between sites |
+|---|---|---|---|---|---|---|
+| Baseline d197716, direct | 6.8, 6.0, 7.2 | 15.2, 12.5, 16.5 | 5.8 | 9.0 | 11.2 | 393 |
+| Version 0.2, direct | 7.1, 5.8, 5.9 | 14.2, 11.3, 11.0 | 4.8 | 6.9 | 11.5 | 396 |
+| Version 0.3, direct | 6.2, 5.2, 5.2 | 12.9, 21.5, 10.0 | 3.9 | 5.7 | 12.5 | 402 |
+| Forwarding alone | 7.4, 5.6, 5.7 | 15.6, 14.3, 11.0 | 4.7 | 6.9 | 13.6 | 422 |
+| **Early replies** | 7.9, 5.0, 4.0 | 20.2, 16.7, 9.3 | 4.3 | 9.4 | 13.6 | 424 |
+
+With one idle connection in each site, in a single run, the write p50 was 5.4 ms in version 0.2, 5.8 ms with forwarding alone and 3.3 ms with early replies.
+
+**No variant is within the latency limit here.** Early replies remove a round trip from the median at density, for 1.28 times the cores of this version's direct clients and 1.6 times those of version 0.2.
+At the peak their gain is within this machine's noise, and reads of hot keys are slower.
+
+## Sites 20 ms apart
+
+Nine virtual machines of 4 vCPUs, with round trips of 20.4-21.3 ms between sites and about 2 ms within one. Each site ran 3,000 game operations/s on 600 connections, in three alternating runs of 6 s.
+Each figure is the median of the three sites. The first run was the noisiest for most variants.
+
+| | Write p50 (ms) | Write p99 (ms) | Read p50 (ms) |
+|---|---|---|---|
+| Version 0.2, direct | 40.9, 41.4, 41.4 | 53.5, 48.2, 47.2 | 22.8, 23.1, 23.3 |
+| Version 0.3, direct | 40.9, 41.9, 40.4 | 57.7, 55.1, 45.1 | 22.5, 24.1, 22.3 |
+| Forwarding alone | 46.7, 45.1, 43.0 | 61.3, 53.0, 48.8 | 28.6, 26.5, 24.6 |
+| **Early replies** | 31.7, 27.8, 24.9 | 51.9, 44.0, 31.5 | 28.6, 26.0, 24.6 |
+
+The target of 26 ms is met in one run of three. A gateway adds one hop within the site, which costs 2 ms on this tunnelled network. A noisier cluster gave 32.0, 29.4 and 27.3 ms.
+With each site's data node and log node on one machine, one run gave 24.4 ms against 39.8 for version 0.2. Reads then took two round trips in every variant, because another machine must confirm them.
+
+Two runs of each of these conditions, on the noisier cluster, give these ranges of the write p50 in milliseconds:
+
+| Condition | Clients in | Version 0.2, direct | Forwarding alone | Early replies |
+|---|---|---|---|---|
+| Site c is 20 ms from a and b, which are close. The controller moved all primaries out of c. | a and b | 3.7-6.7 | 5.6-7.9 | 4.9-7.3 |
+| | c | 22.5-22.8 | 25.4-26.0 | 23.9-26.0 |
+| All sites are close, and b's log disk has 100 operations/s | b | 3.1-3.4 | 5.1-8.1 | 5.9-6.2 |
+
+So a slow local disk does not hold up a gateway's clients, because the primary's commit releases their replies. Where no second round trip can be saved, a site address costs its hop.
+It is still the recommended address, because of the next section.
+
 ## Another site fails
 
 Nine virtual machines: a data node, a log node and a client machine in each site, with round trips of about 2 ms. Sites b and c each ran 5,000 game operations/s, and
