@@ -43,6 +43,9 @@ and no write had an unknown outcome. That was partly luck: the recorder keeps se
 The test now requires that no reply is `UNCERTAIN`, and that the history is still linearizable if those requests count as never executed. A second test covers each refusal: an old node, an unreachable node, an old backup, an old log node on a
 finalized directory, and an old data node after every node has rebooted.
 
+The game load once had a write of unknown outcome too. Its generator followed `MOVED` one slot at a time, so it still sent to a node when that exited, 200 ms after
+the handover. It now reloads the slot map after a redirect, as stock clients do.
+
 `tests/released_formats/0.2.0.tar.xz` was written by that executable. It adds the results of large commands and a 1 MB value to the data of the earlier fixtures.
 
 ## Limits

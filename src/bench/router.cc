@@ -33,10 +33,7 @@ Router::Router(io::EventLoop& loop, const Options& options, const Dataset& datas
       random_(generate_random_integer()),
       flush_hook_(loop, [this] { flush_pools(); }),
       check_timer_(loop, [this] { check_pools(); }) {
-  for (const auto& [slots, endpoints] : topology) {
-    std::fill(&pools_by_slot_[slots.first], &pools_by_slot_[slots.last] + 1,
-              &get_pool(endpoints.front()));
-  }
+  for (const auto& [slots, endpoints] : topology) assign_slots(slots, endpoints.front());
   add_known_endpoints(topology);
   check_timer_.start_after(kCheckInterval);
 }
@@ -100,7 +97,24 @@ void Router::add_known_endpoints(const Topology& topology) {
 void Router::follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error) {
   const Result<io::Endpoint> endpoint = io::parse_endpoint(error.substr(error.rfind(' ') + 1));
   // A late redirect from an earlier owner must not undo a newer one.
-  if (endpoint && pools_by_slot_[slot] == &pool) pools_by_slot_[slot] = &get_pool(*endpoint);
+  if (!endpoint || pools_by_slot_[slot] != &pool) return;
+  pools_by_slot_[slot] = &get_pool(*endpoint);
+  redirect_target_ = *endpoint;
+}
+
+// Stock clients also reload the slot map after a redirect, and so leave a node before it exits.
+void Router::query_slots_of_target(const io::Endpoint& target) {
+  queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
+      loop_, target, options_, [this, target](const Result<Topology>& topology) {
+        if (!topology) return;
+        for (const auto& [slots, endpoints] : *topology) {
+          if (endpoints.front() == target) assign_slots(slots, target);
+        }
+      });
+}
+
+void Router::assign_slots(SlotRange slots, const io::Endpoint& primary) {
+  std::fill(&pools_by_slot_[slots.first], &pools_by_slot_[slots.last] + 1, &get_pool(primary));
 }
 
 void Router::retry_request(const Request& request, std::string_view code, MonotonicTime now) {
@@ -140,6 +154,7 @@ void Router::check_pools() {
     has_unresponsive_pool |= pool->is_unresponsive(now);
   }
   if (has_unresponsive_pool) query_topology();
+  if (const auto target = std::exchange(redirect_target_, {})) query_slots_of_target(*target);
   check_timer_.start_after(has_unresponsive_pool ? kFailoverCheckInterval : kCheckInterval);
   flush_hook_.schedule();
 }

@@ -61,6 +61,8 @@ class Router final : private PoolListener {
                      MonotonicTime now);
   void flush_pools();
   void check_pools();
+  void query_slots_of_target(const io::Endpoint& target);
+  void assign_slots(SlotRange slots, const io::Endpoint& primary);
   void query_topology();
   void replace_unresponsive_primaries(const Topology& topology);
   void reroute_queue(ConnectionPool& pool, MonotonicTime now);
@@ -76,6 +78,7 @@ class Router final : private PoolListener {
   std::vector<io::Endpoint> known_endpoints_;
   std::array<std::unique_ptr<TopologyQuery>, kMaxQueryCount> queries_;
   std::size_t query_count_ = 0;
+  std::optional<io::Endpoint> redirect_target_;  // The latest one since the last check.
   RandomGenerator random_;
   io::IterationHook flush_hook_;
   io::Timer check_timer_;
