@@ -111,7 +111,13 @@ def test_estimate_and_patterns_agree_with_the_memory_of_a_cluster(start_cluster,
         > 0.97 * player_count * PLAYER_BYTES,
         "the players are compressed",
     )
-    memory_bytes = read_memory_field(cluster, "used_memory")
+
+    def read_settled_memory_bytes():
+        earlier_bytes = read_memory_field(cluster, "used_memory")
+        time.sleep(1)
+        return earlier_bytes if read_memory_field(cluster, "used_memory") == earlier_bytes else None
+
+    memory_bytes = wait_until(read_settled_memory_bytes, "the compression has finished")
     with cluster.connect_to_primary() as connection:
         reply = connection.execute("MEMORY", "PATTERNS")
     patterns = {name: dict(zip(row[::2], row[1::2])) for name, row in zip(reply[::2], reply[1::2])}
@@ -119,7 +125,8 @@ def test_estimate_and_patterns_agree_with_the_memory_of_a_cluster(start_cluster,
     inventories = patterns["inventory:{*}*"]
     assert inventories["logical-bytes"] / inventories["keys"] == pytest.approx(12_000, rel=0.1)
     total_bytes = sum(row["memory-bytes"] for row in patterns.values())
-    assert total_bytes == pytest.approx(memory_bytes, rel=0.25)
+    # The patterns do not include the dictionaries and key tables, a fifth of so small a copy.
+    assert total_bytes == pytest.approx(read_memory_field(cluster, "compressed_bytes"), rel=0.2)
 
     run_keelkv("export", "--address", cluster.address, tmp_path / "dump.rdb")
     table = run_keelkv("import", "--estimate", tmp_path / "dump.rdb").stdout
