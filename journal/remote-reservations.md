@@ -58,3 +58,10 @@ settling time, then 200 ms, would have had the same result. The run left no evid
 - Ordinary writes ignore reservations. If they fill a node or a disk meanwhile, the group aborts.
 - A replica that is more than 500 ms behind at the commit, or takes that long to answer, can promise the same memory again. [returning-copies.md](returning-copies.md) is the last defense.
 - The simulator does not run the service. Its ledger has unit tests, and the rest is tested on real processes.
+
+## Buffers on a replica
+
+A replica granted memory that its stalled readers still held, and disconnected them only at its next tick after the result had begun to arrive.
+On a loaded machine, a 20 MiB result then took a replica with a limit of 192 MiB to 212-217 MiB in 4 of 25 runs. A primary already waited for such memory.
+The replica now disconnects stalled clients when the request arrives, and answers "contended" until their memory is free. After 400 ms it grants
+the request anyway, because a reader must not make a write fail. In 30 further runs the result raised no peak of a replica above 203 MiB.

@@ -20,7 +20,7 @@ ReservationDecision ReservationLedger::handle_request(const ReservationRequest& 
   Entry& entry = entries_[request.id];
   const std::uint64_t old_bytes = entry.granted.total_bytes;
   const Duration duration = request.action == kHold ? kLeaseDuration : kSettlingDuration;
-  entry = {request, request.action == kAbort ? now : now + duration};
+  entry = {request, request.action == kAbort ? now : now + duration, entry.preemption_end_time};
   entry.granted.total_bytes = std::min(request.total_bytes, old_bytes);
   if (request.action != kHold || request.total_bytes <= old_bytes) {
     return ReservationDecision::kGranted;
@@ -40,6 +40,10 @@ ReservationDecision ReservationLedger::handle_request(const ReservationRequest& 
   if (std::cmp_greater(needed_bytes, max_bytes)) return ReservationDecision::kRefused;
   if (std::cmp_greater(needed_bytes + contended_bytes, max_bytes)) {
     return ReservationDecision::kContended;
+  }
+  if (std::cmp_greater(needed_bytes + contended_bytes + capacity.lent_bytes, max_bytes)) {
+    entry.preemption_end_time = std::min(entry.preemption_end_time, now + kPreemptionTimeout);
+    if (now < entry.preemption_end_time) return ReservationDecision::kContended;
   }
   entry.granted.total_bytes = request.total_bytes;
   return ReservationDecision::kGranted;

@@ -27,7 +27,7 @@ struct ReservationRequest {
 enum class ReservationDecision : std::uint8_t {
   kGranted,
   kRefused,
-  kContended,  // Only younger or finished writes are in the way, so ask again.
+  kContended,  // Only younger or finished writes, or lent memory, are in the way, so ask again.
 };
 
 class ReservationLedger {
@@ -36,10 +36,13 @@ class ReservationLedger {
   static constexpr Duration kLeaseDuration = 2s;
   // A committed write keeps its reservation until the node's measurements include the result.
   static constexpr Duration kSettlingDuration = 500ms;
+  // A write waits this long for lent memory, and then proceeds, so that no reader can make it fail.
+  static constexpr Duration kPreemptionTimeout = 400ms;
 
   struct Capacity {
     std::int64_t free_bytes = 0;  // The unused parts of all reservations must fit into this.
     std::int64_t removal_margin_bytes = 0;  // A removal may use this much more.
+    std::uint64_t lent_bytes = 0;  // Reads and client buffers hold this part of `free_bytes`.
   };
 
   // A request that is not granted leaves the reservation's earlier size in place.
@@ -50,6 +53,7 @@ class ReservationLedger {
   struct Entry {
     ReservationRequest granted;
     MonotonicTime end_time;
+    MonotonicTime preemption_end_time = MonotonicTime::max();
   };
 
   std::map<std::uint64_t, Entry> entries_;

@@ -23,12 +23,18 @@ struct ReservationService {
       channels.erase(node);
       return;
     }
-    channel.send_message(
-        ReservationReply{request->id, request->total_bytes,
-                         ledger.handle_request(*request, get_capacity(), MonotonicClock::now())});
+    const ReservationDecision decision =
+        ledger.handle_request(*request, get_capacity(), MonotonicClock::now());
+    channel.send_message(ReservationReply{request->id, request->total_bytes, decision});
+    if (make_room && decision != ReservationDecision::kRefused &&
+        request->action == ReservationRequest::Action::kHold &&
+        request->total_bytes > request->used_bytes) {
+      make_room(request->total_bytes - request->used_bytes);
+    }
   }
 
   std::function<ReservationLedger::Capacity()> get_capacity;
+  std::function<void(std::uint64_t)> make_room;
   ReservationLedger ledger;
   std::map<std::string, std::unique_ptr<PeerChannel>> channels;
 };
@@ -36,9 +42,11 @@ struct ReservationService {
 }  // namespace
 
 PeerListener::Service make_reservation_service(
-    std::function<ReservationLedger::Capacity()> get_capacity) {
+    std::function<ReservationLedger::Capacity()> get_capacity,
+    std::function<void(std::uint64_t)> make_room) {
   auto service = std::make_shared<ReservationService>();
   service->get_capacity = std::move(get_capacity);
+  service->make_room = std::move(make_room);
   return [service](const PeerHello& hello, std::unique_ptr<PeerChannel> channel) {
     service->accept_channel(hello.source_node, std::move(channel));
   };

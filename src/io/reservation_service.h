@@ -17,8 +17,10 @@ struct ReservationReply {
   ReservationDecision decision = ReservationDecision::kGranted;
 };
 
-// `get_capacity` runs on the event loop of the listener.
+// Both functions run on the event loop of the listener. `make_room` gets the bytes that a write
+// is about to need.
 PeerListener::Service make_reservation_service(
-    std::function<ReservationLedger::Capacity()> get_capacity);
+    std::function<ReservationLedger::Capacity()> get_capacity,
+    std::function<void(std::uint64_t)> make_room = nullptr);
 
 }  // namespace keelkv::io

@@ -33,6 +33,8 @@ class ClientPort final : public PortExecutor {
   // Follows a change of the worker's state.
   void apply_state(const SharedState& previous);
   void tick(MonotonicTime now);
+  // Disconnects stalled clients, the largest first, until the memory budget has `needed_bytes`.
+  void evict_stalled_sessions(MonotonicTime now, std::uint64_t needed_bytes = 0);
   // Stops listening, and closes each session once it has answered the requests received so far.
   void close_sessions();
 
@@ -99,7 +101,6 @@ class ClientPort final : public PortExecutor {
   void accept_connection(control::ViewId view, io::FileDescriptor socket);
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
-  void evict_stalled_sessions(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
   void close_subscribers() const;
   void unsubscribe_from_moved_channels();

@@ -86,8 +86,9 @@ void Session::abort_at_limit(std::string_view cause) {
   abort();
 }
 
-void ClientPort::evict_stalled_sessions(MonotonicTime now) {
-  std::int64_t missing_bytes = -get_node().memory_budget.get_available_bytes(MemoryUse::kRead);
+void ClientPort::evict_stalled_sessions(MonotonicTime now, std::uint64_t needed_bytes) {
+  std::int64_t missing_bytes = static_cast<std::int64_t>(needed_bytes) -
+                               get_node().memory_budget.get_available_bytes(MemoryUse::kRead);
   if (missing_bytes <= 0) return;
   std::multimap<std::size_t, Session*, std::greater<>> stalled_sessions;
   for (const auto& [id, session] : sessions_) {

@@ -55,5 +55,15 @@ TEST_F(ReservationLedgerTest, OnlyARemovalFitsIntoAFullNode) {
   EXPECT_EQ(send_request({.id = 2, .total_bytes = 10, .is_removal = true}), kGranted);
 }
 
+TEST(LentMemory, DelaysAReservationButNeverRefusesIt) {
+  ReservationLedger ledger;
+  const ReservationRequest request{.id = 1, .total_bytes = 60};
+  const ReservationLedger::Capacity capacity{.free_bytes = 100, .lent_bytes = 50};
+  const MonotonicTime now(1s);
+  EXPECT_EQ(ledger.handle_request(request, capacity, now), ReservationDecision::kContended);
+  EXPECT_EQ(ledger.handle_request(request, capacity, now + ReservationLedger::kPreemptionTimeout),
+            ReservationDecision::kGranted);
+}
+
 }  // namespace
 }  // namespace keelkv
