@@ -280,3 +280,18 @@ def test_expiry_resumes_after_all_clocks_were_ahead(cluster):
         wait_until(lambda: int(primary.execute("TIME")[0]) <= time.time(), "the time returns")
         primary.execute("SET", "lock", 1, "PX", 50)
         wait_until(lambda: primary.execute("GET", "lock") is None, "the lock expires")
+
+
+def test_only_remaining_log_node_extends_no_lifetime(start_cluster):
+    """The long lease keeps the primary in its term until the other members' samples are too old."""
+    settings = {"log.lease_duration": "6s", "server.write_timeout": "20s"}
+    cluster = start_cluster(has_clock_shim=True, settings=settings)
+    cluster.get_clocks("log-c1").wall.shift_by(3600)
+    with cluster.connect_to_primary() as connection:
+        cluster.pause_nodes("log-a1", "log-b1")
+        time.sleep(1.3)
+        connection.send_command("SET", "lock", 1, "EX", 30)
+        time.sleep(0.3)
+        cluster.resume_nodes("log-a1", "log-b1")
+        assert connection.read_reply() == "OK"
+        assert 0 < connection.execute("TTL", "lock") <= 30

@@ -108,6 +108,13 @@ bool ShardClock::is_only_machine() const {
   return std::ranges::count_if(samples_, is_local) >= std::ptrdiff_t{kQuorumSize};
 }
 
+bool ShardClock::has_recent_quorum(MonotonicTime now) const {
+  const auto is_recent = [now](const std::optional<WallClockSample>& sample) {
+    return sample && sample->request_time >= now - kMaxSampleAge;
+  };
+  return std::ranges::count_if(samples_, is_recent) >= std::ptrdiff_t{kQuorumSize};
+}
+
 ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time) const {
   Votes votes = collect_votes(now - kMaxSampleAge);
   if ((votes.empty() && is_only_machine()) || reach_injection_point("bug_trust_own_wall_clock")) {
@@ -134,7 +141,8 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
     upper_bound.add_time(vote->get_upper_bound(now));
   }
   const bool has_two_clocks = votes.size() == 1;
-  if (has_two_clocks && now < third_clock_deadline_) {
+  // Without a quorum, nothing commits until another member answers, and its clock may decide.
+  if (has_two_clocks && (now < third_clock_deadline_ || !has_recent_quorum(now))) {
     time.is_known &= wall_time >= lower_bound.get_time() - kToleranceMs &&
                      wall_time <= upper_bound.get_time() + kToleranceMs;
   }

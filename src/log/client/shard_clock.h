@@ -72,6 +72,7 @@ class ShardClock {
 
   Votes collect_votes(MonotonicTime min_request_time) const;
   bool is_only_machine() const;
+  bool has_recent_quorum(MonotonicTime now) const;
 
   const MachineId local_machine_id_;
   std::array<std::optional<WallClockSample>, kMemberCount> samples_;

@@ -91,14 +91,24 @@ TEST_F(ShardClockTest, TwoMembersOnOneMachineHaveOneVote) {
 }
 
 TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
+  machine_ids_[1] = kLocalMachine;
   for (const std::int64_t error_ms : {kHourMs, -kHourMs}) {
     local_offset_ms_ = error_ms;
-    sample_members({0});
+    sample_members({0, 1});
     advance_time(ShardClock::kThirdClockTimeout / 1ms);
     EXPECT_TRUE(get_time().is_known);
     EXPECT_GE(get_time().now_ms, std::max(true_ms_, true_ms_ + error_ms));
     EXPECT_LE(get_time().confirmed_ms, std::min(true_ms_, true_ms_ + error_ms));
   }
+}
+
+TEST_F(ShardClockTest, TwoClocksWithoutAQuorumKeepWaitingForAThird) {
+  offsets_ms_[0] = kHourMs;
+  sample_members({0});
+  advance_time(ShardClock::kThirdClockTimeout / 1ms);
+  EXPECT_FALSE(get_time().is_known);
+  sample_members({0, 1});
+  expect_true_time();
 }
 
 TEST_F(ShardClockTest, RequestAfterASuspensionIsCoveredOnlyByTwoNewSamples) {
