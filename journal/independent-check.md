@@ -222,3 +222,75 @@ An exact count would visit every key that has a deadline, or [add an index to ev
 | `CopyRecoversWhenItsSnapshotVanishes` is a scenario instead of one seed | Stricter: it asserts that it reaches the case |
 | The simulator's workloads | Stricter overall: three more faults, and checked deadlines. Eight of 12 keys keep a whole history instead of ten, and the record workload stops writing when space is exhausted, as a shard does. |
 | The balancing policy's inputs, the histogram's buckets, port placement, the map's format version | They follow the new designs, and are as exact. A peer at 95% load may now receive sockets if its cycle is short. |
+
+## Third check: site addresses, compression and upgrades
+
+**Problem.** After bce800a came forwarding, early replies, compression, budgets, client-side caching, the migration state and rolling upgrades.
+The recorder accepts any definite refusal, so it cannot see a broken promise of "no error", and its pipelines have at most four requests for one key.
+
+A model that had written none of that code wrote `tests/history/session_clients.py` from the manual, and read `src/` only afterwards.
+
+| Client | Check |
+|---|---|
+| `PipelineClient` | It is the only writer of its keys, and sends up to 30 requests at once through a random site or direct address: transactions, `WATCH`, scripts, tokens, `BLPOP`, a large `ZUNIONSTORE` and `READONLY` reads. Each reply has one right value. It also counts every error by its text. |
+| `CacheClient` | Twelve caches, in every view and three tracking modes, read a key while it is written. Each stale one must be invalidated before the next write, which would otherwise hide a lost message. |
+
+One run gave only site a clients, and applied 27 single faults to site b in turn, expecting no error. That found the first two bugs.
+
+### Bug: a failed route between two sites stopped a site's clients
+
+With only the route between sites a and b cut, the primary in b keeps its quorum with c. No failover follows, and a's clients got `UNCERTAIN` and then `CLUSTERDOWN`
+until the route returned. The random faults had always cut single routes, but they accept refusals, and the test that forbids errors failed whole sites and nodes.
+
+| Option | Verdict |
+|---|---|
+| Redirect a's clients to the copy in c | Nodes that cannot hear each other would have to agree on the view, and the requests in flight would still fail |
+| Hand every shard to c | One site would lead everything, and the controller may be on either side of the cut |
+| Pass the link's frames through a data node in c | Chosen. It is one more change of stream, which the fences already make safe. |
+
+The proxy alone was not enough. The copy in a sees the lease on one member only, so it knew of no live primary to connect to. A gateway now also tries the last elected node.
+A wrong guess came first: that the copy's feed stayed too long on its own member. With a rule that leaves a member whose lease has ended, the one delayed request took 0.95 to 1.50 s in 11 cuts,
+and without it 1.03 to 1.43 s, on a busy machine. The rule was dropped. Requests to the controller, such as `ACL SETUSER`, have no proxy.
+
+### Bug: a stopped clock in another site gave errors
+
+A primary whose elapsed-time clock has stopped refuses each request with a token or a deadline, until it is replaced about 300 ms later. Gateways passed that on, in nine of nine stops.
+The tests of stopped clocks used direct clients, for which the refusal is right. Letting the request wait would have had no bound, because that primary's timeouts stand still too.
+It now closes the stream and logs no further fence, so the gateway's clock bounds the wait. Six of six stops then gave no error.
+
+### Bug: a new log was reported before it was synced
+
+During a live migration with resharding, two log nodes rebooted just after two shards were created, and the third lost its disk. One had reported the logs without having synced them, so it
+counted as a second lost disk, and the shards stayed without a primary. No write was lost. The window is one sync long, and the simulator's fault runs create their logs before the first fault.
+A log node now answers the creator only after the sync.
+
+### Bug: one clock extended a lifetime while the log had no quorum
+
+The repetition after those fixes showed a hash field at least 60 ms after its deadline. One log node's wall clock was an hour ahead, and the other two were down for over a second.
+The primary then had two clocks, and took the later one. The write committed when the others returned, with that deadline. A directed test got a `TTL` of 3,630 s for `EX 30`.
+
+The rule for two clocks exists for a quorum on two machines. Without a quorum it gains nothing, since the write must wait for another member anyway, and that member brings a third clock.
+The request now waits for it. The unit test had asserted the faulty case, and a history shows it only if the primary keeps its term through the outage and the key is not overwritten first.
+
+### Runs
+
+| Runs | Operations checked | Faults, besides those of clocks | Wrong answers |
+|---|---|---|---|
+| Before and between the fixes: mixed faults with site clients, backups and restores; the new clients with default and random thresholds; member moves; the memory and disk limits; mixed releases and finalization under faults | 6,143,968 | 807 | 0 |
+| Nine virtual machines, through site addresses, with the route and creation fixes | 10,633,433 | Real power losses: 5 of a site, 3 of a log node beside a dark site, 5 of all servers | 0 |
+| With the first three fixes | 3,483,116 | 444 | 1, the lifetime |
+| With all four, including the seed that had failed | 1,145,131 | 58 | 0 |
+
+Four results were caused by the tests themselves.
+
+- An old node could not load a snapshot of the instrumented build, whose eager compression ignores the cluster version. The release build has no such path.
+- With random thresholds, a `ZUNIONSTORE` of 3,000 members took 1.6 s, and the load of `test_mixed_faults.py` did not get through its start. Backups were therefore checked with default thresholds only.
+- A power loss closes no connection, so the new clients reported missing replies until they used TCP keepalive.
+- Without a delay between the virtual machines' sites, hardly any reply was early. A second run with a round trip of 16 ms had about 70,000 in its first five seconds.
+
+### Test edits
+
+| Edit | Reason |
+|---|---|
+| `DarkSiteFaults` has a new fault, `bypass_member` | The later answer to a creation shifted every seed, and none of 1,000 exposed `bug_trust_restarted_tie_breaker` any more. Three such bugs had needed several hundred seeds each. From four starting points they now need 1 to 253. The limit and the oracle are unchanged, and 3,200 runs without a bug pass. |
+| `TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater` adds a member on the primary's machine | Its assertions are unchanged, and now describe a quorum on two machines. A new test has the former setup. |
