@@ -382,13 +382,14 @@ void ClientExecutor::wait_or_refuse(shard::Admission admission, std::optional<Sl
     gateway_client_->forbid_local_read();
     state_.enter_state(kWaiting);
     wake();
-  } else if (admission == shard::Admission::kUnavailable && forwarded_client_ != nullptr &&
-             forwarded_client_->try_close_for_failover()) {
-    state_.enter_state(kWaiting);
   } else if (admission == shard::Admission::kOverloaded) {
     get_reply().write_error(
         "CLUSTERDOWN The shard gets more writes than its log can commit; nothing was executed");
   } else if (admission != shard::Admission::kWait) {
+    if (admission == shard::Admission::kUnavailable && forwarded_client_ != nullptr &&
+        forwarded_client_->try_close_for_failover()) {
+      return state_.enter_state(kWaiting);
+    }
     get_reply().write_error(describe_refusal(slot));
   } else if (check_wait_limit()) {
     state_.enter_state(kWaiting);
