@@ -85,3 +85,25 @@ The p99 of 3.9 to 4.5 ms misses the limit by up to 0.6 ms. With the log in RAM, 
 Both kinds of bulk data delay small writes mostly in the one disk queue that the three log nodes of a local cluster share. Smaller requests did
 not help: 64 KiB for large entries gave 4.9 to 5.4 ms, and 32 KiB for snapshots 4.9 to 8.1. Neither did four syncs in flight (4.9 to 5.6), or
 snapshots at 30 MiB/s (5.0 to 6.4). Nothing was changed for these loads, and a disk for each log node was not measured.
+
+## The result against version 0.2
+
+Commits c9a3b9b and bce800a ran alternately on one idle machine, with the same relay and generator. The third run of the new version had up to 0.4 cores of steal. No request failed.
+
+| Scenario | Figure | New | Version 0.2 | Valkey |
+|---|---|---|---|---|
+| `peak`, 60 s | Write p99 (ms) | **6.42, 6.16, 8.26** | 4.98, 4.65, 4.92 | 0.80, 0.58, 0.80 in 4 s, with 9 shards |
+| `density`, 4 s | | 3.11, 3.05, 3.28 | 3.41, 3.34, 3.47 | 0.25, 0.29, 0.28 |
+| `peak-site` against `peak-direct`, 4 s | | 8.52, 8.13, 9.44 | 8.65, 8.65, 9.04 | |
+| The same, with six relay threads instead of three | | 10.49, 8.00, 11.93 | | |
+| `density-site` against `density-direct`, 4 s | | 3.80, 3.74, 4.06 | 5.70, 5.44, 5.57 | |
+| `writes`, 2 s | Thousands per second | 301, 316, 262 | 165, 150, 140 | |
+| `hot`, 2 s | | 317, 331, 298 | 289, 295, 290 | 230, 242, 240 |
+| The capacity of nine cores | | 222, 148, 222 | Below 148 | 2,400 in each |
+
+**The peak is worse than before, and the short windows above could not show it.** They had 3.9 to 4.5 ms. Compression begins only when keys have been idle for 30 s.
+On another machine, 60 s without compression gave 4.65 and 4.39 ms, and the run with it in between gave 6.23. Which part of compression costs that was not traced.
+
+Valkey's p99.9 at density was one second in every run, probably from connections that it had not yet accepted. That may also lower its rate in the two seconds of `hot`.
+Commit 9d4fcc2 served 340,000 to 376,000 operations/s in `hot` in the first series, without confirming reads, so that loss is not shown to be recovered.
+The forwarding path was measured here but not tuned.

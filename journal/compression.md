@@ -132,3 +132,5 @@ With 30% of the requests for any player, reads stay within the latency limit in 
 The game workload, whose values are small and nearly random, was clearly slower at that setting. One cause does not depend on it: a worker polled for a batch every 2 ms, found a key or two due, and submitted the next batch. Partial batches
 now leave once a second, and values below 1 KiB age at half the speed. At the default of 30 s, with a quarter of the game's 168,000 requests a second offered on a busy machine, that lowered the compression threads of three nodes from 806 to 68
 wake-ups a second, and from 0.080 to 0.024 cores. **The latency was not measured again after that change, nor at the default setting.**
+
+It was measured later, at the default setting: over 60 s of the peak, write p99 was 6.2 ms with compression and 4.4 to 4.7 without ([commit-path.md](commit-path.md#the-result-against-version-02)).

@@ -23,7 +23,7 @@ The log cores leave out the kernel's threads, which take over a part of that wor
 | Keep KeelKV's own threads off that core | Not built, because it does nothing about other programs. |
 | Count stalled writes, and change the path whenever the current one has eight in a second (commit 80bdff6) | Right beside the spinning program, with 3.1 to 3.3 ms. But snapshots stall both paths, and write p99 was then 5.2 to 6.3 ms against 5.2 to 5.4 with AIO alone. |
 | Also return to AIO for 10 s if the thread stalls at a third of that rate | Wrong in both directions: up to 4.7 ms beside the spinning program, and 5.2 to 7.1 ms against 4.5 to 5.0 beside large values. |
-| **Read which cores take the disk's interrupts, and how busy they are** | Chosen |
+| **Read which cores take the disk's interrupts, and how busy they are** | Chosen. Beside the spinning program, write p99 was 3.80, 3.21 and 3.64 ms. |
 
 I preferred the statistics at first, because they need to know nothing about the machine. But a busy disk and a busy core cause stalls of the same
 length, and too few of them to compare within a second. `/proc/interrupts` and `/proc/stat` show the cause itself. `InterruptCoreMonitor` reads them

@@ -60,7 +60,7 @@ def inject_fault(cluster: LocalCluster, kind: str) -> Fault:
 
 
 def list_election_times(cluster: LocalCluster) -> list[float]:
-    """Includes handovers, and moves of a primary between the workers of a node."""
+    """Includes handovers."""
     return sorted(
         datetime.fromisoformat(f"{timestamp}+00:00").timestamp()
         for path in (cluster.directory / "output").glob("data-*.log")

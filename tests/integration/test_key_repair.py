@@ -183,10 +183,10 @@ def test_only_undone_writes_apply_again_with_their_tokens(cluster, archive, sele
     with cluster.connect_to_primary() as primary:
         primary.execute_pipeline([make_payment(f"{{p}}{index}", "p") for index in range(3000)])
         output = repair_keys(archive, cluster, repair_time, *selection).stdout
-        assert "Deleted 2 idempotency tokens, and invalidated 0" in output
         replies = primary.execute_pipeline([earlier, archived, unarchived, unselected, archived])
         assert replies == [1000, 1100, 1200, 100, 1100]
         assert primary.execute("MGET", "{p}:gold", "p") == ["1200", "300100"]
+        assert "Deleted 2 idempotency tokens, and invalidated 0" in output
 
 
 def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive):
