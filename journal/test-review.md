@@ -60,6 +60,25 @@ These two commits came after the first review, or resulted from it. A model that
 | The same branches when it is false | Stricter, with the exception below | They compare less than with Valkey, but those tests used to be skipped. [testing.md](../docs/contributors/testing.md#third-party-servers-and-clients) lists the gaps. |
 | `read_stream` omits a group's `entries-read` without current peers | Weaker | Redis 7.0 only fails to replicate that field. The import of its RDB file had never been skipped, and lost the comparison too. Now only the migration tests omit the field. |
 
+## The remaining edits, up to 7dc7803
+
+A model that wrote none of these edits read them, and ran nothing. Files that only gained tests are not listed.
+
+| Edit | Verdict | Reason or action |
+|---|---|---|
+| The simulated control node waits for a user lease of 400 ms | Weaker in effect | The value is right, since the simulated workers already had that lease. But a reply now waits 450 ms for a missing node, and the unchanged `check_data_access` allows a revoked user one more lease after the reply. So only the test on real processes checks that a revocation holds at its reply. This is open. |
+| `test_budgets.py` copies hashes of 28,000 fields instead of 26,000 | As strict | It requires an `OOM`, but all three copies could rightly fit. The assertions, including the peak memory, are unchanged. The failed run [had other possible causes](remote-reservations.md#results). |
+| `DarkSiteFaults` gains `bypass_member` | Stricter | The oracle, the bug list and the limit of 1,000 seeds are unchanged, and a disk is still lost only while all members vote. The tests that must pass get the fault too. Each seed has a new schedule, and each other fault has an eighth of the draws instead of a seventh. |
+| `TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater` adds a member on the local machine | As strict | There are still two clocks and the same assertions. The old setup had no quorum and expected the bug. A new test requires an unknown time there. |
+| `read_stream` compares `entries-read` again | Stricter | Only the migration tests omit it, and only without current peers. The new name-value pairs let their filter remove just that value. |
+| `test_estimate_and_patterns_agree_with_the_memory_of_a_cluster` waits until `used_memory` is stable | As strict | The estimate is still within 25% of `used_memory`, which was read before the compression had finished. |
+| The same test compares the patterns with `compressed_bytes` within 20%, instead of `used_memory` within 25% | As strict for the keys, weaker for the total | The range is narrower, and its reference is the memory of the keys. It now accepts about 64% to 96% of `used_memory`, instead of 75% to 125%. The manual now says what the patterns omit. |
+| `swap_elements_during_compression` waits 2 minutes instead of 1 | As strict | Small values must now be idle for longer. The run with `bug_compress_changed_key` must still return the wrong element, so the race is still reached. |
+| The compressing runs of `HistoryTest` use their own seeds again | Stricter | They had repeated the other runs' seeds, and so missed the bug that seed 18 exposes. |
+| cba134a restores the restart of a whole cluster, the demo on a direct address and the range of a token's size | Stricter | These are the three actions of the first table. |
+| `ScriptedLink` and `asks_for_much_memory` move to `tests/support`, and `TestConnection` skips empty requests | As strict | No assertion changed. The parser now outlives the arguments that it owns. |
+| The load generator reloads its slot map after a redirect | Weaker for the rolling upgrade | No test file changed, but the workload of `test_upgrade.py` did, after a failure. A client that follows `MOVED` one slot at a time can still [get a write of unknown outcome](rolling-upgrades.md#what-was-checked) when a node exits. The recorder still sends to exiting nodes, and checks that they execute no unanswered request. |
+
 ## A Prepare that overrules a promise
 
 Since 236db93, an acceptor skips its membership check if it has promised nothing after `Prepare::elected_epoch`. The check exists so that no
