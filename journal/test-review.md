@@ -60,7 +60,7 @@ These two commits came after the first review, or resulted from it. A model that
 | The same branches when it is false | Stricter, with the exception below | They compare less than with Valkey, but those tests used to be skipped. [testing.md](../docs/contributors/testing.md#third-party-servers-and-clients) lists the gaps. |
 | `read_stream` omits a group's `entries-read` without current peers | Weaker | Redis 7.0 only fails to replicate that field. The import of its RDB file had never been skipped, and lost the comparison too. Now only the migration tests omit the field. |
 
-## The remaining edits, up to 7dc7803
+## The remaining edits, up to 45e78bd
 
 A model that wrote none of these edits read them, and ran nothing. Files that only gained tests are not listed.
 
@@ -77,6 +77,7 @@ A model that wrote none of these edits read them, and ran nothing. Files that on
 | The compressing runs of `HistoryTest` use their own seeds again | Stricter | They had repeated the other runs' seeds, and so missed the bug that seed 18 exposes. |
 | cba134a restores the restart of a whole cluster, the demo on a direct address and the range of a token's size | Stricter | These are the three actions of the first table. |
 | `ScriptedLink` and `asks_for_much_memory` move to `tests/support`, and `TestConnection` skips empty requests | As strict | No assertion changed. The parser now outlives the arguments that it owns. |
+| `test_only_undone_writes_apply_again_with_their_tokens` checks the output of the repair last | As strict | Only the order of the assertions changed. |
 | The load generator reloads its slot map after a redirect | Weaker for the rolling upgrade | No test file changed, but the workload of `test_upgrade.py` did, after a failure. A client that follows `MOVED` one slot at a time can still [get a write of unknown outcome](rolling-upgrades.md#what-was-checked) when a node exits. The recorder still sends to exiting nodes, and checks that they execute no unanswered request. |
 
 ## A Prepare that overrules a promise
