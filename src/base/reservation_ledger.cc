@@ -38,12 +38,14 @@ ReservationDecision ReservationLedger::handle_request(const ReservationRequest& 
   const std::int64_t max_bytes = std::max<std::int64_t>(capacity.free_bytes, 0) +
                                  (request.is_removal ? capacity.removal_margin_bytes : 0);
   if (std::cmp_greater(needed_bytes, max_bytes)) return ReservationDecision::kRefused;
-  if (std::cmp_greater(needed_bytes + contended_bytes, max_bytes)) {
-    return ReservationDecision::kContended;
-  }
   if (std::cmp_greater(needed_bytes + contended_bytes + capacity.lent_bytes, max_bytes)) {
     entry.preemption_end_time = std::min(entry.preemption_end_time, now + kPreemptionTimeout);
-    if (now < entry.preemption_end_time) return ReservationDecision::kContended;
+    if (now < entry.preemption_end_time ||
+        std::cmp_greater(needed_bytes + contended_bytes, max_bytes)) {
+      return ReservationDecision::kContended;
+    }
+  } else {
+    entry.preemption_end_time = MonotonicTime::max();
   }
   entry.granted.total_bytes = request.total_bytes;
   return ReservationDecision::kGranted;

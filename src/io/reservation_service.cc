@@ -26,11 +26,7 @@ struct ReservationService {
     const ReservationDecision decision =
         ledger.handle_request(*request, get_capacity(), MonotonicClock::now());
     channel.send_message(ReservationReply{request->id, request->total_bytes, decision});
-    if (make_room && decision != ReservationDecision::kRefused &&
-        request->action == ReservationRequest::Action::kHold &&
-        request->total_bytes > request->used_bytes) {
-      make_room(request->total_bytes - request->used_bytes);
-    }
+    if (make_room && decision == ReservationDecision::kContended) make_room(request->total_bytes);
   }
 
   std::function<ReservationLedger::Capacity()> get_capacity;
