@@ -203,6 +203,10 @@ may have passed that the logged watermark has not reached, they wait for the log
 deleting to learn its earliest deadline. Without any fault, the primary and its replicas still count a key until the sweep deletes it, as Valkey does.
 An exact count would visit every key that has a deadline, or [add an index to every session refresh](expiry.md#keys).
 
+**Stock clients resend: fixed for other sites, and no design can fix the rest.** A client of a site address keeps its connection through a failure elsewhere, so it
+[has nothing to resend](forwarding.md). If its own node crashes, a resent `INCR` on a new connection has the same bytes as a second, intended one. No server can tell
+them apart without an identifier from the client, which is what a token is.
+
 ### Review of the test edits since 9d4fcc2
 
 | Edit | Verdict |

@@ -116,3 +116,12 @@ def test_change_of_primary_invalidates_a_watch(cluster):
         cluster.wait_for_primary(other_than=first_primary["node"])
         cluster.run_cluster("failover", "--shard", 0, "--to", first_primary["node"])
         assert run_transaction(client, ("SET", "key", 1)) is None
+
+
+def test_token_treats_eval_and_evalsha_of_one_script_as_one_request(client, tag):
+    script = "return redis.call('INCR', KEYS[1])"
+    token, key = f"{tag}token", f"{tag}counter"
+    assert client.execute("IDEMPOTENT", token, "EVAL", script, 1, key) == 1
+    sha = client.execute("SCRIPT", "LOAD", script)
+    assert client.execute("IDEMPOTENT", token, "EVALSHA", sha, 1, key) == 1
+    assert client.execute("GET", key) == "1"
