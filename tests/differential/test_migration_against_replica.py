@@ -12,6 +12,7 @@ from differential.templates import EXPIRY, FIELDS, GEO_ORIGIN, GEO_SHAPE
 from harness import Connection, wait_until
 from harness.paths import KEELKV_INSTRUMENTED
 from harness.peers import HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, NEWEST_REDIS, REFERENCE_SERVER
+from harness.values import convert_pairs, read_elements
 
 # Each history has its own hash tag. It is short, so that later writes rarely hide a difference.
 HISTORY_LENGTH = 120
@@ -93,10 +94,6 @@ def generate_history(seed, is_redis):
     return [[word.replace(KEY_PREFIX, f"{{{seed}}}") for word in command] for command in history]
 
 
-def convert_pairs(items):
-    return dict(zip(items[::2], items[1::2]))
-
-
 def read_stream(server, key):
     """Omits the times of consumers, for which a replica uses its own clock."""
     stream = convert_pairs(server.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
@@ -117,13 +114,8 @@ def read_value(server, key):
                 if b"sketch" in key
                 else server.execute("GET", key)
             )
-        case b"list":
-            return server.execute("LRANGE", key, 0, -1)
-        case b"set":
-            return set(server.execute("SMEMBERS", key))
-        case b"zset":
-            items = server.execute("ZRANGE", key, 0, -1, "WITHSCORES")
-            return items[::2], [float(score) for score in items[1::2]]
+        case b"list" | b"set" | b"zset" as type_name:
+            return read_elements(server, key, type_name)
         case b"stream":
             return read_stream(server, key)
     fields = convert_pairs(server.execute("HGETALL", key))

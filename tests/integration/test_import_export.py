@@ -21,6 +21,7 @@ from harness import (
 )
 from harness.peers import DEBIAN_REDIS, HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, REFERENCE_SERVER
 from harness.resp import is_listening
+from harness.values import convert_pairs, read_elements
 
 # In 2100.
 DEADLINE_MS = 4_102_444_800_000
@@ -93,10 +94,6 @@ def fill_server(server: Connection, sizes: list[int], has_field_expiry: bool) ->
         assert not [reply for reply in replies if isinstance(reply, Exception)]
 
 
-def convert_pairs(items: list[Any]) -> dict[bytes, Any]:
-    return dict(zip(items[::2], items[1::2]))
-
-
 def read_stream(server: Connection, key: bytes) -> object:
     info = convert_pairs(server.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
     groups = [convert_pairs(group) for group in info[b"groups"]]
@@ -113,13 +110,8 @@ def read_value(server: Connection, key: bytes) -> object:
     match server.execute("TYPE", key):
         case b"string":
             return server.execute("GET", key)
-        case b"list":
-            return server.execute("LRANGE", key, 0, -1)
-        case b"set":
-            return set(server.execute("SMEMBERS", key))
-        case b"zset":
-            items = server.execute("ZRANGE", key, 0, -1, "WITHSCORES")
-            return items[::2], [float(score) for score in items[1::2]]
+        case b"list" | b"set" | b"zset" as type_name:
+            return read_elements(server, key, type_name)
         case b"stream":
             return read_stream(server, key)
     fields = convert_pairs(server.execute("HGETALL", key))
