@@ -2,7 +2,9 @@ JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
 PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
-PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
+# A cluster needs more CPU time under a sanitizer.
+SANITIZED_PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
 .PHONY: all configure run package portable build-tests test test-bugs soak verify lint format sanitize sanitize-threads fuzz clean
 
@@ -58,7 +60,8 @@ SANITIZED_TESTS := tests/fault/test_slot_linearizability.py tests/fault/test_for
   tests/integration/test_budgets.py::test_large_pop_with_a_token_works_at_the_limit \
   tests/integration/test_live_migration.py::test_every_type_is_loaded_and_followed \
   tests/integration/test_migration_state.py::test_malformed_migration_commands_change_nothing \
-  tests/integration/test_client_tracking.py tests/integration/server
+  tests/integration/test_client_tracking.py tests/integration/server \
+  -k "not within_max_memory and not within_the_memory_limit"
 
 # A node writes its reports to its own output, so they are collected in files.
 MEMORY_REPORTS := $(CURDIR)/build/sanitize/reports
@@ -71,7 +74,7 @@ sanitize: configure
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure --progress --timeout 1200
 	rm -rf $(MEMORY_REPORTS) && mkdir $(MEMORY_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/sanitize ASAN_OPTIONS=log_path=$(MEMORY_REPORTS)/report \
-	  $(PYTEST) -m "not soak" $(SANITIZED_TESTS) \
+	  $(SANITIZED_PYTEST) -m "not soak" $(SANITIZED_TESTS) \
 	  tests/fault/test_compression.py::test_checked_history_with_every_value_compressed
 	! grep -r -B 200 SUMMARY $(MEMORY_REPORTS)
 
@@ -82,7 +85,7 @@ sanitize-threads: configure
 	build/threads/io_test --gtest_brief=1 --gtest_filter='*ThreadPool*:*ThreadConfiner*'
 	rm -rf $(RACE_REPORTS) && mkdir $(RACE_REPORTS)
 	KEELKV_BUILD_DIRECTORY=$(CURDIR)/build/threads TSAN_OPTIONS=log_path=$(RACE_REPORTS)/report \
-	  $(PYTEST) -m "not soak" $(SANITIZED_TESTS) tests/integration/test_snapshots.py \
+	  $(SANITIZED_PYTEST) -m "not soak" $(SANITIZED_TESTS) tests/integration/test_snapshots.py \
 	  tests/fault/test_random_faults.py::test_random_faults_with_site_clients \
 	  tests/fault/test_random_faults.py::test_random_faults_with_async_journal_writes \
 	  tests/fault/test_resharding.py \

@@ -6,53 +6,27 @@ usage: PYTHONPATH=tests:bench python3 bench/interference.py [--seconds N] [SCENA
 
 import argparse
 import resource
-import socket
-import threading
 import time
 from collections.abc import Callable
 from typing import Any
 
+from comparison.disturbances import HANDSHAKE, repeat_in_background, send_commands
 from comparison.measuring import load_data, measure, measure_rates
-from comparison.servers import Server, start_keelkv
-from harness import Connection, encode_command
-from harness.resp import split_address
+from comparison.servers import start_keelkv
+from harness import Connection
 
 STRINGS: dict[str, Any] = {"workload": "strings", "skew": 0, "keys": 100_000}
 STORM_CONNECTION_COUNT = 10_000
-RECEIVE_BYTES = 1 << 20
 
-Disturbance = Callable[[Server], None]
+# Each function takes the address of a shard.
+Disturbance = Callable[[str], None]
 
-
-def receive_until_pong(connection: socket.socket) -> None:
-    buffer = bytearray(RECEIVE_BYTES)
-    tail = b""
-    while not tail.endswith(b"+PONG\r\n"):
-        size = connection.recv_into(buffer)
-        if size == 0:
-            raise ConnectionError("the server closed the connection")
-        tail = tail[-8:] + buffer[max(0, size - 8) : size]
-
-
-def send_commands(server: Server, connection_count: int, *commands: tuple[object, ...]) -> None:
-    """Sends `commands` on each of `connection_count` new connections, then reads the replies."""
-    request = b"".join(encode_command(*command) for command in [*commands, ("PING",)])
-    connections = []
-    for _ in range(connection_count):
-        connections.append(socket.create_connection(split_address(server.addresses[0])))
-        connections[-1].sendall(request)
-    for connection in connections:
-        receive_until_pong(connection)
-        connection.close()
-
-
-HANDSHAKE = [("HELLO", 3), ("CLIENT", "SETINFO", "lib-name", "x"), ("INFO",), ("CLUSTER", "SLOTS")]
 # By name: the shard count, and one round of the disturbance.
 DISTURBANCES: dict[str, tuple[int, Disturbance]] = {
-    "quiet": (1, lambda _server: time.sleep(0.1)),
-    "values256k": (1, lambda server: send_commands(server, 1, *[("GET", "medium")] * 1000)),
-    "values16m": (1, lambda server: send_commands(server, 1, *[("GET", "large")] * 10)),
-    "storm": (64, lambda server: send_commands(server, STORM_CONNECTION_COUNT, *HANDSHAKE)),
+    "quiet": (1, lambda _address: time.sleep(0.1)),
+    "values256k": (1, lambda address: send_commands(address, 1, *[("GET", "medium")] * 1000)),
+    "values16m": (1, lambda address: send_commands(address, 1, *[("GET", "large")] * 10)),
+    "storm": (64, lambda address: send_commands(address, STORM_CONNECTION_COUNT, *HANDSHAKE)),
 }
 
 
@@ -72,20 +46,15 @@ def measure_disturbance(name: str, seconds: int) -> None:
                 connection.execute("SET", "medium", "x" * (256 << 10))
                 connection.execute("SET", "large", "x" * (16 << 20))
         options = load_data(server, connections=256, threads=1, **STRINGS)
-        is_finished = threading.Event()
         round_seconds = []
 
-        def repeat_disturbance() -> None:
-            while not is_finished.is_set():
-                start_time = time.monotonic()
-                disturb(server)
-                round_seconds.append(time.monotonic() - start_time)
+        def run_round() -> None:
+            start_time = time.monotonic()
+            disturb(server.addresses[0])
+            round_seconds.append(time.monotonic() - start_time)
 
-        thread = threading.Thread(target=repeat_disturbance)
-        thread.start()
-        run = measure(server, rate=5000, duration=seconds, no_audit=True, **options)
-        is_finished.set()
-        thread.join()
+        with repeat_in_background(run_round):
+            run = measure(server, rate=5000, duration=seconds, no_audit=True, **options)
     print(f"{name}: {describe_run(run)}; fastest round {min(round_seconds):.2f} s", flush=True)
 
 

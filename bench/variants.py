@@ -15,10 +15,13 @@ A KEY is a setting of the configuration file, such as log.read_mode, or one of t
     sites         the sites that have clients, such as "ac"
     delay         the delay between sites in each direction, in milliseconds
     delay.SITE    a further delay of that site's nodes, in milliseconds
+    tls           "true" encrypts the traffic of clients and between nodes
     shards        the number of shards
     workers       the workers of each data node; the default is that of `keelkv local up`
     fault         what happens halfway: crash, silence (of a site), handover, delay or none; adds
                   a line with the write outage and the number of elections
+    disturbances  what else happens, joined by "+": expiry, reconnects, snapshots or disk (another
+                  program's writes); adds a line that compares with a run without them
     bench.OPTION  an option of `keelkv bench`; a flag has an empty value
     side.OPTION   an option of a second `keelkv bench`, whose latency is not reported
     env.NAME      an environment variable of the nodes and the relay
@@ -37,14 +40,22 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from comparison.disturbances import DISTURBANCES, repeat_in_background
 from comparison.faults import FAULT_HEADER, format_fault, inject_fault
-from comparison.measuring import CpuSampler, measure_floor, start_bench, sum_cpu_seconds
+from comparison.measuring import (
+    CpuSampler,
+    load_data,
+    measure,
+    measure_floor,
+    start_bench,
+    sum_cpu_seconds,
+)
 from comparison.servers import Server, run_process, start_keelkv, start_valkey
 from comparison.site_traffic import measure_site_traffic
 from comparison.stages import STAGE_HEADER, format_stages, scrape_data_nodes
 from harness import KEELKV, LocalCluster, wait_until
 from harness.client_sites import make_bench_site_options
-from harness.processes import is_process_running
+from harness.processes import is_process_running, read_resident_bytes
 
 STRINGS = "bench.workload=strings,bench.skew=0"
 ONE_WORKER = "shards=1,workers=1"
@@ -73,17 +84,23 @@ SCENARIOS = {
     "set": f"{PIPELINED},{STRINGS},bench.write_fraction=1",
     "get": f"{PIPELINED},{STRINGS},bench.write_fraction=0",
 }
-# For example, peak-direct and peak-site. Direct clients saturate the default three relay threads.
 SCENARIOS |= {
-    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS=6"
-    for name in ("single", "density", "peak", "hot")
-    for kind in ("direct", "site")
+    "storm": f"{SCENARIOS['bursts']},disturbances=expiry+reconnects",
+    "snapshots": f"{SCENARIOS['peak']},snapshots.min_log_size=1024GiB,disturbances=snapshots",
+    "disk": f"{SCENARIOS['density']},disturbances=disk",
+}
+# For example, peak-direct and peak-site. The default three relay threads would be saturated.
+SCENARIOS |= {
+    f"{name}-{kind}": f"{SCENARIOS[name]},clients={kind},env.KEELKV_RELAY_THREADS={thread_count}"
+    for name in ("single", "density", "peak", "hot", "mix64k")
+    for kind, thread_count in (("direct", 6), ("site", 4))
 }
 HEADER = (
     "label k/s | write p50 p99 p99.9 max | read p50 p99, clean p99, hot p99"
     " | lag p99, floor p50 p99"
     " | cores: data log relay generator steal | errors | MB/s between sites"
 )
+DISTURBANCE_HEADER = "  undisturbed write p99, max | largest growth of a data node's RAM"
 FLOOR_SECONDS = 1
 
 
@@ -109,6 +126,11 @@ def read_steal_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
+def is_reconnected(cluster: LocalCluster) -> bool:
+    """Ignores the warning about disk space, in which version 0.1.0 counts reserved blocks."""
+    return all("more disk" in problem["advice"] for problem in cluster.get_status()["problems"])
+
+
 @contextmanager
 def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
     old_pid = cluster.get_status()["relay"]["pid"]
@@ -118,7 +140,7 @@ def replace_relay(cluster: LocalCluster, executable: str) -> Iterator[int]:
     wait_until(lambda: not is_process_running(old_pid), "the relay exits")
     with run_process("env", *environment, executable, *arguments) as pid:
         cluster.run_cluster("snapshot")
-        cluster.wait_until_healthy()
+        wait_until(lambda: is_reconnected(cluster), "the nodes have reconnected")
         cluster.run_cluster("rebalance")
         yield pid
 
@@ -136,7 +158,11 @@ def start_server(variant: Variant, cleanup: ExitStack) -> tuple[Server, list[lis
     relay = values.pop("relay", None)
     extra_delays = variant.take_group("delay.")
     delay_ms = float(values.pop("delay", 1))
-    options = {"executable": Path(executable).resolve(), "environment": variant.take_group("env.")}
+    options: dict[str, Any] = {
+        "executable": Path(executable).resolve(),
+        "environment": variant.take_group("env."),
+        "uses_tls": values.pop("tls", "") == "true",
+    }
     server = cleanup.enter_context(
         start_keelkv(shard_count, worker_count, site_delay_ms=delay_ms, settings=values, **options)
     )
@@ -179,6 +205,19 @@ def measure_stages(cluster: LocalCluster, bench: Any, seconds: int) -> str:
     return "\n" + format_stages(start, scrape_data_nodes(cluster, names)) if has_stages else ""
 
 
+@contextmanager
+def track_memory_growth(pids: list[int]) -> Iterator[list[float]]:
+    """Yields a list that receives samples of each process's growth, as a fraction of its RAM."""
+    start_bytes = {pid: read_resident_bytes(pid) for pid in pids}
+    growths: list[float] = []
+
+    def take_samples() -> None:
+        growths.extend(read_resident_bytes(pid) / size - 1 for pid, size in start_bytes.items())
+
+    with repeat_in_background(take_samples, period_s=0.1):
+        yield growths
+
+
 def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -> str:
     options: dict[str, Any] = {
         "duration": seconds,
@@ -192,6 +231,9 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
     client_sites = variant.values.pop("sites", "abc")
     if client_kind not in (None, "direct", "site"):
         raise RuntimeError(f"clients={client_kind} is not direct or site")
+    disturbance_names = variant.values.pop("disturbances", "").replace("+", " ").split()
+    if unknown_names := set(disturbance_names) - set(DISTURBANCES):
+        raise RuntimeError(f"disturbances {unknown_names} are not in {list(DISTURBANCES)}")
     with ExitStack() as cleanup:
         server, pid_groups = start_server(variant, cleanup)
         if client_kind:
@@ -201,6 +243,13 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
         if side_options:
             side_load = start_bench(server, duration=3600, no_audit=True, **side_options)
             cleanup.enter_context(side_load).wait_until_measuring()
+        if disturbance_names:
+            del options["duration"], options["no_audit"]
+            options = load_data(server, **options) | {"duration": seconds, "no_audit": True}
+            undisturbed = measure(server, **options)["write"]
+            for name in disturbance_names:
+                cleanup.enter_context(DISTURBANCES[name](server, seconds))
+            growths = cleanup.enter_context(track_memory_growth(pid_groups[0]))
         samplers = [CpuSampler(partial(sum_cpu_seconds, pids)) for pids in pid_groups]
         samplers.append(CpuSampler(read_steal_seconds))
         for sampler in samplers:
@@ -220,6 +269,8 @@ def measure_variant(variant: Variant, seconds: int, should_print_stages: bool) -
             details += "\n" + format_fault(
                 server.cluster, fault, run["start_unix_ms"] / 1000, run["longest_write_gap_ms"]
             )
+    if disturbance_names:
+        details += f"\n  {undisturbed['p99_ms']:.2f} {undisturbed['max_ms']:.2f}|{max(growths):.1%}"
     period = run["start_unix_ms"] / 1000, run["seconds"]
     core_counts = [sampler.compute_core_count(*period) for sampler in samplers]
     return format_row(run, floor, core_counts) + details
@@ -236,6 +287,8 @@ def main() -> None:
         print(STAGE_HEADER)
     if any("fault" in variant.values for variant in arguments.variants):
         print(FAULT_HEADER)
+    if any("disturbances" in variant.values for variant in arguments.variants):
+        print(DISTURBANCE_HEADER)
     for variant in arguments.variants:
         try:
             row = measure_variant(variant, arguments.seconds, arguments.stages)

@@ -26,9 +26,7 @@ foreach(module IN LISTS keelkv_modules)
     if(lower_module)
       target_link_libraries(${library} PUBLIC keelkv_${lower_module}${suffix})
     else()
-      # No code names the generated classes: they register themselves, so the linker must keep them.
-      target_link_libraries(${library} PUBLIC keelkv_dependencies
-                                       PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,keelkv_schemas>)
+      target_link_libraries(${library} PUBLIC keelkv_dependencies PRIVATE keelkv_schemas)
     endif()
   endforeach()
   # The linters check each file once.

@@ -17,6 +17,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [failover-time.md](failover-time.md): Leases adapt their duration, and a crashed node's sockets close before its memory is freed.
 - [silent-catch-up-peer.md](silent-catch-up-peer.md): A short catch-up uses short timeouts, so that a failover does not wait for the silent site.
 - [gray-failures.md](gray-failures.md): A primary is handed over when it reaches the log nodes much more slowly than its replicas do.
+- [futile-handovers.md](futile-handovers.md): The controller remembers the delays for which a handover gained nothing, and those that an operator has accepted.
 - [lsn-and-epoch-types.md](lsn-and-epoch-types.md): LSNs and epochs are distinct types that still convert to integers.
 
 ## Storage and snapshots
@@ -24,6 +25,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [log-storage.md](log-storage.md): All logs of a node share one preallocated journal, and segments are written behind it.
 - [journal-writes.md](journal-writes.md): The event loop writes the journal with Linux AIO, unless the core of the disk's interrupt is busy.
 - [snapshots.md](snapshots.md): A snapshot scans the keys and writes each one before its first change, without `fork()`.
+- [snapshot-load.md](snapshot-load.md): A large snapshot is read over up to 32 connections, and from both other sites if its own has none.
 - [snapshot-storage.md](snapshot-storage.md): Log nodes pace snapshot I/O, and converge on the newest snapshot by comparing with each other.
 
 ## Site addresses
@@ -33,19 +35,22 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [offers.md](offers.md): A gateway applies the commit rule itself, to the leader's offer and its own member's acknowledgement.
 - [early-replies.md](early-replies.md): A reply travels with its offer, so a write from another site takes one round trip.
 - [site-address-figures.md](site-address-figures.md): The benchmark places clients in all three sites, and compares direct and site addresses.
+- [forwarding-speed.md](forwarding-speed.md): A trace shows where a forwarded write waits, and fewer sends shorten the workers' queues.
 - [shared-endpoints.md](shared-endpoints.md): One port for all primaries of a worker was built and removed, because one shard delayed the others.
 
 ## Executing commands
 
+- [class-splits.md](class-splits.md): The three largest classes were split by job at no cost in instructions, and the tools share one RESP channel.
 - [executor.md](executor.md): The executor performs no I/O, and repeats a slow request on a thread that owns the shard's data.
 - [request-states.md](request-states.md): A request has one state machine, and every wait has a bound.
-- [overload.md](overload.md): The measured commit time scales a shard's backlog limit, and excess writes are refused before they execute.
+- [overload.md](overload.md): The measured commit time scales a shard's backlog limit, and requests that queue behind many clients are refused before they execute.
 - [reply-gate.md](reply-gate.md): A deposed primary keeps its held replies until the log shows their outcome.
 - [committed-reads.md](committed-reads.md): A read of a key that is being written derives the committed version from undo records.
 - [command-handlers.md](command-handlers.md): Handlers validate before they write and report errors with exceptions, and one writer bounds all replies.
 - [large-commands.md](large-commands.md): A large command runs on a fork of its keys, and its result commits as a group of records.
 - [stacked-layers.md](stacked-layers.md): A value with many changes is shared by adding a layer, so `COPY` stays constant in time.
 - [slow-replay.md](slow-replay.md): A replica estimates the work of each effect, and replays a slow record on another thread.
+- [large-requests.md](large-requests.md): A request of many megabytes is parsed, committed and undone off its worker, and every large command has a timeout.
 - [background-fairness.md](background-fairness.md): Each shard can always run one large read and one other task, and a read is cancelled when its client leaves.
 - [script-sandbox.md](script-sandbox.md): Scripts run on Debian's unpatched Lua, which is guarded from outside.
 - [idempotency-tokens.md](idempotency-tokens.md): A token wraps its command and is routed like a key, so stock clients need no change.
@@ -63,8 +68,11 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [allocator.md](allocator.md): The allocator is jemalloc, with the data in prefaulted huge pages.
 - [defragmentation.md](defragmentation.md): The limit applies to resident memory, and one scan moves allocations out of partly used slabs.
 - [compression.md](compression.md): Idle values are compressed with zstd and dictionaries that are trained for each key pattern.
+- [compression-latency.md](compression-latency.md): Compression slowed writes through returned pages and shared cores, and not through its work on the workers.
+- [bounded-expansion.md](bounded-expansion.md): Commands that need no value leave it compressed, and uncommitted writes expand a bounded size.
 - [memory-budget.md](memory-budget.md): Large commands and client buffers reserve from one budget, so that they cannot make other writes fail.
 - [remote-reservations.md](remote-reservations.md): A large write first reserves memory and log space on the other nodes.
+- [replay-memory.md](replay-memory.md): A replay checks resident memory itself, and slow or idle clients give their buffers up.
 - [returning-copies.md](returning-copies.md): A returning node leaves the copies empty that no longer fit into its memory.
 
 ## Threads and latency
@@ -78,6 +86,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [peak-latency.md](peak-latency.md): The write tail at the peak is time spent waiting. This entry compares the remedies, among them a second journal write in flight.
 - [stage-timings.md](stage-timings.md): Workers sample where requests wait, and read the log nodes' answers between their sends.
 - [commit-path.md](commit-path.md): An iteration of the event loop is the only batch, and the mechanisms without a gain of their own were removed.
+- [commit-path-limits.md](commit-path-limits.md): Packets bound the workers and the disk bounds the tail, while scheduling, polling and link-time optimization gain nothing.
 - [saturated-shard.md](saturated-shard.md): A worker limits its sending in each iteration, and offloads sockets by delay instead of utilization.
 - [append-pacing.md](append-pacing.md): Feeds are paced at 2 ms. Appends that no commit waited for were deferred, which was later removed.
 - [input-batching.md](input-batching.md): Frequent unpipelined requests were read in batches, which was later removed.
@@ -91,6 +100,8 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [resharding.md](resharding.md): Slot moves are paced, and slow down the writes that would outrun them.
 - [keyless-commands.md](keyless-commands.md): A slot move waits for a client that sends a command without keys to every primary.
 - [rolling-upgrades.md](rolling-upgrades.md): A cluster version gates new formats, and the operator raises it after the last restart.
+- [graceful-stop.md](graceful-stop.md): A stopping node redirects until its clients have left, and closes the rest together with a reply.
+- [protobuf-classes.md](protobuf-classes.md): Structs map to the generated Protobuf classes by name, and a mismatch fails to compile.
 - [host-names.md](host-names.md): A node uses the last address of a name at once, and refreshes it in the background.
 - [secrets-and-certificates.md](secrets-and-certificates.md): Any TLS option selects TLS, and the alerts that could not fire were corrected.
 
@@ -101,6 +112,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [key-repair.md](key-repair.md): A repair of selected keys is a filtered restore, which also deletes the tokens of undone writes.
 - [import-export.md](import-export.md): Imports use the client protocol instead of writing snapshots.
 - [live-migration.md](live-migration.md): The first live migration followed its source as a replica, and kept its state in ordinary keys.
+- [migration-load.md](migration-load.md): The first load overlaps the transfer and builds hashes at once, but misses 200 MB/s.
 - [migration-state.md](migration-state.md): A migration is now a fenced state of the cluster, which refuses other writes.
 
 ## Testing and reviews
@@ -110,9 +122,12 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [history-checker.md](history-checker.md): A purpose-built checker handles unknown outcomes, replica reads and pipelines, and must reject wrong histories.
 - [random-thresholds.md](random-thresholds.md): Tests randomize the limits that select code paths, and check linearizability across keys.
 - [differential-testing.md](differential-testing.md): Commands from a grammar are compared with Valkey, and each write is also undone and replayed.
+- [test-time.md](test-time.md): The Python tests mostly wait, so more workers shorten `make test`, and another order does not.
+- [go-and-java-clients.md](go-and-java-clients.md): Only an old go-redis is packaged, so the current Go and Java clients ran once; `HELLO` reports 7.4.0.
 - [debian-peers.md](debian-peers.md): Without current third-party servers and clients, the tests use Debian's instead of skipping.
 - [valkey-test-suite.md](valkey-test-suite.md): KeelKV passed 98.3% of Valkey's applicable tests, and each failure has a reason.
 - [independent-check.md](independent-check.md): The documented promises were checked through the client protocol alone, under faults and load.
+- [mechanism-pairs.md](mechanism-pairs.md): Reading the code pair by pair of mechanisms found 22 groups of faults that random histories had missed.
 - [dependency-review.md](dependency-review.md): The code was read against the behavior of its dependencies, and the faults that this found were fixed.
 - [sanitizers-and-fuzzers.md](sanitizers-and-fuzzers.md): A gateway stops resending a request after two nodes have stopped with it, and the new threads and parsers run under sanitizers and fuzzers.
 - [test-review.md](test-review.md): Each test edit after 0.2.0 has a verdict on its strictness, and lost assertions were restored.
@@ -124,6 +139,7 @@ code of its time, and points to any entry that supersedes it. The [manual](../RE
 - [baseline.md](baseline.md): Commit d197716 is the baseline for later gains.
 - [command-speed.md](command-speed.md): The CPU time of each command family is compared with Valkey's.
 - [figures-0.1.md](figures-0.1.md): This is the performance page of commit 9d4fcc2, which is kept for comparison.
+- [figures-0.3.md](figures-0.3.md): Version 0.3 ran alternately with three earlier versions and Valkey; writes gained, and `GET` costs more CPU time.
 - [scale-out.md](scale-out.md): The first runs on separate machines showed what limits scaling.
 - [separate-machines.md](separate-machines.md): Separate machines ran the full peak, sustained loads and faults.
-- [real-size.md](real-size.md): Eight compressed shards of 31 GB ran through a cold start, the loss of a site and its rebuild.
+- [real-size.md](real-size.md): The whole 2 TB ran at the peak through snapshots, the loss of a site and its rebuild, and was audited after a cold start.

@@ -18,7 +18,11 @@ The options were compared by reasoning.
 | **On the port that owns the connection** | Chosen. Every copy already reports its changes to one observer, whether it executes or replays them. |
 
 A request registers its declared keys before it executes or is forwarded. So a gateway needs nothing from the primary. The price is that
-it cannot see a script's undeclared keys, or know which replayed write is a client's own for `NOLOOP`.
+it cannot see a script's undeclared keys.
+
+At first a gateway also ignored `NOLOOP`, because a replayed write seemed to have no author. But its receipt names the session. While any client of a port tracks keys,
+the copy now applies records one at a time, and attributes each one's changes to that session. The sequence number tells a client from an earlier one with the same index.
+A gateway that is itself the primary applies no receipts, so there the forwarded client names its gateway's client.
 
 ## Order
 
@@ -31,6 +35,17 @@ it cannot see a script's undeclared keys, or know which replayed write is a clie
 
 The table is one B-tree of (key, client) pairs: it never rehashes on the worker, and a hot key with many clients needs no second container.
 While no client tracks, the observer is not installed, and a request pays two tests of a null pointer.
+
+## Bugs where tracking meets other mechanisms
+
+The first tests ran tracking alone, with one client and unlimited memory. An independent check combined it with tokens and budgets.
+
+| Input | Result | Fix |
+|---|---|---|
+| `CLIENT CACHING YES` or `CLIENT TRACKING ON` inside `MULTI`; a read within `IDEMPOTENT` | The read was never invalidated. | The tracker looks into both. A block that enables tracking has read before any tracker existed, so all keys are invalidated after it. |
+| A write within `IDEMPOTENT`; `FLUSHALL` | The reply preceded the own invalidation. | The same unwrapping |
+| Tracked reads on eight ports, with `max_memory` 192 MiB | 233 MiB, and `OOM` for other clients | The table is a reservation of the memory budget, and shrinks when that does. |
+| 800 `BCAST` clients and an `MSET` of 9,000 keys | 863 MiB, and a stall of 1.4 s | Messages are built for one client at a time, and beyond a bound on keys times clients they invalidate everything. |
 
 ## Checks
 
@@ -47,4 +62,4 @@ read each value through its cache until it was current, and then ten times more.
 | Direct | A data node is killed | 5,998 | 5 ms |
 | Site | Another site's data node is killed | 5,993 | 12 ms |
 
-redis-py refuses its cache unless `HELLO` reports Redis 7.4. The reported version stays at Valkey's 7.2.4, because clients select other features by it too.
+redis-py refuses its cache unless `HELLO` reports Redis 7.4. [go-and-java-clients.md](go-and-java-clients.md) says why it now does, and has a later run of rueidis.

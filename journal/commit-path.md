@@ -1,5 +1,7 @@
 # Taking mechanisms out of the commit path
 
+This work continues in [commit-path-limits.md](commit-path-limits.md).
+
 ## Problem
 
 Version 0.2 had fifteen settings for the request path and five mechanisms that delay a write on purpose. Together they gained nothing

@@ -1,5 +1,7 @@
 # Compressing idle values
 
+[compression-latency.md](compression-latency.md) supersedes the thresholds and figures here, and [bounded-expansion.md](bounded-expansion.md) the rules for lookups and field deadlines.
+
 ## The problem
 
 By the sizing guide, the game needed 27 machines of 384 GB that keep three cores busy each, and nine of ten players are offline. On players of

@@ -1,5 +1,7 @@
 # Giving busy threads their own cores
 
+The log loops were in fact not pinned in these measurements. [commit-path-limits.md](commit-path-limits.md) fixes that.
+
 ## Problem
 
 Pinning from outside had been the best variant at the peak ([peak-latency.md](peak-latency.md)), but defaults must be fast. The instruments were part

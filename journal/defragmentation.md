@@ -108,3 +108,4 @@ remove a second element. The cost is that such tokens can grow past the limit un
 ## Later changes
 
 Client buffers no longer count against writes, and values that keys share now move. See [memory-budget.md](memory-budget.md).
+Far from the limit, reclaiming now starts later and is paced. See [compression-latency.md](compression-latency.md).

@@ -4,6 +4,7 @@
 
 With [forwarding](forwarding.md) alone, a write from another site still takes two round trips. [Offers](offers.md) let the gateway apply the commit rule itself.
 This entry covers the server's side of that, and the CPU time of the whole path.
+[forwarding-speed.md](forwarding-speed.md) has the later tuning, which adopted variant D.
 
 ## Choices
 

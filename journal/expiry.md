@@ -14,6 +14,7 @@ ordinary metadata key, so undo, replication, snapshots and the digest needed no 
 
 - A request deletes the keys that it names, and up to 64 fields or scanned keys. Small cases therefore
   behave as before, with the same events. It hides the rest, and raises the watermark if it must.
+  [Later](random-thresholds.md#two-faults-in-204000-seeds), its deletions had to raise the watermark too.
 - A hash whose last field has expired is deleted as one key, and freed in the background.
 - The sweep raises the watermark too, because replicas wait for it. It stays with a partly expired hash
   instead of returning after a whole cycle, and pauses while 128 KiB are uncommitted. Before, it could fill

@@ -64,3 +64,16 @@ so claims that were queued before a reconnection are dropped. `spec/leases.pml` 
 The test that pauses a primary for 10 s began to fail. The paused node was also the controller, and ran one
 step before it learned that it was deposed. Its own node had never looked unreachable to it, so it took the
 shard back. No answer was wrong. A controller now skips a step that is more than one interval late.
+
+## A node that pauses repeatedly
+
+A data node that stopped for 0.7 s every 2 s made [other sites' clients](site-address-figures.md) wait 360 ms each time, which exceeds GLIDE's timeout.
+The tests had only pauses that a longer lease survives, and pauses after which the node counts as unreachable.
+
+- **The lease grew for nothing.** No lease outlasts 0.7 s, so the longest one only delayed the next failover. A delay of `lease_duration` or more now lengthens no lease,
+  and withdraws what it had added while it grew. A shorter pause still does, because there the longer lease avoids an election.
+- **The shards returned at once,** because a node counts as failed only after 1.2 s of silence. A node now reports that its lease thread has stopped for a lease,
+  and gets nothing back for `spread_primaries_after`. The controller cannot infer this from elections, since a replica's pauses cause none.
+
+The first version let the lease thread record the pause when it resumed. On a busy machine the control thread resumed first, in one of six pauses, and a shard returned
+5 ms later. The reader now also checks whether the lease thread is overdue.

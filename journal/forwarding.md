@@ -30,8 +30,20 @@ been found only after the record was applied. The LSN of the fence serves as the
 - **A `READONLY` read is forwarded instead of waiting** when the gateway's copy is behind what its clients have seen. Under steady writes that wait is about one round trip, which is what forwarding costs.
 - **Commands that change a connection wait for the earlier replies.** All unanswered requests then share one user and one protocol, so a resend needs no history of that state. `MULTI`, queuing and
   `PING` do not wait, because they occur inside the pipelines of a shared connection.
-- **The primary's side is a `Session` without a socket.** It gets the scheduler's prefetching, and every command that a script or a block may call. The cost is that a block cannot
-  combine data commands with commands such as `CLIENT SETNAME`, which would act on the wrong node. Such a block is refused.
+- **The primary's side is a `Session` without a socket.** It gets the scheduler's prefetching, and every command that a script or a block may call. The cost is that commands such as
+  `CLIENT SETNAME` would act on the wrong node.
+
+## Connection commands in a transaction
+
+The first version refused a block that had both data commands and connection commands, although a direct address and Valkey accept it.
+
+| Option | Decision |
+|---|---|
+| Execute them on the primary, and return the session's changed state | Rejected without building it. Subscriptions, tracking and `CLIENT KILL` concern the gateway's node, and the state would have to enter the receipt. |
+| Execute them on the gateway before forwarding | Rejected without building it. An `EXEC` that `WATCH` aborts would have had an effect. |
+| Forward the rest, and execute them when the reply is released | Chosen. The primary and the receipts are unchanged, so a reply that is recovered from the log completes the block too. |
+
+`HELLO` and `AUTH` execute on both nodes, because they change the encoding of the later replies and the user of later scripts.
 
 ## Reads that precede a logged write
 
@@ -53,6 +65,11 @@ each of its counters. A search for siblings found that a forked write has the sa
 The primary now keeps every unacknowledged reply, and a receipt carries all of them up to the last that cannot be repeated, or all of them for a forked write. That costs one more copy of each reply, and no log space in the usual case.
 
 ## What the tests found
+
+After a slot move, the source's primary redirected to the target's gateway, whose copy had not yet applied the ownership record and redirected back. With its member 30 ms behind,
+a client got up to 611 redirections. Forwarding only the slots that the copy is importing would not suffice, because a whole move can be shorter than that lag. The gateway of a shard
+that has yet to gain slots now leaves every slot to its primary, except the one that a new shard lists early. The loop remains for the first move, if that is shorter than the lag of the node's cluster map.
+An empty move takes about 30 ms.
 
 The simulator's existing checks were reused with gateway clients, and a client with exact counters was added.
 

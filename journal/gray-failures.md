@@ -91,4 +91,4 @@ with records of 4.5 KB, a successor within 100,000 records of its primary could 
   handovers doubles, up to 320 s. In the unit test, 110 s then have four or five handovers, where the fixed interval allows 22. A handover that helps changes no interval.
 - A successor may be 16 MiB behind, by the log's mean record size, plus 300 ms of the primary's commands for the age of the two reports.
 
-That load was not repeated either.
+That backoff was not enough, and [futile-handovers.md](futile-handovers.md) supersedes it and the recovery times above.

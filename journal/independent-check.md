@@ -254,7 +254,12 @@ until the route returned. The random faults had always cut single routes, but th
 
 The proxy alone was not enough. The copy in a sees the lease on one member only, so it knew of no live primary to connect to. A gateway now also tries the last elected node.
 A wrong guess came first: that the copy's feed stayed too long on its own member. With a rule that leaves a member whose lease has ended, the one delayed request took 0.95 to 1.50 s in 11 cuts,
-and without it 1.03 to 1.43 s, on a busy machine. The rule was dropped. Requests to the controller, such as `ACL SETUSER`, have no proxy.
+and without it 1.03 to 1.43 s, on a busy machine. The rule was dropped.
+
+Requests to the controller, such as `ACL SETUSER`, at first had no proxy and failed after 10 s. A node now names a target in a request that it sends to a data node of the third site.
+Letting any node pass a request to the controller would have needed no new field, but the confirmations of a change of users would still have been cut off, and each change would have waited 11 s for a lease.
+That first fix covered only requests. A cut during the freeze of a slot move still left those slots down for all sites, so the messages of moves and of Pub/Sub now take the same path.
+Pub/Sub messages got sequence numbers, because a direct one could overtake a proxied one when the route returns.
 
 ### Bug: a stopped clock in another site gave errors
 
@@ -298,3 +303,97 @@ Four results were caused by the tests themselves.
 |---|---|
 | `DarkSiteFaults` has a new fault, `bypass_member` | The later answer to a creation shifted every seed, and none of 1,000 exposed `bug_trust_restarted_tie_breaker` any more. Three such bugs had needed several hundred seeds each. From four starting points they now need 1 to 253. The limit and the oracle are unchanged, and 3,200 runs without a bug pass. |
 | `TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater` adds a member on the primary's machine | Its assertions are unchanged, and now describe a quorum on two machines. A new test has the former setup. |
+
+## Fourth check: overload, large values and shared links
+
+**Problem.** After b709372 came load shedding, draining at shutdown, shared links, deferred commit reports, parallel snapshot reads and a lower
+size from which an entry bypasses the journal. A model that had written none of it compared the manual with the tests, and found these gaps.
+
+| Gap | Now |
+|---|---|
+| No recorded value exceeded 2 KB, so no history contained an entry that bypasses the journal | The register type `large_string` has 40 to 262 KB, and every byte is compared. |
+| Load shedding was tested only without faults | `OverloadClient` sends bursts of 7,680 slow scripts through any address. Each increments its own field, so a refused, lost or repeated write is visible. |
+| Nothing fuzzed the storage's recovery, the control messages, the manifest, token values or slot maps | `storage_fuzzer`, `schema_fuzzer` and `resp_fuzzer` do. |
+
+### Bug: stalled clients disconnected a forwarded pipeline
+
+With 40 monitors that did not read, a client of a site address lost its connection during a pipeline of 1.5 MB. That was a test's workload until
+the commit that changed the accounting of monitors replaced it, and [the review of test edits](test-review.md#the-edits-after-b709372) restored it.
+Stalled readers had the same effect on a pipeline of writes. Their test had missed that, because its writer sends one small request at a time to a direct address.
+
+| Cause | Fix | Result with the fixes so far |
+|---|---|---|
+| Unsent messages could fill the budget up to the margin of replies | They have the smallest margin | The monitor test failed in 3 of 3 runs. |
+| A direct pipeline waits in its socket, but a forwarded one waits in the primary's input, where over 1 MiB counted as one large request. Messages were also counted only when their buffer had doubled. | The gateway's window does not count as a large request, and messages are counted as they grow | The monitor test passed. The stalled readers failed in 2 of 4 runs. |
+| Stalled clients keep their memory for 100 ms or more, and meanwhile exceed every margin | Requests can always use 2% of `max_memory` | 16 of 16 runs passed. |
+
+A wrong guess preceded the last fix: that the excess came only from disconnected sessions that had not been destroyed yet. Without their growth, 1 of 8 runs
+still failed. A small node can still disconnect site clients while stalled ones hold its memory, if their pipelines together exceed that share.
+
+### Deliberate bugs that were rarely reached
+
+The first exposing seed moves with every change of the code, and one search took over 180 s. The two runs of the slot checker on real processes
+could miss their bugs altogether. Each bug needs a sequence that independent draws seldom produce, so the workloads now also generate that sequence.
+The oracles and the limits are unchanged.
+
+| Bug | Added to the workload | Seeds needed, from six starting points |
+|---|---|---|
+| `bug_skip_merge_of_copy` | A group of keys ends with a copy of a changed value, because any later write hides the bug | 3 to 43 |
+| `bug_keep_expired_data_in_fork` | A block restores a hash with expired fields, and then uses it | 1 to 17, from 8 to 42 |
+| `bug_read_version_before_group` | A block reads the keys that it does not write, and a write that has overtaken another is followed by reads | 3 to 67. Three searches had found nothing in 75 s. |
+| `bug_hide_without_watermark` | A primary crashes just after it has hidden expired fields, and all wall clocks go back by 1 s | 1 to 6 |
+
+On real processes the third bug also needs a result that takes several commits, which threshold seed 18224 provides. It showed in 5 of 8 runs of 3 s,
+and in 1 of 8 with only that seed, only the reading blocks, or neither.
+
+### Bug: two rolled-back disks revived an old membership
+
+In seed 6830044, two members had moved, and then all three original nodes came back with disks from before the moves. A restarted data node elected itself on them and lost
+1,900 records. These runs disable the evidence of later commits, which is a second defense. Witnesses were asked only if a member was visibly damaged, because
+[the design](log-protocol.md) had excluded two invisible rollbacks. One seed in 70,000 reached it. Every election by all three members now asks them.
+The cost is that after a power loss everywhere, all log nodes of two sites must run, or the operator forces the recovery.
+
+### Bug: an epoch was used twice after a machine was reverted
+
+A candidate skips epochs while a member is missing, but it did not count a member that was connected and had not reported. In seed 7715693, one of 45,600, that member had followed
+another leader's epoch 5. It took both for the same, and dropped the committed records that it should have quarantined. A member without a report now counts as missing, and
+two histories share an epoch only if it starts at the same LSN.
+
+### Bug: a jump of the clock failed large commands
+
+When one machine's elapsed time jumped by an hour, its running large commands got the error of `large-command-timeout`. Only the long mixed runs combine the two often enough.
+One interval between checks now counts as a minute at most.
+
+### Runs on virtual machines
+
+Six server machines ran two clusters: the release build with 1 GB of data, and the instrumented build, which compressed every value while it was resharded constantly.
+Three more machines ran the recorder, the pipeline, cache and overload clients, the game workload and audited values of 64 to 256 KiB, through all four kinds of address.
+By the counter of the AIO event descriptor, about two thirds of the journal writes used AIO and the rest the threads. A loading data node had up to 46 connections to the log nodes' second ports.
+About half of the restarts kept the restart proof, so the log node itself verified its disk against what it had acknowledged. These power losses keep completed `O_DIRECT` writes,
+so only the simulator can show a missing sync after one.
+
+| Run | b8f6f88 | 3ebaa68 | f8b9dc4 |
+|---|---|---|---|
+| Power losses of a node, a site and all servers; wiped disks | 6, 5 and 7; 7 | | 1, 1 and 2; 1 |
+| Operations in the checks that passed; shed requests among them | 58,554,639; 1,677,344 | | 5,410,785; 119,479 |
+| Lost writes or wrong values in those runs | 0 | | 0 |
+| Long fault tests with site clients: runs, operations, failures | 214, 117,430,151, 17 | 94, 57,340,655, 3 | 85, 51,582,847, 0 |
+| Simulator seeds; violations | 448,650; 7 | 265,200; 1 | 224,393; 1 |
+| Spin searches | All 68 pass | | |
+
+The seeds of f8b9dc4 were 78,864 of the log, 43,176 of shards, 34,800 with an unreachable site, 15,288 of early replies, 14,688 of forks, 13,488 of the controller,
+12,888 of forwarding, 3,888 of resharding, 3,600 of tolerated faults, 2,400 of commands and 1,313 of the slot checker. Thirteen fuzzers ran for 200 s each at dc13c95 without a finding.
+The failures of the long tests were the clock jump above and [errors of the tests](test-review.md#edits-after-failures-of-the-fourth-check).
+
+These findings were not fixed at f8b9dc4. The first two have been [fixed](expiry.md) since, but a fork still cannot raise the watermark.
+
+| Finding | What is known |
+|---|---|
+| A replica's script sees one key deleted by expiry, and a field of another key with the same deadline | Seed 5245005 of `ForwardingFaults.KeysOfOneSlotAreLinearizable` at b8f6f88. A command's deletion does not raise the watermark. |
+| A block that copies a changed value twice is refused forever | Seeds 8210030 and 8245008 of the slot checker at b8f6f88, and probably 28250003 at f8b9dc4. Each undone attempt adds the layers for which its fork waits. |
+| 22 of 48 batches of seeds with reservations did not finish | Their seeds are not counted above. Seed 8620045 hangs because `wait_for_reservations()` never checks for cancellation. |
+| A member stays out of its shard, which continues on two | Seed 16655516 of `UnreachableSiteFaults.ReleasedRecordsCommit` at 3ebaa68. It has promised a failed candidate a higher epoch, and knows of a failed move. Skipping epochs more often may have made this likelier. |
+| A node of the instrumented cluster reached `max_clients`, and one request had no reply for 50 s | Eight checks failed so, and none on the release build. Copies stayed loading for minutes, and thousands of closed connections remained. The guess is that the wait for a replay on another thread restarts with each replay. |
+| The six minute-long overload tests fail on eight cores, and the sustained load does not finish in 700 s | Their servers get two of those cores. Connections were lost, loads stalled, and recovery took over 1 s. |
+| `test_concurrent_copies_reserve_their_eventual_cost_on_every_node` refuses all three copies in 1 of 30 runs | The cause is unknown. |
+| `test_commands_that_are_allowed_at_the_limit_expand_a_bounded_size` failed once, after f8b9dc4, on a busy machine | The other writer got `OOM`. The guess is that recompression fell behind the expansions. |

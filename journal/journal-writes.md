@@ -33,5 +33,5 @@ On a disk with one queue per core, the interrupt reaches the loop's own core, so
 
 ## Details
 
-- The first write of each clock tick still goes to the thread, because ext4 may block on the modification time. Sending it through AIO too left the median unchanged.
+- The first write of each clock tick still goes to the thread, because ext4 may block on the modification time. Sending it through AIO too left the median unchanged. It does [lower p99](commit-path-limits.md).
 - One and four writes in flight were no better than two.

@@ -60,6 +60,10 @@ no token of a client. A slot holds the tokens of about 2,400 players under hashe
 A request that wrote a restored and an unrestored key can be neither replayed nor repeated, so its token gives an error. Tokens are
 listed before their slot's keys change. A write during the repair can therefore keep a token that it should lose, but none applies twice.
 
+That fix only deleted tokens, and only in a repair. An independent check found its siblings: a whole restore into the same cluster kept later tokens, and a second repair to a later
+time paid twice. The manual had even listed the loss of tokens in a new cluster as a caveat. Every restore now follows one rule, that a token exists exactly if its write is
+part of the restored state, and writes the archived tokens with `TOKENSET`. `FLUSHTOKENS` would not do for `--replace`, because keys that the archive lacks keep their writes.
+
 ## Memory
 
 A repair rebuilt the whole shard, so three keys of a 31 GB shard needed a machine like a data node. It now drops the effects and record groups of other slots
@@ -74,4 +78,14 @@ The peak resident memory for one hash tag was sampled in single runs:
 | 400 MB, of which 20 MB are in the log | Not run | 77 MB |
 | 800 MB, all in the snapshot | Not run | 38 MB |
 
-The first row's remainder was not profiled. It probably consists of the log objects that are read ahead, whose number is fixed.
+Those values compress well. With random bytes, and a backup that ran during the writes, three keys still took over 400 MiB: 16 log objects of 16 MiB were read ahead, each
+with its compressed copy. The number now falls as the objects grow. A `--match` pattern still held the whole shard, and so did `backup history`, which needs only the slot state.
+A pattern now selects its slot if it has a hash tag, and otherwise filters by key. These are peaks in MiB, from single runs:
+
+| Selection of three keys or one | 200 MB, before | After | 1,000 MB, before | After |
+|---|--:|--:|--:|--:|
+| `--hash-tag p` | 411 | 142 | 504 | 356 |
+| `--match '{p}*'` | 535 | 147 | 1,712 | 383 |
+| `--match '*}a'` | 524 | 143 | 1,712 | 354 |
+
+The remainder was not profiled.

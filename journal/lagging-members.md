@@ -70,3 +70,24 @@ Every failover paid the same 15 ms. Ranks now leave the current primary out.
 With that (45e3bb1, which has other changes too) it takes 21, 27 and 27 ms, alternating with the runs
 above on an idle machine. Naming a successor was the other option. It was not built, because a named
 successor that cannot campaign delays the others by 150 ms, and a failover would gain nothing.
+
+## Moves that filled disks
+
+In the first [bulk load at real size](real-size.md), lagging members moved to nodes that already had a log. Those disks filled, and two shards stopped.
+The planner's model had no sizes on its disks, so its tests saw none of these omissions.
+
+| The check for room left out | It now counts |
+|---|---|
+| The snapshot, and the next one that is written beside it | The shard's memory for each, which is an upper bound |
+| Members that are still arriving or being refilled | The larger of what a node stores and what the map assigns to it |
+| Growth. The shards had a fraction of their final size when they moved. | Ten minutes of all the destination's logs at their present rates |
+
+Only a lagging member's move needs room for growth. It is optional, and a member lags when its log grows fastest. The member of a failed node moves wherever it fits now.
+
+## A lagging member that never finished a snapshot
+
+Two members filled their disks without any move. Each was too slow for the uploads, so it copied snapshots from its peers. On a low disk only one snapshot of a shard may be in
+progress, and the newer one won. Under a bulk load the next upload began before the copy ended, cancelled it, and then left the slow member out. One member stored no snapshot for over six minutes, and so could not trim.
+
+The snapshot with more bytes now continues, unless its sender has been silent for 3 s. Discarding the member's old log before it copies would free more, but
+the member would then lack records that it has acknowledged.

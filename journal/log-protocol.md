@@ -92,6 +92,7 @@ message, and the answer is newer than the incarnations that the `Prepare` names.
 The cost: a log with one damaged and one rebooted member waits if two sites each have another dead log
 node. With one log node per site nothing changes. A data node knows the log nodes of its configuration
 file and of its cluster map; a move to nodes that neither lists remains an assumption.
+Witnesses were [later](independent-check.md#bug-two-rolled-back-disks-revived-an-old-membership) extended to two invisible rollbacks.
 
 ## A leader that did not step down
 

@@ -218,7 +218,7 @@ session refreshes cannot grow the data and would still use up the headroom, and 
 The new test found three more faults, in my first version:
 
 - A snapshot in progress counted against the headroom that exists for it, so writes were refused during each snapshot.
-- An upload and a copy from a peer ran at once, and each made the other fail. On a low disk the older one now yields.
+- An upload and a copy from a peer ran at once, and each made the other fail. On a low disk the older one then yielded, which [lagging-members.md](lagging-members.md#a-lagging-member-that-never-finished-a-snapshot) supersedes.
 - The digest record after a snapshot kept a whole segment, which the headroom then counted as growth.
 
 One case remains: if deletions outrun the snapshots until the reserve is gone too, only a flush or more space recovers.

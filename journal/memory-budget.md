@@ -62,6 +62,8 @@ at once, with a few MiB of memory or disk left. With the reservations disabled, 
 - A request that is too large for the free memory gets `OOM`, and its connection is closed, because the parser cannot skip it.
 - Snapshot buffers, the primary's recent log entries and buffers below 32 KiB are not reserved. They count as used memory.
 
+Unsent messages and forwarded pipelines [later](independent-check.md#bug-stalled-clients-disconnected-a-forwarded-pipeline) got other margins.
+
 ## Shared values
 
 A `COPY` of a hash with nine tenths of its fields deleted kept all its slabs resident, because defragmentation skipped every

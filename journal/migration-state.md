@@ -73,6 +73,8 @@ offset in common with the writes that have read it since. Repeated reloads back 
 
 ## Load rate and pause
 
+[migration-load.md](migration-load.md) has later changes and figures.
+
 A cluster node writes its snapshot in the order of slots. Consecutive batches therefore all went to one shard of the target: in a profile, the busiest worker
 of the nodes had 37 times the samples of the least busy. One thread now only finds the boundaries of equal parts of the file, and each part gets a thread that parses and sends it.
 

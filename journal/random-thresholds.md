@@ -65,7 +65,7 @@ The three fixes can be reverted as deliberate bugs. These are the first failing 
 | `bug_keep_expired_data_in_fork` | 137 | No valid order |
 
 With stacked layers, one unmerged layer no longer makes a request wait. The simulator therefore also checks at its end that every value with
-changes is being merged.
+changes is being merged. The workload [later](independent-check.md#deliberate-bugs-that-were-rarely-reached) gained a sequence for each of these bugs.
 
 The checker found two further bugs, both also in 0.2.0:
 
@@ -76,3 +76,23 @@ The checker found two further bugs, both also in 0.2.0:
 
 On real processes, it crashed the first version of stacked layers within a second, in a hash function that assumed a plain base. The containers' own
 model tests had passed.
+
+## Two faults in 204,000 seeds
+
+Both were faults of the product, and the checker is unchanged.
+
+**A replica showed one deadline as passed and as not passed** (`ForwardingFaults.KeysOfOneSlot*`, seed 5245005). Two hashes had a field with the same deadline.
+A script on a replica obtained its time before that deadline, and then waited. A read on the primary deleted one of the hashes after the deadline, and
+such a deletion did not raise the watermark. The script then saw the deletion, but still counted the field of the other hash. The next sweep raises the watermark, which made this rare.
+
+| Way | Outcome |
+|---|---|
+| The replica samples the clocks again after each record | Not built. Under constant writes, its reads would never execute. |
+| A record that depends on a passed deadline raises the watermark | Chosen. It adds one effect to at most one record per millisecond, and needs no new format. It also covers `PEXPIREAT` with a past time. |
+
+One case remains. A fork cannot write the watermark, so a large command that itself sets or restores a deadline that has just passed does not raise it. No seed has shown that case.
+
+**A block never completed** (`SlotFaults.Keys*`, seeds 8210030 and 8245008). It alternated writes and `COPY` of one key. Each `COPY` added a layer,
+which the undo of the attempt on the worker left in the value. The fork waited for their merge, and the next attempt added them again, until the request timed out.
+Stacked layers had only raised the number of copies that the earlier bug of this kind needs. After a block has exceeded the work limit once, its further attempts
+on the worker now end before the first command. They cannot be skipped, because they check the watches.

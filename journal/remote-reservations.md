@@ -57,7 +57,6 @@ settling time, then 200 ms, would have had the same result. The run left no evid
 
 - Ordinary writes ignore reservations. If they fill a node or a disk meanwhile, the group aborts.
 - A replica that is more than 500 ms behind at the commit, or takes that long to answer, can promise the same memory again. [returning-copies.md](returning-copies.md) is the last defense.
-- The simulator does not run the service. Its ledger has unit tests, and the rest is tested on real processes.
 
 ## Buffers on a replica
 
@@ -65,3 +64,11 @@ A replica granted memory that its stalled readers still held, and disconnected t
 On a loaded machine, a 20 MiB result then took a replica with a limit of 192 MiB to 212-217 MiB in 4 of 25 runs. A primary already waited for such memory.
 The replica now disconnects stalled clients when the request arrives, and answers "contended" until their memory is free. After 400 ms it grants
 the request anyway, because a reader must not make a write fail. In 30 further runs the result raised no peak of a replica above 203 MiB.
+
+[replay-memory.md](replay-memory.md) supersedes this section, and the second limit above.
+
+## In the simulator
+
+The requester's logic was part of a class with a thread and sockets. It is now `ReservationRequester`, which the simulator runs against the real ledgers, with every slow write reserving and
+with capacities that are sometimes short. The slot checker treats `OOM` as not executed. No grant may contradict a reply, and every ledger must be empty after the faults; a deliberate bug shows that each check can fail.
+Seeds 11 to 310 passed, with 2,882 refusals, 22,471 contended answers and 778 aborted groups. They found no bug.

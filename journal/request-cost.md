@@ -148,3 +148,39 @@ Against Valkey, in three alternating runs, in thousands per second:
 | `ZREVRANK`, of which three quarters find no member | 1,660 | 524-586 | 2.8-3.2 | 5, at 5 million |
 
 All are missed, except `GET` in one run. `valkey-benchmark` ends a run on a 250 ms tick, which can lower KeelKV's rates by 10 to 15%.
+
+## The loss since 9d4fcc2
+
+[commit-path-limits.md](commit-path-limits.md) found no function that explains why pipelined requests had become slower. Here, each variant had its own
+one-shard cluster with 500,000 keys and 200 connections with pipelines of 64. The primaries' workers shared one core and were loaded at once, for 4 to 11
+runs of 1 s. The figures are medians of the ratios of CPU time per request, one for each series. The machine was busy, so 2% is at the limit of the resolution.
+
+`GET` took 1.10 to 1.12 times as long as in 9d4fcc2 in four series. `SET` took 1.05 times as long in the two series without outliers.
+
+| Part, in ns per request from `perf` | `SET`: 9d4fcc2, now | `GET`: 9d4fcc2, now |
+|---|---|---|
+| Kernel | 334, 342 | 168, 180 |
+| Prefetching | 51, 61 | 41, 45 |
+| Reading the clock | 32, 33 | 32, 30 |
+| Everything else | 492, 523 | 181, 207 |
+
+Two newer features explain a part. Each was switched off in one series, whose `SET` ratios were noisy.
+
+| Setting, against the default | `SET` | `GET` |
+|---|---|---|
+| `log.read_mode = "lease"`, so no read confirmations | 1.02 (0.93-1.06) | 0.94 (0.92-0.99) |
+| `server.compression = false` | 0.97 (0.92-1.04) | 0.98 (0.94-1.06) |
+
+The compressor's background scan had 1 to 2% of one `GET` profile. The following changes are cumulative, and are compared with the unchanged build.
+
+| Change | `SET` | `GET` |
+|---|---|---|
+| The key lookup and the hash tag inlined, no copy of `GET`'s view, and no offered LSN read for a write | 0.99 | 0.99 |
+| The parser and the command lookup inlined | 1.01, 1.05, 0.99 | 0.98, 1.00, 0.98, 0.98 |
+| The gate's marks prefetched before they are written and released | 0.99 | 0.98, 1.00 |
+| Over 2 KiB of replies swapped into the socket's buffer instead of copied | | 1.00 |
+| The previous request's command reused if the name repeats | | 0.99 |
+
+None is in the code. The first two together probably save 1 to 2% of `GET`, and the others gained nothing. I had expected lost inlining to be the main cause, and it is not.
+
+Feed messages of 64 KiB instead of 8 KiB, on top of the third row, left `SET` at 0.99 on the primary, so 8 KiB stays. Replicas and log nodes were not measured.

@@ -33,3 +33,4 @@ A request that succeeds resets the limit, so a pipeline of slow commands that ma
 timeout of a blocking command do not count, because a user has chosen those durations.
 
 A running fork has no timeout. Its duration depends on its own input, and a timeout would make a large enough command impossible.
+[large-requests.md](large-requests.md#a-timeout-for-every-large-command) supersedes this.

@@ -44,7 +44,7 @@ The test now requires that no reply is `UNCERTAIN`, and that the history is stil
 finalized directory, and an old data node after every node has rebooted.
 
 The game load once had a write of unknown outcome too. Its generator followed `MOVED` one slot at a time, so it still sent to a node when that exited, 200 ms after
-the handover. It now reloads the slot map after a redirect, as stock clients do.
+the handover. It now reloads the slot map after a redirect, as stock clients do. [graceful-stop.md](graceful-stop.md) fixes the server instead, and restores both checks.
 
 `tests/released_formats/0.2.0.tar.xz` was written by that executable. It adds the results of large commands and a 1 MB value to the data of the earlier fixtures.
 
@@ -52,3 +52,9 @@ the handover. It now reloads the slot map after a redirect, as stock clients do.
 
 Finalization needs every node. Letting it proceed without one site looks safe, because one old member is no quorum. But members move between a site's
 log nodes, and nothing is gained by hurrying a step that the operator can take any day.
+
+## In the simulator
+
+A third of the seeds of each random-fault test start at cluster version 1, unless the workload needs gateways or early replies. Seven in ten of those finalize during the faults, and each data
+node learns of it up to 3 s later. The draw has its own generator, so the other seeds keep their runs. 2,500 seeds of each log test and 500 of the shard and command tests passed. The simulated
+nodes all run this release, so only `test_upgrade.py` checks the old executable.

@@ -71,6 +71,27 @@ Two runs of each of these conditions, on the noisier cluster, give these ranges 
 So a slow local disk does not hold up a gateway's clients, because the primary's commit releases their replies. Where no second round trip can be saved, a site address costs its hop.
 It is still the recommended address, because of the next section.
 
+### Again, with the baseline
+
+These runs are of commit 0afd075, with six shards and the same setup: `keelkv bench --players 5000 --threads 1 --rate 3000 --connections 600` in each site, for 8 or 10 s.
+The baseline refuses a configuration with `machine`, which is probably why it had not started before. There were three sets of three alternating runs, because the hosts were heavily contended.
+For the second set I chose the nine quietest of 18 machines, which did not stay quiet. The third ran on those machines eight minutes later.
+
+| Steal on the six servers | | Write p50 (ms) | Write p99 (ms) | Read p50 (ms) |
+|---|---|---|---|---|
+| 6-61% | Baseline d197716, direct | 41.9, 55.6, 45.1 | 90, 98, 67 | 20, 25, 20 |
+| | Version 0.2, direct | 52.4, 53.5, 46.1 | 145, 84, 58 | 38, 32, 28 |
+| | Site addresses | 50.9, 49.8, 43.5 | 116, 82, 61 | 39, 41, 31 |
+| 8-41% | Baseline d197716, direct | 56.6, 50.9, 39.3 | 105, 85, 65 | 25, 23, 19 |
+| | Version 0.2, direct | 51.4, 50.3, 39.8 | 85, 82, 58 | 31, 30, 23 |
+| | Site addresses | 48.8, 41.9, 36.2 | 97, 76, 78 | 43, 36, 34 |
+| 0-14% | Baseline d197716, direct | 38.8, 39.3, 38.8 | 41, 45, 52 | 19, 19, 19 |
+| | Version 0.2, direct | 38.8, 38.8, 38.8 | 41, 49, 51 | 21, 22, 21 |
+| | **Site addresses** | 24.9, 24.4, 24.4 | 36, 51, 49 | 24, 24, 24 |
+
+**The target of 26 ms is met only in the quietest set.** Even there, the clients of site b had 33.0 and 31.2 ms in two runs; its servers were the two with more than 3% of steal.
+A forwarded write passes through more processes than a direct one, so the likely cause is that it waits for more delayed wake-ups. That was not traced. In the first set, site addresses gained nothing.
+
 ## Another site fails
 
 Nine virtual machines: a data node, a log node and a client machine in each site, with round trips of about 2 ms. Sites b and c each ran 5,000 game operations/s, and
@@ -88,6 +109,19 @@ each of those increments was applied once.
 
 With version 0.2 and direct addresses, on six machines, the first three clients were still waiting 25 s after the site went silent, and GLIDE had 632 errors in two such faults.
 That run also found [a stall of a second](silent-catch-up-peer.md) in both versions.
+
+The test was repeated at commit 0afd075, after [the fix for pauses](failover-time.md#a-node-that-pauses-repeatedly). Each counter was compared with its acknowledged increments.
+
+| Fault in site a | Times | Longest wait of a stock client (ms) | Errors | Inexact counters |
+|---|---|---|---|---|
+| The site goes silent | 4 | **220**; each client's second longest was at most 194 | 0 | 0 |
+| Its data node is killed | 49 | 154 | 0 | 0 |
+| It hands over its primaries | 49 | 153 | 0 | 0 |
+| Its data node is paused for 0.7 s every 2 s, and `cluster failover` returns its two primaries each time | 34 | 183 | 0 | 0 |
+| The same pauses without that command, which cause one failover in all | 7 | 160 | 0 | 0 |
+
+One wait for the silent site misses the target by 20 ms, and was not traced. The generator's slowest write during the pauses took 223 ms. Site c's client machine had 37% of steal;
+site b's clients waited at most 61 ms for a crash and 55 ms for a handover.
 
 ## Checked histories
 

@@ -40,6 +40,18 @@ A listed port that answered `DBSIZE` would count its shard twice, so it refuses 
 the port itself reports whether it has had clients. Two versions of that report were wrong, and tests found both. The periodic status was too
 late for a copy that restarted within 250 ms. And a client that only fetched the topology in the second after a cluster's start made a port drain that had served nobody.
 
+### Three stalls of node-redis at a shutdown
+
+| Cause | Fix |
+|---|---|
+| A slow client with a single seed missed the 200 ms of redirections, and knew no other node. A test showed this once, on a loaded machine. | The node redirects for longer. No design helps an idle client with one seed, so the manual asks for several. |
+| The drained port stayed listed until the process exited. node-redis connects to each newly listed port, retries that forever, and starts no other discovery meanwhile. | The port leaves the view a second before it closes. |
+| The drained port redirected its one slot. node-redis ignores the address in `MOVED` and follows the topology, so it returned until its 16 redirections were used up. | The port serves that slot while it is listed. |
+
+The last two were found by reading the client's source, after 25 restarts under four steady clients had shown nothing: those clients already knew the port, and none of their 40 keys was in a last slot.
+With clients that connected continuously, each of three shutdowns left one to three of them waiting for good. After the fix, none of 5,365 did in five shutdowns.
+A crash still has this window, for the few milliseconds between a topology and the connections that follow it.
+
 ## What the tests of forwarding found
 
 The tests were written apart from the forwarding code.

@@ -37,4 +37,4 @@ about 10 ms is noise. The sorted set has 6 million members.
 
 A second run gave 123 and 73 ms for the first `MSET`. Nothing changed for it on the primary, so the differences there are noise. Its worker spends about 280 ms on
 the request, in several iterations: a fifth in parsing, and the rest in copies, page faults, finding the slots and freeing the old entries at the commit. No single step dominates,
-and this remains. So does the undo of a large uncommitted record on a primary that is deposed.
+and this remains. So does the undo of a large uncommitted record on a primary that is deposed. [large-requests.md](large-requests.md) addresses both.

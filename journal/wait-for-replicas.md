@@ -20,3 +20,7 @@ Valkey's `WAIT n 0` blocks forever while a replica is down. Here the wait ends w
 of a site must not stop an application whose writes are durable.
 
 `test_replicas_have_a_write_after_wait` reads from both replicas after each of 100 writes, sent to the primary and through a gateway.
+
+## Digest records
+
+`WAIT` first compared the replicas with the primary's last record. That can be a digest, so the count could fall from 2 to 1 without a write, which failed a test once. A final digest record is now left out.

@@ -1,6 +1,6 @@
 /*
  * The log protocol of one shard: elections, appends, commits, leases, members that lose data and the
- * exclusion of a dark member.
+ * exclusion of an unreachable member.
  * spec/README.md lists the parameters, the properties and the simplifications.
  *
  * There are no channels. A step in which an acceptor handles a request can happen at any time after

@@ -37,7 +37,7 @@ def release_cluster(cluster: LocalCluster) -> None:
 
 @pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
-    """A function that starts a cluster for this test, with the options of LocalCluster."""
+    """Returns a function that starts a cluster for this test, with the options of LocalCluster."""
     clusters: list[LocalCluster] = []
     with ExitStack() as cleanup:
 
@@ -57,7 +57,9 @@ def start_load(
     record_property: Callable[[str, object], None],
     pytestconfig: pytest.Config,
 ) -> Iterator[Callable[..., CheckedLoad]]:
-    """A function that starts a CheckedLoad on a cluster. The test must call its `finish`."""
+    """Returns a function that starts a CheckedLoad on a cluster. The test must call its
+    `finish`.
+    """
     loads: list[CheckedLoad] = []
 
     def start(running_cluster: LocalCluster, **game_options: Any) -> CheckedLoad:
@@ -75,13 +77,13 @@ def start_load(
 
 @pytest.fixture
 def cluster(start_cluster: Callable[..., LocalCluster]) -> LocalCluster:
-    """A new one-shard cluster."""
+    """Returns a new one-shard cluster."""
     return start_cluster()
 
 
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    """A three-shard cluster for the tests of one module that inject no fault."""
+    """Returns a three-shard cluster for the tests of one module that inject no fault."""
     directory = tmp_path_factory.mktemp("shared")
     with LocalCluster(directory / "cluster", shard_count=3) as running_cluster:
         yield running_cluster
@@ -90,14 +92,16 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
 
 @pytest.fixture
 def valkey(tmp_path: Path) -> Iterator[ValkeyCluster]:
-    """A new one-shard Valkey cluster."""
+    """Returns a new one-shard Valkey cluster."""
     with ValkeyCluster(tmp_path / "valkey") as running_cluster:
         yield running_cluster
 
 
 @pytest.fixture
 def start_standalone(tmp_path: Path) -> Iterator[Callable[..., StandaloneServer]]:
-    """A function that starts a standalone Valkey, or the server whose executable it gets."""
+    """Returns a function that starts a standalone Valkey, or the server whose
+    executable it gets.
+    """
     directories = (tmp_path / f"standalone{index}" for index in itertools.count())
     with ExitStack() as cleanup:
         yield lambda *arguments: cleanup.enter_context(
@@ -107,13 +111,15 @@ def start_standalone(tmp_path: Path) -> Iterator[Callable[..., StandaloneServer]
 
 @pytest.fixture
 def standalone(start_standalone: Callable[..., StandaloneServer]) -> StandaloneServer:
-    """A new standalone Valkey."""
+    """Returns a new standalone Valkey."""
     return start_standalone()
 
 
 @pytest.fixture
 def start_migration(tmp_path: Path) -> Iterator[Callable[..., Migration]]:
-    """A function that starts an import, with the arguments of Migration after its directory."""
+    """Returns a function that starts an import, with the arguments of Migration after its
+    directory.
+    """
     directories = (tmp_path / f"migration{index}" for index in itertools.count())
     with ExitStack() as cleanup:
 

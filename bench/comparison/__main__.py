@@ -26,16 +26,23 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--scale", type=float, default=1, help="factor on data sizes and the peak")
     # The log nodes and the relay need the other server cores.
     worker_count = max(1, len(SERVER_CORES) // 4)
-    parser.add_argument("--workers", type=int, default=worker_count, help="per node, for T2 and T9")
+    parser.add_argument(
+        "--workers",
+        type=int,
+        default=worker_count,
+        help="per node, for peak, silent-site and handover",
+    )
     parser.add_argument(
         "--set",
         action="append",
         default=[],
         metavar="KEY=VALUE",
-        help="a KeelKV setting, for T2, T9 and T11",
+        help="a KeelKV setting, for peak, silent-site, handover and snapshot",
     )
     parser.add_argument(
-        "--pin-threads", action="store_true", help="a core for each event loop, for T2 and T9"
+        "--pin-threads",
+        action="store_true",
+        help="a core for each event loop, for peak, silent-site and handover",
     )
     parser.add_argument("--keelkv-only", action="store_true", help="skip the reference servers")
     parser.add_argument("--append", action="store_true", help="add to the existing results.json")

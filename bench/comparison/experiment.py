@@ -1,4 +1,4 @@
-"""What the experiments have in common."""
+"""Defines what the experiments have in common."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""The game workload on 64 shards: latency against load, and the loss of a site."""
+"""Measures the game workload on 64 shards: latency against load, and the loss of a site."""
 
 import os
 import signal
@@ -27,10 +27,11 @@ FAILOVER_TIMELINE = "Writes/s around a failover"
 
 
 def start_game_keelkv(settings: Settings) -> AbstractContextManager[Server]:
-    # Loading would otherwise start a snapshot of every shard at once. T11 measures snapshots.
+    # Loading would otherwise start a snapshot of every shard at once.
     cluster_settings = NO_AUTOMATIC_SNAPSHOTS | settings.cluster_settings
-    start_server = start_pinned_keelkv if settings.should_pin_threads else start_keelkv
-    return start_server(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
+    if settings.should_pin_threads:
+        return start_pinned_keelkv(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
+    return start_keelkv(SHARD_COUNT, settings.worker_count, settings=cluster_settings)
 
 
 def summarize_step(run: Any) -> dict[str, float]:
@@ -152,29 +153,29 @@ def measure_handover(name: str, settings: Settings, results: Results) -> None:
 
 
 EXPERIMENTS = {
-    "T2": Experiment(
+    "peak": Experiment(
         measure_load_curve,
         ["Valkey"],
         [
-            Target("T2", "Write p99 at the peak (ms)", "floor", "<=", factor=1, offset=1),
-            Target("T2", "Read p99 at the peak (ms)", "floor", "<=", factor=1, offset=1),
-            Target("T2", "Clean read p99 at the peak (ms)", "Valkey", "<=", offset=1),
-            *(Target("", metric, "Valkey") for metric in list(PEAK_METRICS)[3:]),
-            Target("", "Operations/s within the latency limit"),
-            Target("", "The same per server core"),
+            Target("Write p99 at the peak (ms)", "floor", "<=", factor=1, offset=1),
+            Target("Read p99 at the peak (ms)", "floor", "<=", factor=1, offset=1),
+            Target("Clean read p99 at the peak (ms)", "Valkey", "<=", offset=1),
+            *(Target(metric, "Valkey") for metric in list(PEAK_METRICS)[3:]),
+            Target("Operations/s within the latency limit"),
+            Target("The same per server core"),
         ],
     ),
-    "T9": Experiment(
+    "silent-site": Experiment(
         measure_silent_site,
         ["Valkey"],
         [
-            Target("T9", "Write outage, silent site (ms)", "Valkey", "<=", offset=500),
-            Target("", "Values lost or wrong afterwards", "Valkey"),
+            Target("Write outage, silent site (ms)", "Valkey", "<=", offset=500),
+            Target("Values lost or wrong afterwards", "Valkey"),
         ],
     ),
-    "T9-handover": Experiment(
+    "handover": Experiment(
         measure_handover,
         [],
-        [Target("T9", "Write outage, planned handover (ms)", None, "<=", offset=50)],
+        [Target("Write outage, planned handover (ms)", None, "<=", offset=50)],
     ),
 }

@@ -1,4 +1,4 @@
-"""Log replay, snapshots under load, and rebuilding a copy."""
+"""Measures log replay, snapshots under load, and rebuilding a copy."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -107,21 +107,21 @@ def sample_memory_during_snapshot(server: Server) -> float:
 
 
 EXPERIMENTS = {
-    "T11": Experiment(
+    "snapshot": Experiment(
         measure_snapshot_under_load,
         [],
         [
-            Target("T11", "Write p99 during a snapshot (ms)", "no snapshot", "<=", factor=1.2),
-            Target("T11", "Read maximum during a snapshot (ms)", "no snapshot", "<=", offset=10),
-            Target("T11", "Extra RAM during a snapshot (%)", None, "<=", offset=5),
+            Target("Write p99 during a snapshot (ms)", "no snapshot", "<=", factor=1.2),
+            Target("Read maximum during a snapshot (ms)", "no snapshot", "<=", offset=10),
+            Target("Extra RAM during a snapshot (%)", None, "<=", offset=5),
         ],
     ),
-    "T12": Experiment(
+    "rebuild": Experiment(
         measure_rebuild,
         ["Valkey"],
         [
-            Target("T10", "Log replay (records/s)", None, ">=", offset=1e6),
-            Target("T12", REBUILD_METRIC, "Valkey", ">=", factor=5),
+            Target("Log replay (records/s)", None, ">=", offset=1e6),
+            Target(REBUILD_METRIC, "Valkey", ">=", factor=5),
         ],
     ),
 }

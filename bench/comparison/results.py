@@ -1,4 +1,4 @@
-"""The measured values, and the Markdown table that compares them with the targets."""
+"""Defines the measured values, and the Markdown table that compares them with the targets."""
 
 import json
 from collections import defaultdict
@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 
 class Results:
-    """By metric name and server name, one value per repetition."""
+    """Holds one value per repetition for each metric and server."""
 
     def __init__(self) -> None:
         self.values: dict[str, dict[str, list[Any]]] = defaultdict(dict)
@@ -33,7 +33,6 @@ class Results:
 class Target:
     """KeelKV's median must be at least or at most `factor` * the reference's median + `offset`."""
 
-    name: str
     metric: str
     reference: str | None = None
     direction: Literal[">=", "<="] | None = None
@@ -64,7 +63,7 @@ def format_values(values: list[float]) -> str:
 def format_row(target: Target, results: Results) -> str:
     values = results.get_values(target.metric, "KeelKV")
     references = results.get_values(target.metric, target.reference or "")
-    cells = [target.name, target.metric, format_values(values)]
+    cells = [target.metric, format_values(values)]
     cells.append(f"{target.reference}: {format_values(references)}" if references else "")
     if target.direction and (references or not target.factor):
         is_met = target.is_met(median(values), median(references or [0]))
@@ -76,8 +75,8 @@ def format_row(target: Target, results: Results) -> str:
 
 def format_table(targets: list[Target], results: Results) -> str:
     lines = [
-        "| | Measure | KeelKV: median (range) | Reference | Target | Result |",
-        "|---" * 6 + "|",
+        "| Measure | KeelKV: median (range) | Reference | Target | Result |",
+        "|---" * 5 + "|",
     ]
     measured = [target for target in targets if results.get_values(target.metric, "KeelKV")]
     return "\n".join([*lines, *(format_row(target, results) for target in measured)]) + "\n"

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import Connection, LocalCluster, PortRange, ValkeyCluster, find_tool, wait_until
+from harness.certificates import CertificateAuthority
 from harness.paths import REPOSITORY_ROOT
 from harness.resp import is_listening
 
@@ -81,12 +82,27 @@ def wait_for_port(port: int) -> str:
     return address
 
 
+def make_tls_settings(authority: CertificateAuthority) -> dict[str, Path]:
+    """Returns the settings that enable TLS for clients and between nodes."""
+    certificate_file, key_file = authority.issue_certificate("node")
+    settings = {"security.peer_tls.ca_file": authority.certificate_file}
+    for section in ("security.client_tls", "security.peer_tls"):
+        settings[f"{section}.certificate_file"] = certificate_file
+        settings[f"{section}.key_file"] = key_file
+    return settings
+
+
 @contextmanager
 def start_keelkv(
-    shard_count: int = 1, worker_count: int | None = 1, **options: Any
+    shard_count: int = 1, worker_count: int | None = 1, uses_tls: bool = False, **options: Any
 ) -> Iterator[Server]:
-    """Three sites, 1 ms apart in each direction, with real fsync."""
+    """Runs three sites, 1 ms apart in each direction, with real fsync."""
     with create_server_directory() as directory:
+        bench_options: dict[str, object] = {}
+        if uses_tls:
+            authority = CertificateAuthority(directory / "certificates")
+            options["settings"] = options.get("settings", {}) | make_tls_settings(authority)
+            bench_options = {"tls_ca_file": authority.certificate_file}
         with LocalCluster(directory / "cluster", shard_count, worker_count, **options) as cluster:
             primary = cluster.wait_for_primary()["node"]
             nodes = [node for node in cluster.get_status()["nodes"] if node["role"] != "relay"]
@@ -94,14 +110,14 @@ def start_keelkv(
                 node["pid"]
                 for node in sorted(nodes, key=lambda node: bool(node["name"] != primary))
             ]
-            yield Server(cluster.seed_addresses, pids, directory, cluster)
+            yield Server(cluster.seed_addresses, pids, directory, cluster, bench_options)
 
 
 @contextmanager
 def start_valkey(
     shard_count: int = 1, replica_count: int = 0, server_arguments: Sequence[object] = ()
 ) -> Iterator[Server]:
-    """Cluster mode, with durability off."""
+    """Runs Valkey in cluster mode, with durability off."""
     with create_server_directory() as directory:
         with ValkeyCluster(directory, shard_count, replica_count, server_arguments) as cluster:
             pids = [process.pid for process in cluster.processes]
@@ -118,7 +134,9 @@ def make_valkey_command(directory: Path, port: int, *arguments: object) -> list[
 
 @contextmanager
 def start_durable_valkey(io_thread_count: int) -> Iterator[Server]:
-    """`appendfsync always`, two replicas 1 ms away, and WAITAOF 1 1 0 after each write."""
+    """Runs Valkey with `appendfsync always`, two replicas 1 ms away, and WAITAOF 1 1 0 after each
+    write.
+    """
     durability = ("--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync-delay", 0)
     with create_server_directory() as directory, PortRange() as ports, ExitStack() as processes:
         port, proxy_port = ports.base_port, ports.base_port + 3

@@ -1,4 +1,4 @@
-"""Latency, throughput and memory of one shard."""
+"""Measures latency, throughput and memory of one shard."""
 
 import subprocess
 import time
@@ -76,9 +76,9 @@ def make_unpipelined_write_experiment(core_count: int) -> Experiment:
         partial(measure_unpipelined_writes, core_count),
         ["durable Valkey"],
         [
-            Target("T3", rate_metric, "durable Valkey", ">=", 4),
-            Target("T3", efficiency_metric, "durable Valkey", ">=", 2),
-            Target("", latency_metric, "durable Valkey"),
+            Target(rate_metric, "durable Valkey", ">=", 4),
+            Target(efficiency_metric, "durable Valkey", ">=", 2),
+            Target(latency_metric, "durable Valkey"),
         ],
     )
 
@@ -113,7 +113,7 @@ def measure_leaderboard(name: str, settings: Settings, results: Results) -> None
 
 
 def run_valkey_benchmark(server: Server, *arguments: object) -> None:
-    """Used where `keelkv bench` would reject the echo server's answers."""
+    """This is used where `keelkv bench` would reject the echo server's answers."""
     port = server.addresses[0].rpartition(":")[2]
     command = [*make_taskset_prefix(GENERATOR_CORES), find_tool("valkey-benchmark"), "-p", port]
     command += ["-r", 100_000, "-d", 100, "-c", 200, "--threads", len(GENERATOR_CORES), *arguments]
@@ -182,49 +182,49 @@ def measure_hot_key_reads(name: str, settings: Settings, results: Results) -> No
 
 
 EXPERIMENTS = {
-    "T1": Experiment(
+    "single-write": Experiment(
         measure_single_write,
         [],
         [
-            Target("T1", "Write p50, one connection (ms)", "floor", "<=", factor=1, offset=0.2),
+            Target("Write p50, one connection (ms)", "floor", "<=", factor=1, offset=0.2),
         ],
     ),
-    "T3": make_unpipelined_write_experiment(core_count=1),
-    "T3-four-cores": make_unpipelined_write_experiment(core_count=4),
-    "T4": Experiment(
+    "unpipelined-writes": make_unpipelined_write_experiment(core_count=1),
+    "unpipelined-writes-four-cores": make_unpipelined_write_experiment(core_count=4),
+    "pipelined-strings": Experiment(
         measure_pipelined_strings,
         ["Valkey"],
-        [Target("T4", metric, "Valkey", ">=", 2) for metric in STRING_METRICS],
+        [Target(metric, "Valkey", ">=", 2) for metric in STRING_METRICS],
     ),
-    "T5": Experiment(
+    "unpipelined-reads": Experiment(
         measure_unpipelined_reads,
         ["echo server", "Valkey"],
         [
-            Target("T5", "Unpipelined GETs per CPU-second", "echo server", ">=", 0.85),
-            Target("", "Unpipelined GETs per CPU-second", "Valkey"),
+            Target("Unpipelined GETs per CPU-second", "echo server", ">=", 0.85),
+            Target("Unpipelined GETs per CPU-second", "Valkey"),
         ],
     ),
-    "T6": Experiment(
+    "hot-shard": Experiment(
         measure_hot_shard,
         ["Valkey"],
-        [Target("T6", "Unpipelined GET/s, one shard, four cores", "Valkey", ">=", 1.4)],
+        [Target("Unpipelined GET/s, one shard, four cores", "Valkey", ">=", 1.4)],
     ),
-    "T7": Experiment(
+    "leaderboard": Experiment(
         measure_leaderboard,
         ["Valkey"],
-        [Target("T7", metric, "Valkey", ">=", 3) for metric in LEADERBOARD_METRICS],
+        [Target(metric, "Valkey", ">=", 3) for metric in LEADERBOARD_METRICS],
     ),
-    "T8": Experiment(
+    "memory": Experiment(
         measure_memory,
         ["Valkey"],
         [
-            Target("T8", metric, "Valkey", "<=", offset=limit)
+            Target(metric, "Valkey", "<=", offset=limit)
             for metric, (limit, _, _) in MEMORY_ITEMS.items()
         ],
     ),
-    "T14": Experiment(
+    "hot-key": Experiment(
         measure_hot_key_reads,
         ["Valkey"],
-        [Target("T14", "Read p99 of keys being written (ms)", "Valkey", "<=", offset=1)],
+        [Target("Read p99 of keys being written (ms)", "Valkey", "<=", offset=1)],
     ),
 }

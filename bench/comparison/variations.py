@@ -5,9 +5,8 @@ from typing import Any
 from comparison.experiment import Experiment, Settings
 from comparison.measuring import measure
 from comparison.results import Results, Target
-from comparison.servers import create_server_directory, start_keelkv
+from comparison.servers import start_keelkv
 from comparison.single_shard import PIPELINED, start_server
-from harness.certificates import CertificateAuthority
 
 LARGE_VALUES = {"workload": "strings", "keys": 10_000, "value_bytes": 65_536, "skew": 0}
 WORKLOADS: dict[str, dict[str, Any]] = {
@@ -27,26 +26,15 @@ def measure_workloads(name: str, settings: Settings, results: Results) -> None:
 
 def measure_tls(name: str, settings: Settings, results: Results) -> None:
     """The server named KeelKV uses TLS for clients and between nodes."""
-    cluster_settings = {}
-    # The warm-up covers the handshakes.
-    options: dict[str, Any] = {"connections": 500, "warmup": 4, "duration": settings.seconds}
-    with create_server_directory() as directory:
-        if name == "KeelKV":
-            authority = CertificateAuthority(directory / "certificates")
-            certificate_file, key_file = authority.issue_certificate("node")
-            cluster_settings["security.peer_tls.ca_file"] = authority.certificate_file
-            for section in ("security.client_tls", "security.peer_tls"):
-                cluster_settings[f"{section}.certificate_file"] = certificate_file
-                cluster_settings[f"{section}.key_file"] = key_file
-            options.update(tls=True, tls_ca=authority.certificate_file)
-        with start_keelkv(settings=cluster_settings) as server:
-            run = measure(server, **options)
+    with start_keelkv(uses_tls=name == "KeelKV") as server:
+        # The warm-up covers the handshakes.
+        run = measure(server, connections=500, warmup=4, duration=settings.seconds)
     results.add_value(TLS_METRIC, name, run["operations_per_second"] / run["server_cores"])
 
 
 EXPERIMENTS = {
     "workloads": Experiment(
-        measure_workloads, ["Valkey"], [Target("", metric, "Valkey") for metric in WORKLOADS]
+        measure_workloads, ["Valkey"], [Target(metric, "Valkey") for metric in WORKLOADS]
     ),
-    "TLS": Experiment(measure_tls, ["without TLS"], [Target("", TLS_METRIC, "without TLS")]),
+    "TLS": Experiment(measure_tls, ["without TLS"], [Target(TLS_METRIC, "without TLS")]),
 }

@@ -1,5 +1,6 @@
-// The cost of container operations alone. Sorted-set members have 12 bytes, hash field names 8 and
-// hash values 10. Keys are chosen uniformly, which is the worst case for the caches.
+// This file measures the cost of container operations alone. Sorted-set members have 12 bytes, hash
+// field names 8 and hash values 10. Keys are chosen uniformly, which is the worst case for the
+// caches.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 

@@ -15,7 +15,7 @@ namespace {
 
 using WriteItem = void (*)(store::Transaction&, std::size_t index, std::mt19937_64& random);
 
-// A JSON value of 100 bytes, half of them random hexadecimal digits.
+// Writes a JSON value of 100 bytes, half of them random hexadecimal digits.
 void write_session(store::Transaction& transaction, std::size_t index, std::mt19937_64& random) {
   const std::string name = fmt::format("key:{:012}", index);
   store::Key key = transaction.open(name);

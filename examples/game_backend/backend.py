@@ -1,4 +1,5 @@
-"""A game backend on KeelKV: sessions, match settlement, trades, a leaderboard and seasons.
+"""Implements a game backend on KeelKV: sessions, match settlement, trades, a leaderboard and
+seasons.
 
 A transaction covers one hash slot, so all keys of a player share the hash tag {PLAYER}. Work that
 spans players follows one pattern:

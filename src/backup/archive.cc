@@ -6,6 +6,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "backup/archived_snapshot_index.h"
 #include "backup/version1_catalog.h"
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -26,18 +27,6 @@ enum class Compression : std::uint8_t { kNone, kZstd };
 struct Object {
   std::uint32_t format_version = 0;
   std::string payload;
-};
-
-struct SectionLocation {
-  std::uint64_t object_index = 0;
-  std::uint64_t offset = 0;
-};
-
-struct ArchivedSnapshotIndex {
-  static constexpr std::string_view kSchema = "keelkv.schema.ArchivedSnapshotIndex";
-
-  log::SnapshotIndex index;
-  std::vector<SectionLocation> locations;  // One for each section.
 };
 
 Status write_object(ObjectStore& store, const std::string& name, std::string_view payload,

@@ -1,4 +1,4 @@
-// The layout of a backup archive on an object store. See
+// This file defines the layout of a backup archive on an object store. See
 // docs/contributors/formats/backup-archive.md.
 #pragma once
 

@@ -8,7 +8,7 @@
 
 namespace keelkv::backup {
 
-// A recurring task that runs on a thread pool, at most once at a time. Not thread-safe.
+// Represents a recurring task that runs on a thread pool, at most once at a time. Not thread-safe.
 template <typename T>
 class BackgroundTask {
  public:

@@ -14,10 +14,10 @@ namespace {
 constexpr Duration kOnceRoundInterval = 200ms;
 constexpr Duration kHoldRenewalInterval = log::kTrimHoldDuration / 4;
 
-// How long a log may keep an uncommitted tail before a single backup gives up.
+// This is how long a log may keep an uncommitted tail before a single backup gives up.
 constexpr Duration kCommitTimeout = 60s;
 
-// What the endpoints report about the archive.
+// Holds what the endpoints report about the archive.
 struct ArchiveSummary {
   std::vector<TimeRange> ranges;
   std::size_t damaged_shard_count = 0;

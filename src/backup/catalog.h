@@ -1,8 +1,7 @@
-// What an archive contains, and the times that follow from it. See
-// docs/contributors/formats/backup-archive.md.
-//
-// A restore to time T has every write that was acknowledged before T, and none that was sent at or
-// after T. Times in the catalog come from the median of the log nodes' clocks, unless noted.
+// Describes what an archive contains, and the times that follow from it. See
+// docs/contributors/formats/backup-archive.md.  A restore to time T has every write that was
+// acknowledged before T, and none that was sent at or after T. Times in the catalog come from the
+// median of the log nodes' clocks, unless noted.
 #pragma once
 
 #include <map>
@@ -19,7 +18,7 @@ namespace keelkv::backup {
 
 struct ArchivedSnapshot {
   Lsn lsn = 0;
-  UnixMilliseconds timestamp = 0;    // The snapshot's own timestamp, which may be wrong.
+  UnixMilliseconds timestamp = 0;    // This is the snapshot's own timestamp, which may be wrong.
   std::uint64_t index_checksum = 0;  // Two snapshots at one LSN differ in their bytes.
   std::uint64_t object_count = 0;    // The index is not counted.
   UnixMilliseconds restorable_since = 0;
@@ -40,7 +39,7 @@ struct LostEntries {
   UnixMilliseconds not_before = 0;  // None of them was acknowledged before this time.
 };
 
-// The objects that the latest verification of a shard found missing or corrupt.
+// Represents the objects that the latest verification of a shard found missing or corrupt.
 struct ShardDamage {
   std::vector<LostEntries> entries;
   std::set<Lsn> snapshot_lsns;
@@ -51,8 +50,9 @@ struct ShardDamage {
 };
 
 struct ShardArchive {
-  std::vector<LogSpan> spans;               // Oldest first. Trimmed entries lie between two spans.
-  std::vector<ArchivedSnapshot> snapshots;  // Oldest first.
+  // They are ordered oldest first. Trimmed entries lie between two spans.
+  std::vector<LogSpan> spans;
+  std::vector<ArchivedSnapshot> snapshots;  // They are ordered oldest first.
   std::vector<SlotRange> initial_slots;
   // The shard owned no slot up to creation_time, and none from removal_time on.
   UnixMilliseconds creation_time = 0;
@@ -66,11 +66,11 @@ struct ShardArchive {
 };
 
 struct Catalog {
-  static constexpr std::string_view kSchema = "keelkv.schema.ArchiveCatalog";
+  static constexpr bool kHasSchema = true;
 
   std::string cluster_id;
   std::uint64_t writer_id = 0;         // It identifies the process that wrote the catalog.
-  UnixMilliseconds creation_time = 0;  // The cluster's, or 0 if it is unknown.
+  UnixMilliseconds creation_time = 0;  // This is the cluster's, or 0 if it is unknown.
   UnixMilliseconds expired_before = 0;
   // `shards` has every shard that existed before this time.
   UnixMilliseconds complete_until = 0;
@@ -109,7 +109,7 @@ void expire_before(Catalog& catalog, UnixMilliseconds cutoff);
 
 enum class DamageScope : std::uint8_t {
   kAll,
-  kAfterNewestSnapshot,  // Only damage that prevents a restore of the present.
+  kAfterNewestSnapshot,  // This covers only damage that prevents a restore of the present.
 };
 
 // Fails with kCorruption if a shard has damage, and describes it.

@@ -37,10 +37,10 @@ class CutFinder {
   // Consecutive entries whose timestamps lie in one bucket of kClockToleranceMs.
   struct Group {
     std::int64_t bucket = 0;
-    // The last entry that precedes both the time and the group's first late entry, or 0.
+    // This is the last entry that precedes both the time and the group's first late entry, or 0.
     Lsn early_lsn = 0;
     UnixMilliseconds early_timestamp = 0;
-    // The LSN that precedes the first entry at or after the time.
+    // This is the LSN that precedes the first entry at or after the time.
     std::optional<Lsn> lsn_before_late_entry;
   };
 

@@ -3,6 +3,7 @@
 #include "commands/command_context.h"
 #include "commands/command_table.h"
 #include "commands/script_engine.h"
+#include "commands/unchecked_environment.h"
 #include "store/database.h"
 #include "store/record_limit.h"
 
@@ -14,9 +15,9 @@ using commands::CommandSpec;
 
 const commands::CommandSettings kDefaultSettings;
 
-class DryRunEnvironment final : public commands::Environment {
+class DryRunEnvironment final : public commands::UncheckedEnvironment<> {
  public:
-  DryRunEnvironment() : Environment(kDefaultSettings) {}
+  DryRunEnvironment() : UncheckedEnvironment(kDefaultSettings) {}
 
   const commands::CommandTable& get_command_table() const override {
     static const commands::CommandTable table;
@@ -30,19 +31,6 @@ class DryRunEnvironment final : public commands::Environment {
 
   void publish_keyspace_event(commands::EventClass /*event_class*/, std::string_view /*event*/,
                               std::string_view /*key*/) override {}
-  bool request_blocking(commands::BlockingRequest /*request*/) override { return false; }
-  bool is_blocking_retry() const override { return false; }
-  bool is_memory_limit_reached() const override { return false; }
-
-  std::optional<std::string> check_script_command(const CommandSpec& /*spec*/,
-                                                  Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
-
-  std::optional<std::string> check_permissions(const CommandSpec& /*spec*/,
-                                               Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
 
  private:
   std::optional<commands::ScriptEngine> script_engine_;

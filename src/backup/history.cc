@@ -58,8 +58,9 @@ class HistoryReader {
   }
 
   Result<SlotSet> read_served_slots(const ReplayPlan& plan) {
-    KEELKV_ASSIGN_OR_RETURN(const RebuiltShard shard,
-                            RebuiltShard::rebuild_to(archive_, plan, plan.base.get_lsn()));
+    KEELKV_ASSIGN_OR_RETURN(
+        const RebuiltShard shard,
+        RebuiltShard::rebuild_to(archive_, plan, plan.base.get_lsn(), {.slots = SlotSet()}));
     return shard.get_served_slots();
   }
 

@@ -97,9 +97,7 @@ Result<KeyNames> list_selected_keys(const client::ClusterOptions& options,
   return names;
 }
 
-Status execute_deletions(const client::ClusterOptions& options,
-                         std::vector<client::Request> requests) {
-  RepairTarget target(options);
+Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Request> requests) {
   KEELKV_RETURN_IF_ERROR(target.retry_while_unavailable([&] { return target.refresh_topology(); }));
   std::vector<client::Request> batch;
   for (client::Request& request : requests) {
@@ -114,25 +112,30 @@ Status execute_deletions(const client::ClusterOptions& options,
 
 Result<RepairSummary> repair_keys(Archive& archive, const RepairOptions& options) {
   KeyNames new_keys;
-  if (!options.keeps_new_keys) {
+  if (options.restore.selector && !options.keeps_new_keys) {
     KEELKV_ASSIGN_OR_RETURN(new_keys,
                             list_selected_keys(options.cluster, options.restore.selector.value()));
   }
   TokenRepair tokens(options, new_keys);
+  KEELKV_RETURN_IF_ERROR(tokens.connect());
   RestoreOptions restore = options.restore;
   restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
     return tokens.examine_slot(slot, shard);
   };
-  restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster); };
-  restore.report_key = [&](std::string_view name) { new_keys.erase(std::string(name)); };
+  restore.open_target = [&] { return transfer::make_cluster_target(options.cluster); };
+  if (restore.selector) {
+    restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster); };
+    restore.report_key = [&](std::string_view name) { new_keys.erase(std::string(name)); };
+  }
   KEELKV_ASSIGN_OR_RETURN(const RestoreSummary summary, restore_cluster(archive, restore));
+  KEELKV_RETURN_IF_ERROR(tokens.flush_additions());
   // The tokens go first, because a repeated repair would not find those of a deleted key.
-  KEELKV_RETURN_IF_ERROR(execute_deletions(options.cluster, tokens.take_requests()));
+  KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), tokens.take_requests()));
   std::vector<client::Request> deletions;
   deletions.reserve(new_keys.size());
   for (const std::string& name : new_keys)
     deletions.push_back({get_key_slot(name), {"UNLINK", name}});
-  KEELKV_RETURN_IF_ERROR(execute_deletions(options.cluster, std::move(deletions)));
+  KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), std::move(deletions)));
   return RepairSummary{summary, new_keys.size(), tokens.get_counts()};
 }
 

@@ -1,4 +1,4 @@
-// Restores selected keys into a cluster that is serving clients.
+// Restores keys, together with their idempotency tokens, into a running cluster.
 #pragma once
 
 #include "backup/restore.h"
@@ -6,7 +6,7 @@
 namespace keelkv::backup {
 
 struct RepairOptions {
-  // Its `selector` is required. The repair supplies the target.
+  // The repair supplies the target.
   RestoreOptions restore;
   client::ClusterOptions cluster;
   bool keeps_new_keys = false;
@@ -27,6 +27,7 @@ struct RepairSummary {
 
 // Replaces each selected key, atomically and at most once, with its archived version. Unless
 // `keeps_new_keys`, it then deletes the selected keys that have no such version, or an expired one.
+// Without a selector, it works like restore_cluster() and deletes no key.
 Result<RepairSummary> repair_keys(Archive& archive, const RepairOptions& options);
 
 }  // namespace keelkv::backup

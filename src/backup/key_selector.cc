@@ -3,13 +3,15 @@
 #include <absl/strings/str_replace.h>
 
 #include "base/glob.h"
+#include "commands/scan.h"
 
 namespace keelkv::backup {
 
 KeySelector KeySelector::make_for_pattern(std::string pattern) {
   KeySelector selector;
   selector.pattern_ = std::move(pattern);
-  selector.slots_.set();
+  const std::optional<Slot> slot = commands::find_pattern_slot(selector.pattern_);
+  slot ? selector.slots_.set(*slot) : selector.slots_.set();
   return selector;
 }
 

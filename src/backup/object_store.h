@@ -1,4 +1,4 @@
-// Where an archive's objects are kept: a directory or an S3-compatible bucket.
+// Stores an archive's objects in a directory or an S3-compatible bucket.
 #pragma once
 
 #include <memory>
@@ -32,10 +32,10 @@ class ObjectStore {
 };
 
 struct ArchiveLocation {
-  std::string url;          // A directory, or s3://BUCKET[/PREFIX].
+  std::string url;          // This is a directory, or s3://BUCKET[/PREFIX].
   std::string s3_endpoint;  // http[s]://HOST[:PORT]
   std::string s3_region = "us-east-1";
-  std::string s3_ca_file;           // Empty for the system's certificate authorities.
+  std::string s3_ca_file;           // It is empty for the system's certificate authorities.
   std::string s3_credentials_file;  // See read_s3_credentials().
   std::string s3_profile = "default";
 };

@@ -10,8 +10,44 @@
 namespace keelkv::backup {
 namespace {
 
-// Most log objects are small, so a replay is bound by the store's latency.
-constexpr std::size_t kObjectsInFlight = 16;
+// Reads many small objects at once, because the store's latency bounds those, but few large ones.
+class ObjectReader {
+ public:
+  ObjectReader(Archive& archive, ShardId shard, std::span<const LogObject> objects)
+      : archive_(archive), shard_(shard), later_objects_(objects) {}
+
+  Result<std::string> take_next() {
+    if (batch_remaining_count_ == 0) start_batch();
+    --batch_remaining_count_;
+    Result<std::string> entries = batch_->take_next();
+    if (entries) max_object_bytes_ = std::max(max_object_bytes_, entries->size());
+    return entries;
+  }
+
+ private:
+  static constexpr std::size_t kMaxObjectsInFlight = 16;
+  static constexpr std::size_t kMaxBytesInFlight = 64 * kMiB;
+  static constexpr std::size_t kWindowsPerBatch = 4;
+
+  void start_batch() {
+    window_ = std::clamp<std::size_t>(kMaxBytesInFlight / std::exchange(max_object_bytes_, 1), 2,
+                                      std::min(2 * window_, kMaxObjectsInFlight));
+    batch_remaining_count_ = std::min(later_objects_.size(), kWindowsPerBatch * window_);
+    batch_.emplace(batch_remaining_count_, window_,
+                   [this, objects = later_objects_](std::size_t index) {
+                     return archive_.read_entries(shard_, objects[index]);
+                   });
+    later_objects_ = later_objects_.subspan(batch_remaining_count_);
+  }
+
+  Archive& archive_;
+  const ShardId shard_;
+  std::span<const LogObject> later_objects_;
+  std::size_t window_ = 1;
+  std::size_t max_object_bytes_ = 1;
+  std::size_t batch_remaining_count_ = 0;
+  std::optional<ReadAhead> batch_;
+};
 
 Status check_coverage(ShardId shard, const LogCoverage& coverage) {
   if (coverage.lost_entries.empty()) return {};
@@ -86,9 +122,7 @@ Status visit_entries(Archive& archive, ShardId shard, std::span<const LogObject>
                      Lsn base_lsn, Lsn last_lsn, const EntryVisitor& visit) {
   const LogCoverage coverage = find_coverage(objects, base_lsn, last_lsn);
   KEELKV_RETURN_IF_ERROR(check_coverage(shard, coverage));
-  ReadAhead reads(coverage.objects.size(), kObjectsInFlight, [&](std::size_t index) {
-    return archive.read_entries(shard, coverage.objects[index]);
-  });
+  ObjectReader reads(archive, shard, coverage.objects);
   Lsn visited_lsn = base_lsn;
   for (const LogObject& object : coverage.objects) {
     const Result<std::string> entries = reads.take_next();

@@ -8,13 +8,13 @@
 
 namespace keelkv::backup {
 
-// The objects from which one shard's state at a time is rebuilt.
+// Represents the objects from which one shard's state at a time is rebuilt.
 struct ReplayPlan {
   ShardId shard = 0;
   std::vector<SlotRange> initial_slots;
   ReplayBase base;
   std::vector<LogObject> objects;  // These are all of the shard's log objects.
-  Lsn cut_lsn = 0;                 // The last LSN before the time.
+  Lsn cut_lsn = 0;                 // This is the last LSN before the time.
 };
 
 // Fails with kNotFound if the archive does not cover `time`.

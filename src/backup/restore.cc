@@ -99,8 +99,11 @@ class Restore {
     return {};
   }
 
-  SlotSet get_selected_slots() const {
-    return options_.selector ? options_.selector->get_slots() : ~SlotSet();
+  // A single slot is kept whole, because its keys often depend on each other.
+  KeyFilter make_key_filter() const {
+    if (!options_.selector) return {};
+    const SlotSet& slots = options_.selector->get_slots();
+    return slots.all() ? KeyFilter{.pattern = options_.selector->get_pattern()} : KeyFilter{slots};
   }
 
   bool has_claimed_all_slots() {
@@ -112,7 +115,7 @@ class Restore {
     if (options_.selector && has_claimed_all_slots()) return {};
     KEELKV_ASSIGN_OR_RETURN(
         RebuiltShard shard,
-        RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, get_selected_slots()));
+        RebuiltShard::rebuild_to(archive_, plan, plan.cut_lsn, make_key_filter()));
     {
       const std::lock_guard lock(mutex_);
       for (const auto& departure : shard.get_departures())
@@ -157,7 +160,7 @@ class Restore {
       if ((handover.slots & ~restored_slots_).none()) continue;
       KEELKV_ASSIGN_OR_RETURN(
           RebuiltShard shard,
-          RebuiltShard::rebuild_to(archive_, *plan, handover.lsn, get_selected_slots()));
+          RebuiltShard::rebuild_to(archive_, *plan, handover.lsn, make_key_filter()));
       KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, handover.slots));
     }
     return {};

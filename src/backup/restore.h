@@ -11,7 +11,7 @@ namespace keelkv::backup {
 class RebuiltShard;
 
 struct RestoreOptions {
-  // Restores the entries that their primaries sealed before this time. Default: the latest.
+  // Restores the entries that their primaries sealed before this time. The default is the latest.
   std::optional<UnixMilliseconds> time;
   // Returns a new connection to the target. It is called from several threads.
   std::function<std::unique_ptr<transfer::ImportTarget>()> open_target;
@@ -28,7 +28,7 @@ struct RestoreOptions {
 struct RestoreSummary {
   UnixMilliseconds time = 0;
   std::uint64_t key_count = 0;
-  std::uint64_t expired_key_count = 0;  // Of those, the keys that have expired since.
+  std::uint64_t expired_key_count = 0;  // This many of those keys have expired since.
 };
 
 // Rebuilds each archived shard in memory, and writes its keys, functions and scripts to the target

@@ -1,5 +1,6 @@
 #include "backup/s3_credentials.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <boost/property_tree/ini_parser.hpp>
@@ -26,6 +27,13 @@ Result<S3Credentials> read_environment() {
   return credentials;
 }
 
+// The format has neither quotes nor comments after a value, so they would become part of a key.
+bool has_extra_characters(std::string_view value) {
+  const bool is_quoted =
+      (value.starts_with('"') || value.starts_with('\'')) && value.ends_with(value.front());
+  return is_quoted || value.contains(" #") || value.contains(" ;") || value.contains("\u00A0");
+}
+
 Result<S3Credentials> read_file(const std::string& path, const std::string& profile) {
   const std::ifstream file(path);
   if (!file) return make_system_error(errno, "open " + path);
@@ -43,6 +51,13 @@ Result<S3Credentials> read_file(const std::string& path, const std::string& prof
   const auto section = profiles.find(profile);
   if (section == profiles.not_found()) {
     return make_error(ErrorCode::kInvalidArgument, "{} has no profile {:?}", path, profile);
+  }
+  for (const auto& [key, value] : section->second) {
+    if (absl::StartsWithIgnoreCase(key, "aws_") && has_extra_characters(value.data())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} in profile {:?} of {} must have no quotes, comment or no-break space",
+                        key, profile, path);
+    }
   }
   S3Credentials credentials{section->second.get("aws_access_key_id", ""),
                             section->second.get("aws_secret_access_key", ""),

@@ -7,7 +7,7 @@ namespace keelkv::backup {
 struct S3Credentials {
   std::string access_key_id;
   std::string secret_access_key;
-  std::string session_token;  // Empty for permanent credentials.
+  std::string session_token;  // It is empty for permanent credentials.
 
   bool operator==(const S3Credentials&) const = default;
 };

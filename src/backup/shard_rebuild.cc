@@ -1,6 +1,5 @@
 #include "backup/shard_rebuild.h"
 
-#include "backup/slot_filter.h"
 #include "base/logging.h"
 #include "shard/divergence_monitor.h"
 #include "shard/receipt.h"
@@ -14,37 +13,37 @@ constexpr std::size_t kScanCount = 1000;
 constexpr std::size_t kLoadThreadCount = 16;
 
 Result<std::unique_ptr<store::Database>> load_base(Archive& archive, const ReplayPlan& plan,
-                                                   const SlotSet& slots) {
+                                                   const KeyFilter& key_filter) {
   if (!plan.base.snapshot) return std::make_unique<store::Database>();
   KEELKV_ASSIGN_OR_RETURN(const auto download,
                           archive.open_snapshot(plan.shard, *plan.base.snapshot));
   std::atomic<std::uint32_t> percent = 0;
   shard::SectionFilter filter;
-  if (!slots.all())
-    filter = [&](std::string_view effects) { return remove_other_slots(effects, slots); };
+  if (!key_filter.keeps_all_keys())
+    filter = [&](std::string_view effects) { return remove_other_keys(effects, key_filter); };
   return shard::load_database(*download, kLoadThreadCount, percent, {}, filter);
 }
 
 }  // namespace
 
 RebuiltShard::RebuiltShard(Archive& archive, const ReplayPlan& plan,
-                           std::unique_ptr<store::Database> database, const SlotSet& slots)
+                           std::unique_ptr<store::Database> database, KeyFilter filter)
     : archive_(archive),
       plan_(plan),
       database_(std::move(database)),
-      slots_(slots),
+      filter_(std::move(filter)),
       applied_lsn_(plan.base.get_lsn()),
       ownership_(plan.initial_slots) {
   load_ownership();
 }
 
 Result<RebuiltShard> RebuiltShard::rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
-                                              const SlotSet& slots) {
+                                              const KeyFilter& filter) {
   KEELKV_ASSIGN_OR_RETURN(std::unique_ptr<store::Database> database,
-                          load_base(archive, plan, slots));
-  RebuiltShard shard(archive, plan, std::move(database), slots);
+                          load_base(archive, plan, filter));
+  RebuiltShard shard(archive, plan, std::move(database), filter);
   const Status status = shard.replay_to(lsn);
-  if (!status && status.error().code == ErrorCode::kCancelled && !slots.all()) {
+  if (!status && status.error().code == ErrorCode::kCancelled && !filter.keeps_all_keys()) {
     log_info("shard {}: rebuilding all slots, because {}", plan.shard, status.error().message);
     return rebuild_to(archive, plan, lsn);
   }
@@ -90,7 +89,7 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
       status = apply_group_record(record);
     } else if (!shard::is_digest_record(record)) {
       status = apply_effects(record);
-    } else if (has_all_slots_) {
+    } else if (has_all_keys_) {
       digest_mismatch_lsn_ =
           record == shard::encode_digest_record(database_->get_digest()) ? Lsn() : lsn;
     }
@@ -106,7 +105,14 @@ Status RebuiltShard::apply_entry(const log::EntryView& entry) {
 Status RebuiltShard::apply_group_record(std::string_view record) {
   if (shard::get_record_type(record) == shard::RecordType::kGroupBegin) {
     KEELKV_ASSIGN_OR_RETURN(const shard::ForkKeys keys, shard::decode_begin_record(record));
-    is_skipping_group_ = !keys.locked.empty() && !slots_[keys.locked.front().table % kSlotCount];
+    is_skipping_group_ =
+        !keys.locked.empty() && !filter_.slots[keys.locked.front().table % kSlotCount];
+    const auto is_kept = [this](const store::KeyName& key) {
+      return key.table < kSlotCount && filter_.keeps_key(key.table, key.name);
+    };
+    if (filter_.pattern && std::ranges::any_of(keys.locked, is_kept))
+      return make_error(ErrorCode::kCancelled, "a large command has written a selected key");
+    is_skipping_group_ |= filter_.pattern.has_value();
   }
   if (is_skipping_group_) return {};
   KEELKV_RETURN_IF_ERROR(group_replayer_->apply_record(*database_, record));
@@ -116,8 +122,8 @@ Status RebuiltShard::apply_group_record(std::string_view record) {
 }
 
 Status RebuiltShard::apply_effects(std::string_view effects) {
-  if (has_all_slots_) return database_->apply_record(effects);
-  KEELKV_ASSIGN_OR_RETURN(const std::string selected, remove_other_slots(effects, slots_));
+  if (has_all_keys_) return database_->apply_record(effects);
+  KEELKV_ASSIGN_OR_RETURN(const std::string selected, remove_other_keys(effects, filter_));
   return database_->apply_record(selected);
 }
 

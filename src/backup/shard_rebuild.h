@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/key_filter.h"
 #include "backup/replay_plan.h"
 #include "shard/group_replayer.h"
 #include "shard/slot_ownership.h"
@@ -7,7 +8,7 @@
 
 namespace keelkv::backup {
 
-// One shard's data, rebuilt in memory from an archive.
+// Represents one shard's data, rebuilt in memory from an archive.
 class RebuiltShard {
  public:
   // The shard's state at `lsn` has the contents with which a move hands `slots` over to `target`.
@@ -19,9 +20,9 @@ class RebuiltShard {
   };
 
   // Rebuilds the state at `lsn`. `archive` and `plan` must outlive the result, which may lack the
-  // keys outside `slots`.
+  // keys that `filter` does not keep.
   static Result<RebuiltShard> rebuild_to(Archive& archive, const ReplayPlan& plan, Lsn lsn,
-                                         const SlotSet& slots = ~SlotSet());
+                                         const KeyFilter& filter = {});
 
   const SlotSet& get_served_slots() const { return ownership_.get_served_slots(); }
   shard::MoveId get_finished_move_id() const {
@@ -47,7 +48,7 @@ class RebuiltShard {
 
  private:
   RebuiltShard(Archive& archive, const ReplayPlan& plan, std::unique_ptr<store::Database> database,
-               const SlotSet& slots);
+               KeyFilter filter);
 
   // Stops early once the shard serves one of `awaited_slots`.
   Status replay_to(Lsn lsn, const SlotSet& awaited_slots = {});
@@ -60,8 +61,8 @@ class RebuiltShard {
   const ReplayPlan& plan_;
   std::unique_ptr<store::Database> database_;
   std::unique_ptr<shard::GroupReplayer> group_replayer_ = std::make_unique<shard::GroupReplayer>();
-  SlotSet slots_;
-  bool has_all_slots_ = slots_.all();
+  KeyFilter filter_;
+  bool has_all_keys_ = filter_.keeps_all_keys();
   bool is_skipping_group_ = false;
   Lsn applied_lsn_;
   Lsn digest_mismatch_lsn_ = 0;

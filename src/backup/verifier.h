@@ -35,7 +35,7 @@ class Verifier {
   Status start_turn(const Catalog& catalog);
 
   Archive& archive_;
-  ShardId shard_ = kSystemShardId;  // The shard of the current or the previous turn.
+  ShardId shard_ = kSystemShardId;  // This is the shard of the current or the previous turn.
   std::optional<Turn> turn_;
   std::map<ShardId, std::string> last_sampled_names_;
 };

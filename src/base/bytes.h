@@ -1,5 +1,5 @@
-// Little-endian integers, varints and length-prefixed strings. Binary data is held in std::string
-// and std::string_view throughout.
+// This file implements little-endian integers, varints and length-prefixed strings. Binary data is
+// held in std::string and std::string_view throughout.
 #pragma once
 
 #include <algorithm>

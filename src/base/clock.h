@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
 
-// CLOCK_BOOTTIME, which keeps counting while the machine is suspended, as leases require.
+// Reads CLOCK_BOOTTIME, which keeps counting while the machine is suspended, as leases require.
 struct MonotonicClock {
   using duration = Duration;
   using rep = duration::rep;
@@ -27,7 +27,7 @@ struct MonotonicClock {
 
 using MonotonicTime = MonotonicClock::time_point;
 
-// Milliseconds since the Unix epoch.
+// This counts milliseconds since the Unix epoch.
 using UnixMilliseconds = std::int64_t;
 
 inline UnixMilliseconds get_unix_milliseconds() {

@@ -9,8 +9,8 @@ namespace keelkv {
 
 // Release 0.2 reports and stores no version, which decodes as k1.
 enum class ClusterVersion : std::uint32_t {
-  k1,  // Release 0.2.
-  k2,  // Release 0.3.
+  k1,  // This is the version of release 0.2.
+  k2,  // This is the version of release 0.3.
 };
 
 inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k2;

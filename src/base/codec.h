@@ -1,4 +1,5 @@
-// Compact binary encoding of plain structs, derived from their fields in declaration order.
+// This file implements compact binary encoding of plain structs, derived from their fields in
+// declaration order.
 //
 //   unsigned integer, enum, bool   varint          string, string_view   varint size, bytes
 //   signed integer, duration       zigzag varint   vector, map, set      varint count, elements
@@ -7,8 +8,8 @@
 //
 // A decoded string_view points into the input. Reordering, adding or removing a field changes the
 // format; appending a variant alternative does not. This encoding is therefore only for frequent
-// messages and for reading released formats. A struct that has a kSchema is instead encoded as a
-// varint size and a Protobuf message (base/protobuf.h), and can gain fields.
+// messages and for reading released formats. A struct that declares kHasSchema is instead encoded
+// as a varint size and a Protobuf message (base/protobuf.h), and can gain fields.
 //
 // A struct that has gained members since a release stored it in this encoding declares
 // `static constexpr std::size_t kReleasedFieldCount`. Only that many members are decoded.
@@ -44,7 +45,7 @@ void encode_value(ByteWriter& writer, const T& value) {
   using namespace codec_detail;
   const auto encode_field = [&writer](const auto& field) { encode_value(writer, field); };
   if constexpr (HasSchema<T>) {
-    writer.write_string(encode_protobuf(value, T::kSchema));
+    writer.write_string(ProtobufCodec<T>::encode(value));
   } else if constexpr (UnsignedInteger<T> || std::is_enum_v<T>) {
     writer.write_varint(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {
@@ -119,7 +120,11 @@ void decode_value(ByteReader& reader, T& value) {
   using namespace codec_detail;
   const auto decode_field = [&reader](auto& field) { decode_value(reader, field); };
   if constexpr (HasSchema<T>) {
-    if (!decode_protobuf(reader.read_string(), T::kSchema, value)) reader.mark_failed();
+    if (Result<T> decoded = ProtobufCodec<T>::decode(reader.read_string())) {
+      value = *std::move(decoded);
+    } else {
+      reader.mark_failed();
+    }
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(narrow_integer<std::underlying_type_t<T>>(reader, reader.read_varint()));
   } else if constexpr (UnsignedInteger<T>) {
@@ -166,16 +171,6 @@ Result<T> decode(std::string_view input) {
   T value = codec_detail::decode_new<T>(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "malformed encoding of {} bytes", input.size());
-  }
-  return value;
-}
-
-// Fails with kCorruption unless `input` is a Protobuf message of `schema` that fits into a T.
-template <typename T>
-Result<T> decode_protobuf(std::string_view input, std::string_view schema) {
-  T value{};
-  if (!decode_protobuf(input, schema, value)) {
-    return make_error(ErrorCode::kCorruption, "malformed {} of {} bytes", schema, input.size());
   }
   return value;
 }

@@ -9,7 +9,7 @@ namespace keelkv {
 
 using InjectionHandler = bool (*)(std::string_view name);
 
-// Set by test executables before they start a thread.
+// It is set by test executables before they start a thread.
 inline InjectionHandler injection_handler = nullptr;
 
 // Returns true if the test asks for the behavior that `name` stands for.

@@ -12,6 +12,8 @@ namespace {
 // No machine has this much memory, and sums of such sizes cannot overflow.
 constexpr std::uint64_t kMaxBytes = std::uint64_t{1} << 52;
 constexpr std::int64_t kEmptyProcessBytes = 32 * kMiB;
+// Stalled clients lose their buffers only after a timeout. Meanwhile, requests keep this share.
+constexpr std::int64_t kGuaranteedInputPercent = 2;
 
 }  // namespace
 
@@ -36,8 +38,19 @@ std::int64_t MemoryBudget::get_available_bytes(MemoryUse use) const {
          (use == MemoryUse::kRead ? demanded_bytes_.load() : 0);
 }
 
+bool MemoryBudget::is_exhausted(MemoryUse use) const {
+  const bool is_guaranteed =
+      use == MemoryUse::kInput && input_bytes_ <= limit_bytes_ / 100 * kGuaranteedInputPercent;
+  return !is_guaranteed && get_available_bytes(use) < 0;
+}
+
 std::int64_t MemoryBudget::get_preemptable_bytes() const {
   return get_available_bytes(MemoryUse::kWrite) + reserved_bytes_ - write_bytes_;
+}
+
+std::uint64_t MemoryBudget::get_lent_bytes() const {
+  return std::max<std::int64_t>(reserved_bytes_ - write_bytes_ - get_margin_bytes(MemoryUse::kRead),
+                                0);
 }
 
 // The data can exceed the resident memory, because it counts a shared value for each of its keys.
@@ -62,6 +75,7 @@ void MemoryBudget::forget_released_bytes(std::uint64_t byte_count) {
 void MemoryBudget::add_reserved_bytes(MemoryUse use, std::int64_t byte_count) {
   reserved_bytes_ += byte_count;
   if (use == MemoryUse::kWrite) write_bytes_ += byte_count;
+  if (use == MemoryUse::kInput) input_bytes_ += byte_count;
 }
 
 void MemoryBudget::raise_peak() {
@@ -70,15 +84,23 @@ void MemoryBudget::raise_peak() {
 
 bool MemoryReservation::try_resize(std::uint64_t size_bytes) {
   const std::uint64_t old_bytes = size_bytes_;
-  const bool needs_room = budget_ != nullptr && size_bytes > old_bytes;
+  const bool needs_space = budget_ != nullptr && size_bytes > old_bytes;
   // The first check keeps a hopeless request from exhausting the budget even for a moment.
-  if (needs_room && std::cmp_greater(size_bytes - old_bytes, budget_->get_available_bytes(use_))) {
+  if (needs_space && std::cmp_greater(size_bytes - old_bytes, budget_->get_available_bytes(use_))) {
     return false;
   }
   resize(size_bytes);
-  if (!needs_room || !budget_->is_exhausted(use_)) return true;
+  if (!needs_space || !budget_->is_exhausted(use_)) return true;
   resize(old_bytes);
   return false;
+}
+
+void MemoryReservation::set_use(MemoryUse use) {
+  if (use == use_) return;
+  const std::uint64_t size_bytes = size_bytes_;
+  resize(0);
+  use_ = use;
+  resize(size_bytes);
 }
 
 void MemoryReservation::resize(std::uint64_t size_bytes) {

@@ -31,11 +31,15 @@ class MemoryBudget {
   std::int64_t get_margin_bytes(MemoryUse use) const;
   // Returns how much more `use` may reserve. A negative result is what its holders must release.
   std::int64_t get_available_bytes(MemoryUse use) const;
-  bool is_exhausted(MemoryUse use) const { return get_available_bytes(use) < 0; }
+  bool is_exhausted(MemoryUse use) const;
   // Returns what would be available to MemoryUse::kWrite if all other uses released their memory.
   std::int64_t get_preemptable_bytes() const;
+  // Returns how much reads and client buffers must release if a large write needs it.
+  std::uint64_t get_lent_bytes() const;
   // Adds to the memory that large writes are waiting for, which MemoryUse::kRead must release.
   void add_demand(std::int64_t byte_count) { demanded_bytes_ += byte_count; }
+  // Returns whether a large write waits for lent memory, or the data has grown far into it.
+  bool needs_lent_memory() const { return demanded_bytes_ > 0 || is_exhausted(MemoryUse::kOutput); }
   std::uint64_t get_refusal_count() const { return refusal_count_; }
   void record_refusal() { ++refusal_count_; }
 
@@ -57,12 +61,13 @@ class MemoryBudget {
   std::atomic<std::int64_t> overhead_bytes_ = 0;
   std::atomic<std::int64_t> reserved_bytes_ = 0;
   std::atomic<std::int64_t> write_bytes_ = 0;  // This part of `reserved_bytes_` is for kWrite.
+  std::atomic<std::int64_t> input_bytes_ = 0;  // This part is for kInput.
   std::atomic<std::int64_t> demanded_bytes_ = 0;
   std::atomic<std::int64_t> peak_reserved_bytes_ = 0;
   std::atomic<std::uint64_t> refusal_count_ = 0;
 };
 
-// One holder's part of a MemoryBudget. It belongs to one thread at a time.
+// Represents one holder's part of a MemoryBudget. It belongs to one thread at a time.
 class MemoryReservation {
  public:
   // `budget` must outlive the reservation. If it is null, every size is granted.
@@ -73,6 +78,7 @@ class MemoryReservation {
 
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   MemoryUse get_use() const { return use_; }
+  void set_use(MemoryUse use);
   // Returns false, and keeps the old size, if growing to `size_bytes` would exhaust the budget.
   [[nodiscard]] bool try_resize(std::uint64_t size_bytes);
   // Sets the size even if that exhausts the budget, for memory that is already allocated.
@@ -83,7 +89,7 @@ class MemoryReservation {
 
  private:
   MemoryBudget* const budget_;
-  const MemoryUse use_;
+  MemoryUse use_;
   std::uint64_t size_bytes_ = 0;
 };
 

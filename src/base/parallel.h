@@ -3,10 +3,14 @@
 
 #include <algorithm>
 #include <atomic>
-#include <deque>
+#include <condition_variable>
 #include <functional>
 #include <future>
+#include <mutex>
+#include <optional>
 #include <string>
+#include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -39,25 +43,50 @@ class ReadAhead {
  public:
   using Read = std::function<Result<std::string>(std::size_t index)>;
 
+  // With a `window` of 0, take_next() calls `read` itself.
   ReadAhead(std::size_t count, std::size_t window, Read read)
-      : count_(count), window_(window), read_(std::move(read)) {}
+      : count_(count), read_(std::move(read)), readers_(std::min(count, window)) {
+    for (std::size_t index = 0; index < readers_.size(); ++index) {
+      readers_[index].thread = std::jthread(
+          [this, index](const std::stop_token& stop_token) { run_reader(index, stop_token); });
+    }
+  }
 
   // Precondition: called at most `count` times.
   Result<std::string> take_next() {
-    while (reads_.size() < window_ && next_index_ < count_) {
-      reads_.push_back(std::async(std::launch::async, std::cref(read_), next_index_++));
-    }
-    Result<std::string> bytes = reads_.front().get();
-    reads_.pop_front();
-    return bytes;
+    if (readers_.empty()) return read_(next_index_++);
+    Reader& reader = readers_[next_index_++ % readers_.size()];
+    std::unique_lock lock(reader.mutex);
+    reader.changed.wait(lock, [&] { return reader.result.has_value(); });
+    reader.changed.notify_one();
+    return *std::exchange(reader.result, std::nullopt);
   }
 
  private:
+  // The readers take the indexes in turn.
+  struct Reader {
+    std::mutex mutex;
+    std::condition_variable_any changed;
+    std::optional<Result<std::string>> result;
+    std::jthread thread;
+  };
+
+  void run_reader(std::size_t first_index, const std::stop_token& stop_token) {
+    Reader& reader = readers_[first_index];
+    for (std::size_t index = first_index; index < count_; index += readers_.size()) {
+      Result<std::string> result = read_(index);
+      std::unique_lock lock(reader.mutex);
+      reader.result = std::move(result);
+      reader.changed.notify_one();
+      if (!reader.changed.wait(lock, stop_token, [&] { return !reader.result.has_value(); }))
+        return;
+    }
+  }
+
   const std::size_t count_;
-  const std::size_t window_;
   const Read read_;
   std::size_t next_index_ = 0;
-  std::deque<std::future<Result<std::string>>> reads_;
+  std::vector<Reader> readers_;
 };
 
 }  // namespace keelkv

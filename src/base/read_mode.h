@@ -4,8 +4,8 @@
 
 namespace keelkv {
 
-// How a leader proves that no other leader had served when a read arrived. journal/read-modes.md
-// compares the modes.
+// Describes how a leader proves that no other leader had served when a read arrived.
+// journal/read-modes.md compares the modes.
 enum class ReadMode : std::uint8_t {
   // The lease must hold on two machines' clocks. Costs a round trip inside the site.
   kConfirmed,

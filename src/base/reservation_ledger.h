@@ -12,7 +12,7 @@ namespace keelkv {
 
 // Creates, extends, renews or ends one reservation.
 struct ReservationRequest {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReservationRequest";
+  static constexpr bool kHasSchema = true;
   enum class Action : std::uint8_t { kHold, kAbort, kCommit };
 
   std::uint64_t id = 0;             // This is random.

@@ -1,4 +1,4 @@
-// Recoverable errors. Invariant violations use KEELKV_CHECK instead.
+// This file defines recoverable errors. Invariant violations use KEELKV_CHECK instead.
 #pragma once
 
 #include <fmt/format.h>

@@ -26,7 +26,8 @@ using SlotSet = std::bitset<kSlotCount>;
 // Returns the text between the braces, unless `key` has no hash tag.
 std::optional<std::string_view> find_hash_tag(std::string_view key);
 
-// CRC16 (XMODEM) of the key's hash tag, or of the whole key if it has none, modulo kSlotCount.
+// Returns the CRC16 (XMODEM) of the key's hash tag, or of the whole key if it has none, modulo
+// kSlotCount.
 Slot get_key_slot(std::string_view key);
 
 SlotSet make_slot_set(const std::vector<SlotRange>& ranges);

@@ -4,7 +4,7 @@
 
 namespace keelkv {
 
-// How short of disk space a log node is, or the majority of a log's members.
+// Describes how short of disk space a log node is, or the majority of a log's members.
 enum class SpaceLevel : std::uint8_t {
   kAvailable,
   kLow,        // Little more is free than the next snapshot needs. The data must not grow.

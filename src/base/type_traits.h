@@ -1,4 +1,5 @@
-// The type classification that the two encodings, base/codec.h and base/protobuf.h, share.
+// This file defines the type classification that the two encodings, base/codec.h and
+// base/protobuf.h, share.
 #pragma once
 
 #include <tuple>

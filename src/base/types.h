@@ -1,4 +1,4 @@
-// Identifiers that every layer shares.
+// This file defines identifiers that every layer shares.
 #pragma once
 
 #include <cstdint>
@@ -7,10 +7,11 @@
 
 namespace keelkv {
 
-// Log sequence number: the 1-based index of a record in one shard's log. 0 precedes all records.
+// This is the log sequence number: the 1-based index of a record in one shard's log. 0 precedes all
+// records.
 using Lsn = TaggedInteger<struct LsnTag>;
 
-// Term of one primary of a shard. 0 precedes the first election.
+// This is the term of one primary of a shard. 0 precedes the first election.
 using Epoch = TaggedInteger<struct EpochTag>;
 
 using ShardId = std::uint32_t;
@@ -18,7 +19,7 @@ using ShardId = std::uint32_t;
 // Processes with the same MachineId read the same clocks. 0 stands for an unknown machine.
 using MachineId = std::uint64_t;
 
-// The hidden shard that stores the cluster map and the users.
+// This is the hidden shard that stores the cluster map and the users.
 inline constexpr ShardId kSystemShardId = 0xFFFF'FFFF;
 
 inline constexpr std::uint64_t kKiB = 1024;

@@ -11,9 +11,9 @@
 
 namespace keelkv::bench {
 
-// One report interval.
+// Represents one report interval.
 struct Sample {
-  // The end of the interval.
+  // This is the end of the interval.
   UnixMilliseconds time = 0;
   Duration duration{};
   std::uint64_t read_count = 0;
@@ -25,9 +25,9 @@ struct Sample {
 };
 
 struct PhaseResult {
-  // 0 for a closed loop.
+  // It is 0 for a closed loop.
   double offered_rate = 0;
-  // The measured period, which excludes the warm-up.
+  // This is the measured period, which excludes the warm-up.
   UnixMilliseconds start_time = 0;
   Duration duration{};
   Duration generator_cpu_time{};

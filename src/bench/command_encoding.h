@@ -11,7 +11,7 @@
 
 namespace keelkv::bench {
 
-// An argument that Dataset::write_value() generates directly into the output.
+// Represents an argument that Dataset::write_value() generates directly into the output.
 struct GeneratedValue {
   const Dataset& dataset;
   const Request& request;

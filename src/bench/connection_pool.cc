@@ -1,16 +1,14 @@
 #include "bench/connection_pool.h"
 
+#include "bench/command_encoding.h"
 #include "bench/topology.h"
-#include "io/stream.h"
-#include "resp/reply_parser.h"
+#include "client/channel.h"
 
 namespace keelkv::bench {
 namespace {
 
 constexpr Duration kBackOffDuration = 10ms;
 constexpr Duration kUnresponsiveDuration = 50ms;
-constexpr std::string_view kWaitAofCommand =
-    "*4\r\n$7\r\nWAITAOF\r\n$1\r\n1\r\n$1\r\n1\r\n$1\r\n0\r\n";
 
 }  // namespace
 
@@ -25,15 +23,15 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   }
 
   void send_request(Request request, MonotonicTime now) {
-    if (!stream_) open();
+    if (!channel_) open();
     if (requests_.empty()) progress_time_ = now;
-    std::string& output = stream_->get_output();
+    std::string& output = channel_->get_stream().get_output();
     request.operation->encode(pool_.dataset_, request, output);
     request.reply_count = request.operation->command_count;
     request.is_behind_write = pending_write_count_ > 0;
     if (request.operation->is_write()) ++pending_write_count_;
     if (request.waits_for_aof) {
-      output.append(kWaitAofCommand);
+      append_command(output, "WAITAOF", "1", "1", "0");
       ++request.reply_count;
     }
     requests_.push_back(request);
@@ -41,8 +39,8 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   }
 
   void close(MonotonicTime now) {
-    const bool has_sent = stream_->get_total_sent_bytes() > 0;
-    stream_.reset();
+    const bool has_sent = channel_->get_stream().get_total_sent_bytes() > 0;
+    channel_.reset();
     // The back-off also keeps the listener's retries out of requests_ during the loop.
     pool_.back_off(now);
     pool_.waiting_since_ = MonotonicTime::min();
@@ -53,63 +51,41 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   }
 
  private:
-  // How much of the first request's replies has arrived.
-  struct Progress {
-    resp::ReplyFramer framer;
-    std::size_t reply_count = 0;
-    std::size_t byte_count = 0;
-    std::optional<std::size_t> error_offset;
-  };
-
   void open() {
-    progress_ = {};
-    expects_authentication_reply_ =
-        client::open_stream(stream_, pool_.loop_, pool_.endpoint_, *this,
-                            make_connection_options(pool_.endpoint_, pool_.options_)) > 0;
+    channel_.emplace(pool_.loop_, pool_.endpoint_, static_cast<io::StreamHandler&>(*this),
+                     make_connection_options(pool_.endpoint_, pool_.options_));
+    handshake_reply_count_ = channel_->get_handshake_reply_count();
   }
 
   std::size_t handle_input(std::string_view input) override {
     const MonotonicTime now = MonotonicClock::now();
     std::string_view rest = input;
-    while (progress_.byte_count < rest.size()) {
-      const resp::ParseResult result =
-          progress_.framer.find_reply_end(rest.substr(progress_.byte_count));
-      if (result.status == resp::ParseStatus::kIncomplete) break;
-      if (result.status == resp::ParseStatus::kError ||
-          (requests_.empty() && !expects_authentication_reply_)) {
+    while (!rest.empty()) {
+      std::size_t reply_count = handshake_reply_count_;
+      if (reply_count == 0 && !requests_.empty()) reply_count = requests_.front().reply_count;
+      const client::Channel::Replies replies = channel_->take_replies(rest, reply_count);
+      if (replies.status == resp::ParseStatus::kIncomplete) break;
+      // The input is malformed, or answers no request.
+      if (replies.bytes.empty()) {
         close(now);
         break;
       }
       // A failed AUTH shows as NOAUTH errors of the requests that follow.
-      if (std::exchange(expects_authentication_reply_, false)) {
-        rest.remove_prefix(result.byte_count);
-        continue;
-      }
-      if (rest[progress_.byte_count] == '-' && !progress_.error_offset) {
-        progress_.error_offset = progress_.byte_count;
-      }
-      progress_.byte_count += result.byte_count;
-      if (++progress_.reply_count == requests_.front().reply_count) {
-        const std::string_view replies = rest.substr(0, progress_.byte_count);
-        rest.remove_prefix(replies.size());
-        finish_request(replies, now);
-      }
+      if (std::exchange(handshake_reply_count_, 0) == 0) finish_request(replies, now);
     }
     return input.size() - rest.size();
   }
 
   void handle_close(const Error&) override { close(MonotonicClock::now()); }
 
-  void finish_request(std::string_view replies, MonotonicTime now) {
-    const std::optional<std::size_t> error_offset = std::exchange(progress_, {}).error_offset;
+  void finish_request(const client::Channel::Replies& replies, MonotonicTime now) {
     const Request request = take_request();
     progress_time_ = now;
-    if (error_offset) [[unlikely]] {
-      const std::string_view error = replies.substr(*error_offset + 1);
-      pool_.listener_.handle_error(pool_, request, error.substr(0, error.find('\r')), now);
+    if (replies.first_error) [[unlikely]] {
+      pool_.listener_.handle_error(pool_, request, *replies.first_error, now);
     } else {
       pool_.waiting_since_ = pool_.in_flight_count_ > 0 ? now : MonotonicTime::max();
-      pool_.listener_.handle_reply(request, replies, now);
+      pool_.listener_.handle_reply(request, replies.bytes, now);
     }
   }
 
@@ -123,12 +99,11 @@ class ConnectionPool::Connection final : private io::StreamHandler {
   }
 
   ConnectionPool& pool_;
-  std::optional<io::Stream> stream_;
+  std::optional<client::Channel> channel_;
   std::deque<Request> requests_;
-  Progress progress_;
   MonotonicTime progress_time_;
   std::size_t pending_write_count_ = 0;
-  bool expects_authentication_reply_ = false;
+  std::size_t handshake_reply_count_ = 0;
 };
 
 ConnectionPool::ConnectionPool(io::EventLoop& loop, io::Endpoint endpoint, const Options& options,

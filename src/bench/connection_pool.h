@@ -35,7 +35,8 @@ struct PoolLimits {
   bool operator==(const PoolLimits&) const = default;
 };
 
-// One thread's connections to one server. Requests wait in a queue while every connection is full.
+// Represents one thread's connections to one server. Requests wait in a queue while every
+// connection is full.
 class ConnectionPool {
  public:
   ConnectionPool(io::EventLoop& loop, io::Endpoint endpoint, const Options& options,
@@ -55,8 +56,8 @@ class ConnectionPool {
   // Sends nothing for a moment, after the server refused a request.
   void back_off(MonotonicTime now);
 
-  // Whether a request is pending, and this server has sent no successful reply for a while or since
-  // a connection to it was lost.
+  // Returns whether a request is pending, and this server has sent no successful reply for a while
+  // or since a connection to it was lost.
   bool is_unresponsive(MonotonicTime now) const;
 
   // Closes the connections that have sent a request before `time` and have no reply to it yet.
@@ -77,7 +78,7 @@ class ConnectionPool {
   PoolListener& listener_;
   PoolLimits limits_;
   std::vector<std::unique_ptr<Connection>> connections_;
-  // The connections with room in their pipeline. New requests go to the first.
+  // These are the connections with room in their pipeline. New requests go to the first.
   std::deque<Connection*> available_;
   bool has_used_first_available_ = false;
   std::deque<Request> queue_;

@@ -27,7 +27,8 @@ constexpr std::array kInventorySizes{SizeClass{9000, 10, 40}, SizeClass{980, 40,
 constexpr std::array kMatchBytes{SizeClass{9900, 300, 2 * kKiB}, SizeClass{95, 2 * kKiB, 32 * kKiB},
                                  SizeClass{5, 32 * kKiB, 256 * kKiB}};
 
-// Independent of the seed, so that runs with different seeds do the same amount of work.
+// The result is independent of the seed, so that runs with different seeds do the same amount of
+// work.
 template <std::size_t kClassCount>
 std::uint32_t choose_size(const std::array<SizeClass, kClassCount>& classes, Item item) {
   RandomGenerator random(std::uint64_t{classes.back().max_size} << 32 | item);
@@ -107,7 +108,8 @@ std::size_t Dataset::get_match_bytes(Item item) const { return choose_size(kMatc
 void Dataset::write_value(Item item, Version version, std::size_t size, char* output) const {
   std::string_view(Name().append_hex(version, kMinValueBytes)).copy(output, kMinValueBytes);
   RandomGenerator random(hash_item(item, version));
-  // Printable characters with six random bits each, so compression gains at most a quarter.
+  // The values consist of printable characters with six random bits each, so compression gains at
+  // most a quarter.
   const auto generate_characters = [&random] {
     return (random.generate_word() & 0x3F3F3F3F3F3F3F3F) + 0x3030303030303030;
   };

@@ -21,7 +21,7 @@ using Item = std::uint32_t;
 // Counts the writes to one value. The loaded data has version 0.
 using Version = std::uint32_t;
 
-// A key, member or field name, built without allocation.
+// Represents a key, member or field name, built without allocation.
 class Name {
  public:
   Name& append(std::string_view text);
@@ -35,7 +35,7 @@ class Name {
 
 std::optional<std::uint32_t> parse_hex(std::string_view text);
 
-// Immutable, so threads share it.
+// It is immutable, so threads share it.
 class Dataset {
  public:
   static constexpr std::uint32_t kPlayersPerMatch = 8;
@@ -79,7 +79,8 @@ class Dataset {
 
   std::uint32_t get_leaderboard(Item item) const;
   std::uint32_t get_member_count(Item item) const { return member_counts_[get_leaderboard(item)]; }
-  // The first item of `item`'s leaderboard, which determines that leaderboard's key and slot.
+  // Returns the first item of `item`'s leaderboard, which determines that leaderboard's key and
+  // slot.
   Item get_first_member(Item item) const { return first_members_[get_leaderboard(item)]; }
   // Returns a name of 12 bytes.
   static Name make_member(Item item);
@@ -93,7 +94,7 @@ class Dataset {
 
   DatasetOptions options_;
   RecordGenerator records_{options_};
-  // For each slot, a hash tag such as {a0Z}.
+  // Each slot has a hash tag such as {a0Z}.
   std::vector<std::string> hash_tags_;
   std::vector<Item> first_members_;
   std::vector<std::uint32_t> member_counts_;

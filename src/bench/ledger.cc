@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::size_t kGameFieldCount = std::to_underlying(Field::kScore) + 1;
 
-// The first line of a state file. The entries follow in binary, then the unknown stores as text.
+// Returns the first line of a state file. The entries follow in binary, then the unknown stores as
+// text.
 std::string format_header(const DatasetOptions& options) {
   return fmt::format(
       "keelkv-bench-state 1 workload={} seed={} items={} leaderboards={} bytes={} slots={}-{}{}",

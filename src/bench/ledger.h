@@ -44,14 +44,15 @@ class Ledger {
   bool is_any_write_pending(Item item) const;
   void prefetch_item(Item item) const { __builtin_prefetch(&entries_[get_index({item})]); }
 
-  // The oldest version that a read sent now may return.
+  // Returns the oldest version that a read sent now may return.
   Version get_min_version(ValueId id) const { return entries_[get_index(id)].confirmed_version; }
 
   // Returns the version to store. Precondition: !is_write_pending(id).
   Version begin_write(ValueId id, WriteKind kind);
   void finish_write(ValueId id, WriteKind kind, Outcome outcome);
 
-  // Return whether a read, sent when get_min_version() was `min_version`, may have this result.
+  // These return whether a read, sent when get_min_version() was `min_version`, may have this
+  // result.
   bool check_version(ValueId id, Version min_version, std::optional<Version> version);
   bool check_counter(ValueId id, Version min_version, std::optional<std::int64_t> count) const;
 
@@ -61,7 +62,8 @@ class Ledger {
 
  private:
   struct Entry {
-    // The newest version that was acknowledged or read. For a counter, the acknowledged count.
+    // This is the newest version that was acknowledged or read. For a counter, it is the
+    // acknowledged count.
     Version confirmed_version = 0;
     Version sent_version : 31 = 0;
     Version is_pending : 1 = 0;
@@ -75,7 +77,8 @@ class Ledger {
   const std::size_t fields_per_item_;
   std::vector<Entry> entries_;
   std::mutex mutex_;
-  // (entry index, version) of stores that may take effect at any later time. Guarded by mutex_.
+  // (entry index, version) of stores that may take effect at any later time. It is guarded by
+  // mutex_.
   std::set<std::pair<std::uint64_t, Version>> unknown_stores_;
 };
 

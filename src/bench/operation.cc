@@ -13,7 +13,7 @@
 namespace keelkv::bench {
 namespace {
 
-// Longer than any run, so a missing key is always a wrong answer.
+// This is longer than any run, so a missing key is always a wrong answer.
 constexpr std::string_view kTtlSeconds = "604800";
 constexpr std::string_view kInventoryFieldPrefix = "item";
 constexpr std::uint32_t kVersionedInventoryFieldCount = 3;
@@ -44,7 +44,7 @@ bool check_any_count(const Dataset&, Ledger&, const Request&, std::string_view r
   return ReplyReader(replies).read_integer() >= 0;
 }
 
-// Strings. Each kind gives the key and the size of an item's string.
+// These operations use strings. Each kind gives the key and the size of an item's string.
 
 struct PlainString {
   static Name make_key(const Dataset& dataset, Item item) { return dataset.make_short_key(item); }
@@ -54,7 +54,7 @@ struct PlainString {
   static bool has_ttl(const Dataset& dataset) { return dataset.get_options().has_ttl; }
 };
 
-struct Session {
+struct SessionString {
   static Name make_key(const Dataset& dataset, Item item) {
     return dataset.make_key("session:", item);
   }
@@ -100,10 +100,11 @@ bool check_get(const Dataset& dataset, Ledger& ledger, const Request& request,
 }
 
 void encode_refresh_session(const Dataset& dataset, const Request& request, std::string& output) {
-  append_command(output, "EXPIRE", Session::make_key(dataset, request.value.item), kTtlSeconds);
+  append_command(output, "EXPIRE", SessionString::make_key(dataset, request.value.item),
+                 kTtlSeconds);
 }
 
-// Inventories.
+// These operations use inventories.
 
 Name make_inventory_key(const Dataset& dataset, const Request& request) {
   return dataset.make_key("inventory:", request.value.item);
@@ -194,7 +195,7 @@ void encode_set_loadout(const Dataset& dataset, const Request& request, std::str
   append_command(output, "HSET", make_inventory_key(dataset, request), "loadout", request.version);
 }
 
-// Match settlement.
+// These operations settle a match.
 
 std::string compute_sha1_hex(std::string_view text) {
   std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
@@ -226,7 +227,7 @@ bool check_settlement_transaction(const Dataset&, Ledger&, const Request&,
   return replies.starts_with("+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:0\r\n+OK\r\n");
 }
 
-// Leaderboards.
+// These operations use leaderboards.
 
 Name make_leaderboard_key(const Dataset& dataset, const Request& request) {
   return dataset.make_key("leaderboard:", dataset.get_first_member(request.value.item));
@@ -303,7 +304,7 @@ bool check_page(const Dataset& dataset, Ledger&, const Request& request, std::st
   return true;
 }
 
-// The operations.
+// These are the operations.
 
 constexpr Operation kSetString{.name = "set",
                                .write_kind = WriteKind::kStore,
@@ -314,14 +315,14 @@ constexpr Operation kGetString{
 
 constexpr Operation kCreateSession{.name = "create_session",
                                    .write_kind = WriteKind::kStore,
-                                   .encode = encode_set<Session>,
+                                   .encode = encode_set<SessionString>,
                                    .check = check_ok};
 constexpr Operation kRefreshSession{.name = "refresh_session",
                                     .write_kind = WriteKind::kRefresh,
                                     .encode = encode_refresh_session,
                                     .check = check_integer<1>};
 constexpr Operation kReadSession{
-    .name = "read_session", .encode = encode_get<Session>, .check = check_get<Session>};
+    .name = "read_session", .encode = encode_get<SessionString>, .check = check_get<SessionString>};
 
 constexpr Operation kLoadInventory{.name = "load_inventory",
                                    .write_kind = WriteKind::kStore,

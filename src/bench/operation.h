@@ -19,17 +19,17 @@ struct Request {
   // Latency counts from this time, not from the time of sending.
   MonotonicTime intended_time;
   ValueId value;
-  // For a store, the version written. Otherwise the oldest version that the reply may show.
+  // A store writes this version. For other requests, it is the oldest that the reply may show.
   Version version = 0;
   // Selects the inventory field or the leaderboard page.
   std::uint32_t random_detail = 0;
   Slot slot = 0;
   std::uint8_t reply_count = 0;
-  // A read of a key that is being written.
+  // This is a read of a key that is being written.
   bool is_hot = false;
   bool is_behind_write = false;
   bool waits_for_aof = false;
-  // Set after a NOSCRIPT error.
+  // It is set after a NOSCRIPT error.
   bool sends_script_body = false;
 };
 
@@ -50,7 +50,7 @@ struct Operation {
 
 struct WeightedOperation {
   const Operation* operation;
-  // Relative to the other reads, or to the other writes.
+  // The weight is relative to the other reads, or to the other writes.
   double weight;
 };
 

@@ -26,7 +26,7 @@ struct DatasetOptions {
   std::uint32_t item_count = 100'000;
   std::uint32_t leaderboard_count = 64;
   SlotRange slots{0, kSlotCount - 1};  // The items are spread over these.
-  // Only for WorkloadKind::kStrings.
+  // Only WorkloadKind::kStrings uses it.
   std::uint32_t value_bytes = 100;
   bool has_ttl = false;
   // Gives each thread items in every shard, instead of one range of slots.
@@ -68,10 +68,15 @@ struct Options {
   std::vector<double> rates = {0};
   // Arrival times are rounded up to a multiple of this, as for a client that batches requests.
   Duration arrival_interval{};
+  double load_rate = 0;  // The load sends at most this many writes per second. 0 is no limit.
   Duration warmup = 1s;
   Duration duration = 10s;
   std::optional<std::uint64_t> request_limit;
   Duration request_timeout = 5s;
+  // If this is false, a refusal such as CLUSTERDOWN ends a measured request, and delays no other.
+  bool retries_refusals = true;
+  // If this is false, a MOVED changes only the slot that it names.
+  bool reloads_slot_map = true;
   Duration report_interval = 1s;
   // Follows each measured write with WAITAOF 1 1 0, the closest that Valkey comes to durability.
   bool waits_for_aof = false;

@@ -41,7 +41,7 @@ constexpr std::size_t kCounterBytes = 20;
 constexpr std::size_t kMemberBytes = 24;
 constexpr std::size_t kIndexDigitCount = 3;
 
-// One key of one player.
+// Represents one key of one player.
 class KeyContents {
  public:
   KeyContents(const Dataset& dataset, const Request& request, std::size_t key_index)

@@ -4,7 +4,8 @@
 
 namespace keelkv::bench {
 
-// SplitMix64. Its state is one word, so seeding it for each generated value costs nothing.
+// Implements SplitMix64. Its state is one word, so seeding it for each generated value costs
+// nothing.
 class RandomGenerator {
  public:
   explicit RandomGenerator(std::uint64_t seed) : state_(seed) {}
@@ -16,10 +17,10 @@ class RandomGenerator {
     return word ^ (word >> 31);
   }
 
-  // Uniform in [0, 1).
+  // The result is uniform in [0, 1).
   double generate_fraction() { return static_cast<double>(generate_word() >> 11) * 0x1p-53; }
 
-  // Uniform in [0, end).
+  // The result is uniform in [0, end).
   std::uint32_t generate_below(std::uint32_t end) { return ((generate_word() >> 32) * end) >> 32; }
 
  private:

@@ -7,7 +7,7 @@
 
 namespace keelkv::bench {
 
-// One line, without its line feed.
+// Returns one line, without its line feed.
 std::string format_progress(PhaseKind kind, Duration elapsed, const Sample& sample);
 
 std::string format_text_report(const Options& options, const BenchmarkResult& result);

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kCheckInterval = 10ms;
 // While a primary does not answer, each check asks one server for the slot map.
 constexpr Duration kFailoverCheckInterval = 2500us;
+// Each query has its own handshake, and more of them would keep the servers unresponsive.
+constexpr Duration kTlsQueryInterval = 100ms;
 // These promise that the command was not executed, and that it may succeed later.
 constexpr auto kRetryCodes = std::to_array<std::string_view>(
     {"ASK", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS"});
@@ -29,12 +31,12 @@ Router::Router(io::EventLoop& loop, const Options& options, const Dataset& datas
       dataset_(dataset),
       listener_(listener),
       pools_by_slot_(kSlotCount, &get_pool(topology.front().endpoints.front())),
-      known_endpoints_(options.seed_endpoints),
+      known_addresss_(options.seed_endpoints),
       random_(generate_random_integer()),
       flush_hook_(loop, [this] { flush_pools(); }),
       check_timer_(loop, [this] { check_pools(); }) {
   for (const auto& [slots, endpoints] : topology) assign_slots(slots, endpoints.front());
-  add_known_endpoints(topology);
+  add_known_addresss(topology);
   check_timer_.start_after(kCheckInterval);
 }
 
@@ -60,7 +62,10 @@ void Router::handle_error(ConnectionPool& pool, const Request& request, std::str
     Request with_script = request;
     with_script.sends_script_body = true;
     retry_request(with_script, code, now);
-  } else if (is_one_of(code, kRetryCodes)) {
+  } else if (is_one_of(code, kRetryCodes) || (code == "OOM" && policy_.retries_oom)) {
+    if (!policy_.retries_refusals) {
+      return listener_.handle_failure(request, Outcome::kNotExecuted, code);
+    }
     pool.back_off(now);
     retry_request(request, code, now);
   } else if (code == "UNCERTAIN") {
@@ -86,12 +91,12 @@ ConnectionPool& Router::get_pool(const io::Endpoint& endpoint) {
   return *pool;
 }
 
-void Router::add_known_endpoints(const Topology& topology) {
-  std::set<io::Endpoint> endpoints(known_endpoints_.begin(), known_endpoints_.end());
+void Router::add_known_addresss(const Topology& topology) {
+  std::set<io::Endpoint> endpoints(known_addresss_.begin(), known_addresss_.end());
   for (const SlotOwners& owners : topology) {
     endpoints.insert(owners.endpoints.begin(), owners.endpoints.end());
   }
-  known_endpoints_.assign(endpoints.begin(), endpoints.end());
+  known_addresss_.assign(endpoints.begin(), endpoints.end());
 }
 
 void Router::follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error) {
@@ -99,10 +104,10 @@ void Router::follow_redirect(ConnectionPool& pool, Slot slot, std::string_view e
   // A late redirect from an earlier owner must not undo a newer one.
   if (!endpoint || pools_by_slot_[slot] != &pool) return;
   pools_by_slot_[slot] = &get_pool(*endpoint);
-  redirect_target_ = *endpoint;
+  if (options_.reloads_slot_map) redirect_target_ = *endpoint;
 }
 
-// Stock clients also reload the slot map after a redirect, and so leave a node before it exits.
+// Stock clients also reload the slot map after a redirect.
 void Router::query_slots_of_target(const io::Endpoint& target) {
   queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
       loop_, target, options_, [this, target](const Result<Topology>& topology) {
@@ -151,16 +156,20 @@ void Router::check_pools() {
       listener_.handle_failure(queue.front(), Outcome::kNotExecuted, "timeout before sending");
     }
     pool->close_stalled_connections(now - options_.request_timeout, now);
-    has_unresponsive_pool |= pool->is_unresponsive(now);
+    // A load without retries is meant to overload the servers, so it expects late replies.
+    has_unresponsive_pool |= policy_.retries_refusals && pool->is_unresponsive(now);
   }
-  if (has_unresponsive_pool) query_topology();
+  if (has_unresponsive_pool && now >= next_query_time_) {
+    query_topology();
+    if (options_.connection.tls) next_query_time_ = now + kTlsQueryInterval;
+  }
   if (const auto target = std::exchange(redirect_target_, {})) query_slots_of_target(*target);
   check_timer_.start_after(has_unresponsive_pool ? kFailoverCheckInterval : kCheckInterval);
   flush_hook_.schedule();
 }
 
 void Router::query_topology() {
-  const io::Endpoint& endpoint = known_endpoints_[random_.generate_below(known_endpoints_.size())];
+  const io::Endpoint& endpoint = known_addresss_[random_.generate_below(known_addresss_.size())];
   queries_[query_count_++ % kMaxQueryCount] = std::make_unique<TopologyQuery>(
       loop_, endpoint, options_, [this](const Result<Topology>& topology) {
         if (topology) replace_unresponsive_primaries(*topology);
@@ -180,7 +189,7 @@ void Router::replace_unresponsive_primaries(const Topology& topology) {
     }
   }
   for (ConnectionPool* pool : replaced_pools) reroute_queue(*pool, now);
-  if (!replaced_pools.empty()) add_known_endpoints(topology);
+  if (!replaced_pools.empty()) add_known_addresss(topology);
 }
 
 void Router::reroute_queue(ConnectionPool& pool, MonotonicTime now) {

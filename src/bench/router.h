@@ -27,6 +27,8 @@ struct RetryPolicy {
   Duration timeout{};
   // Otherwise a write is sent again only if it was certainly not executed.
   bool are_writes_idempotent = false;
+  bool retries_refusals = true;
+  bool retries_oom = false;  // A full log disk refuses writes only until the next snapshot.
 };
 
 // One thread's Redis Cluster client. It follows MOVED, and asks other servers for the slot map
@@ -54,7 +56,7 @@ class Router final : private PoolListener {
   void handle_loss(const Request& request, Outcome outcome, MonotonicTime now) override;
 
   ConnectionPool& get_pool(const io::Endpoint& endpoint);
-  void add_known_endpoints(const Topology& topology);
+  void add_known_addresss(const Topology& topology);
   void follow_redirect(ConnectionPool& pool, Slot slot, std::string_view error);
   void retry_request(const Request& request, std::string_view code, MonotonicTime now);
   void fail_or_retry(const Request& request, Outcome outcome, std::string_view code,
@@ -75,10 +77,11 @@ class Router final : private PoolListener {
   RetryPolicy policy_;
   std::map<io::Endpoint, std::unique_ptr<ConnectionPool>> pools_;
   std::vector<ConnectionPool*> pools_by_slot_;
-  std::vector<io::Endpoint> known_endpoints_;
+  std::vector<io::Endpoint> known_addresss_;
   std::array<std::unique_ptr<TopologyQuery>, kMaxQueryCount> queries_;
   std::size_t query_count_ = 0;
-  std::optional<io::Endpoint> redirect_target_;  // The latest one since the last check.
+  std::optional<io::Endpoint> redirect_target_;  // This is the latest one since the last check.
+  MonotonicTime next_query_time_;
   RandomGenerator random_;
   io::IterationHook flush_hook_;
   io::Timer check_timer_;

@@ -10,7 +10,7 @@
 
 namespace keelkv::bench {
 
-// What happened during some period. The histograms hold nanoseconds.
+// Holds what happened during some period. The histograms hold nanoseconds.
 struct Statistics {
   static constexpr std::size_t kMaxExampleCount = 10;
   static constexpr std::size_t kMaxErrorKindCount = 20;
@@ -21,12 +21,12 @@ struct Statistics {
   // The reads that were not behind a write on their connection, by whether the key was hot.
   Histogram clean_read_latency;
   Histogram hot_read_latency;
-  // From the intended time until the generator created the request.
+  // The lag is the time from when a request was due until the generator created it.
   Histogram generator_lag;
 
   std::uint64_t retry_count = 0;
   std::uint64_t error_count = 0;
-  // The errors that leave a write's outcome unknown.
+  // These are the errors that leave a write's outcome unknown.
   std::uint64_t unknown_write_count = 0;
   std::map<std::string, std::uint64_t> error_counts_by_cause;
   std::uint64_t wrong_answer_count = 0;

@@ -7,15 +7,23 @@
 namespace keelkv::bench {
 namespace {
 
-// Per shard, while loading and auditing.
+// These limits apply to each shard during loading and auditing.
 constexpr PoolLimits kScanLimits{.connection_count = 2, .pipeline_depth = 256};
 constexpr Duration kScanTimeout = 120s;
+// A limited load that has been held up makes up for no more than this.
+constexpr Duration kMaxLoadBurstDuration = 1s;
+constexpr Duration kLoadBatchInterval = 10ms;
 // An open loop counts arrivals beyond this many pending requests as errors.
 constexpr std::uint64_t kMaxPendingRequestCount = 2'000'000;
 // A generator that has fallen behind still reads replies between its batches.
 constexpr int kMaxRequestsPerIteration = 4096;
 // Keeps the generator's own wake-ups out of the measured latencies.
 constexpr Duration kPinnedPollDuration = 5ms;
+
+MonotonicTime round_up(MonotonicTime time, Duration interval) {
+  if (interval == Duration::zero()) return time;
+  return time + interval - time.time_since_epoch() % interval;
+}
 
 }  // namespace
 
@@ -90,12 +98,15 @@ void Worker::begin_phase(const Phase& phase) {
     limits.connection_count = std::max<std::uint32_t>(
         1, options_.connection_count / options_.thread_count / own_shard_count_);
     limits.pipeline_depth = options_.pipeline_depth;
-    configure_routers(limits, {.timeout = options_.request_timeout});
+    configure_routers(limits, {.timeout = options_.request_timeout,
+                               .retries_refusals = options_.retries_refusals});
   } else {
     const Workload workload = get_workload(options_.dataset.workload);
     generator_.start_scan(phase.kind == PhaseKind::kLoad ? workload.load_operations
                                                          : workload.audit_operations);
-    configure_routers(limits, {.timeout = kScanTimeout, .are_writes_idempotent = true});
+    configure_routers(limits, {.timeout = std::max(kScanTimeout, options_.request_timeout),
+                               .are_writes_idempotent = true,
+                               .retries_oom = options_.load_rate > 0});
   }
   phase_ = phase;
   closed_loop_pending_count_ = own_shard_count_ * limits.connection_count * limits.pipeline_depth;
@@ -125,7 +136,16 @@ void Worker::generate_requests() {
 }
 
 void Worker::generate_closed_loop_requests(MonotonicTime now) {
-  while (is_generating_ && pending_count_ < closed_loop_pending_count_) submit_request(now, now);
+  const bool is_limited = phase_.kind == PhaseKind::kLoad && options_.load_rate > 0;
+  while (is_generating_ && pending_count_ < closed_loop_pending_count_) {
+    if (is_limited) {
+      const MonotonicTime send_time = round_up(next_arrival_time_, kLoadBatchInterval);
+      if (send_time > now) return arrival_timer_->start_at(send_time);
+      next_arrival_time_ = std::max(next_arrival_time_, now - kMaxLoadBurstDuration) +
+                           Duration(std::llround(1e9 * options_.thread_count / options_.load_rate));
+    }
+    submit_request(now, now);
+  }
 }
 
 void Worker::generate_open_loop_requests(MonotonicTime now) {
@@ -167,9 +187,7 @@ void Worker::submit_request(MonotonicTime intended_time, MonotonicTime now) {
 }
 
 MonotonicTime Worker::get_next_intended_time() const {
-  const Duration interval = options_.arrival_interval;
-  if (interval == Duration::zero()) return next_arrival_time_;
-  return next_arrival_time_ + interval - next_arrival_time_.time_since_epoch() % interval;
+  return round_up(next_arrival_time_, options_.arrival_interval);
 }
 
 void Worker::handle_success(const Request& request, std::string_view replies, MonotonicTime now) {

@@ -15,10 +15,10 @@ namespace keelkv::bench {
 
 enum class PhaseKind : std::uint8_t { kLoad, kMeasurement, kAudit };
 
-// One worker's share of a phase.
+// Represents one worker's share of a phase.
 struct Phase {
   PhaseKind kind = PhaseKind::kMeasurement;
-  // Poisson arrivals per second, or 0 for a closed loop that keeps every pipeline full.
+  // This counts poisson arrivals per second, or 0 for a closed loop that keeps every pipeline full.
   double rate = 0;
   MonotonicTime end_time = MonotonicTime::max();
   std::uint64_t request_limit = std::numeric_limits<std::uint64_t>::max();

@@ -188,14 +188,15 @@ void print_restore_summary(const backup::RestoreSummary& summary) {
 
 Status run_repair(const backup::ArchiveLocation& location, const backup::RepairOptions& options) {
   // The latest archived time would only undo the writes of the last few seconds.
-  if (!options.restore.time) {
+  if (options.restore.selector && !options.restore.time) {
     return make_error(ErrorCode::kInvalidArgument, "--key, --hash-tag and --match need --time");
   }
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RepairSummary summary,
                           backup::repair_keys(archive, options));
   print_restore_summary(summary.restore);
-  fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
+  if (options.restore.selector)
+    fmt::print("Deleted {} other selected keys.\n", summary.deleted_key_count);
   fmt::print("Deleted {} idempotency tokens, and invalidated {} of partly undone requests.\n",
              summary.tokens.deleted_count, summary.tokens.invalidated_count);
   if (summary.tokens.unscoped_count > 0) {
@@ -217,27 +218,19 @@ Status run_restore(const RestoreArguments& arguments) {
   if (!arguments.time.empty()) {
     KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(arguments.time));
   }
-  if (arguments.only_checks) {
-    options.open_target = [] { return backup::make_dry_run_target(); };
-  } else {
+  if (!arguments.only_checks) {
     KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions cluster, arguments.connection.load());
     if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
-    if (options.selector) {
-      return run_repair(arguments.location, {options, cluster, arguments.keeps_new_keys});
-    }
-    options.open_target = [cluster] { return transfer::make_cluster_target(cluster); };
+    return run_repair(arguments.location, {options, cluster, arguments.keeps_new_keys});
   }
+  options.open_target = [] { return backup::make_dry_run_target(); };
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
   KEELKV_ASSIGN_OR_RETURN(const backup::RestoreSummary summary,
                           backup::restore_cluster(archive, options));
-  if (arguments.only_checks) {
-    fmt::print("The archive has {} keys as of {}.\n", summary.key_count,
-               backup::format_timestamp(summary.time));
-  } else {
-    print_restore_summary(summary);
-  }
+  fmt::print("The archive has {} keys as of {}.\n", summary.key_count,
+             backup::format_timestamp(summary.time));
   return {};
 }
 

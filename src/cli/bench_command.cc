@@ -228,6 +228,10 @@ void add_load_options(CLI::App& group, bench::Options& options) {
       ->delimiter(',')
       ->check(make_range_check(0, 0) | make_range_check(1, 1e8))
       ->default_str("0");
+  group
+      .add_option("--load-rate", options.load_rate,
+                  "Most writes per second of the initial load, which then also retries after OOM")
+      ->check(make_range_check(1, 1e8));
   add_duration_option(group, "--duration", options.duration,
                       "Length of each measurement; 0 only loads and audits");
   add_duration_option(group, "--warmup", options.warmup, "Unmeasured time before each measurement");
@@ -260,6 +264,10 @@ void add_client_options(CLI::App& group, BenchArguments& arguments) {
       ->capture_default_str();
   add_duration_option(group, "--timeout", options.request_timeout,
                       "How long a request is awaited and retried", 0.001);
+  group.add_flag("--no-retry{false}", options.retries_refusals,
+                 "Report a refusal as an error, and do not slow down after it");
+  group.add_flag("--no-slot-map-reload{false}", options.reloads_slot_map,
+                 "Follow MOVED one slot at a time");
   group.add_flag("--wait-aof", options.waits_for_aof,
                  "Follow each write with WAITAOF 1 1 0, to measure a durable Valkey");
 }

@@ -1,4 +1,4 @@
-// The command-line options of tools that connect to a cluster's client ports.
+// This file defines the command-line options of tools that connect to a cluster's client ports.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// The subcommands of `keelkv migration`.
+// This file implements the subcommands of `keelkv migration`.
 #include <csignal>
 
 #include "cli/migration_options.h"

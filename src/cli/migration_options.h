@@ -1,4 +1,4 @@
-// The command-line options that `keelkv import` and `keelkv migration` share.
+// This file defines the command-line options that `keelkv import` and `keelkv migration` share.
 #pragma once
 
 #include "cli/connection_options.h"

@@ -47,7 +47,10 @@ struct ImportArguments {
 Status read_files(const ImportArguments& arguments, const transfer::ParallelReadOptions& options) {
   for (const std::string& path : arguments.paths) {
     KEELKV_ASSIGN_OR_RETURN(const rdb::MappedFile file, rdb::MappedFile::open(path));
-    if (const Status status = transfer::read_in_parallel(file.get_contents(), options); !status) {
+    const auto get_contents = [contents = file.get_contents()](std::size_t) {
+      return rdb::FilePrefix{contents};
+    };
+    if (const Status status = transfer::read_in_parallel(get_contents, options); !status) {
       return make_error(status.error().code, "{}: {}", path, status.error().message);
     }
   }

@@ -1,4 +1,4 @@
-// The subcommands of `keelkv`. Each is defined in its own <name>_command.cc.
+// This file defines the subcommands of `keelkv`. Each is defined in its own <name>_command.cc.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -20,7 +20,7 @@ bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnava
 }  // namespace
 
 ClusterClient::ClusterClient(ClusterOptions options)
-    : options_(std::move(options)), known_endpoints_(options_.seed_endpoints) {}
+    : options_(std::move(options)), known_addresss_(options_.seed_endpoints) {}
 
 ClusterClient::~ClusterClient() = default;
 
@@ -68,7 +68,7 @@ Status ClusterClient::adopt_standalone_primary(const io::Endpoint& endpoint,
   }
   primaries_.assign(kSlotCount, endpoint);
   // The next refresh asks this server first, so that two primaries do not alternate.
-  std::ranges::rotate(known_endpoints_, std::ranges::find(known_endpoints_, endpoint));
+  std::ranges::rotate(known_addresss_, std::ranges::find(known_addresss_, endpoint));
   return {};
 }
 
@@ -90,7 +90,7 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
   for (const auto& [slots, nodes] : slot_map) {
     std::fill(&primaries[slots.first], &primaries[slots.last] + 1, nodes.front());
     for (const io::Endpoint& node : nodes) {
-      if (std::ranges::count(known_endpoints_, node) == 0) known_endpoints_.push_back(node);
+      if (std::ranges::count(known_addresss_, node) == 0) known_addresss_.push_back(node);
     }
   }
   if (const auto missing = std::ranges::find(primaries, io::Endpoint());
@@ -105,9 +105,9 @@ Status ClusterClient::fetch_topology(const io::Endpoint& endpoint) {
 // Each call starts with another node, because an isolated one keeps reporting an old topology.
 Status ClusterClient::refresh_topology() {
   Status status = make_error(ErrorCode::kInvalidArgument, "no address was given");
-  for (std::size_t attempt = known_endpoints_.size(); attempt > 0; --attempt) {
-    const io::Endpoint endpoint = known_endpoints_.front();
-    std::ranges::rotate(known_endpoints_, known_endpoints_.begin() + 1);
+  for (std::size_t attempt = known_addresss_.size(); attempt > 0; --attempt) {
+    const io::Endpoint endpoint = known_addresss_.front();
+    std::ranges::rotate(known_addresss_, known_addresss_.begin() + 1);
     status = fetch_topology(endpoint);
     if (status || !is_unavailable(status.error())) break;
   }
@@ -164,7 +164,7 @@ Status ClusterClient::retry_while_unavailable(const std::function<Status()>& att
 
 Result<std::vector<resp::Reply>> ClusterClient::execute_idempotent(std::vector<Request> requests) {
   std::vector<resp::Reply> replies(requests.size());
-  // Where the reply of each remaining request belongs.
+  // This is where the reply of each remaining request belongs.
   std::vector<std::size_t> reply_indexes(requests.size());
   std::iota(reply_indexes.begin(), reply_indexes.end(), 0);
   KEELKV_RETURN_IF_ERROR(retry_while_unavailable([&]() -> Status {

@@ -21,14 +21,14 @@ namespace keelkv::client {
 struct ClusterOptions {
   std::vector<io::Endpoint> seed_endpoints;
   io::Credentials credentials;
-  // How long an operation may make no progress, as during a failover.
+  // This is how long an operation may make no progress, as during a failover.
   Duration timeout = 60s;
   // Treats a primary that is not in cluster mode as the owner of all slots.
   bool allows_standalone = false;
   std::uint64_t database = 0;
 };
 
-// A command for the primary of `slot`.
+// Represents a command for the primary of `slot`.
 struct Request {
   Slot slot = 0;
   Command command;
@@ -44,7 +44,7 @@ class ClusterClient {
   bool is_standalone() const { return is_standalone_; }
   // Returns the primary of each slot.
   const std::vector<io::Endpoint>& get_primaries() const { return primaries_; }
-  const std::vector<io::Endpoint>& get_known_endpoints() const { return known_endpoints_; }
+  const std::vector<io::Endpoint>& get_known_addresss() const { return known_addresss_; }
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 
@@ -54,7 +54,7 @@ class ClusterClient {
   // Sends `command` once to each of `endpoints`, which may be any nodes.
   std::vector<Result<resp::Reply>> execute_on_nodes(std::span<const io::Endpoint> endpoints,
                                                     const Command& command);
-  // Like execute_once(), but returns only the first error if there is one.
+  // Works like execute_once(), but returns only the first error if there is one.
   Result<std::vector<resp::Reply>> execute_all(std::span<const Request> requests);
   // Repeats requests through failovers and slot moves, so they may execute twice or out of order.
   Result<std::vector<resp::Reply>> execute_idempotent(std::vector<Request> requests);
@@ -78,7 +78,7 @@ class ClusterClient {
   io::EventLoop loop_;
   std::map<io::Endpoint, std::unique_ptr<Connection>> connections_;
   // These are the seeds and every node that a topology named.
-  std::vector<io::Endpoint> known_endpoints_;
+  std::vector<io::Endpoint> known_addresss_;
   std::vector<io::Endpoint> primaries_;
   bool is_standalone_ = false;
 };

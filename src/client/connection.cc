@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "resp/reply_writer.h"
-
 namespace keelkv::client {
 namespace {
 
@@ -21,23 +19,6 @@ Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& e
 
 }  // namespace
 
-std::size_t open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                        const io::Endpoint& endpoint, io::StreamHandler& handler,
-                        const ConnectionOptions& options) {
-  const io::Credentials& credentials = options.credentials;
-  stream.emplace(loop, options.relay.value_or(endpoint), handler,
-                 io::StreamOptions{.tls = credentials.tls, .preamble = options.relay_preamble});
-  std::vector<Command> handshake;
-  if (!credentials.password.empty()) {
-    Command& command = handshake.emplace_back(options.authentication_command);
-    command.insert(command.end(), {credentials.user, credentials.password});
-  }
-  if (options.database != 0) handshake.push_back({"SELECT", std::to_string(options.database)});
-  for (const Command& command : handshake)
-    resp::ReplyWriter(stream->get_output()).write_bulk_string_array(command);
-  return handshake.size();
-}
-
 std::string_view get_cause(const Error& error, const io::Endpoint& endpoint) {
   const std::string prefix = io::format_endpoint(endpoint) + ": ";
   return std::string_view(error.message)
@@ -46,17 +27,13 @@ std::string_view get_cause(const Error& error, const io::Endpoint& endpoint) {
 
 Connection::Connection(io::EventLoop& loop, const io::Endpoint& endpoint,
                        const ConnectionOptions& options)
-    : endpoint_(endpoint) {
-  destinations_.assign(open_stream(stream_, loop, endpoint, *this, options), &handshake_reply_);
+    : endpoint_(endpoint), channel_(loop, endpoint, *this, options) {
+  destinations_.assign(channel_.get_handshake_reply_count(), &handshake_reply_);
 }
 
 void Connection::send_command(const Command& command, Result<resp::Reply>& destination) {
   send_without_reply(command);
   destinations_.push_back(&destination);
-}
-
-void Connection::send_without_reply(const Command& command) {
-  resp::ReplyWriter(stream_->get_output()).write_bulk_string_array(command);
 }
 
 void Connection::fail_requests(const Error& error) {
@@ -72,28 +49,25 @@ void Connection::handle_close(const Error& error) {
 }
 
 std::size_t Connection::handle_input(std::string_view input) {
-  std::size_t offset = 0;
+  std::string_view rest = input;
   while (!is_idle()) {
+    const Channel::Replies replies = channel_.take_replies(rest, 1);
+    if (replies.status == resp::ParseStatus::kIncomplete) break;
     resp::Reply reply;
-    resp::ParseResult parsed = framer_.find_reply_end(input.substr(offset));
-    if (parsed.status == resp::ParseStatus::kIncomplete) break;
-    framer_ = {};
-    parsed = resp::parse_reply(input.substr(offset), reply);
-    if (parsed.status != resp::ParseStatus::kComplete) {
+    if (resp::parse_reply(replies.bytes, reply).status != resp::ParseStatus::kComplete) {
       fail_requests({ErrorCode::kCorruption,
                      fmt::format("{} does not speak RESP", io::format_endpoint(endpoint_))});
       break;
     }
-    offset += parsed.byte_count;
     *destinations_.front() = convert_error_reply(std::move(reply), endpoint_);
     destinations_.pop_front();
     if (!handshake_reply_) fail_requests(handshake_reply_.error());
   }
-  consumed_bytes_ += offset;
-  buffered_bytes_ = input.size() - offset;
-  if (!is_idle()) return offset;
+  consumed_bytes_ += input.size() - rest.size();
+  buffered_bytes_ = rest.size();
+  if (!is_idle()) return input.size() - rest.size();
   if (idle_callback_) std::exchange(idle_callback_, nullptr)();
-  if (raw_input_handler_ && !is_closed()) raw_input_handler_(input.substr(offset));
+  if (raw_input_handler_ && !is_closed()) raw_input_handler_(rest);
   return input.size();
 }
 

@@ -8,29 +8,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "io/credentials.h"
-#include "io/stream.h"
-#include "resp/reply_parser.h"
+#include "client/channel.h"
 
 namespace keelkv::client {
-
-using Command = std::vector<std::string>;
-
-struct ConnectionOptions {
-  io::Credentials credentials;
-  std::uint64_t database = 0;
-  // The user and the password follow these words.
-  Command authentication_command = {"AUTH"};
-  // The socket connects to the relay instead, and first sends it the preamble.
-  std::optional<io::Endpoint> relay = {};
-  std::string relay_preamble = {};
-};
-
-// Connects and writes the handshake. Returns the number of replies to that. This is for a caller
-// that reads replies without allocating them, which a Connection cannot do.
-std::size_t open_stream(std::optional<io::Stream>& stream, io::EventLoop& loop,
-                        const io::Endpoint& endpoint, io::StreamHandler& handler,
-                        const ConnectionOptions& options);
 
 // Returns the message of an error without the `endpoint` with which a Connection starts it.
 std::string_view get_cause(const Error& error, const io::Endpoint& endpoint);
@@ -46,12 +26,12 @@ class Connection final : private io::StreamHandler {
   const Status& get_status() const { return status_; }
   bool is_idle() const { return destinations_.empty(); }
   std::uint64_t get_transferred_bytes() const {
-    return stream_->get_total_sent_bytes() + consumed_bytes_ + buffered_bytes_;
+    return channel_.get_stream().get_total_sent_bytes() + consumed_bytes_ + buffered_bytes_;
   }
 
   // `destination` must stay valid until is_idle().
   void send_command(const Command& command, Result<resp::Reply>& destination);
-  void send_without_reply(const Command& command);
+  void send_without_reply(const Command& command) { channel_.send_command(command); }
   // Calls `callback` once, when all outstanding requests have their results. It must not destroy
   // the connection.
   void call_when_idle(std::function<void()> callback) { idle_callback_ = std::move(callback); }
@@ -67,8 +47,7 @@ class Connection final : private io::StreamHandler {
   void fail_requests(const Error& error);
 
   io::Endpoint endpoint_;
-  std::optional<io::Stream> stream_;
-  resp::ReplyFramer framer_;
+  Channel channel_;
   Result<resp::Reply> handshake_reply_;
   std::deque<Result<resp::Reply>*> destinations_;
   std::function<void(std::string_view)> raw_input_handler_;

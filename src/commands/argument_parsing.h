@@ -1,5 +1,5 @@
-// Argument conversions shared by the command families. They throw CommandError on invalid input,
-// with Valkey's messages, which clients match.
+// This file implements argument conversions shared by the command families. They throw CommandError
+// on invalid input, with Valkey's messages, which clients match.
 #pragma once
 
 #include <cstdint>
@@ -61,10 +61,11 @@ struct IndexRange {
 // indexes count from the end.
 IndexRange resolve_index_range(std::int64_t start, std::int64_t stop, std::size_t size);
 
-// The variant of GETRANGE and BITCOUNT, in which a `stop` before the first element selects it.
+// This is the variant of GETRANGE and BITCOUNT, in which a `stop` before the first element selects
+// it.
 IndexRange resolve_string_range(std::int64_t start, std::int64_t stop, std::size_t size);
 
-// The arguments of LMPOP and ZMPOP: numkeys key... side [COUNT count].
+// Represents the arguments of LMPOP and ZMPOP: numkeys key... side [COUNT count].
 struct MultiPopArguments {
   Arguments keys;
   bool is_first_side = false;

@@ -1,4 +1,5 @@
-// The arithmetic of INCRBY, INCRBYFLOAT and their hash variants. Throws CommandError.
+// This file defines the arithmetic of INCRBY, INCRBYFLOAT and their hash variants. Throws
+// CommandError.
 #pragma once
 
 #include <cstdint>

@@ -25,7 +25,7 @@ struct Field {
 
   std::size_t get_first_byte() const { return bit_offset / 8; }
   std::size_t get_end_byte() const { return (bit_offset + bit_count + 7) / 8; }
-  // The number of bits between the field and the end of its last byte.
+  // Returns the number of bits between the field and the end of its last byte.
   std::size_t get_shift() const { return (8 * get_end_byte()) - bit_offset - bit_count; }
   WideInteger get_mask() const { return (WideInteger{1} << bit_count) - 1; }
   WideInteger get_minimum() const { return is_signed ? -(WideInteger{1} << (bit_count - 1)) : 0; }

@@ -20,7 +20,7 @@ namespace {
 using Word = std::uint64_t;
 constexpr std::size_t kWordBits = 64;
 
-// The arguments [start [end [BYTE | BIT]]].
+// Represents the arguments [start [end [BYTE | BIT]]].
 struct RangeArguments {
   std::int64_t start = 0;
   std::int64_t stop = -1;

@@ -14,18 +14,28 @@ constexpr std::size_t kExpandedBytesPerWorkUnit = 32;
 // While it exists, decompression counts as work of the request.
 class ScopedExpansionMeter final : public store::ExpansionMeter {
  public:
-  explicit ScopedExpansionMeter(CommandContext& context)
-      : context_(context), outer_meter_(context.transaction.exchange_expansion_meter(this)) {}
+  ScopedExpansionMeter(CommandContext& context, bool is_write)
+      : context_(context),
+        is_write_(is_write),
+        outer_meter_(context.transaction.exchange_expansion_meter(this)) {}
   ScopedExpansionMeter(const ScopedExpansionMeter&) = delete;
   ScopedExpansionMeter& operator=(const ScopedExpansionMeter&) = delete;
   ~ScopedExpansionMeter() { context_.transaction.exchange_expansion_meter(outer_meter_); }
 
   void record_expansion(std::size_t logical_bytes) override {
     context_.add_work(logical_bytes / kExpandedBytesPerWorkUnit);
+    // Every copy expands a key that is written. On a worker, the work limit bounds that.
+    if (is_write_ && !context_.environment.is_inline())
+      context_.environment.reserve_result_memory(logical_bytes);
+  }
+
+  void record_unexpanded_block(std::size_t block_bytes) override {
+    if (is_write_) context_.add_byte_work(block_bytes);
   }
 
  private:
   CommandContext& context_;
+  const bool is_write_;
   ExpansionMeter* const outer_meter_;
 };
 
@@ -60,7 +70,7 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
   };
   if (context.is_script_call) context.transaction.limit_expanded_keys();
   try {
-    ScopedExpansionMeter meter(context);
+    ScopedExpansionMeter meter(context, spec.has_flag(kWrite));
     spec.handler(context);
     reply.set_position_limit(outer_limit);
   } catch (const CommandError& error) {

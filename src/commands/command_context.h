@@ -16,7 +16,7 @@ namespace keelkv::commands {
 inline constexpr std::string_view kMigratingError =
     "MIGRATING The cluster accepts no writes until its live migration has ended";
 
-// Everything that a command handler can reach. Handlers know nothing about logs or sockets.
+// Holds everything that a command handler can reach. Handlers know nothing about logs or sockets.
 struct CommandContext {
   store::Transaction& transaction;
   // Index 0 is the command name. The arity is already checked.

@@ -1,5 +1,5 @@
-// One row of the command table. Validation, routing, ACL checks, COMMAND replies and
-// docs/developers/commands.md all derive from it.
+// This file defines one row of the command table. Validation, routing, ACL checks, COMMAND replies
+// and docs/developers/commands.md all derive from it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,7 +18,7 @@ using resp::Arguments;
 class Environment;
 struct CommandContext;
 
-// Bits of CommandSpec::flags.
+// These are the bits of CommandSpec::flags.
 enum CommandFlag : std::uint32_t {
   kWrite = 1U << 0,
   kReadOnly = 1U << 1,
@@ -58,8 +58,8 @@ enum CommandFlag : std::uint32_t {
   kSubscribesToPatterns = 1U << 31,
 };
 
-// Bits of CommandSpec::categories. The table adds those that follow from the flags (read, write,
-// admin, pubsub, fast, slow, blocking), so rows omit them.
+// These are the bits of CommandSpec::categories. The table adds those that follow from the flags
+// (read, write, admin, pubsub, fast, slow, blocking), so rows omit them.
 enum AclCategory : std::uint32_t {
   kKeyspaceCategory = 1U << 0,
   kReadCategory = 1U << 1,
@@ -93,7 +93,7 @@ inline constexpr std::string_view kAclCategoryNames[] = {
 // Indexes into a request's arguments.
 using KeyIndexes = absl::InlinedVector<std::uint32_t, 8>;
 
-// Where a command's keys are. The three descriptions add up.
+// Describes where a command's keys are. The three descriptions add up.
 struct KeySpec {
   // Every `step`-th argument from `first` (0: none) to `last` (negative: from the end).
   int first = 0;
@@ -121,10 +121,10 @@ using SessionHandler = void (*)(Environment& environment, Arguments arguments,
                                 resp::ReplyWriter& reply);
 
 struct CommandSpec {
-  // Lowercase. A subcommand is "parent|child", and the table creates the parent's row unless it is
-  // given too.
+  // The name is in lowercase. A subcommand is "parent|child", and the table creates the parent's
+  // row unless it is given too.
   std::string_view name;
-  // The number of arguments, including the name. Negative: at least that many.
+  // This is the number of arguments, including the name. A negative value means at least that many.
   int arity = 0;
   std::uint32_t flags = 0;
   KeySpec keys = kNoKeys;
@@ -132,10 +132,11 @@ struct CommandSpec {
   // Exactly one of the handlers is set.
   CommandHandler handler = nullptr;
   SessionHandler session_handler = nullptr;
-  // The arguments after the name, as in "key value [NX | XX]".
+  // These are the arguments after the name, as in "key value [NX | XX]".
   std::string_view syntax = {};
 
-  // Set by CommandTable. `index` is the position in get_commands(), for statistics and ACL bitmaps.
+  // It is set by CommandTable. `index` is the position in get_commands(), for statistics and ACL
+  // bitmaps.
   std::uint32_t index = 0;
   const CommandSpec* parent = nullptr;
   std::span<const CommandSpec> subcommands = {};

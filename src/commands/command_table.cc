@@ -17,7 +17,7 @@ namespace {
 
 constexpr int kBucketIndexBits = 11;
 constexpr std::size_t kBucketCount = std::size_t{1} << kBucketIndexBits;
-// How much of a rejected request its error reply quotes.
+// This is how much of a rejected request its error reply quotes.
 constexpr std::size_t kMaxQuotedBytes = 128;
 
 std::vector<CommandSpec> collect_family_commands() {

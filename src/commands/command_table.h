@@ -9,7 +9,7 @@
 
 namespace keelkv::commands {
 
-// All commands by name. Immutable after construction, so threads can share it.
+// All commands by name. It is immutable after construction, so threads can share it.
 class CommandTable {
  public:
   // Holds the rows of every family in families.h, plus `session_commands`, which it copies.
@@ -31,8 +31,8 @@ class CommandTable {
   std::span<const CommandSpec> get_commands() const { return commands_; }
 
  private:
-  // The first and last 8 bytes of a name, in lowercase. With the size, they identify a name of at
-  // most 16 bytes.
+  // Represents the first and last 8 bytes of a name, in lowercase. With the size, they identify a
+  // name of at most 16 bytes.
   struct NameKey {
     std::uint64_t head = 0;
     std::uint64_t tail = 0;

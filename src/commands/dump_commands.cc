@@ -1,4 +1,4 @@
-// DUMP and RESTORE, with Valkey's payload format, and DUMPSCAN.
+// This file implements DUMP and RESTORE, with Valkey's payload format, and DUMPSCAN.
 #include <optional>
 
 #include "base/overloaded.h"

@@ -18,7 +18,7 @@ namespace keelkv::commands {
 class CommandTable;
 class ScriptEngine;
 
-// Classes of keyspace events, with their letters in notify-keyspace-events.
+// These are the classes of keyspace events, with their letters in notify-keyspace-events.
 enum EventClass : std::uint32_t {
   kGenericEvent = 1U << 0,    // g
   kStringEvent = 1U << 1,     // $
@@ -37,14 +37,14 @@ struct BlockingRequest {
   std::vector<std::string_view> keys;
   // 0 means no timeout. A repeated request keeps the deadline and queue position of the first.
   std::int64_t timeout_ms = 0;
-  // If not empty, the arguments of later executions, as when XREAD resolves "$".
+  // If not empty, these are the arguments of later executions, as when XREAD resolves "$".
   std::vector<std::string> replacement_arguments = {};
 };
 
 struct CommandSettings {
-  // A mask of EventClass.
+  // This is a mask of EventClass.
   std::uint32_t enabled_event_classes = 0;
-  // The largest string that APPEND, SETRANGE or SETBIT may produce (proto-max-bulk-len).
+  // This is the largest string that APPEND, SETRANGE or SETBIT may produce (proto-max-bulk-len).
   std::size_t max_string_bytes = std::size_t{512} << 20;
   // A command whose reply would be larger is undone and gets an error.
   std::size_t max_reply_bytes = std::size_t{1} << 30;
@@ -62,7 +62,7 @@ struct CommandSettings {
 // A unit of work is about 50 ns: visiting one element, or copying this many bytes.
 inline constexpr std::size_t kBytesPerWorkUnit = 256;
 
-// The services of a client session that command handlers use.
+// Represents the services of a client session that command handlers use.
 class Environment {
  public:
   // `settings` must outlive this object, and may change between commands.
@@ -86,7 +86,8 @@ class Environment {
   // Returns the engine of the shard copy.
   virtual ScriptEngine& get_script_engine() = 0;
 
-  // Queues an event, to be published once the transaction commits. Called only for enabled classes.
+  // Queues an event, to be published once the transaction commits. It is called only for enabled
+  // classes.
   virtual void publish_keyspace_event(EventClass event_class, std::string_view event,
                                       std::string_view key) = 0;
 

@@ -41,7 +41,8 @@ void expire_key(CommandContext& context, Key& key, UnixMilliseconds deadline);
 // Returns whether `key` had a deadline.
 bool persist_key(CommandContext& context, Key& key);
 
-// The exclusive options EX, PX, EXAT, PXAT and one keyword without a value (KEEPTTL or PERSIST).
+// Represents the exclusive options EX, PX, EXAT, PXAT and one keyword without a value (KEEPTTL or
+// PERSIST).
 class ExpiryOption {
  public:
   // Consumes the next option if it is one of these and does not conflict with an earlier one.
@@ -60,7 +61,7 @@ class ExpiryOption {
   std::string_view time_;
 };
 
-// The options NX, XX, GT and LT.
+// Represents the options NX, XX, GT and LT.
 class ExpiryCondition {
  public:
   explicit ExpiryCondition(Arguments options);

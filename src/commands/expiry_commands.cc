@@ -12,7 +12,7 @@ void execute_expire(CommandContext& context) {
   const ExpiryCondition condition(context.arguments.subspan(3));
   const UnixMilliseconds deadline = parse_deadline(context, context.arguments[2], kFormat,
                                                    std::numeric_limits<std::int64_t>::min());
-  Key key = context.transaction.open(context.arguments[1]);
+  Key key = context.transaction.open_without_value(context.arguments[1]);
   const bool is_allowed = key.exists() && condition.allows_change(key.get_deadline(), deadline);
   if (is_allowed) expire_key(context, key, deadline);
   context.reply.write_integer(is_allowed);
@@ -20,12 +20,12 @@ void execute_expire(CommandContext& context) {
 
 template <TimeFormat kFormat>
 void execute_ttl(CommandContext& context) {
-  const Key key = context.transaction.open(context.arguments[1]);
+  const Key key = context.transaction.open_without_value(context.arguments[1]);
   write_deadline(context, key.exists() ? std::optional(key.get_deadline()) : std::nullopt, kFormat);
 }
 
 void execute_persist(CommandContext& context) {
-  Key key = context.transaction.open(context.arguments[1]);
+  Key key = context.transaction.open_without_value(context.arguments[1]);
   context.reply.write_integer(persist_key(context, key));
 }
 

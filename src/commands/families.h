@@ -1,5 +1,5 @@
-// The rows of each command family. To add a family, declare it here and list it in
-// command_table.cc.
+// This file defines the rows of each command family. To add a family, declare it here and list it
+// in command_table.cc.
 #pragma once
 
 #include <span>

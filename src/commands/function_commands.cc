@@ -1,4 +1,4 @@
-// FCALL and FUNCTION.
+// This file implements FCALL and FUNCTION.
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 

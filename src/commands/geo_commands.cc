@@ -162,7 +162,8 @@ void read_polygon(ArgumentReader& reader, Search& search) {
   search.center_source = CenterSource::kPolygon;
 }
 
-// Like read_result_option(), for the area of GEOSEARCH. An option may repeat, but not compete.
+// Works like read_result_option(), for the area of GEOSEARCH. An option may repeat, but not
+// compete.
 bool read_area_option(ArgumentReader& reader, Search& search) {
   const auto allows_center = [&](CenterSource source) {
     return search.center_source == CenterSource::kNone || search.center_source == source;
@@ -344,7 +345,7 @@ void execute_geosearch(CommandContext& context) {
   run_search(context, search, "geosearchstore");
 }
 
-// The key after the last STORE or STOREDIST, which is the one that takes effect.
+// Returns the key after the last STORE or STOREDIST, which is the one that takes effect.
 template <std::size_t kFirstOptionIndex>
 void find_store_key(Arguments arguments, KeyIndexes& indexes) {
   std::optional<std::size_t> key_index;

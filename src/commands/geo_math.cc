@@ -155,7 +155,7 @@ std::string format_geohash(GeoPoint point) {
   return text + '0';
 }
 
-// The haversine formula.
+// Applies the haversine formula.
 double compute_distance_meters(GeoPoint first, GeoPoint second) {
   const double longitude_sine =
       std::sin((second.longitude * kRadiansPerDegree - first.longitude * kRadiansPerDegree) / 2);
@@ -171,7 +171,7 @@ double compute_distance_meters(GeoPoint first, GeoPoint second) {
   return 2 * kEarthRadiusMeters * std::asin(std::sqrt(std::min(haversine, 1.0)));
 }
 
-// The direction of the sum of the vertices as unit vectors.
+// Returns the direction of the sum of the vertices as unit vectors.
 GeoPoint GeoPolygon::compute_center() const {
   double x = 0;
   double y = 0;

@@ -11,10 +11,10 @@
 namespace keelkv::commands {
 
 inline constexpr double kMaxLongitude = 180;
-// The limit of the Web Mercator projection.
+// This is the limit of the Web Mercator projection.
 inline constexpr double kMaxLatitude = 85.05112878;
 
-// In degrees.
+// The coordinates are in degrees.
 struct GeoPoint {
   double longitude = 0;
   double latitude = 0;

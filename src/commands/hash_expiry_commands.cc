@@ -13,7 +13,7 @@ using store::HashField;
 constexpr std::string_view kFieldCountError =
     "ERR numfields should be greater than 0 and match the provided number of fields";
 
-// The reply for each field of HEXPIRE and HPERSIST.
+// Represents the reply for each field of HEXPIRE and HPERSIST.
 enum FieldResult : std::int8_t {
   kFieldMissing = -2,
   kFieldHasNoDeadline = -1,
@@ -145,7 +145,7 @@ void execute_hgetex(CommandContext& context) {
 }
 
 struct SetFieldsOptions {
-  // Whether the key (NX, XX) and each field (FNX, FXX) must exist or must be missing.
+  // These say whether the key (NX, XX) and each field (FNX, FXX) must exist or must be missing.
   std::optional<bool> must_key_exist;
   std::optional<bool> must_fields_exist;
   ExpiryOption expiry;

@@ -4,7 +4,8 @@
 
 namespace keelkv::commands {
 
-// The session handler of every "parent|help" row. Lists the parent's subcommands and their syntax.
+// This is the session handler of every "parent|help" row. Lists the parent's subcommands and their
+// syntax.
 void execute_help(Environment& environment, Arguments arguments, resp::ReplyWriter& reply);
 
 constexpr CommandSpec make_help_command(std::string_view name, std::uint32_t categories) {

@@ -39,7 +39,7 @@ struct Run {
   std::uint8_t value = 0;
 };
 
-// MurmurHash64A with Redis's seed, which the format fixes.
+// Computes MurmurHash64A with Redis's seed, which the format fixes.
 std::uint64_t compute_hash(std::string_view bytes) {
   constexpr std::uint64_t kMultiplier = 0xC6A4A7935BD1E995;
   const auto mix_high_bits = [](std::uint64_t value) { return value ^ (value >> 47); };
@@ -135,7 +135,7 @@ std::string encode_dense(const Registers& registers) {
   return sketch;
 }
 
-// The series sigma and tau of Ertl, "New cardinality estimation algorithms for HyperLogLog
+// Computes the series sigma and tau of Ertl, "New cardinality estimation algorithms for HyperLogLog
 // sketches", which correct for empty and for saturated registers.
 double compute_sigma(double fraction) {
   double sum = fraction;

@@ -1,4 +1,5 @@
-// HyperLogLog sketches in Redis's string format, so that values move between the systems.
+// This file implements HyperLogLog sketches in Redis's string format, so that values move between
+// the systems.
 //
 //   "HYLL" | encoding (1) | unused (3) | cached count (8, top bit set if stale) | registers
 //
@@ -21,13 +22,13 @@ inline constexpr std::size_t kRegisterCount = 16384;
 
 using Registers = std::array<std::uint8_t, kRegisterCount>;
 
-// What adding an element asks of a sketch: register `index` must be at least `value`.
+// Holds what adding an element asks of a sketch: register `index` must be at least `value`.
 struct Observation {
   std::size_t index = 0;
   std::uint8_t value = 0;
 };
 
-// Bytes to overwrite in a sketch.
+// These are bytes to overwrite in a sketch.
 struct Patch {
   std::size_t offset = 0;
   std::string bytes;

@@ -1,4 +1,5 @@
-// COMMAND and its subcommands, which cluster clients use to find the keys of a request.
+// This file implements COMMAND and its subcommands, which cluster clients use to find the keys of a
+// request.
 #include <algorithm>
 #include <functional>
 #include <utility>
@@ -138,7 +139,7 @@ void write_command_info(const CommandSpec& spec, ReplyWriter& reply) {
   reply.write_integer(spec.keys.last);
   reply.write_integer(spec.keys.step);
   write_categories(spec, reply);
-  reply.write_set_header(0);  // Tips.
+  reply.write_set_header(0);  // These are the tips.
   write_key_specs(spec, reply);
   reply.write_array_header(spec.subcommands.size());
   for (const CommandSpec& subcommand : spec.subcommands) write_command_info(subcommand, reply);

@@ -1,4 +1,5 @@
-// Type-checked lookups. Each throws WRONGTYPE if the key exists with another type.
+// This file implements type-checked lookups. Each throws WRONGTYPE if the key exists with another
+// type.
 #pragma once
 
 #include <optional>
@@ -78,7 +79,8 @@ void add_removal_work(const CommandContext& context, const Container& container,
   announce_allocation(2 * byte_count);
 }
 
-// Like Transaction::write_string_range(), after adding the work of copying or padding the string.
+// Works like Transaction::write_string_range(), after adding the work of copying or padding the
+// string.
 inline void write_padded_range(CommandContext& context, Key& key, std::size_t offset,
                                std::string_view bytes) {
   constexpr std::size_t kFilledBytesPerWorkUnit = 64;

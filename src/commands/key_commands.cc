@@ -24,7 +24,7 @@ constexpr std::size_t kKeysBatchSize = 1024;
 void execute_del(CommandContext& context) {
   std::size_t deleted_count = 0;
   for (const std::string_view name : context.arguments.subspan(1)) {
-    Key key = context.transaction.open(name);
+    Key key = context.transaction.open_without_value(name);
     if (delete_key_and_notify(context, key)) ++deleted_count;
   }
   context.reply.write_integer(deleted_count);
@@ -33,23 +33,22 @@ void execute_del(CommandContext& context) {
 void execute_exists(CommandContext& context) {
   std::size_t existing_count = 0;
   for (const std::string_view name : context.arguments.subspan(1)) {
-    // A view reports existence for every type, without waiting for an uncommitted write.
-    if (context.transaction.open_string(name).exists()) ++existing_count;
+    if (context.transaction.has_key(name)) ++existing_count;
   }
   context.reply.write_integer(existing_count);
 }
 
 void execute_type(CommandContext& context) {
   context.reply.write_simple_string(
-      get_type_name(context.transaction.open(context.arguments[1]).get_type()));
+      get_type_name(context.transaction.open_without_value(context.arguments[1]).get_type()));
 }
 
 // Returns whether the key was renamed.
 bool rename_first_key(CommandContext& context, bool replaces_destination) {
-  Key source = context.transaction.open(context.arguments[1]);
+  Key source = context.transaction.open_without_value(context.arguments[1]);
   if (!source.exists()) throw_no_such_key_error();
   if (context.arguments[1] == context.arguments[2]) return false;
-  Key destination = context.transaction.open(context.arguments[2]);
+  Key destination = context.transaction.open_without_value(context.arguments[2]);
   if (destination.exists() && !replaces_destination) return false;
   if (destination.exists()) context.notify_event(kNewKeyEvent, "new", destination.get_name());
   context.transaction.rename_key(source, destination);
@@ -91,8 +90,8 @@ void execute_copy(CommandContext& context) {
     }
   }
   if (context.arguments[1] == context.arguments[2]) throw_same_object_error();
-  const Key source = context.transaction.open(context.arguments[1]);
-  Key destination = context.transaction.open(context.arguments[2]);
+  const Key source = context.transaction.open_without_value(context.arguments[1]);
+  Key destination = context.transaction.open_without_value(context.arguments[2]);
   const bool is_allowed = source.exists() && (replaces_destination || !destination.exists());
   if (is_allowed) {
     constexpr std::size_t kClonedBytesPerWorkUnit = 16;
@@ -240,7 +239,7 @@ void execute_object_encoding(CommandContext& context) {
 // Keys are never evicted or shared, so access times, frequencies and references are not tracked.
 template <int kValue>
 void execute_object_constant(CommandContext& context) {
-  const Key key = context.transaction.open(context.arguments[2]);
+  const Key key = context.transaction.open_without_value(context.arguments[2]);
   key.exists() ? context.reply.write_integer(kValue) : context.reply.write_null();
 }
 

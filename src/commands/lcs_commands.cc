@@ -1,4 +1,4 @@
-// LCS: the longest common subsequence of two strings.
+// This file implements LCS: the longest common subsequence of two strings.
 #include <algorithm>
 #include <string>
 #include <vector>
@@ -17,7 +17,7 @@ struct LcsOptions {
   std::int64_t minimum_match_length = 0;
 };
 
-// A run of bytes that is contiguous in both strings.
+// Represents a run of bytes that is contiguous in both strings.
 struct Match {
   std::size_t first_offset = 0;
   std::size_t second_offset = 0;

@@ -1,4 +1,4 @@
-// Which commands a shard admits while the disks of its log are full. See
+// Decides which commands a shard admits while the disks of its log are full. See
 // docs/contributors/log-node.md.
 #pragma once
 

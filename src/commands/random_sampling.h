@@ -1,4 +1,4 @@
-// Random selection for SPOP, SRANDMEMBER, HRANDFIELD and ZRANDMEMBER.
+// This file implements random selection for SPOP, SRANDMEMBER, HRANDFIELD and ZRANDMEMBER.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -12,10 +12,10 @@
 
 namespace keelkv::commands {
 
-// The largest count of a sample with repetition, whose size no stored value bounds.
+// This is the largest count of a sample with repetition, whose size no stored value bounds.
 inline constexpr std::size_t kMaxRepeatedSampleCount = std::size_t{16} << 20;
 
-// A fast generator for each thread. Not cryptographically secure.
+// Returns a fast generator for each thread. It is not cryptographically secure.
 std::uint64_t generate_sample_random();
 
 struct SampleRequest {
@@ -46,7 +46,7 @@ void visit_sample(const CommandContext& context, const SampleRequest& request,
   if (request.allows_repetition) {
     for (; missing_count > 0; --missing_count) visit(select(generate_sample_random()));
   } else if (missing_count > element_count / 8) {
-    // Selection sampling: one pass, which is cheaper than rejecting many duplicates.
+    // This uses selection sampling: one pass, which is cheaper than rejecting many duplicates.
     for_each([&](const auto& element) {
       if (generate_sample_random() % element_count-- >= missing_count) return;
       --missing_count;

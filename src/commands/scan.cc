@@ -7,7 +7,7 @@
 namespace keelkv::commands {
 namespace {
 
-// In the order of ValueType.
+// The names are in the order of ValueType.
 constexpr std::string_view kTypeNames[] = {"none", "string", "list",  "set",
                                            "zset", "hash",   "stream"};
 

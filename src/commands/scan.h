@@ -1,4 +1,4 @@
-// The arguments and reply shared by SCAN, HSCAN, SSCAN and ZSCAN.
+// This file defines the arguments and reply shared by SCAN, HSCAN, SSCAN and ZSCAN.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +8,7 @@
 #include "base/glob.h"
 #include "base/slot.h"
 #include "commands/key_access.h"
-#include "store/types/slot_table.h"
+#include "store/types/cell_table.h"
 
 namespace keelkv::commands {
 
@@ -19,9 +19,9 @@ static_assert(UINT64_MAX >> store::kCursorZeroBitCount < kScanCursorLimit);
 struct ScanOptions {
   std::size_t count = 10;
   std::optional<std::string_view> pattern;
-  // TYPE, for SCAN.
+  // This is TYPE, for SCAN.
   std::optional<ValueType> type;
-  // NOVALUES for HSCAN, NOSCORES for ZSCAN.
+  // This is NOVALUES for HSCAN, NOSCORES for ZSCAN.
   bool omits_values = false;
 
   bool matches_pattern(std::string_view name) const {
@@ -62,7 +62,7 @@ void scan_first_key(CommandContext& context, ValueType type, Scanner scan) {
 // Returns the slot of every key that matches the glob `pattern`, if a literal hash tag fixes it.
 std::optional<Slot> find_pattern_slot(std::string_view pattern);
 
-// The name that TYPE returns.
+// Returns the name that TYPE returns.
 std::string_view get_type_name(ValueType type);
 
 }  // namespace keelkv::commands

@@ -1,4 +1,4 @@
-// EVAL and SCRIPT.
+// This file implements EVAL and SCRIPT.
 #include <algorithm>
 #include <array>
 

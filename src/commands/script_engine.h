@@ -27,7 +27,7 @@ class Sandbox;
 // which invalidates the results of earlier calls.
 class ScriptEngine {
  public:
-  // What follows the script or the function name in EVAL and FCALL.
+  // Holds what follows the script or the function name in EVAL and FCALL.
   struct Invocation {
     Arguments keys;
     Arguments arguments;
@@ -46,8 +46,8 @@ class ScriptEngine {
   scripting::FunctionLibrary& compile_library(Environment& environment, std::string_view source);
   scripting::FunctionLibrary* find_library(Environment& environment, std::string_view sha);
 
-  // Write the reply. A script that exceeds a limit is stopped and undone. One that raises an error
-  // keeps its writes, as in Valkey.
+  // These write the reply. A script that exceeds a limit is stopped and undone. One that raises an
+  // error keeps its writes, as in Valkey.
   void run_script(CommandContext& context, const scripting::CompiledScript& script,
                   const Invocation& invocation);
   void run_function(CommandContext& context, scripting::FunctionLibrary& library,
@@ -56,7 +56,7 @@ class ScriptEngine {
   // Empties the cache and frees the interpreter.
   void clear_cache(Environment& environment);
 
-  // For INFO.
+  // INFO reports this value.
   std::size_t get_heap_bytes() const;
   std::size_t get_script_count() const { return scripts_by_sha_.size(); }
 

@@ -17,7 +17,7 @@ namespace {
 
 using store::Set;
 
-// How many members SINTERCARD examines between checks of its limit.
+// This is how many members SINTERCARD examines between checks of its limit.
 constexpr std::size_t kIntersectionBatchSize = 32;
 
 // Returns an empty set for a missing key.

@@ -7,7 +7,7 @@
 namespace keelkv::commands {
 namespace {
 
-// In the order of ShardEvent.
+// The names are in the order of ShardEvent.
 constexpr std::string_view kEntryNames[] = {"counter:slot-changes", "counter:key-flushes",
                                             "counter:script-flushes", "counter:library-flushes",
                                             "counter:slot-changes-during-read"};

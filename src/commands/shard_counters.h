@@ -1,5 +1,6 @@
-// Counters in a shard's metadata keyspace, through which commands without keys and slot moves learn
-// of each other. docs/contributors/formats/slot-state.md describes the entries.
+// This file defines counters in a shard's metadata keyspace, through which commands without keys
+// and slot moves learn of each other. docs/contributors/formats/slot-state.md describes the
+// entries.
 #pragma once
 
 #include <cstdint>
@@ -8,17 +9,17 @@
 
 namespace keelkv::commands {
 
-// The longest time that a client may take to send one command to every primary.
+// This is the longest time that a client may take to send one command to every primary.
 inline constexpr std::chrono::milliseconds kMaxFanOutDuration{5000};
 // The longest pause between two shards of a client that counts or lists the keys of every shard.
 inline constexpr std::chrono::milliseconds kMaxKeyspaceReadGap{250};
 
 enum class ShardEvent : std::uint8_t {
   kSlotChange,    // The shard gained or lost slots.
-  kKeyFlush,      // FLUSHALL or FLUSHDB.
-  kScriptFlush,   // SCRIPT FLUSH.
-  kLibraryFlush,  // FUNCTION FLUSH.
-  // A kSlotChange less than kMaxKeyspaceReadGap after a read of the other shard's keyspace.
+  kKeyFlush,      // This is FLUSHALL or FLUSHDB.
+  kScriptFlush,   // This is SCRIPT FLUSH.
+  kLibraryFlush,  // This is FUNCTION FLUSH.
+  // This is a kSlotChange less than kMaxKeyspaceReadGap after a read of the other shard's keyspace.
   kSlotChangeDuringRead
 };
 

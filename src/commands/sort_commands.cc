@@ -1,6 +1,7 @@
-// SORT and SORT_RO.
+// This file implements SORT and SORT_RO.
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,7 @@ namespace {
 struct SortOptions {
   bool is_descending = false;
   bool is_alphabetic = false;
-  // BY with a pattern that has no '*'.
+  // This is BY with a pattern that has no '*'.
   bool keeps_order = false;
   std::int64_t offset = 0;
   std::int64_t count = -1;
@@ -31,7 +32,7 @@ struct SortOptions {
 struct SortItem {
   std::string_view element;
   double score = 0;
-  // What an alphabetic sort compares. A missing weight key sorts first.
+  // This is what an alphabetic sort compares. A missing weight key sorts first.
   std::optional<std::string_view> text;
 };
 
@@ -134,7 +135,9 @@ std::vector<SortItem> read_items(const CommandContext& context, const Key& key) 
 }
 
 // As in Valkey, a weight ends at a zero byte.
-double parse_weight(std::string_view text) {
+double parse_weight(const CommandContext& context, std::string_view text) {
+  // The source has accepted the weight. Redis 7.0 accepts whatever strtod() does, such as "".
+  if (context.is_replicated) return std::strtod(std::string(text).c_str(), nullptr);
   return parse_float(text.substr(0, text.find('\0')),
                      "ERR One or more scores can't be converted into double");
 }
@@ -157,7 +160,7 @@ void sort_items(CommandContext& context, const SortOptions& options, std::vector
     if (options.is_alphabetic) {
       item.text = weight;
     } else if (weight) {
-      item.score = parse_weight(*weight);
+      item.score = parse_weight(context, *weight);
     }
   }
   const auto is_ordered = [&](const SortItem& left, const SortItem& right) {

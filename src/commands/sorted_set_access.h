@@ -1,4 +1,4 @@
-// Helpers shared by the sorted-set and geo command families.
+// This file provides helpers shared by the sorted-set and geo command families.
 #pragma once
 
 #include <string_view>

@@ -117,7 +117,7 @@ Request parse_request(CommandContext& context, Operation operation, Output outpu
       throw_syntax_error();
     }
   }
-  // Smallest first. This also fixes the order of additions, and so their rounding.
+  // They are ordered smallest first. This also fixes the order of additions, and so their rounding.
   if (operation != kDifference) std::ranges::stable_sort(request.sources, {}, &Source::get_size);
   return request;
 }

@@ -1,4 +1,4 @@
-// Sorted-set commands on single members and on the ends of the order.
+// Implements the sorted-set commands on single members and on the ends of the order.
 #include <absl/container/inlined_vector.h>
 
 #include <cmath>

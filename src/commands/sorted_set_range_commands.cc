@@ -1,5 +1,5 @@
-// Sorted-set commands on a range of ranks, scores or members. Every range is first converted to
-// ranks, so counting and skipping take logarithmic time.
+// Implements the sorted-set commands on a range of ranks, scores or members. Every range is first
+// converted to ranks, so counting and skipping take logarithmic time.
 #include <algorithm>
 #include <optional>
 #include <ranges>
@@ -16,12 +16,12 @@ namespace {
 enum class RangeType : std::uint8_t { kRank, kScore, kMember };
 using enum RangeType;
 
-// One end of a range. Its RangeType selects the meaningful field.
+// Represents one end of a range. Its RangeType selects the meaningful field.
 struct Limit {
   std::int64_t rank = 0;
   double score = 0;
   std::string_view member;
-  // For "-" and "+", which are before and after every member: -1 and 1.
+  // This is -1 for "-" and 1 for "+", which are before and after every member.
   int infinity_sign = 0;
   bool is_exclusive = false;
 };
@@ -139,8 +139,8 @@ RangeOptions parse_range_options(Arguments arguments, RangeOptions options, bool
   return options;
 }
 
-// Like select_range(), with LIMIT applied. A negative offset selects nothing, and a negative count
-// everything.
+// Works like select_range(), with LIMIT applied. A negative offset selects nothing, and a negative
+// count everything.
 Selection select_page(CommandContext& context, Arguments name_and_limits,
                       const RangeOptions& options) {
   auto [view, ranks] = select_range(context, name_and_limits, *options.type, *options.is_reversed);

@@ -1,4 +1,4 @@
-// Helpers shared by the stream command families.
+// This file provides helpers shared by the stream command families.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +17,7 @@ using store::kMinStreamId;
 using store::StreamId;
 using store::StreamIdRange;
 
-// The stream of an existing key. Its changes are writes of the command's transaction.
+// Represents the stream of an existing key. Its changes are writes of the command's transaction.
 class Stream final : public store::StreamWriter {
  public:
   Stream(CommandContext& context, const Key& key)
@@ -52,14 +52,14 @@ class Stream final : public store::StreamWriter {
 // Throws NOGROUP unless `key` exists and has `group`. `error_suffix` completes the message.
 store::StreamGroup require_group(const Key& key, std::string_view group,
                                  std::string_view error_suffix = {});
-// The variant of XGROUP and XINFO, for an existing stream.
+// This is the variant of XGROUP and XINFO, for an existing stream.
 store::StreamGroup require_group(const Stream& stream, std::string_view group);
 
 // Parses "milliseconds-sequence", or "milliseconds" with `default_sequence`.
 std::optional<StreamId> try_parse_id(std::string_view text, std::uint64_t default_sequence = 0);
 StreamId parse_id(std::string_view text, std::uint64_t default_sequence = 0);
 std::vector<StreamId> parse_ids(Arguments arguments);
-// Also accepts "-" and "+".
+// Parses a stream ID, "-" or "+".
 StreamId parse_id_or_extreme(std::string_view text, std::uint64_t default_sequence = 0);
 // These also accept "(" for an exclusive limit.
 StreamId parse_range_start(std::string_view text);

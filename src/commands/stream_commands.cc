@@ -85,7 +85,7 @@ std::size_t trim_stream(CommandContext& context, Stream& stream, const TrimOptio
   return count;
 }
 
-// The ID argument of XADD, either part of which may be "*".
+// Represents the ID argument of XADD, either part of which may be "*".
 struct RequestedId {
   std::optional<std::uint64_t> milliseconds;
   std::optional<std::uint64_t> sequence;

@@ -1,4 +1,4 @@
-// XINFO.
+// This file implements XINFO.
 #include <optional>
 #include <vector>
 

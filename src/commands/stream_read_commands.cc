@@ -1,4 +1,4 @@
-// XREAD and XREADGROUP.
+// This file implements XREAD and XREADGROUP.
 #include <optional>
 #include <string>
 #include <vector>

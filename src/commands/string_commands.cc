@@ -81,7 +81,9 @@ void write_string_or_null(CommandContext& context, const Key& key) {
 }
 
 void set_first_key(CommandContext& context, std::string_view value, const SetOptions& options) {
-  Key key = context.transaction.open(context.arguments[1]);
+  Key key = options.returns_old_value || options.condition == SetCondition::kIfEqual
+                ? context.transaction.open(context.arguments[1])
+                : context.transaction.open_without_value(context.arguments[1]);
   const bool is_allowed = is_condition_met(key, options);
   if (options.returns_old_value) {
     write_string_or_null(context, key);
@@ -96,11 +98,12 @@ bool set_multiple_keys(CommandContext& context, Arguments pairs, const SetOption
   if (pairs.size() % 2 != 0) throw_arity_error(context.arguments[0]);
   if (options.condition != SetCondition::kAlways) {
     for (std::size_t index = 0; index < pairs.size(); index += 2) {
-      if (!is_condition_met(context.transaction.open(pairs[index]), options)) return false;
+      if (!is_condition_met(context.transaction.open_without_value(pairs[index]), options))
+        return false;
     }
   }
   for (std::size_t index = 0; index < pairs.size(); index += 2) {
-    Key key = context.transaction.open(pairs[index]);
+    Key key = context.transaction.open_without_value(pairs[index]);
     store_string(context, key, pairs[index + 1], options);
   }
   return true;

@@ -1,6 +1,6 @@
-// The contents of the TOML configuration file, which all nodes of a cluster share.
-// docs/operators/configuration.md describes each setting. To add one, add a field here and a row to
-// the section's list in configuration_parser.cc.
+// This file defines the contents of the TOML configuration file, which all nodes of a cluster
+// share. docs/operators/configuration.md describes each setting. To add one, add a field here and a
+// row to the section's list in configuration_parser.cc.
 #pragma once
 
 #include <cstdint>
@@ -31,18 +31,20 @@ struct NodeConfiguration {
   std::string name;
   NodeRole role = NodeRole::kData;
   std::string site;
-  std::string machine;          // Equal for nodes that share clocks. Empty: the kernel's boot ID.
-  std::string host;             // Advertised to peers. A host name or an IP address.
-  std::string bind_host;        // Listening address. Defaults to `host`.
-  std::uint16_t peer_port = 0;  // Node-to-node traffic.
-  std::uint16_t metrics_port = 0;  // HTTP metrics and health. 0 disables the endpoint.
+  // It is equal for nodes that share clocks. If it is empty, the kernel's boot ID is used.
+  std::string machine;
+  std::string host;             // It is advertised to peers. It is a host name or an IP address.
+  std::string bind_host;        // This is the listening address. Defaults to `host`.
+  std::uint16_t peer_port = 0;  // The port is for node-to-node traffic.
+  // The port serves HTTP metrics and health. 0 disables the endpoint.
+  std::uint16_t metrics_port = 0;
 
   // Log nodes only.
   std::filesystem::path directory;
-  std::uint64_t max_disk_bytes = 0;  // 0: the size of the file system.
+  std::uint64_t max_disk_bytes = 0;  // 0 selects the size of the file system.
 
   // Data nodes only. A shard copy listens on client_port + its port index < client_port_count.
-  std::string client_host;  // Advertised to clients. Defaults to `host`.
+  std::string client_host;  // It is advertised to clients. Defaults to `host`.
   std::uint16_t client_port = 0;
   std::uint16_t client_port_count = 512;
   std::uint32_t worker_count = 0;      // 0 derives it from the available cores.
@@ -54,7 +56,8 @@ struct ClusterSettings {
   std::string name = "keelkv";
   LogLevel log_level = LogLevel::kInfo;
   bool pin_threads = true;  // A busy event loop gets a core of its own.
-  // "HOST:PORT" of the delay relay that carries traffic between sites. Empty: connect directly.
+  // This is the "HOST:PORT" of the delay relay that carries traffic between sites. Nodes connect
+  // directly if it is empty.
   std::string relay_address;
 };
 
@@ -64,8 +67,11 @@ struct LogSettings {
   Duration lease_duration = 300ms;
   Duration min_lease_duration = 120ms;  // A node whose renewals are on time requests this.
   Duration worker_stall_timeout = 5s;   // A worker that is stalled for longer loses its leases.
-  Duration min_append_interval{};       // A worker sends appends at most this often.
-  Duration feed_interval = 2ms;         // A log node sends commits to replicas at most this often.
+  // A worker sends appends at most this often. 300 us saves the log nodes 0.1 to 0.3 cores. It is
+  // off because it delays each write by up to that interval. Turn it on if the log nodes lack CPU
+  // time (journal/commit-path.md).
+  Duration min_append_interval{};
+  Duration feed_interval = 2ms;  // A log node sends commits to replicas at most this often.
   std::uint64_t max_backlog_bytes = 64 * kMiB;  // Uncommitted records of one shard.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
@@ -89,7 +95,7 @@ struct ServerSettings {
   // Values that have been idle for `compress_after` are compressed. See journal/compression.md.
   bool compression = true;
   Duration compress_after = 30s;
-  bool spread_connections = true;  // A saturated worker offloads sockets to less busy ones.
+  bool spread_connections = true;  // A saturated worker lends sockets to less busy ones.
   // Polling for 3 ms saves about 0.1 ms per request on a lightly loaded node, and 500 us saves
   // about 0.5 ms of write p99 on a busy one. It is off because it takes a whole core per worker,
   // and was slower on a contended host. Turn it on for dedicated cores (journal/input-batching.md).
@@ -103,8 +109,8 @@ struct SnapshotSettings {
   double log_ratio = 1;
   // Or once it has this many records, which bounds the replay time of a rebuild.
   std::uint64_t max_log_record_count = 100'000'000;
-  std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // Per log node.
-  std::uint64_t max_rebuild_bytes_per_second = 2 * kGiB;  // Per log node.
+  std::uint64_t max_write_bytes_per_second = 400 * kMiB;  // The limit applies to each log node.
+  std::uint64_t max_rebuild_bytes_per_second = 2 * kGiB;  // The limit applies to each log node.
 };
 
 // [controller]
@@ -122,19 +128,23 @@ struct ControllerSettings {
   Duration spread_primaries_after = 10s;
 };
 
-// [security.client_tls] and [security.peer_tls]. The files are in PEM format.
+// Holds [security.client_tls] and [security.peer_tls]. The files are in PEM format.
 struct TlsSettings {
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
-  std::filesystem::path ca_file;  // Optional for client_tls, where it requires client certificates.
+  std::filesystem::path ca_file;  // If client_tls sets it, clients must present certificates.
 };
 
 // [security]
 struct SecuritySettings {
-  std::filesystem::path password_file;  // Password of the user "default". Empty: none.
+  // This is the password of the user "default". There is none if the path is empty.
+  std::filesystem::path password_file;
   std::optional<TlsSettings> client_tls;
   std::optional<TlsSettings> peer_tls;
-  // Allows listening beyond loopback without password_file and peer_tls.
+  // Allows listening beyond loopback without password_file and peer_tls, which saves their setup
+  // and the CPU time of TLS. It is off because anyone who reaches a port can then read and change
+  // all data. Turn it on only where every host of the network is trusted. See
+  // journal/secrets-and-certificates.md.
   bool allow_unauthenticated = false;
   // Allows client ports beyond loopback without client_tls, which saves TLS's CPU time. It is off
   // because passwords then cross the network in plaintext. Turn it on where the network encrypts

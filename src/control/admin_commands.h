@@ -1,4 +1,4 @@
-// The subcommands of the RESP command KEELKV, on which `keelkv cluster` is built.
+// This file defines the subcommands of the RESP command KEELKV, on which `keelkv cluster` is built.
 #pragma once
 
 #include <string>

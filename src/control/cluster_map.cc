@@ -10,11 +10,6 @@ namespace {
 
 constexpr std::uint32_t kCompactMapFormatVersion = 1;
 
-struct MapRecord {
-  static constexpr std::string_view kSchema = "keelkv.schema.MapRecord";
-  std::vector<MapChange> changes;
-};
-
 ClusterVersion read_version(const SharedTable& settings, std::string_view key) {
   const auto entry = settings.find(key);
   if (entry == settings.end()) return ClusterVersion::k1;

@@ -1,5 +1,6 @@
-// The state of the system shard: nodes, placement, slot owners and users. Each record of the system
-// log is an encoded MapRecord. docs/contributors/formats/cluster-map.md describes the format.
+// This file defines the state of the system shard: nodes, placement, slot owners and users. Each
+// record of the system log is an encoded MapRecord. docs/contributors/formats/cluster-map.md
+// describes the format.
 #pragma once
 
 #include <cstdint>
@@ -55,23 +56,23 @@ enum class ShardState : std::uint8_t {
 };
 
 struct ShardRecord {
-  ShardId id = 0;  // Never reused.
+  ShardId id = 0;  // An ID is never reused.
   ShardState state = ShardState::kCreating;
   std::vector<SlotRange> initial_slots;
   std::vector<SlotRange> slots;  // Follows the ownership records in the shards' own logs.
   std::vector<CopyRecord> copies;
-  std::string preferred_node;  // Where the primary should be.
+  std::string preferred_node;  // This is where the primary should be.
 
   const CopyRecord* find_copy(std::string_view node) const;
 
   bool operator==(const ShardRecord&) const = default;
 };
 
-// Where to find a log. It follows the membership that the log nodes persist.
+// Describes where to find a log. It follows the membership that the log nodes persist.
 struct LogRecord {
   ShardId id = 0;
-  std::vector<std::string> nodes;  // One per site.
-  std::string incoming_node;       // Takes over the member in its site. Empty if no move runs.
+  std::vector<std::string> nodes;  // Each site has one.
+  std::string incoming_node;  // Takes over the member in its site. It is empty if no move runs.
 
   bool operator==(const LogRecord&) const = default;
 };
@@ -86,7 +87,7 @@ struct SlotMove {
 };
 
 struct ClusterRecord {
-  std::string id;  // Empty until the cluster is initialized.
+  std::string id;  // It is empty until the cluster is initialized.
   std::uint32_t target_shard_count = 0;
   ShardId next_shard_id = 0;
   std::uint64_t next_move_id = 1;
@@ -118,11 +119,16 @@ struct SharedEntry {
 using MapChange = std::variant<ClusterRecord, NodeRecord, ShardRecord, LogRecord, SlotMove,
                                SharedEntry, EraseNode, EraseShard, EraseSlotMove>;
 
+struct MapRecord {
+  static constexpr bool kHasSchema = true;
+  std::vector<MapChange> changes;
+};
+
 struct ClusterMap {
   ClusterRecord cluster;
   std::map<std::string, NodeRecord, std::less<>> nodes;
   std::map<ShardId, ShardRecord> shards;
-  std::map<ShardId, LogRecord> logs;  // Of every shard, and of the system shard.
+  std::map<ShardId, LogRecord> logs;  // Every shard has a log, and so does the system shard.
   std::map<std::uint64_t, SlotMove> slot_moves;
   SharedTable users;
   SharedTable settings;

@@ -13,12 +13,9 @@ constexpr std::uint64_t kMaxHandoverLagBytes = 16 * kMiB;
 // Large records lower the limit, to what the time between the two reports can explain.
 std::uint64_t compute_max_handover_lag(const CopyStatus& primary) {
   constexpr double kReportSkewSeconds = 0.3;
-  const std::uint64_t record_count =
-      primary.commit_lsn - std::min(primary.trim_lsn, primary.commit_lsn);
-  const std::uint64_t record_bytes = primary.log_bytes / (record_count + 1) + 1;
   return std::min<std::uint64_t>(
       kMaxHandoverLagRecords,
-      kMaxHandoverLagBytes / record_bytes +
+      kMaxHandoverLagBytes / compute_mean_record_bytes(primary) +
           static_cast<std::uint64_t>(kReportSkewSeconds * primary.commands_per_second));
 }
 
@@ -63,6 +60,20 @@ std::vector<LocatedCopy> ClusterView::list_copies(ShardId shard_id) const {
   return copies;
 }
 
+std::uint64_t ClusterView::estimate_copy_bytes(const CopyStatus& source) const {
+  const std::uint64_t source_bytes = source.get_uncompressed_bytes();
+  std::uint64_t saved_bytes = source.saved_bytes;
+  for (const LocatedCopy& copy : list_copies(source.shard_id)) {
+    if (copy.status->saved_bytes == 0) continue;
+    // A copy that is behind may still have data that `source` has deleted.
+    const double remaining_fraction =
+        std::min(1.0, static_cast<double>(source_bytes) / copy.status->get_uncompressed_bytes());
+    saved_bytes =
+        std::max<std::uint64_t>(saved_bytes, remaining_fraction * copy.status->saved_bytes);
+  }
+  return source_bytes - saved_bytes;
+}
+
 std::optional<LocatedCopy> ClusterView::find_primary(ShardId shard_id) const {
   const std::vector<LocatedCopy> copies = list_copies(shard_id);
   std::optional<LocatedCopy> primary;
@@ -104,6 +115,11 @@ bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary
   return copy != nullptr && is_available(node) && copy->role == CopyRole::kReplica &&
          !copy->is_stalled && count_voting_members(*copy) >= log::kQuorumSize &&
          copy->applied_lsn + compute_max_handover_lag(primary) >= primary.commit_lsn;
+}
+
+std::uint64_t compute_mean_record_bytes(const CopyStatus& copy) {
+  const std::uint64_t record_count = copy.commit_lsn - std::min(copy.trim_lsn, copy.commit_lsn);
+  return copy.log_bytes / (record_count + 1) + 1;
 }
 
 std::size_t count_voting_members(const CopyStatus& copy) {

@@ -1,4 +1,5 @@
-// What one data node currently observes of the others. Unlike the ClusterMap, it is not replicated.
+// Describes what one data node currently observes of the others. Unlike the ClusterMap, it is not
+// replicated.
 #pragma once
 
 #include <map>
@@ -20,21 +21,21 @@ inline constexpr double kMaxFillRatio = 0.9;
 struct NodeView {
   bool is_reachable = false;
   bool has_failed = false;    // It was reachable, and then unreachable, at least once.
-  MonotonicTime change_time;  // When is_reachable last changed.
+  MonotonicTime change_time;  // This is when `is_reachable` last changed.
   bool is_shutting_down = false;
-  std::string version;  // Its release.
+  std::string version;  // This is its release.
   ClusterVersion supported_version = kNewestClusterVersion;
   std::string problem;
   UnixMilliseconds certificate_expiry_time = io::TlsContext::kNoExpiry;
-  std::uint64_t capacity_bytes = 0;         // Memory of a data node, disk of a log node.
-  std::uint64_t resident_bytes = 0;         // Data nodes only.
-  std::uint64_t disk_used_bytes = 0;        // Log nodes only.
-  std::uint64_t stored_bytes = 0;           // This is the log node's own part of that.
-  std::vector<ShardId> stored_logs;         // Log nodes only.
-  std::vector<ShardId> held_logs;           // A backup has yet to read these to their end.
+  std::uint64_t capacity_bytes = 0;   // This is a data node's memory, or a log node's disk space.
+  std::uint64_t resident_bytes = 0;   // Data nodes only.
+  std::uint64_t disk_used_bytes = 0;  // Log nodes only.
+  std::uint64_t stored_bytes = 0;     // This is the log node's own part of that.
+  std::vector<ShardId> stored_logs;   // Log nodes only.
+  std::vector<ShardId> held_logs;     // A backup has yet to read these to their end.
   std::uint64_t quarantined_log_count = 0;  // Log nodes only.
-  std::map<ShardId, CopyStatus> copies;     // Includes the system shard. Kept while unreachable.
-  bool is_disk_full = false;                // Log nodes only.
+  std::map<ShardId, CopyStatus> copies;  // Includes the system shard. It is kept while unreachable.
+  bool is_disk_full = false;             // Log nodes only.
 
   // Log nodes only; see log::LogNodeStatus.
   ClusterVersion stored_version = ClusterVersion::k1;
@@ -42,14 +43,17 @@ struct NodeView {
 
   // Data nodes only.
   std::vector<log::PathDelay> path_delays;
-  std::set<ShardId> slow_copies;  // The SlowCopyMonitor derives these from all nodes' delays.
+  bool has_paused = false;  // It has recently stopped for longer than its lease.
+  // The SlowCopyMonitor derives these two from all nodes' delays.
+  std::set<ShardId> slow_copies;    // These are or recently were slower than another copy.
+  std::set<ShardId> faster_copies;  // A handover to one of these would lower its shard's latency.
 
   // Log nodes only, from the MemberLagMonitor.
   bool is_behind = false;          // One of its members is seconds behind, perhaps briefly.
   std::set<ShardId> lagging_logs;  // Its members that stay behind.
   bool is_slow = false;            // It has or recently had such a member.
 
-  // Memory of a data node, disk of a log node.
+  // Returns a data node's memory, or a log node's disk space.
   std::uint64_t get_used_bytes() const;
   // Returns UINT64_MAX until the node has reported its memory.
   std::uint64_t get_free_memory_bytes() const {
@@ -70,12 +74,16 @@ struct ClusterView {
   // If this is false, only reachability and what routing depends on are current; see
   // StatusExchange.
   bool has_current_details = true;
+  std::map<ShardId, std::uint64_t> log_bytes_per_second;  // The MemberLagMonitor measures these.
 
   // Returns an unreachable node if `name` is unknown.
   const NodeView& get_node(std::string_view name) const;
 
   // The node is reachable and not shutting down.
   bool is_available(std::string_view node) const;
+  bool is_copy_faster(std::string_view node, ShardId shard_id) const {
+    return get_node(node).faster_copies.contains(shard_id);
+  }
   bool is_copy_slow(std::string_view node, ShardId shard_id) const {
     return get_node(node).slow_copies.contains(shard_id);
   }
@@ -85,15 +93,19 @@ struct ClusterView {
   std::vector<LocatedCopy> list_copies(ShardId shard_id) const;
   // Returns the primary, unless another copy knows of a higher epoch.
   std::optional<LocatedCopy> find_primary(ShardId shard_id) const;
-  // The same for every shard that has a primary.
+  // The result is the same for every shard that has a primary.
   std::map<ShardId, const CopyStatus*> find_primaries() const;
   // Returns the primary, or else the copy that has applied the most.
   std::optional<LocatedCopy> find_newest_copy(ShardId shard_id) const;
+  // Returns the memory that a copy with the data of `source` needs. Each copy compresses by itself,
+  // and a full node compresses everything, so the copy that saves the most shows what is possible.
+  std::uint64_t estimate_copy_bytes(const CopyStatus& source) const;
 
   // The copy on `node` is a replica that could take over from `primary` within milliseconds.
   bool can_take_over(std::string_view node, const CopyStatus& primary) const;
 };
 
+std::uint64_t compute_mean_record_bytes(const CopyStatus& copy);
 std::size_t count_voting_members(const CopyStatus& copy);
 
 // Returns the highest LSN that a voting member of `copy`'s log has.

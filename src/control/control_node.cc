@@ -135,9 +135,9 @@ ControlNode::ControlNode(io::EventLoop& loop, config::Configuration configuratio
       poll_hook_(loop, [this] { poll_system_shard(); }),
       waiter_([this] { request_poll(); }),
       service_(exchange_,
-               {.handle_request = std::bind_front(&SystemShard::handle_request, &system_shard_),
-                .handle_command = std::bind_front(&ControlNode::execute_command, this),
-                .handle_broadcast = std::bind_front(&DataNodeHost::deliver_broadcast, &host)}),
+               {.handle_request = std::bind_front(&ControlNode::handle_request, this),
+                .handle_command = std::bind_front(&ControlNode::handle_command, this),
+                .handle_broadcast = std::bind_front(&ControlNode::handle_broadcast, this)}),
       peers_(loop, context, view_, exchange_),
       log_client_(loop, context, make_client_options(configuration_.log, node), lease_table),
       snapshots_(loop, context),
@@ -189,6 +189,11 @@ void ControlNode::report_resident_memory(std::uint64_t resident_bytes) {
   publish_memory_headroom();
 }
 
+void ControlNode::unload_copy(ShardId shard_id, Lsn min_snapshot_lsn) {
+  fit_monitor_.unload_copy(shard_id, min_snapshot_lsn);
+  host_.apply_unloaded_shards(fit_monitor_.list_unloaded_shards());
+}
+
 void ControlNode::begin_shutdown() {
   local_status_.mark_shutting_down();
   schedule_update();
@@ -196,18 +201,33 @@ void ControlNode::begin_shutdown() {
 
 void ControlNode::send_command(CopyCommand command) {
   if (command.node == self_.name) return execute_command(std::move(command));
-  const std::string node = command.node;
-  peers_.send_message(node, std::move(command));
+  const std::string next_hop = peers_.get_next_hop(command.node);
+  peers_.send_message(next_hop, std::move(command));
+}
+
+void ControlNode::handle_command(CopyCommand command) {
+  if (command.node == self_.name || peers_.is_connected(command.node))
+    send_command(std::move(command));
+}
+
+void ControlNode::handle_broadcast(Broadcast message) {
+  if (peers_.accept_broadcast(message)) host_.deliver_broadcast(std::move(message.payload));
 }
 
 void ControlNode::send_to_shard(ShardId shard_id, std::string message) {
-  if (const ShardRoute* route = topology_->find_shard(shard_id)) {
-    send_command(
-        {route->get_primary().node_name, shard_id, DeliverMoveMessage{std::move(message)}});
+  const ShardRoute* const route = topology_->find_shard(shard_id);
+  if (route == nullptr) return;
+  // This node does not learn of an election that a copy behind a failed route has won.
+  for (const CopyAddress& copy : route->copies) {
+    if (!route->has_live_primary && !copy.is_reachable && &copy != &route->get_primary())
+      send_command({copy.node_name, shard_id, DeliverMoveMessage{message}});
   }
+  send_command({route->get_primary().node_name, shard_id, DeliverMoveMessage{std::move(message)}});
 }
 
 void ControlNode::refresh_node(const std::string& node, std::function<void()> callback) {
+  // A proxy passes no status on.
+  if (node != self_.name && !peers_.is_connected(node)) return callback();
   send_request(node, PublishMap{}, kRefreshTimeout,
                [callback = std::move(callback)](const auto&) { callback(); });
 }
@@ -253,6 +273,12 @@ void ControlNode::send_request(const std::string& node, PeerRequest request, Dur
   });
 }
 
+void ControlNode::handle_request(const std::string& target_node, PeerRequest request,
+                                 RequestCallback callback) {
+  target_node.empty() ? system_shard_.handle_request(std::move(request), std::move(callback))
+                      : peers_.pass_request(target_node, std::move(request), std::move(callback));
+}
+
 void ControlNode::publish_map(std::function<void()> callback) {
   if (has_unpublished_map()) run_update();
   report_system_log();
@@ -295,6 +321,7 @@ void ControlNode::run_update() {
   publish_topology();
   publish_memory_headroom();
   check_copy_sizes();
+  report_pauses();
   exchange_.publish_status();
   system_shard_.schedule_planning();
 }
@@ -316,6 +343,7 @@ void ControlNode::run_tick() {
   local_status_.set_certificate_expiry_time(host_.get_certificate_expiry_time());
   local_status_.mark_stalled_copies(MonotonicClock::now());
   local_status_.set_path_delays(lease_table_.list_path_delays());
+  report_pauses();
   exchange_.run_tick();
   if (!view_.has_current_details) return;
   lag_monitor_.update_view(view_, MonotonicClock::now());
@@ -328,6 +356,12 @@ void ControlNode::handle_system_log_change() {
   exchange_.set_controller(system_log_.get_session().is_leader());
   report_system_log();
   if (has_unpublished_map()) schedule_update();
+}
+
+void ControlNode::report_pauses() {
+  const MonotonicTime now = MonotonicClock::now();
+  local_status_.set_paused(now < lease_table_.get_last_pause_time(now) +
+                                     configuration_.controller.spread_primaries_after);
 }
 
 void ControlNode::report_system_log() { report_copies({system_log_.make_status()}); }

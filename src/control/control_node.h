@@ -1,4 +1,5 @@
-// Everything that the control thread owns. Not thread-safe; ControlPlane posts to it.
+// This file holds everything that the control thread owns. It is not thread-safe; ControlPlane
+// posts to it.
 #pragma once
 
 #include <memory>
@@ -26,7 +27,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
 
   Status listen(const io::PeerContext& context, const io::Endpoint& endpoint);
 
-  // Empty until this node has loaded the system log.
+  // The map is empty until this node has loaded the system log.
   const ClusterMap& get_map() const;
   const ClusterView& get_view() const { return view_; }
   const config::Configuration& get_configuration() const { return configuration_; }
@@ -37,8 +38,11 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
 
   void report_copies(std::vector<CopyStatus> copies);
   void report_resident_memory(std::uint64_t resident_bytes);
+  void unload_copy(ShardId shard_id, Lsn min_snapshot_lsn);
   void begin_shutdown();
-  void broadcast(std::string payload) { peers_.broadcast(std::move(payload)); }
+  void broadcast(std::string payload, std::size_t max_queued_bytes) {
+    peers_.broadcast(std::move(payload), max_queued_bytes);
+  }
   void send_command(CopyCommand command) override;
   void send_to_shard(ShardId shard_id, std::string message);
 
@@ -81,12 +85,17 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
     service_.send_status(subscribers, std::move(status));
   }
 
+  void handle_request(const std::string& target_node, PeerRequest request,
+                      RequestCallback callback);
+  void handle_command(CopyCommand command);
+  void handle_broadcast(Broadcast message);
   void refresh_node(const std::string& node, std::function<void()> callback);
   void poll_system_shard();
   bool has_unpublished_map() const;
   void schedule_update();
   void run_update();
   void run_tick();
+  void report_pauses();
   void report_system_log();
   void publish_topology();
   void publish_memory_headroom();
@@ -106,7 +115,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   MemberLagMonitor lag_monitor_{configuration_.controller.replace_lagging_member_after};
   std::shared_ptr<const Topology> topology_ = std::make_shared<Topology>();
   MemoryHeadroom memory_headroom_;
-  // The state of the system log when the Topology was last built.
+  // This is the state of the system log when the Topology was last built.
   Lsn published_lsn_ = 0;
   bool was_loaded_when_published_ = false;
   MonotonicTime confirmed_time_ = MonotonicTime::min();

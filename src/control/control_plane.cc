@@ -10,7 +10,7 @@
 namespace keelkv::control {
 namespace {
 
-// Broadcasts that wait for the control thread. Further ones are dropped.
+// Even a node with much memory lets no more broadcasts than this wait for the control thread.
 constexpr std::size_t kMaxPendingBroadcastBytes = 256 * kMiB;
 constexpr std::size_t kBroadcastOverheadBytes = 128;
 
@@ -18,7 +18,8 @@ class ControlThread final : public ControlPlane {
  public:
   ControlThread(const config::Configuration& configuration, const config::NodeConfiguration& node,
                 const io::PeerContext& context, log::LeaseTable& lease_table, DataNodeHost& host)
-      : node_(loop_, configuration, node, context, lease_table, host) {}
+      : node_(loop_, configuration, node, context, lease_table, host),
+        max_queue_bytes_(get_max_message_queue_bytes(node)) {}
 
   ~ControlThread() override { loop_.stop(); }
 
@@ -33,6 +34,10 @@ class ControlThread final : public ControlPlane {
 
   void report_copies(std::vector<CopyStatus> copies) override {
     post(&ControlNode::report_copies, std::move(copies));
+  }
+
+  void unload_copy(ShardId shard_id, Lsn min_snapshot_lsn) override {
+    post(&ControlNode::unload_copy, shard_id, min_snapshot_lsn);
   }
 
   void report_resident_memory(std::uint64_t resident_bytes) override {
@@ -58,11 +63,11 @@ class ControlThread final : public ControlPlane {
   }
 
   void broadcast(std::string payload) override {
-    if (pending_broadcast_bytes_ >= kMaxPendingBroadcastBytes) return;
+    if (pending_broadcast_bytes_ >= std::min(max_queue_bytes_, kMaxPendingBroadcastBytes)) return;
     const std::size_t size_bytes = payload.size() + kBroadcastOverheadBytes;
     pending_broadcast_bytes_ += size_bytes;
     loop_.post([this, size_bytes, payload = std::move(payload)]() mutable {
-      node_.broadcast(std::move(payload));
+      node_.broadcast(std::move(payload), max_queue_bytes_);
       pending_broadcast_bytes_ -= size_bytes;
     });
   }
@@ -84,6 +89,7 @@ class ControlThread final : public ControlPlane {
 
   io::EventLoop loop_;
   ControlNode node_;
+  const std::size_t max_queue_bytes_;
   std::atomic<std::size_t> pending_broadcast_bytes_ = 0;
   std::jthread thread_;
 };

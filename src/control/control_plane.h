@@ -1,6 +1,6 @@
-// The control thread of a data node. It follows the system shard, exchanges status with the other
-// data nodes on the node's peer port, publishes the Topology, and runs the controller while it is
-// the system shard's primary. Reads, writes and failover never wait for it.
+// This file defines the control thread of a data node. It follows the system shard, exchanges
+// status with the other data nodes on the node's peer port, publishes the Topology, and runs the
+// controller while it is the system shard's primary. Reads, writes and failover never wait for it.
 #pragma once
 
 #include <functional>
@@ -29,8 +29,13 @@ class Shard;
 
 namespace keelkv::control {
 
-// Implemented by the data node. Called on the control thread, so each method posts to the workers
-// and returns without blocking.
+// Pub/Sub messages are dropped while a queue on their way has this size.
+inline std::size_t get_max_message_queue_bytes(const config::NodeConfiguration& node) {
+  return std::max<std::size_t>(node.max_memory_bytes / 100, 4 * kMiB);
+}
+
+// The data node implements this interface. It is called on the control thread, so each method posts
+// to the workers and returns without blocking.
 class DataNodeHost {
  public:
   using CopyTask = std::function<void(shard::Shard* copy)>;
@@ -92,6 +97,8 @@ class ControlPlane {
 
   // From the node's max_memory on, every shard with a copy here refuses to grow.
   virtual void report_resident_memory(std::uint64_t resident_bytes) = 0;
+  // See CopyFitMonitor::unload_copy().
+  virtual void unload_copy(ShardId shard_id, Lsn min_snapshot_lsn) = 0;
 
   // Executes the subcommand of KEELKV that `requester` names. `arguments` follow the subcommand.
   virtual void execute_command(Requester requester, std::vector<std::string> arguments,

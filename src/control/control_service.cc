@@ -59,10 +59,8 @@ void ControlService::handle_frame(ChannelId id, std::string_view frame) {
   const auto handle_request = [this, id](Request& request) {
     const bool includes_status = std::holds_alternative<PublishMap>(request.body);
     callbacks_.handle_request(
-        std::move(request.body),
-        [this, id, includes_status, request_id = request.id](const Result<RequestResult>& result) {
-          send_reply(id, request_id, includes_status, result);
-        });
+        request.target_node, std::move(request.body),
+        std::bind_front(&ControlService::send_reply, this, id, request.id, includes_status));
   };
   std::visit(
       Overloaded{handle_request,
@@ -73,7 +71,7 @@ void ControlService::handle_frame(ChannelId id, std::string_view frame) {
                    exchange_.handle_failure_report(report, MonotonicClock::now());
                  },
                  [this](CopyCommand& command) { callbacks_.handle_command(std::move(command)); },
-                 [this](Broadcast& sent) { callbacks_.handle_broadcast(std::move(sent.payload)); }},
+                 [this](Broadcast& sent) { callbacks_.handle_broadcast(std::move(sent)); }},
       *message);
 }
 

@@ -14,9 +14,10 @@ namespace keelkv::control {
 class ControlService {
  public:
   struct Callbacks {
-    std::function<void(PeerRequest, RequestCallback)> handle_request;
+    std::function<void(const std::string& target_node, PeerRequest, RequestCallback)>
+        handle_request;
     std::function<void(CopyCommand)> handle_command;
-    std::function<void(std::string)> handle_broadcast;
+    std::function<void(Broadcast)> handle_broadcast;
   };
 
   ControlService(StatusExchange& exchange, Callbacks callbacks)

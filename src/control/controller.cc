@@ -199,16 +199,17 @@ void Controller::send_commands(const PlanningInput& input) {
   std::size_t handover_count = 0;
   for (const CopyCommand& command : plan_copy_commands(dependencies_.system_log.get_map(), input)) {
     if (const auto* handover = std::get_if<HandOver>(&command.operation)) {
-      const bool is_slow = dependencies_.view.is_copy_slow(command.node, command.shard_id);
       if (handover_count == kMaxHandoversPerStep ||
-          !handover_backoff_.try_start_handover(
-              command.shard_id, {command.node, handover->successor_node, is_slow}, input.now)) {
+          !handover_backoff_.try_start_handover(command.shard_id, handover->successor_node,
+                                                input.now)) {
         continue;
       }
       ++handover_count;
+      const bool is_faster =
+          dependencies_.view.is_copy_faster(handover->successor_node, command.shard_id);
       log_info("controller: handing shard {} over from {} to {}{}", command.shard_id, command.node,
                handover->successor_node,
-               is_slow ? ", which reaches the log nodes several times faster" : "");
+               is_faster ? ", which reaches the log nodes several times faster" : "");
     }
     dependencies_.host.send_command(command);
   }

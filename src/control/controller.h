@@ -43,7 +43,7 @@ class Controller {
   MonotonicTime poll(MonotonicTime now);
 
  private:
-  // The creation of a log (with an empty node name), or its deletion from one node.
+  // Represents the creation of a log (with an empty node name), or its deletion from one node.
   using LogOperation = std::pair<ShardId, std::string>;
 
   void run_step(MonotonicTime now);

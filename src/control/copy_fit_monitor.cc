@@ -20,6 +20,13 @@ struct Candidate {
   auto operator<=>(const Candidate&) const = default;
 };
 
+// Reads expand values only on the primary, so the copies' memory does not show a lag.
+std::uint64_t compute_size_gap(const CopyStatus& copy, const CopyStatus& primary) {
+  const auto [min_bytes, max_bytes] =
+      std::minmax({copy.get_uncompressed_bytes(), primary.get_uncompressed_bytes()});
+  return max_bytes - min_bytes;
+}
+
 }  // namespace
 
 std::vector<ShardId> CopyFitMonitor::check_copies(const std::string& node_name,
@@ -36,15 +43,15 @@ std::vector<ShardId> CopyFitMonitor::check_copies(const std::string& node_name,
     const std::optional<LocatedCopy> primary = view.find_primary(id);
     const bool is_spare =
         primary && primary->node != node_name && primary->status->commit_lsn > copy.applied_lsn;
-    const std::uint64_t final_bytes = is_spare ? primary->status->memory_bytes : copy.memory_bytes;
-    const auto [min_bytes, max_bytes] = std::minmax(copy.memory_bytes, final_bytes);
-    total_bytes += max_bytes;
     const bool is_loading = copy.role == CopyRole::kLoading;
+    std::uint64_t size_bytes = copy.memory_bytes;
     if (is_spare &&
-        (is_loading ||
-         max_bytes - min_bytes > kMaxCurrentGapRatio * node.capacity_bytes / node.copies.size())) {
-      candidates.push_back({is_loading, max_bytes, id});
+        (is_loading || compute_size_gap(copy, *primary->status) >
+                           kMaxCurrentGapRatio * node.capacity_bytes / node.copies.size())) {
+      size_bytes = std::max(size_bytes, view.estimate_copy_bytes(*primary->status));
+      candidates.push_back({is_loading, size_bytes, id});
     }
+    total_bytes += size_bytes;
   }
   std::ranges::sort(candidates, std::greater());
   for (const Candidate& candidate : candidates) {
@@ -55,16 +62,17 @@ std::vector<ShardId> CopyFitMonitor::check_copies(const std::string& node_name,
 
   std::vector<ShardId> shards_without_snapshot;
   for (const ShardId id : list_unloaded_shards()) {
-    std::optional<Lsn>& fitting_lsn = unloaded_shards_.at(id);
+    auto& [fitting_lsn, min_snapshot_lsn] = unloaded_shards_.at(id);
     const std::optional<LocatedCopy> newest = view.find_newest_copy(id);
+    const std::uint64_t size_bytes = newest ? view.estimate_copy_bytes(*newest->status) : 0;
     if (!newest || newest->status->role == CopyRole::kLoading ||
-        total_bytes + newest->status->memory_bytes > kMaxReloadRatio * node.capacity_bytes) {
+        total_bytes + size_bytes > kMaxReloadRatio * node.capacity_bytes) {
       fitting_lsn.reset();
     } else {
-      total_bytes += newest->status->memory_bytes;
+      total_bytes += size_bytes;
       if (!fitting_lsn)
         fitting_lsn = std::min(newest->status->last_change_lsn, newest->status->commit_lsn);
-      if (newest->status->snapshot_lsn >= *fitting_lsn) {
+      if (newest->status->snapshot_lsn >= std::max(*fitting_lsn, min_snapshot_lsn)) {
         unloaded_shards_.erase(id);
       } else {
         shards_without_snapshot.push_back(id);

@@ -9,7 +9,7 @@
 
 namespace keelkv::control {
 
-// What one data node knows at one moment.
+// Holds what one data node knows at one moment.
 struct ClusterState {
   const config::Configuration& configuration;
   std::string reporting_node;
@@ -29,10 +29,11 @@ struct Problem {
 // Nodes or shards with the same problem share one entry.
 std::vector<Problem> find_problems(const ClusterState& state);
 
-// Whether every shard would keep a serving copy and two current, voting log members without `node`.
+// Returns whether every shard would keep a serving copy and two current, voting log members without
+// `node`.
 bool is_safe_to_restart(const ClusterState& state, const NodeRecord& node);
 
-// Whether the log's reachable members can elect no primary, however long they try.
+// Returns whether the log's reachable members can elect no primary, however long they try.
 bool needs_forced_recovery(const ClusterState& state, ShardId shard_id);
 
 // Returns the members of a log as its newest copy sees them. One on an unreachable node does not

@@ -1,5 +1,5 @@
-// The order in which the copies of a shard campaign. It affects only which copy wins and
-// how soon: any order is safe, also one on which the nodes disagree.
+// This file defines the order in which the copies of a shard campaign. It affects only which copy
+// wins and how soon: any order is safe, also one on which the nodes disagree.
 #pragma once
 
 #include <map>

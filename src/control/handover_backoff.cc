@@ -4,24 +4,18 @@
 
 namespace keelkv::control {
 
-bool HandoverBackoff::try_start_handover(ShardId shard_id, const Handover& handover,
+bool HandoverBackoff::try_start_handover(ShardId shard_id, const std::string& successor_node,
                                          MonotonicTime now) {
-  const auto [entry, is_first] = attempts_.try_emplace(shard_id, handover, now);
+  const auto [entry, is_first] = attempts_.try_emplace(shard_id, successor_node, now);
   if (is_first) return true;
   Attempt& last = entry->second;
   const Duration elapsed = now - last.start_time;
-  const bool has_same_source = handover.source_node == last.handover.source_node;
-  last.has_slowness_followed |= elapsed < kMinInterval && !has_same_source &&
-                                handover.is_source_slow && last.handover.is_source_slow;
+  // The source does not matter, because the third copy can win the election of a failed handover.
   const Duration doubled_interval = std::min(2 * last.interval, kMaxInterval);
-  const bool has_failed = has_same_source &&
-                          handover.successor_node == last.handover.successor_node &&
-                          elapsed < 2 * doubled_interval;
-  const bool has_not_helped = last.has_slowness_followed && elapsed < 2 * kMaxInterval;
-  const Duration interval = has_failed || has_not_helped ? doubled_interval : kMinInterval;
+  const bool has_failed = successor_node == last.successor_node && elapsed < 2 * doubled_interval;
   // A failed handover may only have lost its command, so its first repetition is not delayed.
-  if (elapsed < (has_failed ? last.interval : interval)) return false;
-  last = {handover, now, interval};
+  if (elapsed < (has_failed ? last.interval : kMinInterval)) return false;
+  last = {successor_node, now, has_failed ? doubled_interval : kMinInterval};
   return true;
 }
 

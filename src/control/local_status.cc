@@ -72,6 +72,10 @@ void LocalStatus::mark_shutting_down() {
   has_node_changed_ = has_urgent_change_ = true;
 }
 
+void LocalStatus::set_paused(bool has_paused) {
+  has_node_changed_ |= std::exchange(node_.has_paused, has_paused) != has_paused;
+}
+
 void LocalStatus::set_certificate_expiry_time(UnixMilliseconds time) {
   has_node_changed_ |= std::exchange(node_.certificate_expiry_time, time) != time;
 }
@@ -117,7 +121,8 @@ NodeStatus LocalStatus::make_empty_status() const {
           .resident_bytes = node_.resident_bytes,
           .is_shutting_down = node_.is_shutting_down,
           .certificate_expiry_time = node_.certificate_expiry_time,
-          .path_delays = node_.path_delays};
+          .path_delays = node_.path_delays,
+          .has_paused = node_.has_paused};
 }
 
 bool apply_node_status(NodeView& node, NodeStatus status) {
@@ -128,6 +133,7 @@ bool apply_node_status(NodeView& node, NodeStatus status) {
   is_urgent |= store_resident_bytes(node, status.resident_bytes);
   node.certificate_expiry_time = status.certificate_expiry_time;
   node.is_shutting_down = status.is_shutting_down;
+  node.has_paused = status.has_paused;
   node.path_delays = std::move(status.path_delays);
   for (CopyStatus& copy : status.changed_copies) is_urgent |= store_copy(node, std::move(copy));
   for (const ShardId id : status.removed_copies) is_urgent |= node.copies.erase(id) > 0;

@@ -66,7 +66,7 @@ class MapConfirmer {
   bool is_query_running_ = false;
   bool has_log_quorum_ = false;
   std::optional<log::Position> last_log_end_;
-  // The newest round that waits for each position.
+  // This is the newest round that waits for each position.
   std::map<log::Position, Round> targets_;
   std::uint64_t requested_round_number_ = 0;
   Round confirmed_round_;

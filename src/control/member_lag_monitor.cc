@@ -4,12 +4,23 @@ namespace keelkv::control {
 
 void MemberLagMonitor::update_view(ClusterView& view, MonotonicTime now) {
   if (now < next_sample_time_) return;
-  next_sample_time_ = now + kSampleInterval;
+  const MonotonicTime due_time = std::exchange(next_sample_time_, now + kSampleInterval);
 
   std::map<ShardId, LogSample> samples;
   for (const auto& [id, primary] : view.find_primaries()) {
     samples[id] = sample_log(*primary, view, now);
+    const auto previous = samples_.find(id);
+    if (previous == samples_.end() || samples[id].newest_lsn < previous->second.newest_lsn)
+      continue;
+    const std::uint64_t record_count = samples[id].newest_lsn - previous->second.newest_lsn;
+    // The rate decays slowly, because a log that waits for a lagging member stalls now and then.
+    std::uint64_t& rate = view.log_bytes_per_second[id];
+    rate =
+        std::max<std::uint64_t>(rate * 3 / 4, record_count * compute_mean_record_bytes(*primary) /
+                                                  to_seconds(now - due_time + kSampleInterval));
   }
+  std::erase_if(view.log_bytes_per_second,
+                [&samples](const auto& entry) { return !samples.contains(entry.first); });
   samples_ = std::move(samples);
 
   for (auto& [name, node] : view.nodes) {

@@ -20,14 +20,15 @@ class MemberLagMonitor {
   // A member is lagging once it has been behind for `lag_timeout` without halving its lag.
   explicit MemberLagMonitor(Duration lag_timeout) : lag_timeout_(lag_timeout) {}
 
-  // Sets NodeView::is_behind, lagging_logs and is_slow. Call it several times per kSampleInterval.
+  // Sets NodeView::is_behind, lagging_logs and is_slow, and ClusterView::log_bytes_per_second. Call
+  // it several times per kSampleInterval.
   void update_view(ClusterView& view, MonotonicTime now);
 
  private:
   struct LagPeriod {
     MonotonicTime start_time;
     Lsn start_lag = 0;
-    bool is_lagging = false;  // The outcome of the previous period.
+    bool is_lagging = false;  // This is the outcome of the previous period.
   };
 
   struct LogSample {

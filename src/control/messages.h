@@ -47,7 +47,7 @@ struct FinalizeUpgrade {};
 
 enum class SharedEditKind : std::uint8_t { kSetUser, kDeleteUsers, kSetParameters };
 
-// A change of users or settings, whose arguments only the SharedStatePolicy interprets.
+// Represents a change of users or settings, whose arguments only the SharedStatePolicy interprets.
 struct EditSharedState {
   SharedEditKind kind = SharedEditKind::kSetUser;
   std::vector<std::string> arguments;
@@ -57,7 +57,7 @@ using MapRequest =
     std::variant<InitializeCluster, AddNode, RemoveNode, SetShardCount, SetPreferredNodes,
                  StartRebalancing, EditSharedState, FinalizeUpgrade>;
 
-// The client on whose behalf a node makes a request.
+// Represents the client on whose behalf a node makes a request.
 struct Requester {
   std::string user_name;
   std::uint64_t user_id = 0;
@@ -69,7 +69,7 @@ struct ControllerRequest {
   MapRequest change;
 };
 
-// Answered once the receiver's workers use a map with record `min_lsn`, and it has sent their
+// The receiver answers once its workers use a map with record `min_lsn`, and it has sent their
 // fresh status.
 struct PublishMap {
   Lsn min_lsn = 0;
@@ -92,7 +92,7 @@ using RequestCallback = std::function<void(const Result<RequestResult>& result)>
 // Commands to one shard copy. Each is idempotent, unacknowledged and safe at any time, so the
 // sender repeats it until the copy's status shows the effect.
 struct HandOver {
-  Epoch epoch = 0;  // Ignored by the primary of any other epoch.
+  Epoch epoch = 0;  // The primary of any other epoch ignores the request.
   std::string successor_node;
 };
 
@@ -109,7 +109,7 @@ struct StartSlotMove {
   SlotMove move;
 };
 
-// From the other shard of a slot move, which repeats it if needed.
+// The message is from the other shard of a slot move, which repeats it if needed.
 struct DeliverMoveMessage {
   std::string message;
 };
@@ -125,45 +125,56 @@ using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, De
                                    TakeSnapshot, ForceRecover, DiscardLogMember>;
 
 struct CopyCommand {
-  static constexpr std::string_view kSchema = "keelkv.schema.CopyCommand";
+  static constexpr bool kHasSchema = true;
   std::string node;
   ShardId shard_id = 0;
   CopyOperation operation;
 };
 
-// From the connecting side of a channel.
+// The connecting side of a channel sends this message.
 struct Request {
-  static constexpr std::string_view kSchema = "keelkv.schema.Request";
+  static constexpr bool kHasSchema = true;
   std::uint64_t id = 0;
   PeerRequest body;
+  // If this is not empty, the receiver passes the request to that node and returns its answer. It
+  // needs ClusterVersion::k2, because an earlier release would answer by itself.
+  std::string target_node = {};
 };
 
 struct Broadcast {
-  static constexpr std::string_view kSchema = "keelkv.schema.Broadcast";
+  static constexpr bool kHasSchema = true;
   std::string payload;
+  // The receiver passes the message to these nodes, which its source cannot reach.
+  std::vector<std::string> target_nodes = {};
+  // These let a receiver drop a message that a later one has overtaken on another path. The
+  // sequence number restarts with the random ID of the source's process.
+  std::string source_node = {};
+  std::uint64_t process_id = 0;
+  std::uint64_t sequence = 0;
 };
 
 // Each level includes the previous ones.
 enum class StatusLevel : std::uint8_t { kUrgentChanges, kMemoryChanges, kAllChanges };
 
-// Answered with a complete NodeStatus, which the changes of `level` follow.
+// The answer is a complete NodeStatus, which the changes of `level` follow.
 struct StatusSubscription {
-  static constexpr std::string_view kSchema = "keelkv.schema.StatusSubscription";
+  static constexpr bool kHasSchema = true;
   StatusLevel level = StatusLevel::kUrgentChanges;
 };
 
 // The observer of the receiver's site has lost its links to `nodes`.
 struct FailureReport {
-  static constexpr std::string_view kSchema = "keelkv.schema.FailureReport";
+  static constexpr bool kHasSchema = true;
   std::set<std::string> nodes;
 };
 
 using ClientMessage =
     std::variant<Request, CopyCommand, Broadcast, StatusSubscription, FailureReport>;
 
-// From the accepting side. A complete NodeStatus lists every copy, and the others the changes.
+// The accepting side sends this message. A complete NodeStatus lists every copy, and the others the
+// changes.
 struct NodeStatus {
-  static constexpr std::string_view kSchema = "keelkv.schema.NodeStatus";
+  static constexpr bool kHasSchema = true;
   std::string version;
   std::uint64_t memory_capacity_bytes = 0;
   std::uint64_t resident_bytes = 0;
@@ -176,10 +187,11 @@ struct NodeStatus {
   // A complete status has the sender's NodeView::lagging_logs of each log node.
   std::map<std::string, std::set<ShardId>> lagging_logs;
   ClusterVersion supported_version = kNewestClusterVersion;
+  bool has_paused = false;
 };
 
 struct Reply {
-  static constexpr std::string_view kSchema = "keelkv.schema.Reply";
+  static constexpr bool kHasSchema = true;
   std::uint64_t request_id = 0;
   std::optional<Error> error;
   RequestResult result;

@@ -11,11 +11,18 @@ namespace {
 using config::NodeRole;
 
 constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
+// No sender of a request waits longer.
+constexpr Duration kProxyTimeout = 10s;
+constexpr std::size_t kMaxProxiedBroadcastBytes = 4 * kMiB;
 
 std::string describe_log_node_problem(const log::LogNodeStatus& status) {
   if (status.is_disk_full) return "its disk is full, so it takes no more data";
   if (status.damaged_file_count == 0) return {};
   return fmt::format("{} damaged files wait for repair", status.damaged_file_count);
+}
+
+std::unexpected<Error> make_unreachable_error(std::string_view node) {
+  return make_error(ErrorCode::kCancelled, "node {} is unreachable", node);
 }
 
 }  // namespace
@@ -55,20 +62,58 @@ void PeerConnections::require_version(ClusterVersion version) {
 
 void PeerConnections::send_request(const std::string& node, PeerRequest body, Duration timeout,
                                    RequestCallback callback) {
-  io::PeerChannel* channel = find_channel(node, NodeRole::kData);
-  const bool asks_log_node = find_channel(node, NodeRole::kLog) != nullptr;
-  if (channel == nullptr && !asks_log_node) {
-    return callback(make_error(ErrorCode::kCancelled, "node {} is unreachable", node));
+  if (is_connected(node))
+    return send_on_link(node, {.body = std::move(body)}, timeout, std::move(callback));
+  const NodeRecord* const proxy = find_proxy(node);
+  if (proxy == nullptr) return callback(make_unreachable_error(node));
+  send_on_link(proxy->name, {.body = std::move(body), .target_node = node}, timeout,
+               std::move(callback));
+}
+
+void PeerConnections::pass_request(const std::string& node, PeerRequest body,
+                                   RequestCallback callback) {
+  if (!view_.get_node(node).is_reachable) return callback(make_unreachable_error(node));
+  send_on_link(node, {.body = std::move(body)}, kProxyTimeout, std::move(callback));
+}
+
+bool PeerConnections::is_connected(const std::string& node) {
+  return find_channel(node, NodeRole::kData) != nullptr ||
+         find_channel(node, NodeRole::kLog) != nullptr;
+}
+
+std::string PeerConnections::get_next_hop(const std::string& node) const {
+  const auto peer = peers_.find(node);
+  const bool has_link = peer != peers_.end() && peer->second.link->get_channel() != nullptr;
+  const NodeRecord* const proxy = has_link ? nullptr : find_proxy(node);
+  return proxy == nullptr ? node : proxy->name;
+}
+
+const NodeRecord* PeerConnections::find_proxy(const std::string& node) const {
+  const auto target = peers_.find(node);
+  if (target == peers_.end() || required_version_ < ClusterVersion::k2) return nullptr;
+  for (const auto& [name, peer] : peers_) {
+    const NodeRecord& record = peer.record;
+    if (record.role == NodeRole::kData && record.site != context_.site &&
+        record.site != target->second.record.site && view_.is_available(name)) {
+      return &record;
+    }
   }
-  const std::uint64_t id = next_request_id_++;
+  return nullptr;
+}
+
+void PeerConnections::send_on_link(const std::string& node, Request message, Duration timeout,
+                                   RequestCallback callback) {
+  if (!is_connected(node)) return callback(make_unreachable_error(node));
+  const std::uint64_t id = message.id = next_request_id_++;
   PendingRequest& request = requests_[id];
   request.node = node;
   request.callback = std::move(callback);
   request.timeout.emplace(loop_, [this, id] { finish_request(id, make_request_timeout_error()); });
   request.timeout->start_after(timeout);
   exchange_.set_awaiting_answer(node, true);
-  if (asks_log_node) return poll_log_node(node);
-  channel->send_message(ClientMessage(Request{id, std::move(body)}));
+  io::PeerChannel* const channel = find_channel(node, NodeRole::kData);
+  if (channel == nullptr) return poll_log_node(node);
+  channel->send_message(ClientMessage(std::move(message)));
 }
 
 void PeerConnections::send_message(const std::string& node, const ClientMessage& message) {
@@ -85,12 +130,44 @@ void PeerConnections::set_link_monitored(const std::string& node, bool is_monito
   }
 }
 
-void PeerConnections::broadcast(std::string payload) {
-  const std::string frame = encode(ClientMessage(Broadcast{std::move(payload)}));
-  for (const auto& [name, peer] : peers_) {
-    io::PeerChannel* channel = find_channel(name, NodeRole::kData);
-    if (channel != nullptr) channel->send_frame(frame);
+void PeerConnections::broadcast(std::string payload, std::size_t max_queued_bytes) {
+  const std::size_t node_count = std::ranges::count(
+      peers_, NodeRole::kData, [](const auto& entry) { return entry.second.record.role; });
+  Broadcast message{.payload = std::move(payload)};
+  if (required_version_ >= ClusterVersion::k2) {
+    message.source_node = context_.node;
+    message.process_id = process_id_;
+    message.sequence = ++broadcast_count_;
   }
+  std::map<std::string, std::vector<std::string>> targets_by_hop;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.record.role != NodeRole::kData) continue;
+    const std::string next_hop = get_next_hop(name);
+    std::vector<std::string>& targets = targets_by_hop[next_hop];
+    if (next_hop != name) targets.push_back(name);
+  }
+  const std::string frame = encode(ClientMessage(message));
+  for (auto& [name, targets] : targets_by_hop) {
+    io::PeerChannel* channel = find_channel(name, NodeRole::kData);
+    if (channel == nullptr || channel->get_queued_bytes() * node_count >= max_queued_bytes)
+      continue;
+    message.target_nodes = std::move(targets);
+    message.target_nodes.empty() ? channel->send_frame(frame)
+                                 : channel->send_message(ClientMessage(message));
+  }
+}
+
+bool PeerConnections::accept_broadcast(Broadcast& message) {
+  for (const std::string& node : std::exchange(message.target_nodes, {})) {
+    io::PeerChannel* channel = find_channel(node, NodeRole::kData);
+    if (channel != nullptr && channel->get_queued_bytes() < kMaxProxiedBroadcastBytes)
+      channel->send_message(ClientMessage(message));
+  }
+  if (!peers_.contains(message.source_node)) return true;
+  auto& latest = latest_broadcasts_[message.source_node];
+  if (latest.first == message.process_id && latest.second >= message.sequence) return false;
+  latest = {message.process_id, message.sequence};
+  return true;
 }
 
 void PeerConnections::connect(const NodeRecord& node) {

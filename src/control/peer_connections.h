@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/random.h"
 #include "control/status_exchange.h"
 #include "io/peer_link.h"
 
@@ -25,12 +26,21 @@ class PeerConnections {
   void require_version(ClusterVersion version);
 
   // See SystemShardHost::send_request. A log node answers any request with its fresh status.
+  // Without a link to a data node, the request goes through a data node in a third site.
   void send_request(const std::string& node, PeerRequest body, Duration timeout,
                     RequestCallback callback);
+  // Sends a request for which this node is the proxy. It uses no further proxy.
+  void pass_request(const std::string& node, PeerRequest body, RequestCallback callback);
+  bool is_connected(const std::string& node);
+  // Returns `node`, or a proxy in a third site if there is no link to it.
+  std::string get_next_hop(const std::string& node) const;
 
   // These drop the message for a data node that is unreachable or too far behind.
   void send_message(const std::string& node, const ClientMessage& message);
-  void broadcast(std::string payload);
+  // Skips each data node for which its share of `max_queued_bytes` is queued.
+  void broadcast(std::string payload, std::size_t max_queued_bytes);
+  // Passes `message` to its target nodes. Returns false if a later message has arrived before it.
+  bool accept_broadcast(Broadcast& message);
 
   // See StatusTransport.
   void set_link_monitored(const std::string& node, bool is_monitored);
@@ -49,6 +59,9 @@ class PeerConnections {
   };
 
   void connect(const NodeRecord& node);
+  const NodeRecord* find_proxy(const std::string& node) const;
+  void send_on_link(const std::string& node, Request message, Duration timeout,
+                    RequestCallback callback);
   io::PeerChannel* find_channel(const std::string& node, config::NodeRole role);
   void handle_data_node_frame(const std::string& node, std::string_view frame);
   void handle_log_node_frame(const std::string& node, std::string_view frame);
@@ -63,6 +76,10 @@ class PeerConnections {
   std::map<std::string, Peer> peers_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t next_request_id_ = 0;
+  const std::uint64_t process_id_ = generate_random_integer();
+  std::uint64_t broadcast_count_ = 0;
+  // This has the process ID and the sequence number of each node's latest broadcast.
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> latest_broadcasts_;
   ClusterVersion required_version_ = ClusterVersion::k1;
 };
 

@@ -6,8 +6,8 @@
 
 namespace keelkv::control {
 
-// The server's interpretation of the users and settings in a ClusterMap. The controller calls it on
-// the control thread, always with the committed map.
+// Represents the server's interpretation of the users and settings in a ClusterMap. The controller
+// calls it on the control thread, always with the committed map.
 class SharedStatePolicy {
  public:
   virtual ~SharedStatePolicy() = default;

@@ -70,8 +70,8 @@ class SiteViewBuilder {
         route, has_site_port ? *route.find_copy(gateway_node) : route.get_primary(), site_view));
 
     // node-redis destroys its connections to unlisted nodes, and fails the requests on them. So a
-    // former gateway keeps one slot, which it redirects, until its clients have left.
-    for (const Endpoint& copy : route.copies) {
+    // former gateway keeps one slot until its clients have left.
+    for (const CopyAddress& copy : route.copies) {
       const CopyStatus* const status = view_.find_copy(copy.node_name, route.id);
       std::vector<SlotRange>& slots = entries[gateway_index].slots;
       if (copy.node_name == gateway_node || status == nullptr ||
@@ -87,7 +87,7 @@ class SiteViewBuilder {
 
  private:
   // The copy with the lowest rank becomes the gateway.
-  std::array<bool, 5> rank_gateway(const ShardRoute& route, const Endpoint& copy,
+  std::array<bool, 5> rank_gateway(const ShardRoute& route, const CopyAddress& copy,
                                    const std::string& site) const {
     // A node that cannot even reach its own site sends its clients away. One whose whole site is
     // isolated keeps them, because they cannot reach another site either.
@@ -97,7 +97,8 @@ class SiteViewBuilder {
             copy.site != site, map_.shards.at(route.id).find_copy(copy.node_name)->is_leaving};
   }
 
-  ShardRoute make_entry(const ShardRoute& route, Endpoint copy, const SiteView& site_view) const {
+  ShardRoute make_entry(const ShardRoute& route, CopyAddress copy,
+                        const SiteView& site_view) const {
     copy.port += layout_.get_port_offset(copy.node_name, site_view.site);
     return {.id = route.id,
             .epoch = route.epoch,

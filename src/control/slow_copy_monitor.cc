@@ -7,117 +7,163 @@
 namespace keelkv::control {
 namespace {
 
-// A copy becomes slow when its sustained delay exceeds another copy's peak delay by both this
-// factor and this margin. It counts as fast again below half of that.
-constexpr int kSlownessFactor = 3;
-constexpr Duration kSlownessMargin = 15ms;
-// A copy whose typical delay is this much higher is slow for most requests, not only in the tail.
-constexpr Duration kTypicalDelayMargin = 8ms;
-// A copy that becomes slow within this time of its recovery has relapsed.
-constexpr Duration kIncidentRetention = 10min;
-
-struct CopyDelay {
-  Duration sustained{};
-  Duration peak{};
-  Duration typical{};
-  Duration usual_peak{};
-};
-
-// A replica does not time every member, so its best path to the member's site is the fallback.
-const log::PathDelay* find_path(const NodeView& node, const NodeRecord& member) {
-  const log::PathDelay* best_path = nullptr;
-  for (const log::PathDelay& path : node.path_delays) {
-    if (path.node == member.name) return &path;
-    if (path.site == member.site && (best_path == nullptr || path.peak < best_path->peak)) {
-      best_path = &path;
-    }
-  }
-  return best_path;
-}
-
-// A write waits for the second fastest member, and a read for the one in the copy's site.
-std::optional<CopyDelay> estimate_delay(const ClusterMap& map, const ClusterView& view,
-                                        ShardId shard_id, const std::string& node) {
-  if (!view.is_available(node)) return std::nullopt;
-  const log::PathDelay* read_path = nullptr;
-  std::vector<const log::PathDelay*> paths;
-  for (const std::string& name : map.logs.at(shard_id).nodes) {
-    const NodeRecord* member = map.find_node(name);
-    const log::PathDelay* path = member ? find_path(view.get_node(node), *member) : nullptr;
-    if (path == nullptr) continue;
-    paths.push_back(path);
-    if (member->site == map.nodes.at(node).site) read_path = path;
-  }
-  if (paths.size() < log::kQuorumSize) return std::nullopt;
-  const auto combine_paths = [&](Duration log::PathDelay::* delay) {
-    std::ranges::sort(paths, {}, delay);
-    return std::max(paths[log::kQuorumSize - 1]->*delay,
-                    read_path ? read_path->*delay : Duration());
-  };
-  return CopyDelay{combine_paths(&log::PathDelay::sustained), combine_paths(&log::PathDelay::peak),
-                   combine_paths(&log::PathDelay::typical),
-                   combine_paths(&log::PathDelay::usual_peak)};
-}
-
-Duration get_slowness_threshold(Duration peak) {
-  return std::max(kSlownessFactor * peak, peak + kSlownessMargin);
-}
-
-// On noisy machines, one copy's stalls often coincide with a quiet moment of another. A handover
-// gains only if the other copy is faster for most requests, or does not usually stall as much.
-bool would_handover_help(const CopyDelay& copy, const CopyDelay& successor) {
-  return copy.sustained >= get_slowness_threshold(successor.peak) &&
-         (copy.typical >= successor.typical + kTypicalDelayMargin ||
-          copy.sustained >= get_slowness_threshold(successor.usual_peak) ||
-          reach_injection_point("bug_ignore_usual_delay"));
-}
+constexpr int kRecoveryFactor = 8;
+// Bursts, and the handovers that a copy has caused, are remembered for this long.
+constexpr Duration kHistoryRetention = 10min;
+constexpr Duration kMaxBurstDuration = 10s;
+// The bursts of a single node say nothing about the other machines.
+constexpr std::size_t kMinBurstNodeCount = 2;
+constexpr Duration kVerificationDuration = 10s;
+// A delay is tolerated until the primary has not been slow for this long.
+constexpr Duration kToleranceDuration = 2min;
+constexpr Duration kExclusionDuration = 5min;
 
 }  // namespace
 
 bool SlowCopyMonitor::update_view(const ClusterMap& map, ClusterView& view, MonotonicTime now) {
-  for (const auto& [id, shard] : map.shards) check_shard(map, shard, view, now);
-  std::erase_if(incidents_, [now](const auto& entry) {
-    return now >= entry.second.end_time + kIncidentRetention;
-  });
+  std::erase_if(histories_,
+                [&map](const auto& entry) { return !map.shards.contains(entry.first); });
+  while (!bursts_.empty() && now >= bursts_.front().episode.last_slow_time + kHistoryRetention) {
+    bursts_.pop_front();
+  }
   std::map<std::string, std::set<ShardId>> slow_copies;
-  for (const auto& [copy, incident] : incidents_) {
-    if (now < incident.end_time) slow_copies[copy.first].insert(copy.second);
+  std::map<std::string, std::set<ShardId>> faster_copies;
+  for (const auto& [id, shard] : map.shards) {
+    for (const std::string& node : check_shard(map, shard, view, now))
+      faster_copies[node].insert(id);
+    for (const auto& [node, copy] : histories_[id].copies) {
+      if (now < copy.recovery_time) slow_copies[node].insert(id);
+    }
   }
   bool has_changed = false;
   for (auto& [name, node] : view.nodes) {
-    has_changed |= node.slow_copies != slow_copies[name];
+    has_changed |=
+        node.slow_copies != slow_copies[name] || node.faster_copies != faster_copies[name];
     node.slow_copies = std::move(slow_copies[name]);
+    node.faster_copies = std::move(faster_copies[name]);
   }
   return has_changed;
 }
 
-void SlowCopyMonitor::check_shard(const ClusterMap& map, const ShardRecord& shard,
-                                  const ClusterView& view, MonotonicTime now) {
-  std::map<std::string, CopyDelay> delays;
-  Duration min_peak = Duration::max();
+std::vector<std::string> SlowCopyMonitor::check_shard(const ClusterMap& map,
+                                                      const ShardRecord& shard,
+                                                      const ClusterView& view, MonotonicTime now) {
+  DelayByNode delays;
   for (const CopyRecord& copy : shard.copies) {
     if (const std::optional<CopyDelay> delay = estimate_delay(map, view, shard.id, copy.node)) {
       delays.emplace(copy.node, *delay);
-      min_peak = std::min(min_peak, delay->peak);
     }
   }
+  ShardHistory& history = histories_[shard.id];
+  update_episodes(history, delays, now);
+  follow_preferred_node(history, shard.preferred_node, delays, now);
+  const std::optional<LocatedCopy> primary = view.find_primary(shard.id);
+  if (!primary) return {};
+  follow_primary(history, primary->node, delays, now);
+  if (!delays.contains(primary->node)) return {};
+  verify_handover(history, delays, now);
+
+  const CopyDelay& delay = delays.at(primary->node);
+  std::vector<std::string> faster_nodes;
+  for (const auto& [node, other_delay] : delays) {
+    const bool is_excluded = node == history.excluded_node && now < history.exclusion_expiry;
+    if (!is_excluded && delay.is_much_slower_than(other_delay)) faster_nodes.push_back(node);
+  }
+  if (faster_nodes.empty()) return {};
+  if (now < history.tolerance_expiry && delay.is_within_twice(history.tolerated_delay)) {
+    history.tolerance_expiry = now + kToleranceDuration;
+    return {};
+  }
+  if (is_likely_burst(history.copies.at(primary->node).episode.value(), delay)) return {};
+  return faster_nodes;
+}
+
+void SlowCopyMonitor::update_episodes(ShardHistory& history, const DelayByNode& delays,
+                                      MonotonicTime now) {
+  for (auto& [node, copy] : history.copies) {
+    if (!copy.episode || now < copy.episode->last_slow_time + kMinRecoveryDuration) continue;
+    if (copy.episode->last_slow_time < copy.episode->start_time + kMaxBurstDuration) {
+      bursts_.push_back({node, *copy.episode});
+    }
+    copy.episode.reset();
+  }
+  std::erase_if(history.copies, [now](const auto& entry) {
+    return now >= entry.second.recovery_time + kHistoryRetention;
+  });
   for (const auto& [node, delay] : delays) {
-    const auto known = incidents_.find({node, shard.id});
-    const bool is_slow = known != incidents_.end() && now < known->second.end_time;
-    const auto is_faster = [&delay](const auto& other) {
-      return would_handover_help(delay, other.second);
+    CopyHistory& copy = history.copies[node];
+    // A smaller difference continues an episode than begins one. Release 0.2 has no typical delay.
+    const auto is_faster = [&](const auto& entry) {
+      const CopyDelay& other = entry.second;
+      return delay.is_much_slower_than(other) ||
+             (copy.episode && other.typical > Duration::zero() &&
+              delay.is_typically_slower_than(other) && delay.typical >= 2 * other.typical);
     };
-    if (is_slow ? delay.sustained < get_slowness_threshold(min_peak) / 2
-                : std::ranges::none_of(delays, is_faster)) {
-      continue;
-    }
-    Incident& incident = incidents_[{node, shard.id}];
-    if (!is_slow) {
-      incident.recovery_duration =
-          std::clamp(2 * incident.recovery_duration, kMinRecoveryDuration, kMaxRecoveryDuration);
-    }
-    incident.end_time = now + incident.recovery_duration;
+    if (std::ranges::none_of(delays, is_faster)) continue;
+    if (!copy.episode) copy.episode = Episode{.start_time = now};
+    copy.episode->last_slow_time = now;
+    copy.episode->max_delay.merge(delay);
+    copy.recovery_time = now + std::max(copy.recovery_duration, kMinRecoveryDuration);
   }
+}
+
+// Whoever has chosen `node` has accepted the delays that it had at that time.
+void SlowCopyMonitor::follow_preferred_node(ShardHistory& history, const std::string& node,
+                                            const DelayByNode& delays, MonotonicTime now) {
+  std::string previous_node = std::exchange(history.preferred_node, node);
+  if (previous_node == node || previous_node.empty()) return;
+  history.excluded_node = std::move(previous_node);
+  history.exclusion_expiry = now + kExclusionDuration;
+  accept_delay(history, node, delays, now);
+}
+
+void SlowCopyMonitor::accept_delay(ShardHistory& history, const std::string& node,
+                                   const DelayByNode& delays, MonotonicTime now) {
+  if (!delays.contains(node)) return;
+  const std::optional<Episode>& episode = history.copies.at(node).episode;
+  if (now >= history.tolerance_expiry) history.tolerated_delay = {};
+  history.tolerated_delay.merge(episode ? episode->max_delay : delays.at(node));
+  history.tolerance_expiry = now + kToleranceDuration;
+}
+
+void SlowCopyMonitor::follow_primary(ShardHistory& history, const std::string& node,
+                                     const DelayByNode& delays, MonotonicTime now) {
+  const std::string previous_node = std::exchange(history.primary_node, node);
+  if (previous_node == node || !delays.contains(previous_node)) return;
+  // The controller returns no shard to a slow copy, so an operator has done this.
+  if (node == history.preferred_node && now < history.copies[node].recovery_time) {
+    accept_delay(history, node, delays, now);
+  }
+  CopyHistory& previous = history.copies.at(previous_node);
+  if (!previous.episode) return;
+  previous.recovery_duration = std::clamp(kRecoveryFactor * previous.recovery_duration,
+                                          kMinRecoveryDuration, kMaxRecoveryDuration);
+  previous.recovery_time = previous.episode->last_slow_time + previous.recovery_duration;
+  history.predecessor_node = previous_node;
+  history.verification_deadline = now + kVerificationDuration;
+}
+
+// A replica's delay lacks the load of a primary. If the delay has moved with the primary's role,
+// that load is its cause, and every copy would have it.
+void SlowCopyMonitor::verify_handover(ShardHistory& history, const DelayByNode& delays,
+                                      MonotonicTime now) {
+  const auto predecessor = delays.find(history.predecessor_node);
+  if (now >= history.verification_deadline || predecessor == delays.end() ||
+      !delays.at(history.primary_node).is_much_slower_than(predecessor->second)) {
+    return;
+  }
+  accept_delay(history, history.predecessor_node, delays, now);
+}
+
+bool SlowCopyMonitor::is_likely_burst(const Episode& episode, const CopyDelay& delay) const {
+  if (delay.is_constant() || episode.last_slow_time >= episode.start_time + kMaxBurstDuration) {
+    return false;
+  }
+  std::set<std::string_view> nodes;
+  for (const Burst& burst : bursts_) {
+    if (delay.is_within_twice(burst.episode.max_delay)) nodes.insert(burst.node);
+  }
+  return nodes.size() >= kMinBurstNodeCount && !reach_injection_point("bug_ignore_usual_delay");
 }
 
 }  // namespace keelkv::control

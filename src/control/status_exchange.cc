@@ -43,7 +43,7 @@ void StatusExchange::set_controller(bool is_controller) {
 void StatusExchange::set_topology(const Topology& topology) {
   std::set<std::string> neighbors;
   for (const CopyAssignment& assignment : topology.local_copies) {
-    for (const Endpoint& copy : topology.find_shard(assignment.shard_id)->copies) {
+    for (const CopyAddress& copy : topology.find_shard(assignment.shard_id)->copies) {
       neighbors.insert(copy.node_name);
     }
   }

@@ -33,7 +33,7 @@ class SystemLog final : private log::SessionListener {
   const ClusterMap& get_map() const { return map_; }
   Lsn get_map_lsn() const { return map_lsn_; }
 
-  // False while the map replays history, which must not be acted on.
+  // Returns false while the map replays history, which must not be acted on.
   bool is_loaded() const { return is_loaded_; }
   void mark_loaded();
 
@@ -44,7 +44,8 @@ class SystemLog final : private log::SessionListener {
   // See LogClient::query_log_end.
   void query_end(log::LogClient::PositionCallback callback);
 
-  // Whether this copy is the leader and has no proposal in flight, so that get_map() is current.
+  // Returns whether this copy is the leader and has no proposal in flight, so that get_map() is
+  // current.
   bool can_propose() const { return session_->is_leader() && !is_stepping_down_ && !proposal_; }
 
   // Commits `changes` atomically. Fails with kTimeout if leadership ends first; the changes may

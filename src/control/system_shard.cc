@@ -103,9 +103,17 @@ void SystemShard::send_to_controller(const ControllerRequest& request, Monotonic
     waiter_.wait_until([] { return false; }, retry_time,
                        [=, this](bool) { send_to_controller(request, deadline, callback); });
   };
-  const std::optional<LocatedCopy> leader = dependencies_.view.find_primary(kSystemShardId);
-  host_.send_request(leader ? leader->node : options_.node_name, request, kRequestTimeout,
-                     handle_reply);
+  host_.send_request(get_probable_controller(), request, kRequestTimeout, handle_reply);
+}
+
+// The view has only the nodes that this one reaches directly.
+std::string SystemShard::get_probable_controller() {
+  if (const auto leader = dependencies_.view.find_primary(kSystemShardId)) return leader->node;
+  const std::string& elected_node = log_.get_session().get_status().leader_name;
+  // An open link that has not reported the election may have failed, which would lose the request.
+  const bool needs_proxy =
+      !elected_node.empty() && !dependencies_.view.get_node(elected_node).is_reachable;
+  return needs_proxy ? elected_node : options_.node_name;
 }
 
 void SystemShard::wait_until_published(Lsn lsn, RequestCallback callback) {

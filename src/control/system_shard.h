@@ -60,6 +60,7 @@ class SystemShard {
   void handle_log_change();
   void send_to_controller(const ControllerRequest& request, MonotonicTime deadline,
                           const RequestCallback& callback);
+  std::string get_probable_controller();
   void wait_until_published(Lsn lsn, RequestCallback callback);
   void wait_for_data_nodes(const RequestResult& result, bool changes_users,
                            const RequestCallback& callback);

@@ -4,18 +4,18 @@
 
 namespace keelkv::control {
 
-const Endpoint* ShardRoute::find_copy(std::string_view node_name) const {
-  const auto copy = std::ranges::find(copies, node_name, &Endpoint::node_name);
+const CopyAddress* ShardRoute::find_copy(std::string_view node_name) const {
+  const auto copy = std::ranges::find(copies, node_name, &CopyAddress::node_name);
   return copy == copies.end() ? nullptr : &*copy;
 }
 
 bool ShardRoute::has_reachable_copy_besides(std::string_view node_name) const {
-  return std::ranges::any_of(copies, [node_name](const Endpoint& copy) {
+  return std::ranges::any_of(copies, [node_name](const CopyAddress& copy) {
     return copy.is_reachable && copy.node_name != node_name;
   });
 }
 
-const Endpoint* SiteView::find_gateway(ShardId shard_id) const {
+const CopyAddress* SiteView::find_gateway(ShardId shard_id) const {
   const auto shard = std::ranges::lower_bound(shards, shard_id, {}, &ShardRoute::id);
   return shard != shards.end() && shard->id == shard_id ? &shard->get_primary() : nullptr;
 }

@@ -1,13 +1,13 @@
-// What the workers of a data node need to know about the cluster. The control thread builds a new
-// immutable Topology whenever the cluster map, a primary or the reachability of a node changes.
-//
-// A Topology is a routing hint and may be stale. Only a shard's own log says who its primary is
-// and which slots it owns.
+// Describes what the workers of a data node need to know about the cluster. The control thread
+// builds a new immutable Topology whenever the cluster map, a primary or the reachability of a node
+// changes.  A Topology is a routing hint and may be stale. Only a shard's own log says who its
+// primary is and which slots it owns.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,32 +23,33 @@ namespace keelkv::control {
 inline constexpr Duration kUserLeaseDuration = 10s;
 
 // One shard copy, which Redis Cluster clients see as a node.
-struct Endpoint {
+struct CopyAddress {
   std::string node_name;
   std::string site;
   std::string host;
   std::uint16_t port = 0;
-  std::string cluster_node_id;  // 40 hexadecimal digits, stable for (node, port).
+  std::string cluster_node_id;  // It has 40 hexadecimal digits, stable for (node, port).
   bool is_reachable = false;    // Its data node reports status.
   bool is_serving = false;      // It is reachable and has finished loading.
 
-  bool operator==(const Endpoint&) const = default;
+  bool operator==(const CopyAddress&) const = default;
 };
 
 struct ShardRoute {
   ShardId id = 0;
-  Epoch epoch = 0;  // Highest epoch announced by a primary.
-  // As shown to clients. A new shard gets one slot early, for which it redirects to the owner.
+  Epoch epoch = 0;  // This is the highest epoch announced by a primary.
+  // Clients see these slots. A new shard gets one slot early, for which it redirects to the owner.
   std::vector<SlotRange> slots;
-  std::vector<Endpoint> copies;  // Never empty.
-  // Index in `copies` of the primary of `epoch`. During a failover it is the previous primary, and
-  // before the first election the preferred one, so that the slot map never has a hole.
+  std::vector<CopyAddress> copies;  // There is at least one copy.
+  // This is the index in `copies` of the primary of `epoch`. During a failover it is the previous
+  // primary, and before the first election the preferred one, so that the slot map never has a
+  // hole.
   std::size_t primary_index = 0;
   bool has_live_primary = false;
 
-  const Endpoint& get_primary() const { return copies[primary_index]; }
+  const CopyAddress& get_primary() const { return copies[primary_index]; }
   // Returns the copy on `node_name`, or nullptr. A node holds at most one copy of a shard.
-  const Endpoint* find_copy(std::string_view node_name) const;
+  const CopyAddress* find_copy(std::string_view node_name) const;
   bool has_reachable_copy_besides(std::string_view node_name) const;
 
   bool operator==(const ShardRoute&) const = default;
@@ -60,24 +61,25 @@ struct SiteView {
   std::string site;
   // This node's ports for the view are this far above its direct ports. 0 means that it has none.
   std::uint16_t local_port_offset = 0;
-  // Sorted by id. A shard's first entry is its gateway, and any others are being drained.
+  // It is sorted by id. A shard's first entry is its gateway, and any others are being drained.
   std::vector<ShardRoute> shards;
 
-  const Endpoint* find_gateway(ShardId shard_id) const;
+  const CopyAddress* find_gateway(ShardId shard_id) const;
 
   bool operator==(const SiteView&) const = default;
 };
 
-// A copy that this data node must run. A copy that is no longer listed must stop.
+// Represents a copy that this data node must run. A copy that is no longer listed must stop.
 struct CopyAssignment {
   ShardId shard_id = 0;
   std::uint16_t port_index = 0;  // The copy listens on client_port + port_index.
-  // 0 for the preferred primary, and 1 for its successor. Spread those over the workers.
+  // It is 0 for the preferred primary, and 1 for its successor. Spread those over the workers.
   std::uint32_t preference_rank = 0;
   // The copy with rank 0 campaigns first in the next election.
   std::uint32_t election_rank = 0;
-  std::vector<log::NodeAddress> log_seeds;  // For SessionOptions::seeds and set_seeds().
-  std::vector<SlotRange> initial_slots;     // Owned by the shard at LSN 0.
+  // SessionOptions::seeds and set_seeds() take these nodes.
+  std::vector<log::NodeAddress> log_seeds;
+  std::vector<SlotRange> initial_slots;  // The shard owns these slots at LSN 0.
 
   bool operator==(const CopyAssignment&) const = default;
 };
@@ -85,20 +87,22 @@ struct CopyAssignment {
 struct Topology {
   static constexpr std::uint16_t kNoShard = 0xFFFF;
 
-  // False until this node has read the cluster map. There are no shards and no settings then, and
-  // `users` are those of the part of the system log that this node has read.
+  // It is false until this node has read the cluster map. There are no shards and no settings then,
+  // and `users` are those of the part of the system log that this node has read.
   bool is_initialized = false;
   bool is_member = false;  // The cluster map lists this node.
   std::string cluster_id;
   ClusterVersion cluster_version = ClusterVersion::k1;
-  std::vector<ShardRoute> shards;  // Sorted by id.
+  std::vector<ShardRoute> shards;  // It is sorted by id.
   // Index in `shards` of the owner of each slot.
   std::vector<std::uint16_t> shard_index_by_slot = std::vector(kSlotCount, kNoShard);
+  std::set<ShardId> growing_shards;  // A resharding has yet to move slots to these.
   std::vector<SiteView> site_views;  // This is empty below cluster version 2.
   std::vector<CopyAssignment> local_copies;
-  std::vector<log::NodeAddress> log_nodes;   // For LogClient::set_log_nodes().
+  std::vector<log::NodeAddress> log_nodes;   // LogClient::set_log_nodes() takes these nodes.
   std::vector<log::NodeAddress> data_nodes;  // Gateways connect to their peer ports.
-  Endpoint idle_endpoint;  // Port index 0 of this node, which listens even if it has no copy.
+  // This is port index 0 of this node, which listens even if it has no copy.
+  CopyAddress idle_address;
   SharedTable users;
   SharedTable settings;
 

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "control/election_order.h"
+#include "control/planning/resharding.h"
 #include "control/site_views.h"
 
 namespace keelkv::control {
@@ -11,8 +12,8 @@ namespace {
 
 constexpr std::size_t kClusterNodeIdLength = 40;
 
-Endpoint make_endpoint(const std::string& cluster_name, const NodeRecord& node,
-                       std::uint16_t port_index) {
+CopyAddress make_copy_address(const std::string& cluster_name, const NodeRecord& node,
+                              std::uint16_t port_index) {
   const auto port = static_cast<std::uint16_t>(node.client_port + port_index);
   const std::string identity = fmt::format("{}/{}/{}", cluster_name, node.name, port);
   std::string id = fmt::format("{:016x}{:016x}{:016x}", compute_checksum(identity, 0),
@@ -52,11 +53,11 @@ ShardRoute build_route(const std::string& cluster_name, const ClusterMap& map,
                        const ClusterView& view, const ShardRecord& shard) {
   ShardRoute route{.id = shard.id, .slots = shard.slots};
   for (const CopyRecord& copy : shard.copies) {
-    Endpoint endpoint = make_endpoint(cluster_name, map.nodes.at(copy.node), copy.port_index);
+    CopyAddress address = make_copy_address(cluster_name, map.nodes.at(copy.node), copy.port_index);
     const CopyStatus* status = view.find_copy(copy.node, shard.id);
-    endpoint.is_reachable = view.get_node(copy.node).is_reachable;
-    endpoint.is_serving = status != nullptr && status->role != CopyRole::kLoading;
-    route.copies.push_back(std::move(endpoint));
+    address.is_reachable = view.get_node(copy.node).is_reachable;
+    address.is_serving = status != nullptr && status->role != CopyRole::kLoading;
+    route.copies.push_back(std::move(address));
   }
   return route;
 }
@@ -98,8 +99,8 @@ void list_new_shards(const ClusterMap& map, const ClusterView& view, Topology& t
 
 Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
                         const ClusterView& view, const NodeRecord& self, const Topology& previous) {
-  Topology topology{.idle_endpoint = make_endpoint(cluster_name, self, 0)};
-  topology.idle_endpoint.is_reachable = true;
+  Topology topology{.idle_address = make_copy_address(cluster_name, self, 0)};
+  topology.idle_address.is_reachable = true;
   if (!map.is_initialized()) return topology;
   topology.is_initialized = true;
   topology.is_member = map.find_node(self.name) != nullptr;
@@ -130,6 +131,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
                                      list_log_addresses(map, map.logs.at(id)),
                                      shard.initial_slots});
   }
+  topology.growing_shards = list_growing_shards(map);
   list_new_shards(map, view, topology);
   topology.site_views = build_site_views(map, view, topology, election_orders, self.name);
   return topology;

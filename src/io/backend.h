@@ -1,5 +1,5 @@
-// Internal to src/io: the system calls beneath an EventLoop. It watches descriptors with epoll,
-// and keeps the sockets that need attention.
+// The header is internal to src/io: the system calls beneath an EventLoop. It watches descriptors
+// with epoll, and keeps the sockets that need attention.
 #pragma once
 
 #include <sys/epoll.h>

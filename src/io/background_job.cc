@@ -6,14 +6,14 @@
 namespace keelkv::io {
 namespace {
 
-// A group's guaranteed time, in percent of the time of the foreground work. An overloaded loop has
-// no latency to protect, and produces log and garbage fastest.
+// Represents a group's guaranteed time, in percent of the time of the foreground work. An
+// overloaded loop has no latency to protect, and produces log and garbage fastest.
 struct Share {
   int normal_percent = 0;
   int overloaded_percent = 0;
 };
 
-// Indexed by BackgroundGroup.
+// It is indexed by BackgroundGroup.
 constexpr std::array kShares{Share{5, 12}, Share{12, 25}, Share{20, 50}, Share{50, 200}};
 
 // This bounds both the burst of background work after a stall, and the foreground work for which a

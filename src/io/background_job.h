@@ -1,5 +1,5 @@
-// Work that yields to an event loop's I/O, timers and hooks. It gets the loop's idle time, and a
-// guaranteed share of a busy loop. See journal/background-work.md.
+// This file implements work that yields to an event loop's I/O, timers and hooks. It gets the
+// loop's idle time, and a guaranteed share of a busy loop. See journal/background-work.md.
 #pragma once
 
 #include <array>
@@ -71,7 +71,7 @@ class BackgroundScheduler {
   bool run_quantum(bool needs_credit);
 
   const std::function<MonotonicTime()> read_clock_;
-  std::array<Group, 4> groups_;  // Indexed by BackgroundGroup.
+  std::array<Group, 4> groups_;  // It is indexed by BackgroundGroup.
   std::size_t next_group_index_ = 0;
 };
 

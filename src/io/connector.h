@@ -1,5 +1,5 @@
-// Internal to src/io: establishes one outgoing TCP connection without blocking the loop. It tries
-// each address of the host, and overlaps the attempts if an address is silent.
+// The header is internal to src/io: establishes one outgoing TCP connection without blocking the
+// loop. It tries each address of the host, and overlaps the attempts if an address is silent.
 #pragma once
 
 #include <functional>

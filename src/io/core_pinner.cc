@@ -14,6 +14,7 @@ constexpr double kBusyWakeupsPerSecond = 1000;
 constexpr double kBusyUtilization = 0.2;
 // A pinned thread stays pinned down to this part of the two thresholds.
 constexpr double kHysteresis = 0.25;
+constexpr double kMinSharedCoreUtilization = 0.5;
 constexpr double kMaxRunQueueFraction = 0.1;
 constexpr int kMaxContendedPeriodCount = 2;
 constexpr int kBackOffPeriodCount = 5;
@@ -42,9 +43,9 @@ CorePinner::CorePinner(double shared_core_fraction) {
   const int core_count = CPU_COUNT(&allowed_cores);
   if (core_count < kMinCoreCountForPinning) return;
   for (int core = 0, index = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed_cores) && index++ >= shared_core_fraction * core_count) {
-      CPU_SET(core, &reservable_cores_);
-    }
+    if (!CPU_ISSET(core, &allowed_cores)) continue;
+    const bool is_shared = index++ < shared_core_fraction * core_count;
+    CPU_SET(core, is_shared ? &shared_cores_ : &preferred_cores_);
   }
 }
 
@@ -62,18 +63,20 @@ void CorePinner::finish_period(MonotonicTime now, Duration idle_duration,
   }
   if (!policy_.should_be_pinned(is_pinned(), activity)) {
     unpin_thread();
-  } else if (!is_pinned()) {
-    pin_thread();
+  } else if (!is_pinned() && !try_pin_thread(preferred_cores_) &&
+             activity.busy_duration >= kMinSharedCoreUtilization * activity.period) {
+    try_pin_thread(shared_cores_);
   }
 }
 
 // The current core comes first, because the kernel has chosen it and its caches are warm.
-void CorePinner::pin_thread() {
+bool CorePinner::try_pin_thread(const cpu_set_t& cores) {
   const int current_core = std::max(sched_getcpu(), 0);
   for (int offset = 0; offset < CPU_SETSIZE; ++offset) {
     const int core = (current_core + offset) % CPU_SETSIZE;
-    if (CPU_ISSET(core, &reservable_cores_) && try_pin_thread_to(core)) return;
+    if (CPU_ISSET(core, &cores) && try_pin_thread_to(core)) return true;
   }
+  return false;
 }
 
 bool CorePinner::try_pin_thread_to(int core) {

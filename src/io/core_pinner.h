@@ -12,7 +12,7 @@
 
 namespace keelkv::io {
 
-// What a thread did during one period.
+// Holds what a thread did during one period.
 struct ThreadActivity {
   Duration period{};
   Duration busy_duration{};
@@ -34,7 +34,8 @@ class PinningPolicy {
 // no two threads choose the same one.
 class CorePinner {
  public:
-  // The first `shared_core_fraction` of the cores that the process may use are never reserved.
+  // The first `shared_core_fraction` of the cores that the process may use are reserved last, and
+  // only by a thread that would take most of a core anyway.
   explicit CorePinner(double shared_core_fraction);
   ~CorePinner() { unpin_thread(); }
 
@@ -51,16 +52,17 @@ class CorePinner {
   static constexpr Duration kPeriod = 100ms;
 
   void finish_period(MonotonicTime now, Duration idle_duration, std::uint64_t wakeup_count);
-  void pin_thread();
+  bool try_pin_thread(const cpu_set_t& cores);
   bool try_pin_thread_to(int core);
   void unpin_thread();
 
   const std::shared_ptr<ThreadConfiner> confiner_ = ThreadConfiner::acquire_instance();
-  cpu_set_t reservable_cores_{};
+  cpu_set_t preferred_cores_{};
+  cpu_set_t shared_cores_{};
   PinningPolicy policy_;
   FileDescriptor reservation_;
   FileDescriptor scheduler_statistics_;
-  // The totals at the start of the period.
+  // These are the totals at the start of the period.
   MonotonicTime period_start_;
   Duration idle_duration_{};
   Duration run_queue_duration_{};

@@ -7,11 +7,11 @@
 
 namespace keelkv::io {
 
-// How a tool authenticates at a client port.
+// Describes how a tool authenticates at a client port.
 struct Credentials {
   std::string user = "default";
-  std::string password;             // Empty sends no AUTH.
-  std::shared_ptr<TlsContext> tls;  // Null connects without TLS.
+  std::string password;             // An empty password sends no AUTH.
+  std::shared_ptr<TlsContext> tls;  // A null context connects without TLS.
 };
 
 }  // namespace keelkv::io

@@ -12,7 +12,7 @@
 
 namespace keelkv::io {
 
-// A host name or numeric address, and a TCP port.
+// Represents a host name or numeric address, and a TCP port.
 struct Endpoint {
   std::string host;
   std::uint16_t port = 0;
@@ -24,7 +24,7 @@ struct Endpoint {
 Result<Endpoint> parse_endpoint(std::string_view text);
 std::string format_endpoint(const Endpoint& endpoint);
 
-// True for "localhost", 127.0.0.0/8 and ::1. Resolves nothing.
+// Returns true for "localhost", 127.0.0.0/8 and ::1. Resolves nothing.
 bool is_loopback_host(const std::string& host);
 bool is_numeric_host(const std::string& host);
 

@@ -68,7 +68,7 @@ EventLoop::EventLoop(const EventLoopOptions& options)
       mailbox_(std::make_shared<Mailbox>()),
       backend_(std::make_unique<Backend>()) {
   if (options.should_poll_urgent_streams) backend_->enable_urgent_polling();
-  // Edge-triggered, so the counter need not be read.
+  // It is edge-triggered, so the counter need not be read.
   wake_watcher_ = std::make_unique<Watcher>(
       *backend_, mailbox_->wake_event_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {},
       /*is_urgent=*/true);

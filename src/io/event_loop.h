@@ -1,8 +1,9 @@
-// One thread's event loop. Every object that takes an EventLoop belongs to that loop's thread, must
-// be destroyed before the loop, and may be destroyed inside any callback, its own included.
+// This file defines one thread's event loop. Every object that takes an EventLoop belongs to that
+// loop's thread, must be destroyed before the loop, and may be destroyed inside any callback, its
+// own included.
 //
-// An iteration: wait for I/O and run its handlers; run posted tasks; run due timers; run scheduled
-// hooks; send the output of streams; run background jobs.
+// This file defines an iteration: wait for I/O and run its handlers; run posted tasks; run due
+// timers; run scheduled hooks; send the output of streams; run background jobs.
 #pragma once
 
 #include <atomic>
@@ -27,7 +28,8 @@ class EventLoop;
 
 using Task = std::move_only_function<void()>;
 
-// The thread-safe entry point of a loop. It outlives the loop, whose tasks are then never run.
+// Represents the thread-safe entry point of a loop. It outlives the loop, whose tasks are then
+// never run.
 class Mailbox {
  public:
   Mailbox();
@@ -88,8 +90,8 @@ class IterationHook : public boost::intrusive::list_base_hook<
   // Runs the callback in this iteration, after the hooks scheduled before it.
   void schedule();
 
-  // Runs the callback in the next iteration, which then polls without sleeping. For work that
-  // proceeds in slices between I/O.
+  // Runs the callback in the next iteration, which then polls without sleeping. It is meant for
+  // work that proceeds in slices between I/O.
   void schedule_next_iteration();
 
   void cancel() { unlink(); }
@@ -113,8 +115,8 @@ struct EventLoopOptions {
   double shared_core_fraction = kSharedCoreFraction;
   // Takes the place of a shorter busy_poll_duration while the thread has a core of its own.
   Duration pinned_poll_duration{};
-  // Also reads the urgent streams between the sends to other streams and between background jobs.
-  // Hooks can then run several times in one iteration.
+  // If set, the loop also reads the urgent streams between the sends to other streams and between
+  // background jobs. Hooks can then run several times in one iteration.
   bool should_poll_urgent_streams = false;
 };
 
@@ -155,7 +157,8 @@ class EventLoop {
   // waits for events. A watchdog finds a stalled thread with it.
   MonotonicTime get_busy_since() const { return busy_since_.load(std::memory_order_relaxed); }
 
-  // Total time spent waiting for events, sleeping or polling in vain. For measuring utilization.
+  // Returns the total time spent waiting for events, sleeping or polling in vain. It is meant for
+  // measuring utilization.
   Duration get_idle_duration() const { return statistics_.idle_duration; }
   const LoopStatistics& get_statistics() const { return statistics_; }
   // Returns the nanoseconds of the iterations that had foreground work.

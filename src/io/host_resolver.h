@@ -13,7 +13,7 @@
 
 namespace keelkv::io {
 
-// Numeric addresses, in the order in which to try them.
+// These are numeric addresses, in the order in which to try them.
 using HostAddresses = std::vector<std::string>;
 
 class HostResolver {

@@ -9,7 +9,7 @@ namespace keelkv::io {
 
 namespace http = boost::beast::http;
 
-// One request and its response.
+// Represents one request and its response.
 class HttpServer::Exchange final : public StreamHandler,
                                    public std::enable_shared_from_this<Exchange> {
  public:

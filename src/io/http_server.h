@@ -28,7 +28,7 @@ class HttpServer {
   using Responder = std::function<void(HttpResponse response)>;
   // Runs on the loop's thread.
   using Handler = std::function<void(Responder respond)>;
-  // By path, such as "/metrics". The query string is ignored.
+  // The keys are paths such as "/metrics". The query string is ignored.
   using Routes = std::map<std::string, Handler, std::less<>>;
 
   static Result<std::unique_ptr<HttpServer>> open(EventLoop& loop, const Endpoint& endpoint,

@@ -8,8 +8,8 @@
 
 namespace keelkv::io {
 
-// A new file that only its owner can read. It appears under its name once it is complete and
-// durable, and is deleted if it is destroyed before that. All calls block.
+// Represents a new file that only its owner can read. It appears under its name once it is complete
+// and durable, and is deleted if it is destroyed before that. All calls block.
 class OutputFile {
  public:
   // Fails if `path` exists.

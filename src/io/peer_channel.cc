@@ -86,10 +86,20 @@ void PeerChannel::set_idle_check_enabled(bool is_enabled) {
   }
 }
 
-void PeerChannel::send_frame(std::string_view head, std::string_view body) {
+inline void PeerChannel::write_frame_head(std::string_view head, std::size_t body_bytes) {
   std::string& output = stream_.get_output();
   const std::size_t start = begin_frame(output);
-  end_frame(output.append(head), start, body.size());
+  end_frame(output.append(head), start, body_bytes);
+}
+
+void PeerChannel::send_shared_frame(std::string_view head,
+                                    std::shared_ptr<const std::string> body) {
+  write_frame_head(head, body->size());
+  stream_.write_shared(std::move(body));
+}
+
+void PeerChannel::send_frame(std::string_view head, std::string_view body) {
+  write_frame_head(head, body.size());
   body.size() < kMinUnbufferedBytes ? stream_.write(body) : stream_.write_unbuffered(body);
 }
 

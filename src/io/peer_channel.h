@@ -1,4 +1,4 @@
-// Framed, ordered messages between nodes.
+// Carries framed, ordered messages between nodes.
 #pragma once
 
 #include <functional>
@@ -16,11 +16,11 @@ namespace keelkv::io {
 
 inline constexpr std::size_t kMaxFrameBytes = 2 * kGiB;
 
-// Who this process is, and how it reaches other nodes.
+// Describes who this process is, and how it reaches other nodes.
 struct PeerContext {
   std::string cluster;
   std::string node;
-  std::string site;               // Empty for a command-line tool, which bypasses the relay.
+  std::string site;               // It is empty for a command-line tool, which bypasses the relay.
   std::optional<Endpoint> relay;  // Carries the connections to other sites, if set.
   std::shared_ptr<TlsContext> tls;
   std::shared_ptr<PeerVersions> versions = std::make_shared<PeerVersions>();
@@ -39,9 +39,9 @@ class PeerChannel final : private StreamHandler {
   // Callbacks run from the event loop, and may destroy the channel.
   struct Callbacks {
     std::function<void(std::string_view frame)> handle_frame;  // `frame` is valid during the call.
-    std::function<void(const Error&)> handle_close;            // The last callback.
-    std::function<void()> handle_open;                         // Optional: the peer has accepted.
-    std::function<void()> handle_output_drained;               // Optional.
+    std::function<void(const Error&)> handle_close;            // This is the last callback.
+    std::function<void()> handle_open;  // If set, it is called once the peer has accepted.
+    std::function<void()> handle_output_drained;  // This callback is optional.
   };
 
   // Connects to `service` on `peer`. Frames may be sent at once. The channel closes when the peer
@@ -49,7 +49,7 @@ class PeerChannel final : private StreamHandler {
   PeerChannel(EventLoop& loop, const PeerContext& context, const PeerAddress& peer,
               std::string_view service, Callbacks callbacks, Duration idle_timeout = 1s);
 
-  // For PeerListener. The first frame is the PeerHello.
+  // PeerListener uses this constructor. The first frame is the PeerHello.
   PeerChannel(EventLoop& loop, const PeerContext& context, FileDescriptor socket,
               Callbacks callbacks);
 
@@ -72,6 +72,8 @@ class PeerChannel final : private StreamHandler {
 
   // Sends `head` and `body` as one frame. A large `body` is usually not copied.
   void send_frame(std::string_view head, std::string_view body);
+  // See Stream::write_shared().
+  void send_shared_frame(std::string_view head, std::shared_ptr<const std::string> body);
 
   void send_frame(std::string_view payload) {
     write_frame([payload](std::string& output) { output.append(payload); });
@@ -109,9 +111,10 @@ class PeerChannel final : private StreamHandler {
   void handle_close(const Error& error) override;
   void handle_output_drained() override;
   void handle_frame(std::string_view frame);
+  void write_frame_head(std::string_view head, std::size_t body_bytes);
   void check_idle_time();
 
-  // Shared with a running callback, which may replace the callbacks or destroy the channel.
+  // It is shared with a running callback, which may replace the callbacks or destroy the channel.
   std::shared_ptr<Callbacks> callbacks_;
   std::shared_ptr<bool> is_active_ = std::make_shared<bool>(true);
   Stream stream_;

@@ -50,13 +50,13 @@ struct PeerHello {
   std::string cluster;
   std::string source_node;
   std::string source_site;
-  std::string destination_node;  // Empty accepts any node.
+  std::string destination_node;  // An empty name accepts any node.
   std::string service;
 };
 
 struct PeerHelloReply {
-  std::uint32_t version = 0;  // The newest version that both sides have.
-  std::string refusal;        // Empty if the connection is accepted.
+  std::uint32_t version = 0;  // This is the newest version that both sides have.
+  std::string refusal;        // It is empty if the connection is accepted.
 };
 
 }  // namespace keelkv::io

@@ -11,8 +11,8 @@
 
 namespace keelkv::io {
 
-// The protocol version that one process requires of its peers, and the peers that a finalized
-// upgrade would lock out. Thread-safe.
+// Represents the protocol version that one process requires of its peers, and the peers that a
+// finalized upgrade would lock out. Thread-safe.
 class PeerVersions {
  public:
   std::uint32_t get_required_version() const {

@@ -1,4 +1,4 @@
-// The Prometheus text exposition format, version 0.0.4.
+// This file defines the Prometheus text exposition format, version 0.0.4.
 #pragma once
 
 #include <map>

@@ -26,11 +26,12 @@ struct ReservationService {
     const ReservationDecision decision =
         ledger.handle_request(*request, get_capacity(), MonotonicClock::now());
     channel.send_message(ReservationReply{request->id, request->total_bytes, decision});
-    if (make_room && decision == ReservationDecision::kContended) make_room(request->total_bytes);
+    if (free_memory && decision == ReservationDecision::kContended)
+      free_memory(request->total_bytes);
   }
 
   std::function<ReservationLedger::Capacity()> get_capacity;
-  std::function<void(std::uint64_t)> make_room;
+  std::function<void(std::uint64_t)> free_memory;
   ReservationLedger ledger;
   std::map<std::string, std::unique_ptr<PeerChannel>> channels;
 };
@@ -39,10 +40,10 @@ struct ReservationService {
 
 PeerListener::Service make_reservation_service(
     std::function<ReservationLedger::Capacity()> get_capacity,
-    std::function<void(std::uint64_t)> make_room) {
+    std::function<void(std::uint64_t)> free_memory) {
   auto service = std::make_shared<ReservationService>();
   service->get_capacity = std::move(get_capacity);
-  service->make_room = std::move(make_room);
+  service->free_memory = std::move(free_memory);
   return [service](const PeerHello& hello, std::unique_ptr<PeerChannel> channel) {
     service->accept_channel(hello.source_node, std::move(channel));
   };

@@ -11,16 +11,16 @@ namespace keelkv::io {
 inline constexpr std::string_view kReservationServiceName = "reservations";
 
 struct ReservationReply {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReservationReply";
+  static constexpr bool kHasSchema = true;
   std::uint64_t id = 0;
   std::uint64_t total_bytes = 0;  // This repeats the request.
   ReservationDecision decision = ReservationDecision::kGranted;
 };
 
-// Both functions run on the event loop of the listener. `make_room` gets the bytes that a write
+// Both functions run on the event loop of the listener. `free_memory` gets the bytes that a write
 // is about to need.
 PeerListener::Service make_reservation_service(
     std::function<ReservationLedger::Capacity()> get_capacity,
-    std::function<void(std::uint64_t)> make_room = nullptr);
+    std::function<void(std::uint64_t)> free_memory = nullptr);
 
 }  // namespace keelkv::io

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/buffer_retention.h"
 #include "base/types.h"
 #include "io/backend.h"
 #include "io/connector.h"
@@ -16,16 +17,16 @@
 namespace keelkv::io {
 namespace {
 
-// An emptied buffer above this capacity is freed, so that one large message is not paid for by an
-// idle connection. Urgent streams are few and keep more.
-constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
+// Urgent streams are few, so their emptied buffers keep more capacity than those of clients.
 constexpr std::size_t kMaxUrgentRetainedBytes = 4 * kMiB;
 // This bounds what one ordinary connection contributes to an iteration.
 constexpr std::size_t kMaxReceiveBytes = 64 * kKiB;
+// Shared output is copied or encrypted in parts of this size, one for each iteration.
+constexpr std::size_t kMaxSharedPartBytes = kMiB;
 
 void clear_buffer(std::string& buffer, bool is_urgent) {
   buffer.clear();
-  if (buffer.capacity() > (is_urgent ? kMaxUrgentRetainedBytes : kMaxRetainedBytes)) {
+  if (buffer.capacity() > (is_urgent ? kMaxUrgentRetainedBytes : get_retained_buffer_bytes())) {
     buffer.shrink_to_fit();
   }
 }
@@ -90,6 +91,7 @@ void Socket::release(std::move_only_function<void(ReleasedStream)> callback) {
 }
 
 void Socket::finish_release() {
+  output_.insert(0, shared_rest_);
   watcher_.reset();
   handler_ = nullptr;
   std::exchange(release_callback_, nullptr)(
@@ -120,7 +122,7 @@ std::string& Socket::get_output() {
 }
 
 void Socket::write_unbuffered(std::string_view bytes) {
-  if (is_open() && !tls_ && sending_.empty()) {
+  if (is_open() && !tls_ && sending_.empty() && shared_rest_.empty()) {
     std::array parts{iovec{output_.data(), output_.size()},
                      iovec{const_cast<char*>(bytes.data()), bytes.size()}};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
@@ -132,6 +134,38 @@ void Socket::write_unbuffered(std::string_view bytes) {
     output_.erase(0, sent_bytes);
   }
   get_output().append(bytes);
+}
+
+void Socket::write_shared(std::shared_ptr<const std::string> bytes) {
+  if (!is_open() || shared_output_ ||
+      (tls_ && (is_handshake_running_ || !tls_->is_established()))) {
+    get_output().append(*bytes);
+    return;
+  }
+  if (!tls_) {
+    sending_.append(output_);
+    output_.clear();
+  } else if (Status status = tls_->encrypt(output_, sending_); !status) {
+    return close(std::move(status).error());
+  }
+  shared_rest_ = *bytes;
+  shared_output_ = std::move(bytes);
+  schedule_flush();
+}
+
+Status Socket::continue_shared_output() {
+  std::string part(shared_rest_.substr(0, kMaxSharedPartBytes));
+  shared_rest_.remove_prefix(part.size());
+  if (shared_rest_.empty()) shared_output_.reset();
+  if (tls_) return tls_->encrypt(part, sending_);
+  sending_.empty() ? sending_.swap(part) : void(sending_.append(part));
+  return {};
+}
+
+void Socket::free_empty_buffers() {
+  for (std::string* buffer : {&input_, &output_, &sending_}) {
+    if (buffer->empty()) buffer->shrink_to_fit();
+  }
 }
 
 void Socket::request_drain_notification() {
@@ -165,7 +199,9 @@ void Socket::schedule_notification() {
 void Socket::flush() {
   is_flush_scheduled_ = false;
   if (!is_open() || is_sending_ || is_handshake_running_) return;
-  if (tls_) {
+  if (!shared_rest_.empty()) [[unlikely]] {
+    if (Status status = continue_shared_output(); !status) return close(std::move(status).error());
+  } else if (tls_) {
     if (Status status = tls_->encrypt(output_, sending_); !status) {
       close(std::move(status).error());
       return;
@@ -190,8 +226,8 @@ void Socket::handle_sent(std::size_t byte_count) {
   is_sending_ = false;
   sent_bytes_ = 0;
   clear_buffer(sending_, is_urgent_);
-  if (tls_ || !output_.empty() || should_report_drain_ || should_close_after_flush_ ||
-      release_callback_) {
+  if (tls_ || !output_.empty() || !shared_rest_.empty() || should_report_drain_ ||
+      should_close_after_flush_ || release_callback_) {
     schedule_notification();
   }
 }
@@ -211,8 +247,10 @@ void Socket::update_receiving() {
 
 void Socket::start_sending() {
   const std::string_view bytes = get_unsent();
-  const ssize_t result = send(get_descriptor(), bytes.data(),
-                              std::min(bytes.size(), get_max_send_bytes()), MSG_NOSIGNAL);
+  // The last bytes share their packet with the end of the stream.
+  const int flags = MSG_NOSIGNAL | (should_close_after_flush_ ? MSG_MORE : 0);
+  const ssize_t result =
+      send(get_descriptor(), bytes.data(), std::min(bytes.size(), get_max_send_bytes()), flags);
   if (result < 0 && errno != EAGAIN) {
     fail(errno, "send");
     return;
@@ -254,8 +292,11 @@ void Socket::receive() {
 // Input before the end stays in the kernel until the handler resumes.
 void Socket::handle_peer_close_while_paused() {
   has_peer_closed_ = true;
-  if (recv(get_descriptor(), backend_.get_receive_buffer(), 1, MSG_PEEK) == 0)
+  if (recv(get_descriptor(), backend_.get_receive_buffer(), 1, MSG_PEEK) == 0) {
     handle_end_of_input();
+  } else {
+    handler_->handle_pending_end_of_input();
+  }
 }
 
 void Socket::handle_received(std::string_view bytes) {
@@ -343,6 +384,8 @@ void Socket::notify_handler() {
     if (get_queued_bytes() > 0 || (tls_ && tls_->has_output())) {
       if (!tls_ || tls_->is_established() || tls_->has_output()) schedule_flush();
     } else if (should_close_after_flush_) {
+      // With unread input, close() alone would discard the bytes that MSG_MORE has held back.
+      shutdown(get_descriptor(), SHUT_WR);
       close({ErrorCode::kCancelled, "connection closed"});
     } else if (std::exchange(should_report_drain_, false)) {
       handler_->handle_output_drained();

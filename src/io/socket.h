@@ -1,5 +1,5 @@
-// Internal to src/io: the state behind a Stream. It receives, sends, buffers, encrypts and
-// calls the handler. It outlives its Stream until nothing refers to it.
+// The header is internal to src/io: the state behind a Stream. It receives, sends, buffers,
+// encrypts and calls the handler. It outlives its Stream until nothing refers to it.
 #pragma once
 
 #include <memory>
@@ -20,7 +20,7 @@ class Socket {
   explicit Socket(Backend& backend);
   ~Socket();
 
-  // For Stream. `server` is null for an accepted connection.
+  // Stream calls this. `server` is null for an accepted connection.
   void configure(EventLoop& loop, StreamHandler& handler, const StreamOptions& options,
                  const Endpoint* server);
   void connect(const Endpoint& endpoint);
@@ -30,15 +30,19 @@ class Socket {
   void detach();
   std::string& get_output();
   void write_unbuffered(std::string_view bytes);
-  std::size_t get_queued_bytes() const { return output_.size() + get_unsent().size(); }
+  void write_shared(std::shared_ptr<const std::string> bytes);
+  std::size_t get_queued_bytes() const {
+    return output_.size() + shared_rest_.size() + get_unsent().size();
+  }
   std::uint64_t get_total_sent_bytes() const { return total_sent_bytes_; }
   MonotonicTime get_last_send_time() const { return last_send_time_; }
+  void free_empty_buffers();
   void request_drain_notification();
   void set_input_paused(bool is_paused);
   void close_after_flush();
   int get_descriptor() const { return descriptor_.get(); }
 
-  // For Backend.
+  // Backend calls these methods.
   bool is_urgent() const { return is_urgent_; }
   void flush();
   void notify_handler();
@@ -49,6 +53,7 @@ class Socket {
  private:
   // Starts or stops receiving, to match should_receive().
   void update_receiving();
+  Status continue_shared_output();
   void start_sending();
   void handle_events(std::uint32_t events);
   void receive();
@@ -82,9 +87,10 @@ class Socket {
   StreamHandler* handler_ = nullptr;
   FileDescriptor descriptor_;
   std::optional<Watcher> watcher_;
-  std::string input_;    // Unconsumed plaintext, from input_offset_ on.
-  std::string output_;   // Plaintext that the handler appends to.
-  std::string sending_;  // Not modified while part of it is unsent.
+  std::string input_;             // It holds unconsumed plaintext from input_offset_ on.
+  std::string output_;            // This is the plaintext that the handler appends to.
+  std::string sending_;           // This buffer only grows while part of it is unsent.
+  std::string_view shared_rest_;  // This part of `shared_output_` goes before `output_`.
   std::size_t input_offset_ = 0;
   std::size_t sent_bytes_ = 0;
   std::uint64_t total_sent_bytes_ = 0;
@@ -102,11 +108,12 @@ class Socket {
   bool should_report_drain_ = false;
   bool should_close_after_flush_ = false;
   bool is_handshake_running_ = false;  // Another thread is using tls_.
-  std::string waiting_ciphertext_;     // Received meanwhile.
+  std::string waiting_ciphertext_;     // It holds what was received meanwhile.
   std::shared_ptr<TlsSession> tls_;
   std::move_only_function<void(ReleasedStream)> release_callback_;
   std::unique_ptr<Connector> connector_;
   std::optional<Error> close_reason_;
+  std::shared_ptr<const std::string> shared_output_;
 };
 
 }  // namespace keelkv::io

@@ -32,11 +32,15 @@ Stream::~Stream() {
 }
 
 std::string& Stream::get_output() { return socket_->get_output(); }
+void Stream::write_shared(std::shared_ptr<const std::string> bytes) {
+  socket_->write_shared(std::move(bytes));
+}
 void Stream::write_unbuffered(std::string_view bytes) { socket_->write_unbuffered(bytes); }
 
 std::size_t Stream::get_queued_bytes() const { return socket_->get_queued_bytes(); }
 std::uint64_t Stream::get_total_sent_bytes() const { return socket_->get_total_sent_bytes(); }
 MonotonicTime Stream::get_last_send_time() const { return socket_->get_last_send_time(); }
+void Stream::free_empty_buffers() { socket_->free_empty_buffers(); }
 void Stream::request_drain_notification() { socket_->request_drain_notification(); }
 void Stream::pause_input() { socket_->set_input_paused(true); }
 void Stream::resume_input() { socket_->set_input_paused(false); }

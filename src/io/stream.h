@@ -1,4 +1,4 @@
-// TCP connections, optionally with TLS.
+// This file implements TCP connections, optionally with TLS.
 #pragma once
 
 #include <memory>
@@ -24,23 +24,27 @@ class StreamHandler {
   // consumed. The rest is presented again, followed by new input. The handler bounds that rest.
   virtual std::size_t handle_input(std::string_view input) = 0;
 
-  // The connection failed, the peer closed it, or close_after_flush() finished. The last callback.
+  // The connection failed, the peer closed it, or close_after_flush() finished. This is the last
+  // callback.
   virtual void handle_close(const Error& error) = 0;
 
   // The peer sends no more input. Return true to keep the connection open for output.
   virtual bool handle_end_of_input() { return false; }
+
+  // The peer sends no more input, but the stream is paused and has not read all of it.
+  virtual void handle_pending_end_of_input() {}
 
   // Follows request_drain_notification(), once the kernel has taken all output.
   virtual void handle_output_drained() {}
 };
 
 struct StreamOptions {
-  std::shared_ptr<TlsContext> tls;  // Null for plain TCP.
-  std::string preamble;             // Sent first, outside TLS.
-  bool is_urgent = false;           // Flushed before the streams that are not.
+  std::shared_ptr<TlsContext> tls;  // It is null for plain TCP.
+  std::string preamble;             // It is sent first, outside TLS.
+  bool is_urgent = false;           // Urgent streams are flushed before the others.
 };
 
-// A connection on its way to another loop.
+// Represents a connection on its way to another loop.
 struct ReleasedStream {
   FileDescriptor socket;
   std::shared_ptr<TlsSession> tls;
@@ -72,16 +76,19 @@ class Stream {
   // bounds get_queued_bytes().
   std::string& get_output();
   void write(std::string_view bytes) { get_output().append(bytes); }
-  // Like write(), but if no send is in progress, offers the buffered output and `bytes` to the
-  // kernel at once and copies only the remainder. For large `bytes`.
+  // Works like write(), but if no send is in progress, offers the buffered output and `bytes` to
+  // the kernel at once and copies only the remainder. It is meant for large `bytes`.
   void write_unbuffered(std::string_view bytes);
+  // Like write(), but keeps `bytes` instead of copying them, so several streams can share them.
+  void write_shared(std::shared_ptr<const std::string> bytes);
 
-  // Output that the kernel has not taken yet.
+  // Returns output that the kernel has not taken yet.
   std::size_t get_queued_bytes() const;
   std::uint64_t get_total_sent_bytes() const;
   // Returns when the stream last began to pass its buffered output to the kernel.
   MonotonicTime get_last_send_time() const;
   void request_drain_notification();
+  void free_empty_buffers();
 
   // While paused, the socket is not read and handle_input() is not called; a peer that closes may
   // be reported only later. Resuming presents the unconsumed input again, also if none has arrived

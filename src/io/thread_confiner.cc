@@ -1,5 +1,6 @@
 #include "io/thread_confiner.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -31,6 +32,10 @@ std::vector<pid_t> list_threads() {
     threads.push_back(std::stoi(entry->path().filename()));
   }
   return threads;
+}
+
+bool is_deferrable(pid_t thread) {
+  return getpriority(PRIO_PROCESS, thread) == ThreadConfiner::kDeferrableNiceValue;
 }
 
 // The kernel intersects an affinity with the cpuset. This changes that of the calling thread.
@@ -98,7 +103,8 @@ void ThreadConfiner::run(const std::stop_token& stop_token) {
     // This is repeated for the threads that a pinned thread has started, which inherit its core.
     if (std::exchange(had_pinned_thread, has_pinned_thread) || has_pinned_thread) {
       const bool is_released = !has_pinned_thread || now < release_end_time;
-      confine_threads(is_released ? allowed_cores_ : find_unreserved_cores());
+      const cpu_set_t unreserved_cores = find_unreserved_cores();
+      confine_threads(is_released ? allowed_cores_ : unreserved_cores, unreserved_cores);
     }
   }
   log_warning("the process's cpuset has lost cores, so its threads are no longer pinned");
@@ -108,7 +114,7 @@ void ThreadConfiner::run(const std::stop_token& stop_token) {
   }
   cpu_set_t all_cores;
   std::memset(&all_cores, 0xFF, sizeof(all_cores));
-  confine_threads(all_cores);
+  confine_threads(all_cores, all_cores);
 }
 
 Duration ThreadConfiner::measure_run_queue_duration() {
@@ -116,6 +122,7 @@ Duration ThreadConfiner::measure_run_queue_duration() {
   Duration sum{};
   for (const pid_t thread : list_threads()) {
     if (const std::lock_guard lock(mutex_); pinned_threads_.contains(thread)) continue;
+    if (is_deferrable(thread)) continue;
     const Duration total = read_run_queue_duration(open_scheduler_statistics(thread));
     run_queue_durations_[thread] = total;
     if (const auto previous = previous_totals.find(thread); previous != previous_totals.end()) {
@@ -130,7 +137,7 @@ cpu_set_t ThreadConfiner::find_unreserved_cores() const {
   return CPU_COUNT(&cores) > 0 ? cores : allowed_cores_;
 }
 
-void ThreadConfiner::confine_threads(const cpu_set_t& cores) {
+void ThreadConfiner::confine_threads(const cpu_set_t& cores, const cpu_set_t& deferrable_cores) {
   {
     const std::lock_guard lock(mutex_);
     shared_cores_ = cores;
@@ -138,7 +145,7 @@ void ThreadConfiner::confine_threads(const cpu_set_t& cores) {
   for (const pid_t thread : list_threads()) {
     const std::lock_guard lock(mutex_);
     if (has_lost_cores_ || !pinned_threads_.contains(thread)) {
-      sched_setaffinity(thread, sizeof(cores), &cores);
+      sched_setaffinity(thread, sizeof(cores), is_deferrable(thread) ? &deferrable_cores : &cores);
     }
   }
 }

@@ -18,6 +18,9 @@ namespace keelkv::io {
 // Thread-safe.
 class ThreadConfiner {
  public:
+  // A thread with this nice value never gets the reserved cores while there are others.
+  static constexpr int kDeferrableNiceValue = 11;
+
   // Returns the process's instance, which exists while it has an owner.
   static std::shared_ptr<ThreadConfiner> acquire_instance();
   // Undoes the pinning that the calling thread may have inherited from its creator.
@@ -39,7 +42,7 @@ class ThreadConfiner {
   // Returns the time that the unpinned threads have waited for a core since the previous call.
   Duration measure_run_queue_duration();
   cpu_set_t find_unreserved_cores() const;
-  void confine_threads(const cpu_set_t& cores);
+  void confine_threads(const cpu_set_t& cores, const cpu_set_t& deferrable_cores);
 
   const cpu_set_t allowed_cores_;
   std::map<pid_t, Duration> run_queue_durations_;  // These are totals, and belong to `thread_`.

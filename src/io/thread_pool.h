@@ -14,7 +14,11 @@ namespace keelkv::io {
 // Names the calling thread for profilers and debuggers, truncated to 15 characters.
 void set_thread_name(std::string_view name);
 
-enum class ThreadPriority { kNormal, kBackground };
+enum class ThreadPriority {
+  kNormal,
+  kBackground,
+  kDeferrable,  // It stays off the cores of pinned threads, however long it waits for another.
+};
 
 // Names the calling thread, and moves it off a pinned creator's core. Its cores and
 // `priority` also apply to the threads that it starts.

@@ -18,12 +18,12 @@ class MetricSet;
 
 enum class TlsRole : std::uint8_t { kClient, kServer, kClientAndServer };
 
-// Paths of PEM files.
+// These are the paths of PEM files.
 struct TlsOptions {
-  std::string certificate_file;  // Empty for a client that presents no certificate.
+  std::string certificate_file;  // It is empty for a client that presents no certificate.
   std::string key_file;
-  std::string ca_file;                      // Empty for the system's certificate authorities.
-  bool require_client_certificate = false;  // Mutual TLS.
+  std::string ca_file;                      // It is empty for the system's certificate authorities.
+  bool require_client_certificate = false;  // This uses mutual TLS.
   // If not empty, peers verify the certificate against `ca_file` and this host, so loading does
   // too.
   std::string own_host;
@@ -58,7 +58,7 @@ UnixMilliseconds get_earliest_expiry_time(std::initializer_list<const TlsContext
 // Adds no series for TlsContext::kNoExpiry.
 void add_certificate_metric(MetricSet& metrics, UnixMilliseconds expiry_time);
 
-// Internal to src/io: the TLS state of one connection. Performs no I/O.
+// This is internal to src/io: the TLS state of one connection. Performs no I/O.
 class TlsSession {
  public:
   // `server` is null on the accepting side.

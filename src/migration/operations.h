@@ -1,4 +1,4 @@
-// The operations on a migration that need no source.
+// This file defines the operations on a migration that need no source.
 #pragma once
 
 #include "migration/target_state.h"
@@ -16,7 +16,7 @@ Status abort_migration(client::ClusterClient& target,
 // snapshot of any slot has not been loaded. Returns the number of such slots.
 Result<std::size_t> detach_copy(client::ClusterClient& target, bool allows_incomplete_copy);
 
-// The exclusive right to end a migration, and to pause and resume its source.
+// Represents the exclusive right to end a migration, and to pause and resume its source.
 class CutoverLock {
  public:
   // Another process may take the lock `duration` after acquire().

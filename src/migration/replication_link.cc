@@ -146,39 +146,59 @@ Result<std::string> ReplicationLink::read_line() {
   return line;
 }
 
-// Returns the position after `delimiter`. The primary sends nothing more before an acknowledgement.
-Result<std::uint64_t> ReplicationLink::wait_for_delimiter(std::string_view delimiter) {
-  std::uint64_t size = read_position_ + delimiter.size();
-  for (std::string suffix; suffix != delimiter;) {
-    KEELKV_ASSIGN_OR_RETURN(size, wait_for_size(size + 1));
-    suffix.clear();
-    KEELKV_RETURN_IF_ERROR(read_range(size - delimiter.size(), delimiter.size(), suffix));
+// After a delimiter, the primary sends nothing more before an acknowledgement.
+Status ReplicationLink::wait_for_snapshot(SnapshotExtent& extent, std::size_t min_bytes) {
+  const std::size_t delimiter_bytes = extent.delimiter.size();
+  const std::uint64_t other_bytes = read_position_ + delimiter_bytes;
+  while (!extent.is_complete && extent.received_bytes < min_bytes) {
+    KEELKV_ASSIGN_OR_RETURN(const std::uint64_t spool_size,
+                            wait_for_size(other_bytes + extent.received_bytes + 1));
+    extent.received_bytes = spool_size - other_bytes;
+    if (delimiter_bytes == 0) {
+      extent.received_bytes = std::min(extent.received_bytes, extent.declared_bytes);
+      extent.is_complete = extent.received_bytes == extent.declared_bytes;
+    } else {
+      std::string suffix;
+      KEELKV_RETURN_IF_ERROR(read_range(spool_size - delimiter_bytes, delimiter_bytes, suffix));
+      extent.is_complete = suffix == extent.delimiter;
+    }
   }
-  return size;
+  if (extent.is_complete) acknowledge_offset(0);
+  return {};
 }
 
 // The header is "$<size>", or "$EOF:<delimiter>" if the primary does not save the snapshot first.
-Status ReplicationLink::receive_snapshot(const std::function<Status(std::string_view)>& load) {
+Status ReplicationLink::receive_snapshot(
+    const std::function<Status(const rdb::GrowingFile&)>& load) {
   constexpr std::string_view kDelimiterPrefix = "$EOF:";
   KEELKV_ASSIGN_OR_RETURN(const std::string header, read_line());
-  const std::uint64_t start_position = read_position_;
-  std::int64_t size = header.starts_with('$') ? resp::parse_int64(header.substr(1)).value_or(0) : 0;
+  const std::int64_t size =
+      header.starts_with('$') ? resp::parse_int64(header.substr(1)).value_or(0) : 0;
+  SnapshotExtent extent;
   if (header.starts_with(kDelimiterPrefix)) {
-    const std::string delimiter = header.substr(kDelimiterPrefix.size());
-    KEELKV_ASSIGN_OR_RETURN(read_position_, wait_for_delimiter(delimiter));
-    size = read_position_ - start_position - delimiter.size();
+    extent.delimiter = header.substr(kDelimiterPrefix.size());
   } else if (size > 0) {
-    read_position_ += size;
-    KEELKV_RETURN_IF_ERROR(wait_for_size(read_position_));
+    extent.declared_bytes = size;
   } else {
     return make_error(ErrorCode::kUnavailable, "{} sent {:?} instead of a snapshot",
                       io::format_endpoint(primary_), header);
   }
-  acknowledge_offset(0);
-  KEELKV_ASSIGN_OR_RETURN(
-      const rdb::MappedFile file,
-      rdb::MappedFile::map_descriptor(spool_file_.get(), options_.spool_directory));
-  return load(file.get_contents().substr(start_position, size));
+  std::vector<rdb::MappedFile> mappings;
+  KEELKV_RETURN_IF_ERROR(load([&](std::size_t min_bytes) -> Result<rdb::FilePrefix> {
+    KEELKV_RETURN_IF_ERROR(wait_for_snapshot(extent, min_bytes));
+    const std::uint64_t end_position = read_position_ + extent.received_bytes;
+    if (mappings.empty() || mappings.back().get_contents().size() < end_position) {
+      KEELKV_ASSIGN_OR_RETURN(rdb::MappedFile mapping,
+                              rdb::MappedFile::map_descriptor(
+                                  spool_file_.get(), options_.spool_directory, 2 * end_position));
+      mappings.push_back(std::move(mapping));
+    }
+    return rdb::FilePrefix{
+        mappings.back().get_contents().substr(read_position_, extent.received_bytes),
+        extent.is_complete};
+  }));
+  read_position_ += extent.received_bytes + extent.delimiter.size();
+  return {};
 }
 
 Status ReplicationLink::read_stream(std::string& buffer, bool should_wait) {

@@ -9,6 +9,7 @@
 #include "client/connection.h"
 #include "migration/options.h"
 #include "migration/source.h"
+#include "rdb/file_reader.h"
 
 namespace keelkv::migration {
 
@@ -30,21 +31,30 @@ class ReplicationLink {
   // Asks for the writes after `offset`, or for a snapshot if `replication_id` is empty. The primary
   // may answer with a snapshot in either case.
   Result<StreamStart> start_stream(const std::string& replication_id, std::int64_t offset);
-  // Waits for the whole snapshot, and passes it to `load`.
-  Status receive_snapshot(const std::function<Status(std::string_view)>& load);
+  // Passes the snapshot to `load` as it arrives. `load` must wait for all of it, or fail.
+  Status receive_snapshot(const std::function<Status(const rdb::GrowingFile&)>& load);
   // Appends the next bytes of the stream to `buffer`. With `should_wait`, there is at least one.
   Status read_stream(std::string& buffer, bool should_wait);
 
   void acknowledge_offset(std::int64_t offset) { acknowledged_offset_ = offset; }
 
  private:
+  // This describes a snapshot that starts at `read_position_`.
+  struct SnapshotExtent {
+    // If this is empty, the snapshot has `declared_bytes`.
+    std::string delimiter;
+    std::uint64_t declared_bytes = 0;
+    std::uint64_t received_bytes = 0;
+    bool is_complete = false;
+  };
+
   void run_receiver(const std::stop_token& stop_token);
   void append_input(std::string_view input);
   // Returns the size of the spool file, once it is at least `min_size`.
   Result<std::uint64_t> wait_for_size(std::uint64_t min_size);
   Status read_range(std::uint64_t offset, std::size_t size, std::string& buffer) const;
   Result<std::string> read_line();
-  Result<std::uint64_t> wait_for_delimiter(std::string_view delimiter);
+  Status wait_for_snapshot(SnapshotExtent& extent, std::size_t min_bytes);
 
   const Options& options_;
   const io::Endpoint primary_;

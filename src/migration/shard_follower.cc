@@ -125,7 +125,7 @@ Status ShardFollower::run_session() {
   origin.address = io::format_endpoint(shard_.primary);
   origin.run_id = info.run_id;
   origin.replication_id = start.replication_id;
-  if (start.has_snapshot) KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, origin));
+  if (start.has_snapshot) KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, slots, origin));
   // These blocks fence late duplicates of the load. They also name the history before any slot has
   // an offset of it.
   for (const Slot slot : shard_.slots) writer.add_origin(slot, origin);
@@ -156,17 +156,20 @@ Status ShardFollower::mark_for_reload() {
   return writer.flush();
 }
 
-// The old copy stays until the whole snapshot has arrived, because the source may be lost earlier.
-Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer, Origin origin) {
+// An old copy stays until the whole snapshot has arrived, because the source may be lost earlier.
+Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
+                                   std::span<const SlotProgress> slots, Origin origin) {
   ++unfinished_snapshot_count_;
   origin.is_complete = false;
-  return link.receive_snapshot([&](std::string_view snapshot) -> Status {
+  return link.receive_snapshot([&](const rdb::GrowingFile& snapshot) -> Status {
+    const auto has_copy = [](const SlotProgress& slot) { return slot.origin.has_value(); };
+    if (std::ranges::any_of(slots, has_copy)) KEELKV_RETURN_IF_ERROR(snapshot(SIZE_MAX));
     const MonotonicTime start_time = MonotonicClock::now();
     for (const Slot slot : shard_.slots) writer.add_reset(slot, origin);
     KEELKV_RETURN_IF_ERROR(writer.flush());
     KEELKV_RETURN_IF_ERROR(load_snapshot(options_, snapshot, writer, load_thread_count_,
                                          stop_source_.get_token(), counters_.loaded_key_count));
-    print_event(fmt::format("loaded {} bytes in {:.2f} s", snapshot.size(),
+    print_event(fmt::format("loaded {} bytes in {:.2f} s", snapshot(SIZE_MAX)->contents.size(),
                             to_seconds(MonotonicClock::now() - start_time)));
     return {};
   });

@@ -41,7 +41,8 @@ class ShardFollower {
   // A session lasts for one replication connection. It succeeds if the shard must be reloaded.
   Status run_session();
   Result<Control> allocate_epoch();
-  Status reload_slots(ReplicationLink& link, SlotWriter& writer, Origin origin);
+  Status reload_slots(ReplicationLink& link, SlotWriter& writer,
+                      std::span<const SlotProgress> slots, Origin origin);
   Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint);
   Status mark_for_reload();
   void print_event(std::string_view text) const;

@@ -9,7 +9,7 @@
 
 namespace keelkv::migration {
 
-Status load_snapshot(const Options& options, std::string_view snapshot, SlotWriter& writer,
+Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
                      std::atomic<std::uint64_t>& key_count) {
   std::vector<std::vector<client::Request>> deletions(thread_count);

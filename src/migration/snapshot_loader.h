@@ -6,12 +6,13 @@
 
 #include "migration/options.h"
 #include "migration/slot_writer.h"
+#include "rdb/file_reader.h"
 
 namespace keelkv::migration {
 
 // Writes the keys of `snapshot` that are in the slots of `writer`, and adds the number of keys to
 // `key_count` as it proceeds.
-Status load_snapshot(const Options& options, std::string_view snapshot, SlotWriter& writer,
+Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
                      std::atomic<std::uint64_t>& key_count);
 

@@ -31,8 +31,8 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
   for (const SourceShard& shard : shards) primaries_.push_back(shard.primary);
   std::map<io::Endpoint, Status> visited;
   std::set<io::Endpoint> connected;
-  std::set<io::Endpoint> pending(source_.get_known_endpoints().begin(),
-                                 source_.get_known_endpoints().end());
+  std::set<io::Endpoint> pending(source_.get_known_addresss().begin(),
+                                 source_.get_known_addresss().end());
   while (!pending.empty()) {
     const std::vector<io::Endpoint> nodes(pending.begin(), pending.end());
     const auto infos = source_.execute_on_nodes(nodes, {"INFO", "replication"});

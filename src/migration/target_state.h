@@ -1,5 +1,5 @@
-// The state of a migration, which the target stores. docs/contributors/formats/migration.md
-// describes it.
+// This file defines the state of a migration, which the target stores.
+// docs/contributors/formats/migration.md describes it.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,5 @@
-// The payloads of DUMP and FUNCTION DUMP: RDB data, the RDB version and a checksum.
+// This file defines the payloads of DUMP and FUNCTION DUMP: RDB data, the RDB version and a
+// checksum.
 #pragma once
 
 #include <span>

@@ -15,7 +15,7 @@ std::uint64_t skip_packed_elements(Decoder& decoder) {
 
 std::uint64_t skip_element(Decoder& decoder, Type type) {
   if (type == Type::kListOfListpacks) {
-    decoder.read_length();  // The kind of the node.
+    decoder.read_length();  // This is the kind of the node.
     return skip_packed_elements(decoder);
   }
   std::uint64_t size_bytes = decoder.skip_string();

@@ -1,4 +1,4 @@
-// A key of an RDB file whose value need not be decoded.
+// This file defines a key of an RDB file whose value need not be decoded.
 #pragma once
 
 #include <memory>

@@ -190,19 +190,34 @@ Status read_file(std::string_view contents, FileVisitor& visitor, std::size_t ma
       .read_range({}, SIZE_MAX, /*verifies_end=*/true);
 }
 
-Result<std::vector<std::string>> divide_file(std::string_view contents, std::size_t part_bytes,
+Result<std::vector<std::string>> divide_file(const GrowingFile& file, std::size_t min_part_bytes,
                                              const std::function<void(FilePart)>& handle_part) {
-  LibraryCollector collector;
-  FileReader<EncodedFileVisitor> reader(contents, collector, SIZE_MAX);
-  for (ReadPosition start; !reader.is_at_end(); start = reader.get_position()) {
-    const std::size_t end_offset = start.offset + part_bytes;
-    handle_part([contents, start, end_offset](EncodedFileVisitor& visitor) {
+  // Each part has a copy of the hash templates, so the parts grow with their offset.
+  constexpr std::size_t kOffsetPerPartByte = 64;
+  std::vector<std::string> libraries;
+  ReadPosition start;
+  for (std::size_t margin_bytes = min_part_bytes;;) {
+    const std::size_t end_offset =
+        start.offset + std::max(min_part_bytes, start.offset / kOffsetPerPartByte);
+    KEELKV_ASSIGN_OR_RETURN(const FilePrefix prefix, file(end_offset + margin_bytes));
+    LibraryCollector collector;
+    FileReader<EncodedFileVisitor> reader(prefix.contents, collector, SIZE_MAX);
+    const Status status = reader.read_range(start, end_offset, prefix.is_complete);
+    // The part's last key, or the checksum, may not have arrived yet.
+    if (!prefix.is_complete && (!status || reader.is_at_end())) {
+      margin_bytes = 2 * (prefix.contents.size() - end_offset);
+      continue;
+    }
+    if (!status) return std::unexpected(status.error());
+    handle_part([contents = prefix.contents, start, end_offset](EncodedFileVisitor& visitor) {
       return FileReader(contents, visitor, SIZE_MAX)
           .read_range(start, end_offset, /*verifies_end=*/false);
     });
-    KEELKV_RETURN_IF_ERROR(reader.read_range(start, end_offset, /*verifies_end=*/true));
+    std::ranges::move(collector.libraries, std::back_inserter(libraries));
+    if (reader.is_at_end()) return libraries;
+    start = reader.get_position();
+    margin_bytes = min_part_bytes;
   }
-  return std::move(collector.libraries);
 }
 
 }  // namespace keelkv::rdb

@@ -48,9 +48,18 @@ class EncodedFileVisitor {
 // values to `visitor`. It may run on any thread.
 using FilePart = std::function<Status(EncodedFileVisitor& visitor)>;
 
-// Divides the file into parts of at least `part_bytes`, except the last, and passes each to
-// `handle_part` once its start is known. Verifies the checksum, and returns the function libraries.
-Result<std::vector<std::string>> divide_file(std::string_view contents, std::size_t part_bytes,
+struct FilePrefix {
+  std::string_view contents;
+  bool is_complete = true;
+};
+
+// Waits until a file that is being received has `min_bytes` or is complete. Earlier results stay
+// valid.
+using GrowingFile = std::function<Result<FilePrefix>(std::size_t min_bytes)>;
+
+// Divides the file into parts of at least `min_part_bytes`, except the last, and passes each to
+// `handle_part` once it has arrived. Verifies the checksum, and returns the function libraries.
+Result<std::vector<std::string>> divide_file(const GrowingFile& file, std::size_t min_part_bytes,
                                              const std::function<void(FilePart)>& handle_part);
 
 }  // namespace keelkv::rdb

@@ -15,17 +15,19 @@ Result<MappedFile> MappedFile::open(const std::filesystem::path& path) {
   return map_descriptor(file.get(), path);
 }
 
-Result<MappedFile> MappedFile::map_descriptor(int descriptor, const std::filesystem::path& path) {
+Result<MappedFile> MappedFile::map_descriptor(int descriptor, const std::filesystem::path& path,
+                                              std::size_t min_bytes) {
   struct stat status{};
   if (fstat(descriptor, &status) != 0) return make_system_error(errno, "stat " + path.string());
   if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path.string());
   }
-  if (status.st_size == 0) return MappedFile({});
-  void* const address = mmap(nullptr, status.st_size, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  const std::size_t size = std::max<std::size_t>(status.st_size, min_bytes);
+  if (size == 0) return MappedFile({});
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
   if (address == MAP_FAILED) return make_system_error(errno, "mmap " + path.string());
-  madvise(address, status.st_size, MADV_SEQUENTIAL);
-  return MappedFile({static_cast<const char*>(address), static_cast<std::size_t>(status.st_size)});
+  madvise(address, size, MADV_SEQUENTIAL);
+  return MappedFile({static_cast<const char*>(address), size});
 }
 
 MappedFile::~MappedFile() {

@@ -11,7 +11,7 @@ namespace {
 using Sink = absl::FunctionRef<void(std::string element)>;
 
 constexpr std::uint8_t kTerminator = 0xFF;
-// In the header of a listpack or ziplist: too many elements to count.
+// In the header of a listpack or ziplist, this means that there are too many elements to count.
 constexpr std::uint16_t kUnknownCount = 0xFFFF;
 
 // Each listpack element ends with its own size, in 7-bit groups, for reading backward.
@@ -66,12 +66,13 @@ void decode_listpack_or_ziplist(Decoder& input, bool is_ziplist, Sink add) {
   if (const auto declared_size = input.read_fixed<std::uint32_t>(); declared_size != size) {
     throw_format_error("a packed collection of {} bytes declares {}", size, declared_size);
   }
-  if (is_ziplist) input.read_fixed<std::uint32_t>();  // The offset of the last element.
+  if (is_ziplist) input.read_fixed<std::uint32_t>();  // This is the offset of the last element.
   const auto declared_count = input.read_fixed<std::uint16_t>();
   std::size_t count = 0;
   for (std::uint8_t first = 0; (first = input.read_byte()) != kTerminator; ++count) {
     if (is_ziplist) {
-      if (first == 0xFE) input.read_fixed<std::uint32_t>();  // The size of the previous element.
+      // This is the size of the previous element.
+      if (first == 0xFE) input.read_fixed<std::uint32_t>();
       add(read_ziplist_element(input));
     } else {
       const std::size_t size_before = input.get_remaining().size() + 1;
@@ -96,7 +97,7 @@ void decode_zipmap(Decoder& input, Sink add) {
   const auto complete_length = [&](std::uint8_t first) -> std::size_t {
     return first < 254 ? first : input.read_fixed<std::uint32_t>();
   };
-  input.read_byte();  // The count, if it is small.
+  input.read_byte();  // This is the count, if it is small.
   for (std::uint8_t first = 0; (first = input.read_byte()) != kTerminator;) {
     add(std::string(input.read_bytes(complete_length(first))));
     const std::size_t value_bytes = complete_length(input.read_byte());
@@ -112,6 +113,9 @@ std::vector<std::string> read_packed_elements(Decoder& decoder, PackedEncoding e
   const std::string bytes = decoder.read_string();
   Decoder input(bytes);
   std::vector<std::string> elements;
+  constexpr std::size_t kTypicalElementBytes = 6;
+  constexpr std::size_t kMaxReservedCount = 256;
+  elements.reserve(std::min(bytes.size() / kTypicalElementBytes, kMaxReservedCount));
   const auto add = [&](std::string element) {
     decoder.charge_bytes(sizeof(std::string));
     elements.push_back(std::move(element));

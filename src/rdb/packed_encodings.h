@@ -23,7 +23,8 @@ class ListpackBuilder {
   void add_elements(const ListpackBuilder& other);
 
   std::size_t get_size_bytes() const { return elements_.size(); }
-  // Whether an element has a size whose encoding only Valkey 9.1, Redis 8.8 and later can read.
+  // Returns whether an element has a size whose encoding only Valkey 9.1, Redis 8.8 and later can
+  // read.
   bool has_ambiguous_size() const { return has_ambiguous_size_; }
   std::string finish() const;
 

@@ -7,7 +7,7 @@
 namespace keelkv::rdb {
 namespace {
 
-// The first byte of a length. Below k32BitLength, its top two bits select 6 or 14 bits.
+// This is the first byte of a length. Below k32BitLength, its top two bits select 6 or 14 bits.
 constexpr std::uint8_t k14BitLength = 0x40;
 constexpr std::uint8_t k32BitLength = 0x80;
 constexpr std::uint8_t k64BitLength = 0x81;
@@ -17,40 +17,38 @@ constexpr std::uint8_t kCompressedString = 0xC3;
 
 // A reference of three bytes yields at most 264.
 constexpr std::size_t kMaxLzfRatio = 88;
-// What an element costs beyond its bytes, in a container or a vector of strings.
+// This is what an element costs beyond its bytes, in a container or a vector of strings.
 constexpr std::size_t kStringOverheadBytes = 16;
 
 // Debian has liblzf only as a shared library, and the executable is linked statically.
 std::string decompress_lzf(std::string_view compressed, std::size_t size) {
-  std::string output;
-  output.reserve(size);
-  for (Decoder input(compressed); !input.is_at_end() && output.size() <= size;) {
+  // The last item may exceed `size`.
+  std::string output(size + (3 * kMaxLzfRatio), 0);
+  char* const begin = output.data();
+  std::size_t position = 0;
+  for (Decoder input(compressed); !input.is_at_end() && position <= size;) {
     const std::size_t control = input.read_byte();
     if (control < 32) {
-      output.append(input.read_bytes(control + 1));
+      position = store_bytes(begin + position, input.read_bytes(control + 1)) - begin;
       continue;
     }
     std::size_t length = (control >> 5) + 2;
     if (length == 9) length += input.read_byte();
     const std::size_t distance = ((control & 31) << 8) + input.read_byte() + 1;
-    if (distance > output.size()) throw_format_error("an LZF reference precedes its string");
-    for (; length > 0; --length) output.push_back(output[output.size() - distance]);
+    if (distance > position) throw_format_error("an LZF reference precedes its string");
+    for (; length > 0; --length, ++position) begin[position] = begin[position - distance];
   }
-  if (output.size() != size) {
+  if (position != size) {
     throw_format_error("an LZF string does not have its declared size of {} bytes", size);
   }
+  output.resize(size);
   return output;
 }
 
 }  // namespace
 
-std::string_view Decoder::read_bytes(std::uint64_t size) {
-  if (size > remaining_.size()) {
-    throw_format_error("expected {} more bytes, found {}", size, remaining_.size());
-  }
-  const std::string_view bytes = remaining_.substr(0, size);
-  remaining_.remove_prefix(size);
-  return bytes;
+void Decoder::throw_truncation_error(std::uint64_t expected_bytes) const {
+  throw_format_error("expected {} more bytes, found {}", expected_bytes, remaining_.size());
 }
 
 std::int64_t Decoder::read_signed(std::size_t size) {

@@ -1,4 +1,4 @@
-// The lengths and strings that all RDB structures consist of.
+// This file defines the lengths and strings that all RDB structures consist of.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +19,12 @@ class Decoder {
   bool is_at_end() const { return remaining_.empty(); }
   std::string_view get_remaining() const { return remaining_; }
 
-  std::string_view read_bytes(std::uint64_t size);
+  std::string_view read_bytes(std::uint64_t size) {
+    if (size > remaining_.size()) throw_truncation_error(size);
+    const std::string_view bytes(remaining_.data(), size);
+    remaining_.remove_prefix(size);
+    return bytes;
+  }
   template <typename T>
   T read_fixed() {
     return load_unaligned<T>(read_bytes(sizeof(T)).data());
@@ -40,6 +45,7 @@ class Decoder {
   void charge_bytes(std::uint64_t size);
 
  private:
+  [[noreturn]] void throw_truncation_error(std::uint64_t expected_bytes) const;
   std::string read_compressed_string();
 
   std::string_view remaining_;

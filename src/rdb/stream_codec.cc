@@ -19,7 +19,7 @@ constexpr std::int64_t kDeletedFlag = 1;
 constexpr std::int64_t kSharedFieldsFlag = 2;
 constexpr std::size_t kMaxNodeEntryCount = 100;
 constexpr std::size_t kMaxNodeBytes = 4096;
-// What a record costs in the stream's tree, beyond its names and values.
+// This is what a record costs in the stream's tree, beyond its names and values.
 constexpr std::size_t kRecordOverheadBytes = 48;
 
 StreamId read_id(Decoder& decoder) { return {decoder.read_length(), decoder.read_length()}; }
@@ -99,7 +99,7 @@ void read_metadata(Decoder& decoder, Type type, store::StreamWriter& stream, Str
   const std::uint64_t length = decoder.read_length();
   store::StreamMetadata metadata{.last_id = read_id(decoder), .added_count = length};
   if (type >= Type::kStream2) {
-    read_id(decoder);  // The ID of the first entry.
+    read_id(decoder);  // This is the ID of the first entry.
     metadata.max_deleted_id = read_id(decoder);
     metadata.added_count = decoder.read_length();
   }
@@ -226,7 +226,7 @@ class NodeWriter {
   std::string nodes_;
   std::size_t node_count_ = 0;
   bool has_ambiguous_size_ = false;
-  // The node being built.
+  // This is the node being built.
   StreamId base_id_;
   std::vector<std::string_view> shared_names_;
   ListpackBuilder entries_;

@@ -1,4 +1,4 @@
-// The value of one key, and its RDB encoding.
+// This file defines the value of one key, and its RDB encoding.
 #pragma once
 
 #include <map>

@@ -155,14 +155,19 @@ store::Hash read_hash(Decoder& decoder, Type type) {
 }
 
 store::Hash read_packed_hash(Decoder& decoder, PackedEncoding encoding, bool has_deadlines) {
-  if (has_deadlines) decoder.read_fixed<std::uint64_t>();  // The earliest deadline.
+  if (has_deadlines) decoder.read_fixed<std::uint64_t>();  // This is the earliest deadline.
   const std::size_t group_size = has_deadlines ? 3 : 2;
   const std::vector<std::string> elements = read_groups(decoder, encoding, group_size);
-  store::Hash hash;
+  std::vector<store::HashField> fields;
+  fields.reserve(elements.size() / group_size);
   for (std::size_t index = 0; index < elements.size(); index += group_size) {
-    add_field(hash, {elements[index], elements[index + 1],
-                     has_deadlines ? resp::parse_int64(elements[index + 2]).value_or(-1) : 0});
+    fields.push_back({elements[index], elements[index + 1],
+                      has_deadlines ? resp::parse_int64(elements[index + 2]).value_or(-1) : 0});
   }
+  if (std::optional<store::Hash> packed = store::Hash::try_pack_fields(fields))
+    return *std::move(packed);
+  store::Hash hash;
+  for (const store::HashField& field : fields) add_field(hash, field);
   return hash;
 }
 

@@ -9,7 +9,7 @@
 
 namespace keelkv::resp {
 
-// Storage for the text of any int64 or double.
+// This is storage for the text of any int64 or double.
 using NumberBuffer = std::array<char, 32>;
 
 // Accepts only the canonical decimal form: no plus sign, leading zero, "-0" or whitespace.

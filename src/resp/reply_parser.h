@@ -26,12 +26,13 @@ enum class ReplyType : std::uint8_t {
   kPush,
 };
 
-// A scalar, or the header of an aggregate.
+// Represents a scalar, or the header of an aggregate.
 struct ReplyToken {
   ReplyType type = ReplyType::kNull;
-  // The content of a string, error, double or big number. A verbatim string includes its "txt:".
+  // This is the content of a string, error, double or big number. A verbatim string includes its
+  // "txt:".
   std::string_view text;
-  // The value of an integer or boolean.
+  // This is the value of an integer or boolean.
   std::int64_t integer = 0;
   // The number of values that follow an aggregate's header: two for each pair of a map.
   std::size_t element_count = 0;
@@ -52,7 +53,7 @@ class ReplyFramer {
   std::size_t remaining_token_count_ = 1;
 };
 
-// A decoded reply that owns its data. The members have the meaning of ReplyToken's.
+// Represents a decoded reply that owns its data. The members have the meaning of ReplyToken's.
 struct Reply {
   ReplyType type = ReplyType::kNull;
   std::string text;

@@ -16,7 +16,7 @@ namespace keelkv::resp {
 
 enum class Protocol : std::uint8_t { kResp2 = 2, kResp3 = 3 };
 
-// Thrown by a ReplyWriter instead of growing its buffer past set_position_limit().
+// It is thrown by a ReplyWriter instead of growing its buffer past set_position_limit().
 struct ReplyLimitError : std::exception {};
 
 // Appends RESP values to a buffer that the caller owns. With Protocol::kResp2, each RESP3 type is
@@ -100,7 +100,7 @@ class ReplyWriter {
   }
   // Discards the bytes after `position`.
   void truncate(std::size_t position) { buffer_->resize(position); }
-  // Returns the bytes after `position`. Valid until the next write.
+  // Returns the bytes after `position`. It is valid until the next write.
   std::string_view get_bytes_since(std::size_t position) const {
     return std::string_view(*buffer_).substr(position);
   }

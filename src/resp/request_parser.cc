@@ -17,7 +17,8 @@ constexpr std::string_view kLineEndError = "invalid CRLF in request";
 struct LengthLine {
   ParseStatus status = ParseStatus::kIncomplete;
   std::size_t length = 0;
-  // After the CRLF. For kError, null unless a valid length is followed by a CR without an LF.
+  // This points after the CRLF. For kError, it is null unless a valid length is followed by a CR
+  // without an LF.
   const char* end = nullptr;
 };
 
@@ -102,6 +103,10 @@ ParseResult RequestParser::parse_array(std::string_view input,
   if (progress_.offset != 0) [[unlikely]] {
     const ParseResult result = parse_bulk_strings(input, std::exchange(progress_, {}), nullptr);
     if (result.status != ParseStatus::kComplete) return result;
+    if (result.byte_count > limits_.max_split_bytes) {
+      progress_.offset = deferred_bytes_ = result.byte_count;
+      return make_incomplete_result(result.byte_count);
+    }
   }
   const bool is_negative = input.size() > 1 && input[1] == '-';
   const LengthLine line =

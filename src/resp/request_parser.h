@@ -10,7 +10,7 @@
 
 namespace keelkv::resp {
 
-// The words of a request. Index 0 is the command name.
+// Represents the words of a request. Index 0 is the command name.
 using Arguments = std::span<const std::string_view>;
 
 struct RequestLimits {
@@ -18,9 +18,11 @@ struct RequestLimits {
   std::size_t max_request_bytes = std::size_t{1} << 30;
   std::size_t max_argument_count = std::size_t{16} << 20;
   std::size_t max_inline_bytes = std::size_t{64} << 10;
+  // A larger request that arrives in parts is only validated; see get_deferred_bytes().
+  std::size_t max_split_bytes = SIZE_MAX;
 };
 
-// For connections that have not authenticated yet.
+// These limits apply until a connection has authenticated.
 inline constexpr RequestLimits kUnauthenticatedRequestLimits{
     .max_bulk_bytes = 16 << 10, .max_request_bytes = 256 << 10, .max_argument_count = 10};
 
@@ -52,14 +54,18 @@ class RequestParser {
   // parser until release_inline_arguments().
   ParseResult parse(std::string_view input, std::vector<std::string_view>& arguments);
 
+  // After kIncomplete, returns the size of the request if it is in fact complete but exceeds
+  // `max_split_bytes`, and 0 otherwise. The caller continues behind it with a new parser.
+  std::size_t get_deferred_bytes() const { return deferred_bytes_; }
+
   // Call after the parsed requests have been executed or copied.
   void release_inline_arguments() { unquoted_words_.clear(); }
 
-  // For example "ERR Protocol error: invalid bulk length".
+  // Returns an error such as "ERR Protocol error: invalid bulk length".
   const std::string& get_error() const { return error_; }
 
  private:
-  // How far an incomplete request has been validated.
+  // Describes how far an incomplete request has been validated.
   struct Progress {
     std::size_t offset = 0;
     std::size_t remaining_argument_count = 0;
@@ -74,6 +80,7 @@ class RequestParser {
 
   RequestLimits limits_;
   Progress progress_;
+  std::size_t deferred_bytes_ = 0;
   std::forward_list<std::string> unquoted_words_;
   std::string error_;
 };

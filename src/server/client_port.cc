@@ -25,7 +25,7 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .memory_budget = &node.memory_budget};
 }
 
-control::Endpoint make_endpoint(const NodeContext& node, std::uint16_t port_index) {
+control::CopyAddress make_copy_address(const NodeContext& node, std::uint16_t port_index) {
   return {.host = node.self.client_host,
           .port = static_cast<std::uint16_t>(node.self.client_port + port_index)};
 }
@@ -38,7 +38,7 @@ ClientPort::ClientPort(Worker& worker, std::uint16_t port_index)
 ClientPort::ClientPort(Worker& worker, std::uint16_t port_index,
                        std::unique_ptr<OffloadThread> offload_thread)
     : PortExecutor(make_executor_context(worker, *offload_thread),
-                   make_endpoint(worker.get_node(), port_index), MonotonicClock::now()),
+                   make_copy_address(worker.get_node(), port_index), MonotonicClock::now()),
       worker_(worker),
       index_(port_index),
       offload_thread_(std::move(offload_thread)),
@@ -85,8 +85,8 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     copy_.reset();
     handle_shard_change();
   }
-  const control::Endpoint& idle_endpoint = get_topology().idle_endpoint;
-  if (get_self().port == idle_endpoint.port) get_router().set_self(idle_endpoint);
+  const control::CopyAddress& idle_address = get_topology().idle_address;
+  if (get_self().port == idle_address.port) get_router().set_self(idle_address);
   if (assignment == nullptr) return;
   if (copy_) {
     copy_->apply_assignment(*assignment);
@@ -101,9 +101,11 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
     set_shard(&copy_->get_shard());
   }
   const control::ShardRoute* route = get_router().find_route(std::nullopt);
-  const control::Endpoint* own_endpoint = route ? route->find_copy(get_node().self.name) : nullptr;
-  if (own_endpoint != nullptr) get_router().set_self(*own_endpoint);
+  const control::CopyAddress* own_address =
+      route ? route->find_copy(get_node().self.name) : nullptr;
+  if (own_address != nullptr) get_router().set_self(*own_address);
   get_router().update_gateways();
+  get_gateway().wake_blocked_clients();
 }
 
 void ClientPort::apply_state(const SharedState& previous) {
@@ -154,7 +156,7 @@ void ClientPort::prepare_links() {
   if (!copy_ || !get_gateway().has_clients()) return;
   const control::ShardRoute* const route = get_topology().find_shard(find_shard()->get_id());
   if (route == nullptr) return;
-  for (const control::Endpoint& copy : route->copies) find_link(copy.node_name);
+  for (const control::CopyAddress& copy : route->copies) find_link(copy.node_name);
 }
 
 void ClientPort::apply_settings() {
@@ -164,10 +166,13 @@ void ClientPort::apply_settings() {
 
 void ClientPort::tick(MonotonicTime now) {
   if (copy_) copy_->tick(now);
+  get_gateway().set_overloaded(worker_.get_scheduler().is_overloaded());
+  // The LoadShedder sees a waiting request only when it is woken.
+  get_gateway().wake_room_waiters();
   for (const control::SiteView& view : get_topology().site_views) {
     if (get_router().is_gateway(view.id)) view_usage_.record_service(view.id, now);
   }
-  evict_stalled_sessions(now);
+  evict_slow_sessions(now);
   if (now - period_start_ >= kPeriodicWorkInterval) run_periodic_work(now);
 }
 
@@ -184,6 +189,7 @@ void ClientPort::run_periodic_work(MonotonicTime now) {
   }
   update_key_observer();
   if (get_settings().idle_timeout > Duration::zero()) close_idle_sessions(now);
+  free_idle_buffers(now);
   listeners_.retry_failed_ports();
 }
 
@@ -197,8 +203,12 @@ void ClientPort::close_idle_sessions(MonotonicTime now) {
   }
 }
 
-void ClientPort::close_sessions() {
+void ClientPort::close_sessions_after_next_reply() {
   listeners_.close_all();
+  for (const auto& [id, session] : sessions_) session->close_after_next_reply();
+}
+
+void ClientPort::close_sessions() {
   resume_clients();
   for (const auto& [id, session] : sessions_) session->close_after_input();
 }

@@ -1,5 +1,5 @@
-// What Redis Cluster clients see as one node: a listening port, its sessions, and at most one shard
-// copy. A port stays open after its copy is removed, and redirects its clients.
+// Describes what Redis Cluster clients see as one node: a listening port, its sessions, and at most
+// one shard copy. A port stays open after its copy is removed, and redirects its clients.
 #pragma once
 
 #include <map>
@@ -33,9 +33,12 @@ class ClientPort final : public PortExecutor {
   // Follows a change of the worker's state.
   void apply_state(const SharedState& previous);
   void tick(MonotonicTime now);
-  // Disconnects stalled clients, the largest first, until the memory budget has `needed_bytes`.
-  void evict_stalled_sessions(MonotonicTime now, std::uint64_t needed_bytes = 0);
-  // Stops listening, and closes each session once it has answered the requests received so far.
+  // Disconnects stalled clients, the largest first, until the memory budget has `needed_bytes`. If
+  // a write needs the memory, it continues with those that are only slow.
+  void evict_slow_sessions(MonotonicTime now, std::uint64_t needed_bytes = 0);
+  // Stops listening, and calls Session::close_after_next_reply() of each session.
+  void close_sessions_after_next_reply();
+  // Closes each session once it has answered the requests received so far.
   void close_sessions();
 
   // --- Surroundings ---
@@ -43,7 +46,7 @@ class ClientPort final : public PortExecutor {
   Worker& get_worker() const { return worker_; }
   NodeContext& get_node() const { return worker_.get_node(); }
   std::uint16_t get_index() const { return index_; }
-  // Empty while the port listens.
+  // The result is empty while the port listens.
   std::string get_listener_problem() const { return listeners_.describe_problem(); }
   const ViewUsage& get_view_usage() const { return view_usage_; }
 
@@ -102,6 +105,7 @@ class ClientPort final : public PortExecutor {
   void handle_deferred_work();
   void run_periodic_work(MonotonicTime now);
   void close_idle_sessions(MonotonicTime now);
+  void free_idle_buffers(MonotonicTime now);
   void close_subscribers() const;
   void unsubscribe_from_moved_channels();
 

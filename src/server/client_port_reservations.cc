@@ -4,15 +4,22 @@
 #include "server/client_port.h"
 
 namespace keelkv::server {
+namespace {
+
+auto make_decision_handler(const ShardCopy& copy) {
+  return [wake = copy.make_background_waker()](std::uint64_t /*granted_bytes*/) { wake(); };
+}
+
+}  // namespace
 
 std::unique_ptr<RemoteReservation> ClientPort::open_memory_reservation(bool is_removal) {
   const control::Topology& topology = get_topology();
   const control::ShardRoute* const route = topology.find_shard(find_shard()->get_id());
   if (topology.cluster_version < ClusterVersion::k2 || route == nullptr) return nullptr;
   io::ReservationClient::Options options{.is_removal = is_removal,
-                                         .handle_decision = copy_->make_background_waker()};
+                                         .handle_decision = make_decision_handler(*copy_)};
   for (const log::NodeAddress& node : topology.data_nodes) {
-    const control::Endpoint* const copy = route->find_copy(node.name);
+    const control::CopyAddress* const copy = route->find_copy(node.name);
     if (copy != nullptr && copy->is_reachable) options.peers.push_back(log::get_peer_address(node));
   }
   options.sufficient_grant_count = options.peers.size();
@@ -23,7 +30,7 @@ std::unique_ptr<RemoteReservation> ClientPort::open_memory_reservation(bool is_r
 std::unique_ptr<RemoteReservation> ClientPort::open_log_reservation() {
   if (get_topology().cluster_version < ClusterVersion::k2) return nullptr;
   io::ReservationClient::Options options{.sufficient_grant_count = log::kQuorumSize,
-                                         .handle_decision = copy_->make_background_waker()};
+                                         .handle_decision = make_decision_handler(*copy_)};
   for (const log::MemberStatus& member : find_shard()->get_log_session().get_status().members) {
     if (member.health == log::MemberHealth::kVoting) {
       options.peers.push_back(log::get_peer_address(member.node));

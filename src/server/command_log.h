@@ -29,7 +29,7 @@ class CommandLog {
   // `max_entry_count` entries.
   void add_entry(Entry entry, resp::Arguments arguments, std::size_t max_entry_count);
 
-  // Newest first.
+  // They are ordered newest first.
   const std::deque<Entry>& get_entries() const { return entries_; }
   void clear() { entries_.clear(); }
 

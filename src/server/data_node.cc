@@ -210,32 +210,26 @@ class DataNode final : public control::DataNodeHost {
     auto services = make_forwarding_services(node_);
     services.emplace(io::kReservationServiceName,
                      io::make_reservation_service([this] { return get_reservable_memory(); },
-                                                  std::bind_front(&DataNode::make_room, this)));
+                                                  std::bind_front(&DataNode::free_memory, this)));
     return services;
   }
 
   // What the open groups have built is part of their reservations, so it must not count twice.
   ReservationLedger::Capacity get_reservable_memory() const {
     const MemoryBudget& budget = node_.memory_budget;
-    const std::int64_t lent_bytes = budget.get_preemptable_bytes() -
-                                    budget.get_available_bytes(MemoryUse::kWrite) -
-                                    budget.get_margin_bytes(MemoryUse::kRead);
     return {.free_bytes =
                 static_cast<std::int64_t>(budget.get_limit_bytes() - budget.get_used_bytes()) +
                 node_.open_group_bytes,
             .removal_margin_bytes = budget.get_margin_bytes(MemoryUse::kWrite),
-            .lent_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(lent_bytes, 0))};
+            .lent_bytes = budget.get_lent_bytes()};
   }
 
-  // Disconnects stalled clients before a replicated write needs the memory of their buffers.
-  void make_room(std::uint64_t needed_bytes) {
+  // Disconnects slow clients before a replicated write needs the memory of their buffers.
+  void free_memory(std::uint64_t needed_bytes) {
     const MemoryBudget& budget = node_.memory_budget;
     if (std::cmp_less_equal(needed_bytes, budget.get_available_bytes(MemoryUse::kRead))) return;
-    run_on_workers(node_, [needed_bytes](Worker& worker) {
-      for (const auto& [port_index, port] : worker.get_ports()) {
-        port->evict_stalled_sessions(MonotonicClock::now(), needed_bytes);
-      }
-    });
+    run_on_workers(node_,
+                   [needed_bytes](Worker& worker) { worker.evict_slow_sessions(needed_bytes); });
   }
 
   void deliver_broadcast(std::string payload) override {

@@ -19,7 +19,7 @@ class HotKeys {
   static constexpr Duration kWindow = 10s;
 
   struct Estimate {
-    std::string key;  // Truncated to kMaxKeyBytes.
+    std::string key;  // It is truncated to kMaxKeyBytes.
     double accesses_per_second = 0;
   };
 
@@ -41,7 +41,8 @@ class HotKeys {
   struct Counter {
     std::uint64_t key_hash = 0;
     std::uint64_t count = 0;
-    std::uint64_t inherited_count = 0;  // The part of `count` that evicted keys contributed.
+    // This is the part of `count` that evicted keys contributed.
+    std::uint64_t inherited_count = 0;
     std::string key;
   };
   struct Window {

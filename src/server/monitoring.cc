@@ -14,7 +14,7 @@ namespace {
 using io::HttpServer;
 using io::MetricSet;
 
-// What the workers add up for one scrape. Totals by command and error are per node, because a
+// Holds what the workers add up for one scrape. Totals by command and error are per node, because a
 // series for each shard would multiply their number by up to 512.
 struct Scrape {
   std::mutex mutex;
@@ -157,7 +157,7 @@ void scrape_worker(Worker& worker, Scrape& scrape) {
                       to_seconds(worker.get_loop().get_idle_duration()),
                       {{"worker", fmt::to_string(worker.get_index())}});
   metrics.add_gauge("keelkv_worker_lent_connections", "Sockets that other workers serve for it.",
-                    worker.get_exchange().get_offloaded_count(),
+                    worker.get_exchange().get_lent_count(),
                     {{"worker", fmt::to_string(worker.get_index())}});
   for (const auto& [index, port] : worker.get_ports()) {
     if (port->find_copy() != nullptr) add_copy_metrics(*port, metrics);

@@ -32,14 +32,14 @@ class PortPlacement;
 class Worker;
 struct SnapshotContext;
 
-// What the threads of one data node share. Only the atomics change once the workers serve.
+// Holds what the threads of one data node share. Only the atomics change once the workers serve.
 struct NodeContext {
   config::Configuration configuration;
-  config::NodeConfiguration self;  // With `worker_count` and `max_memory_bytes` resolved.
+  config::NodeConfiguration self;  // Its `worker_count` and `max_memory_bytes` are resolved.
   commands::CommandTable commands;
   io::PeerContext peer_context;
   std::shared_ptr<io::TlsContext> client_tls;
-  std::string password;  // Of the default user. Empty: none.
+  std::string password;  // This is the default user's password, or empty if there is none.
   io::EventLoopOptions loop_options;
 
   MonotonicTime start_time = MonotonicClock::now();
@@ -49,29 +49,30 @@ struct NodeContext {
   control::ControlPlane* control_plane = nullptr;
   PortPlacement* placement = nullptr;
   std::vector<Worker*> workers = {};
-  std::vector<ConnectionExchange*> exchanges = {};  // By worker index.
+  std::vector<ConnectionExchange*> exchanges = {};  // The vector is indexed by worker.
   std::shared_ptr<SnapshotContext> snapshots;
   io::ThreadPool disposal_pool{"disposal", 1, io::ThreadPriority::kBackground};
   store::CompressionContext compression{
       .idle_duration = configuration.server.compress_after,
       .run_task = [this](store::BackgroundTask task) { compression_pool.submit(std::move(task)); },
-      .max_task_count = std::size_t{4} * self.worker_count};
+      .max_task_count = std::size_t{16} * self.worker_count};
   io::ThreadPool compression_pool{"compression", self.worker_count,
-                                  io::ThreadPriority::kBackground};
+                                  io::ThreadPriority::kDeferrable};
 
-  // Read by every write command, so it has its own cache line.
+  // It is read by every write command, so it has its own cache line.
   alignas(64) std::atomic<std::int64_t> data_bytes = 0;
   alignas(64) MemoryBudget memory_budget{self.max_memory_bytes, data_bytes};
   std::atomic<std::int64_t> open_group_bytes =
       0;  // This part of `data_bytes` is in open record groups.
   alignas(64) std::atomic<std::uint64_t> next_client_id = 1;
   std::atomic<std::uint64_t> client_count = 0;
+  std::atomic<std::uint64_t> session_count = 0;  // This includes the forwarded clients.
   std::atomic<bool> is_near_memory_limit = false;
   std::atomic<std::size_t> defragmenting_worker_count = 0;
   std::atomic<std::uint64_t> fragmented_bytes = 0;
   std::atomic<std::uint64_t> defragmented_bytes = 0;  // Defragmentation has moved this much.
   std::atomic<bool> is_exiting = false;  // Databases are then left to the operating system.
-  // Of the sessions whose buffers exceed Session::kLargeBufferBytes.
+  // This sums the buffers of the sessions that exceed Session::kLargeBufferBytes.
   std::atomic<std::int64_t> large_buffer_bytes = 0;
   std::atomic<std::int64_t> large_buffer_count = 0;
 

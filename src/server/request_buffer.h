@@ -5,14 +5,16 @@
 #include <string_view>
 #include <vector>
 
+#include "base/buffer_retention.h"
 #include "base/types.h"
 #include "resp/request_parser.h"
+#include "server/executor/large_request.h"
 #include "store/types/memory.h"
 
 namespace keelkv::server {
 
-// The input of one connection. Requests are parsed ahead of their execution, so that their keys can
-// be prefetched; those that are not consumed are parsed again after rewind().
+// Represents the input of one connection. Requests are parsed ahead of their execution, so that
+// their keys can be prefetched; those that are not consumed are parsed again after rewind().
 class RequestBuffer {
  public:
   // Precondition: no parsed request is outstanding.
@@ -24,7 +26,8 @@ class RequestBuffer {
 
   void set_limits(const resp::RequestLimits& limits) {
     limits_ = limits;
-    parser_.set_limits(limits);
+    limits_.max_split_bytes = LargeRequest::kMinBytes;
+    parser_.set_limits(limits_);
   }
 
   // Input that has waited for its turn has left the cache.
@@ -41,6 +44,19 @@ class RequestBuffer {
     return result;
   }
 
+  // Returns whether parse_next() has stopped at a complete request because of its size.
+  bool has_large_request() const { return parser_.get_deferred_bytes() > 0; }
+  // Replaces that request with an empty one. Precondition: no parsed request is outstanding.
+  std::shared_ptr<LargeRequest> take_large_request(MemoryBudget* budget) {
+    const std::size_t end = consumed_bytes_ + parser_.get_deferred_bytes();
+    std::string buffer = std::exchange(bytes_, "*0\r\n" + bytes_.substr(end));
+    buffer.resize(end);
+    parser_ = resp::RequestParser(limits_);
+    parsed_bytes_ = marked_bytes_ = 0;
+    return std::make_shared<LargeRequest>(std::move(buffer), std::exchange(consumed_bytes_, 0),
+                                          budget);
+  }
+
   // Returns the oldest parsed request, whose size is `byte_count`.
   std::string_view peek(std::size_t byte_count) const {
     return {bytes_.data() + consumed_bytes_, byte_count};
@@ -53,9 +69,15 @@ class RequestBuffer {
   }
 
   // Marks the bytes that have arrived so far, until they are consumed.
-  void mark_bytes() { marked_bytes_ = get_size(); }
+  // The mark also covers the next `further_bytes`, unless the buffer becomes empty before they
+  // arrive.
+  void mark_bytes(std::size_t further_bytes = 0) { marked_bytes_ = get_size() + further_bytes; }
   // Returns whether the oldest request, whose size is `byte_count`, is marked as a whole.
   bool is_marked(std::size_t byte_count) const { return marked_bytes_ >= byte_count; }
+
+  void free_if_empty() {
+    if (bytes_.empty()) bytes_.shrink_to_fit();
+  }
 
   void rewind() {
     parser_.release_inline_arguments();
@@ -63,13 +85,14 @@ class RequestBuffer {
     if (consumed_bytes_ >= get_size()) {
       bytes_.erase(0, consumed_bytes_);
       consumed_bytes_ = 0;
-      if (bytes_.capacity() > kMaxRetainedBytes + (4 * bytes_.size())) bytes_.shrink_to_fit();
+      if (bytes_.empty()) marked_bytes_ = 0;
+      if (bytes_.capacity() > get_retained_buffer_bytes() + (4 * bytes_.size()))
+        bytes_.shrink_to_fit();
     }
     parsed_bytes_ = consumed_bytes_;
   }
 
  private:
-  static constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
   static constexpr std::size_t kMaxPrefetchedBytes = 10 * kKiB;
 
   std::string bytes_;

@@ -8,6 +8,8 @@ namespace keelkv::server {
 namespace {
 
 constexpr std::size_t kMaxRetainedArgumentCount = 64 * 1024;
+constexpr std::size_t kMaxHandshakeBytes = 2 * kKiB;
+constexpr std::size_t kMaxShedRequestCount = 2048;
 
 // Sets the member that a sorted-set command most likely looks up, and the score that ZADD gives it.
 void guess_member(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -45,12 +47,27 @@ Session& take_first_session(auto& sessions) {
 }  // namespace
 
 RequestScheduler::RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table,
-                                   std::function<void()> flush_links)
+                                   Duration write_timeout, std::function<void()> flush_links)
     : loop_(loop),
       table_(table),
       flush_links_(std::move(flush_links)),
       slice_hook_(loop, [this] { run_slice(); }),
-      wakeup_hook_(loop, [this] { run_wakeups(); }) {}
+      wakeup_hook_(loop, [this] { run_wakeups(); }),
+      shedder_(write_timeout) {}
+
+void RequestScheduler::age_queued_requests() {
+  // An overloaded worker gives new connections few turns. Those with much input are no handshakes.
+  keyless_sessions_.remove_and_dispose_if(
+      [](const Session& session) { return session.get_input().get_size() > kMaxHandshakeBytes; },
+      [this](Session* session) { ready_sessions_.push_back(*session); });
+  for (ReadyList* sessions : {&ready_sessions_, &forwarding_sessions_}) {
+    for (Session& session : *sessions) shedder_.age_requests(session);
+  }
+  for (Session& session : woken_sessions_) {
+    if (!session.ready_hook.is_linked() && session.is_waiting()) shedder_.age_requests(session);
+  }
+  shedder_.finish_tick();
+}
 
 void RequestScheduler::run_slice() {
   // A second slice would delay the output of the first.
@@ -92,7 +109,8 @@ void RequestScheduler::run_wakeups() {
 void RequestScheduler::run_forwarding_sessions() {
   if (forwarding_sessions_.empty()) return;
   MonotonicTime now = MonotonicClock::now();
-  for (const MonotonicTime deadline = now + kMaxSliceDuration;
+  const Duration max_duration = is_overloaded() ? kMaxExtendedSliceDuration : kMaxSliceDuration;
+  for (const MonotonicTime deadline = now + max_duration;
        !forwarding_sessions_.empty() && now < deadline;) {
     parse_batch(forwarding_sessions_);
     execute_batch(forwarding_sessions_, deadline, now);
@@ -167,14 +185,21 @@ void RequestScheduler::parse_next_turn(ReadyList& sessions) {
   input.prefetch();
   shard::Shard* const shard =
       session.find_gateway_client() == nullptr ? session.get_port().find_shard() : nullptr;
-  // AUTH raises the size limits of the requests that follow it.
-  std::size_t remaining_count = session.get_user() == nullptr ? 1 : kMaxTurnRequestCount;
+  // AUTH raises the size limits of the requests that follow it. A request that has been waiting
+  // often has to wait again.
+  const bool is_single = session.get_user() == nullptr || session.is_waiting();
+  std::size_t remaining_count = is_single ? 1 : kMaxTurnRequestCount;
   if (!session.can_execute()) remaining_count = 0;
   for (; remaining_count > 0 && input.has_unparsed_bytes(); --remaining_count) {
     const std::size_t first_index = arguments_.size();
     const resp::ParseResult result = input.parse_next(arguments_);
     turn.next_status = result.status;
-    if (result.status != resp::ParseStatus::kComplete) break;
+    if (result.status != resp::ParseStatus::kComplete) {
+      if (!input.has_large_request()) break;
+      if (requests_.size() == turn.first_request_index) session.start_large_request();
+      turn.next_status = resp::ParseStatus::kComplete;
+      break;
+    }
     const commands::Arguments arguments = std::span(arguments_).subspan(first_index);
     const commands::CommandSpec* spec =
         arguments.empty() ? nullptr : table_.resolve_command(arguments);
@@ -221,10 +246,17 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
                                         request.argument_count);
     const store::KeyLocation* location = request.location ? &*request.location : nullptr;
     const bool is_marked = session.get_input().is_marked(request.byte_count);
-    if (!is_marked) session.forget_earlier_waits();
-    if (!arguments.empty() &&
-        !session.execute_request(request.spec, arguments, location, now,
-                                 session.get_input().peek(request.byte_count))) {
+    if (!is_marked) {
+      session.forget_earlier_waits();
+    } else if (should_shed(session) && session.try_shed_request(request.spec, arguments)) {
+      session.get_input().consume(request.byte_count);
+      return shed_requests(session, now);
+    }
+    const bool is_consumed =
+        arguments.empty() ? session.execute_large_request(now)
+                          : session.execute_request(request.spec, arguments, location, now,
+                                                    session.get_input().peek(request.byte_count));
+    if (!is_consumed) {
       // Clock samples that are requested from now on also serve the requests behind this one.
       if (!is_marked) session.get_input().mark_bytes();
       break;
@@ -243,6 +275,30 @@ void RequestScheduler::execute_turn(const Turn& turn, MonotonicTime& now) {
   session.finish_turn(is_input_exhausted);
 }
 
+// Replaces the rest of a turn. A refusal needs no key, and the session keeps its position in the
+// queue until it has caught up.
+void RequestScheduler::shed_requests(Session& session, MonotonicTime& now) {
+  RequestBuffer& input = session.get_input();
+  input.rewind();
+  std::vector<std::string_view> arguments;
+  for (std::size_t count = 0; count < kMaxShedRequestCount && session.can_execute(); ++count) {
+    arguments.clear();
+    const resp::ParseResult result = input.parse_next(arguments);
+    if (arguments.empty() || !input.is_marked(result.byte_count) ||
+        !session.try_shed_request(table_.resolve_command(arguments), arguments)) {
+      break;
+    }
+    input.consume(result.byte_count);
+  }
+  if (input.is_marked(1)) {
+    session.ready_hook.unlink();
+    select_queue(session).push_front(session);
+  }
+  now = MonotonicClock::now();
+  if (session.trace) tracer_.finish_turn(session, /*is_input_exhausted=*/false);
+  session.finish_turn(/*is_input_exhausted=*/false);
+}
+
 void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
   // A window includes a remainder that would be too short to overlap its cache misses.
   const std::size_t remaining_count = requests_.size() - first_request_index;
@@ -251,8 +307,10 @@ void RequestScheduler::prefetch_keys(std::size_t first_request_index) {
   prefetched_request_count_ = first_request_index + window_size;
   store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
   for (const Request& request : std::span(requests_).subspan(first_request_index, window_size)) {
-    if (request.shard == nullptr || request.shard->is_offloaded()) continue;
-    const store::DatabaseState& state = request.shard->get_database().get_state();
+    store::Database* const database =
+        request.shard == nullptr ? nullptr : request.shard->find_database();
+    if (database == nullptr) continue;
+    const store::DatabaseState& state = database->get_state();
     const commands::Arguments arguments(arguments_.data() + request.first_argument_index,
                                         request.argument_count);
     if (request.location) [[likely]] {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "server/load_shedder.h"
 #include "server/session.h"
 
 namespace keelkv::server {
@@ -37,7 +38,7 @@ class RequestScheduler {
   static constexpr std::size_t kPrefetchRequestCount = 32;
 
   // `flush_links` sends what sessions have queued for gateways and primaries.
-  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table,
+  RequestScheduler(io::EventLoop& loop, const commands::CommandTable& table, Duration write_timeout,
                    std::function<void()> flush_links);
 
   // Both are idempotent, and only queue the session.
@@ -53,6 +54,10 @@ class RequestScheduler {
     wakeup_hook_.schedule();
   }
 
+  // Call this after each tick of the shards, which wakes the writes that wait for backlog space.
+  void age_queued_requests();
+  bool is_overloaded() const { return shedder_.is_overloaded(); }
+
   RequestTracer& get_tracer() { return tracer_; }
 
  private:
@@ -65,18 +70,18 @@ class RequestScheduler {
 
   struct Request {
     const commands::CommandSpec* spec = nullptr;
-    shard::Shard* shard = nullptr;  // Null if there is nothing to prefetch.
+    shard::Shard* shard = nullptr;  // It is null if there is nothing to prefetch.
     std::size_t first_argument_index = 0;
     std::size_t argument_count = 0;
     std::size_t byte_count = 0;
-    std::optional<store::KeyLocation> location;  // Of argument 1, if that is a key.
+    std::optional<store::KeyLocation> location;  // This locates argument 1, if that is a key.
   };
 
   struct Turn {
     Session* session = nullptr;
     std::size_t first_request_index = 0;
     std::size_t end_request_index = 0;
-    // What follows the turn's requests. kComplete: possibly more requests.
+    // This is what follows the turn's requests. kComplete: possibly more requests.
     resp::ParseStatus next_status = resp::ParseStatus::kComplete;
   };
 
@@ -86,6 +91,11 @@ class RequestScheduler {
   ReadyList& select_queue(const Session& session) {
     if (!session.has_used_key()) return keyless_sessions_;
     return only_forwards(session) ? forwarding_sessions_ : ready_sessions_;
+  }
+
+  // Every other slice serves overdue requests too, so that refusals never take all the time.
+  bool should_shed(Session& session) const {
+    return session.get_wait_limit().is_overdue() && (slice_index_ % 2 == 0 || session.is_waiting());
   }
 
   void run_slice();
@@ -99,6 +109,7 @@ class RequestScheduler {
   static void postpone_turns(std::span<const Turn> turns, ReadyList& sessions);
   void parse_batch(ReadyList& sessions);
   void parse_next_turn(ReadyList& sessions);
+  [[gnu::cold]] void shed_requests(Session& session, MonotonicTime& now);
   void execute_turn(const Turn& turn, MonotonicTime& now);
   void prefetch_keys(std::size_t first_request_index);
 
@@ -109,14 +120,17 @@ class RequestScheduler {
   io::IterationHook wakeup_hook_;
   std::uint64_t slice_iteration_index_ = 0;  // The latest slice ran in this iteration of the loop.
   RequestTracer tracer_{loop_};
+  LoadShedder shedder_;
   ReadyList ready_sessions_;
   ReadyList forwarding_sessions_;
   ReadyList keyless_sessions_;
   SessionList<&Session::wakeup_hook> woken_sessions_;
-  MonotonicTime backlog_time_ = MonotonicTime::max();  // When a slice ended with sessions waiting.
-  std::int64_t slice_index_ = 0;                       // Of the running or the next slice.
+  // At this time, a slice ended with sessions waiting.
+  MonotonicTime backlog_time_ = MonotonicTime::max();
+  // This is the index of the running slice, or else of the next one.
+  std::int64_t slice_index_ = 0;
 
-  // The batch.
+  // This is the batch.
   std::vector<Turn> turns_;
   std::vector<Request> requests_;
   std::vector<std::string_view> arguments_;

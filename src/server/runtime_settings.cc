@@ -16,7 +16,8 @@ enum class ParameterType { kInteger, kBytes, kEventFlags };
 
 struct Parameter {
   std::string_view name;
-  std::string_view default_value = {};  // Empty: from the configuration file.
+  // If it is empty, the configuration file supplies the default.
+  std::string_view default_value = {};
   std::int64_t minimum = 0;
   ParameterType type = ParameterType::kInteger;
   std::string_view alias = {};
@@ -38,11 +39,13 @@ constexpr std::array kParameters{
     Parameter{"latency-monitor-threshold", "0"},
     Parameter{"timeout", "0"},
     Parameter{"script-timeout", "", 1},
+    Parameter{"large-command-timeout", "300000", 1},
     Parameter{"stream-node-max-entries", "100"},
     Parameter{"maxmemory", "0", 0, ParameterType::kBytes},
     Parameter{"proto-max-bulk-len", "536870912", kMiB, ParameterType::kBytes},
     Parameter{"client-query-buffer-limit", "", kMiB, ParameterType::kBytes},
-    // Accepted for tools that set them. KeelKV chooses its encodings, and never replies BUSY.
+    // These parameters are accepted for tools that set them. KeelKV chooses its encodings, and
+    // never replies BUSY.
     Parameter{"hash-max-listpack-entries", "512", 0, {}, "hash-max-ziplist-entries"},
     Parameter{"hash-max-listpack-value", "64", 0, {}, "hash-max-ziplist-value"},
     Parameter{"list-max-listpack-size", "-2", -kMaxInteger, {}, "list-max-ziplist-size"},
@@ -58,7 +61,7 @@ constexpr std::array kParameters{
     Parameter{"hll-sparse-max-bytes", "3000", 0, ParameterType::kBytes},
 };
 
-// What clients and tools read to learn how the server behaves.
+// Clients and tools read these parameters to learn how the server behaves.
 constexpr std::pair<std::string_view, std::string_view> kConstantParameters[] = {
     {"appendonly", "yes"},
     {"appendfsync", "always"},
@@ -180,6 +183,7 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   settings.commands.max_string_bytes = get_integer("proto-max-bulk-len");
   settings.commands.max_reply_bytes = configuration.server.max_output_bytes;
   settings.commands.script_timeout = get_integer("script-timeout") * 1ms;
+  settings.large_command_timeout = get_integer("large-command-timeout") * 1ms;
   settings.commands.max_effects_bytes = store::kMaxEffectsBytes;
   settings.commands.max_inline_work =
       Threshold{"inline_work", settings.commands.max_inline_work, 9, 200}.get();

@@ -1,5 +1,5 @@
-// The parameters of CONFIG GET and CONFIG SET. Values that CONFIG SET changes are stored in the
-// system shard, so they apply to the whole cluster and survive restarts.
+// This file defines the parameters of CONFIG GET and CONFIG SET. Values that CONFIG SET changes are
+// stored in the system shard, so they apply to the whole cluster and survive restarts.
 #pragma once
 
 #include <map>
@@ -12,17 +12,17 @@
 
 namespace keelkv::server {
 
-// By lowercase parameter name.
+// The keys are lowercase parameter names.
 using ParameterValues = std::map<std::string, std::string, std::less<>>;
 
-// The key in control::Topology::settings of the encoded ParameterValues that CONFIG SET stored. One
-// entry for all makes a CONFIG SET of several parameters atomic.
+// This is the key in control::Topology::settings of the encoded ParameterValues that CONFIG SET
+// stored. One entry for all makes a CONFIG SET of several parameters atomic.
 inline constexpr std::string_view kParameterOverridesKey = "parameters.v1";
 
 struct RuntimeSettings {
   commands::CommandSettings commands;
-  bool publishes_keyspace_channel = false;  // K in notify-keyspace-events.
-  bool publishes_keyevent_channel = false;  // E in notify-keyspace-events.
+  bool publishes_keyspace_channel = false;  // This is K in notify-keyspace-events.
+  bool publishes_keyevent_channel = false;  // This is E in notify-keyspace-events.
   Duration slow_log_threshold{};
   std::size_t slow_log_max_entry_count = 0;
   Duration latency_monitor_threshold = Duration::max();
@@ -30,7 +30,8 @@ struct RuntimeSettings {
   std::size_t large_request_max_entry_count = 0;
   std::size_t large_reply_bytes = SIZE_MAX;
   std::size_t large_reply_max_entry_count = 0;
-  Duration idle_timeout{};  // 0: none.
+  Duration large_command_timeout = Duration::max();
+  Duration idle_timeout{};  // 0 disables the timeout.
   std::uint64_t max_memory_bytes = 0;
   std::uint64_t max_request_bytes = 0;
 

@@ -5,6 +5,11 @@
 #include "server/executor/client_tracker.h"
 
 namespace keelkv::server {
+namespace {
+
+constexpr Duration kFinalTurnDelay = 2ms;
+
+}  // namespace
 
 Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
     : ClientExecutor(port, id),
@@ -12,15 +17,18 @@ Session::Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket)
       connection_(std::in_place, port.get_worker().get_exchange(), id, std::move(socket),
                   static_cast<io::StreamHandler&>(*this),
                   io::StreamOptions{.tls = port.get_node().client_tls}) {
+  ++port.get_node().session_count;
   reset();
 }
 
 // The gateway has applied the limits of the client's input.
 Session::Session(ClientPort& port, std::uint64_t id) : ClientExecutor(port, id), port_(port) {
+  ++port.get_node().session_count;
   input_.set_limits({.max_bulk_bytes = SIZE_MAX / 2, .max_request_bytes = SIZE_MAX / 2});
 }
 
 Session::~Session() {
+  --port_.get_node().session_count;
   port_.get_recorder().remove_monitor(get_id());
   port_.unsubscribe_all(*this);
   count_large_buffers(0);
@@ -34,6 +42,7 @@ void Session::reset() {
 }
 
 void Session::refresh_input_limits() {
+  if (!connection_) return;
   const RuntimeSettings& settings = port_.get_settings();
   input_.set_limits(get_user() == nullptr
                         ? resp::kUnauthenticatedRequestLimits
@@ -53,7 +62,10 @@ Session::Resumer Session::suspend() {
 
 std::size_t Session::handle_input(std::string_view input) {
   port_.get_statistics().input_bytes += input.size();
-  if (is_closing_ || has_input_ended_) return input.size();
+  if (is_closing_ || is_input_final_) [[unlikely]] {
+    handle_final_input(input);
+    return input.size();
+  }
   input_.append(input);
   port_.get_worker().get_scheduler().get_tracer().record_input(*this, input.size());
   get_output().get_gate().record_arrival(port_.get_worker().get_log_client().get_read_round());
@@ -64,11 +76,31 @@ std::size_t Session::handle_input(std::string_view input) {
   return input.size();
 }
 
+void Session::handle_final_input(std::string_view input) {
+  if (is_closing_ || has_input_ended_) return;
+  Worker& worker = port_.get_worker();
+  input_.append(input);
+  get_output().get_gate().record_arrival(worker.get_log_client().get_read_round());
+  if (!final_turn_timer_) {
+    final_turn_timer_ = std::make_unique<io::Timer>(worker.get_loop(), [this, &worker] {
+      closes_after_input_ = true;
+      worker.get_scheduler().schedule_turn(*this);
+    });
+  }
+  if (!final_turn_timer_->is_running()) final_turn_timer_->start_after(kFinalTurnDelay);
+  update_flow_control(/*is_input_exhausted=*/false);
+}
+
 void Session::handle_close(const Error& /*error*/) { port_.destroy_session(get_id()); }
 
 bool Session::handle_end_of_input() {
   close_after_input();
   return true;
+}
+
+void Session::handle_pending_end_of_input() {
+  is_end_of_input_pending_ = true;
+  wake();
 }
 
 void Session::wake() { port_.get_worker().get_scheduler().schedule_wakeup(*this); }
@@ -85,13 +117,15 @@ void Session::finish_turn(bool is_input_exhausted) {
   input_.rewind();
   has_waiting_requests_ = !is_input_exhausted;
   // An element popped for a client that has left would be lost.
-  if (has_input_ended_ &&
-      ((is_input_exhausted && !expects_callback()) || is_blocked() || is_blocked_on_primary())) {
+  if ((closes_after_input_ && is_input_exhausted && !expects_callback() &&
+       (has_input_ended_ || input_.get_size() == 0)) ||
+      ((closes_after_input_ || is_end_of_input_pending_) &&
+       (is_blocked() || is_blocked_on_primary()))) {
     stop_blocking();
     is_closing_ = true;
   }
   release_replies();
-  if (!is_input_exhausted && can_execute() && !is_waiting()) {
+  if (!is_input_exhausted && can_execute() && !is_waiting() && !is_parsing_large_request_) {
     port_.get_worker().get_scheduler().schedule_turn(*this);
   }
   update_flow_control(is_input_exhausted);
@@ -113,7 +147,8 @@ void Session::release_replies() {
   if (GatewayClient* client = find_gateway_client()) client->flush(is_output_full());
   if (!gate.is_empty()) return;
   get_output().forget_released_replies();
-  if (is_closing_ && !expects_callback() && (!has_forwarded_request() || is_blocked_on_primary()))
+  if (is_closing_ && !expects_callback() &&
+      (!has_forwarded_request() || find_gateway_client()->is_abandoned()))
     connection_->close_after_flush();
 }
 
@@ -160,7 +195,44 @@ void Session::watch_output_stall() {
 
 // Changes whenever the client reads or sends.
 std::pair<std::uint64_t, std::size_t> Session::measure_progress() const {
-  return {connection_->get_total_sent_bytes(), input_.get_size()};
+  return {connection_ ? connection_->get_total_sent_bytes() : 0, input_.get_size()};
+}
+
+void Session::handle_redirection(Slot slot) {
+  if (WorkerShutdown* shutdown = port_.get_worker().find_shutdown()) {
+    shutdown->get_redirections().record_redirection(get_id(), slot, MonotonicClock::now());
+  }
+}
+
+void Session::start_large_request() {
+  NodeContext& node = port_.get_node();
+  buffer_memory_.release_bytes(input_.get_size());
+  const std::shared_ptr<LargeRequest> request = input_.take_large_request(&node.memory_budget);
+  large_request_ = request;
+  is_parsing_large_request_ = true;
+  node.short_task_pool.submit(
+      (2 * port_.get_index()) + 1,
+      [request, &table = node.commands,
+       post = port_.get_worker().make_session_poster(port_.get_index(), get_id())] {
+        post([is_parsed = request->parse(table)](Session& session) {
+          session.is_parsing_large_request_ = false;
+          is_parsed ? session.wake()
+                    : session.refuse_input(session.large_request_->get_bytes().size());
+        });
+      });
+}
+
+bool Session::execute_large_request(MonotonicTime& now) {
+  if (!large_request_) return true;
+  if (is_parsing_large_request_) return false;
+  set_has_large_arguments(large_request_->get_bytes().size() > kMaxInlineArgumentBytes);
+  const LargeRequest::Scope scope(*large_request_);
+  const bool is_consumed =
+      execute_request(large_request_->find_spec(), large_request_->get_arguments(), nullptr, now,
+                      large_request_->get_bytes());
+  set_has_large_arguments(false);
+  if (is_consumed) large_request_.reset();
+  return is_consumed;
 }
 
 void Session::reject_input() {
@@ -172,7 +244,7 @@ void Session::reject_input() {
 }
 
 void Session::close_after_input() {
-  has_input_ended_ = true;
+  has_input_ended_ = closes_after_input_ = is_input_final_ = true;
   wake();
 }
 
@@ -188,16 +260,23 @@ void Session::abort() {
 }
 
 void Session::receive_message(const Message& message, const std::string* pattern) {
-  if (is_closing_ ||
-      (message.scope == MessageScope::kSitePorts && find_gateway_client() == nullptr)) {
-    return;
-  }
+  if (message.scope == MessageScope::kSitePorts && find_gateway_client() == nullptr) return;
+  push_output([&] { write_message(get_reply(), message, pattern); });
+}
+
+void Session::push_output(absl::FunctionRef<void()> write_output) {
+  if (is_closing_) return;
   if (get_output().get_gate().get_held_bytes() + connection_->get_queued_bytes() >
       kMaxSubscriberBytes) {
     abort_at_limit(fmt::format("its unsent messages exceed {} bytes", kMaxSubscriberBytes));
     return;
   }
-  write_message(get_reply(), message, pattern);
+  if (has_backlog_at_memory_limit()) return abort_at_memory_limit();
+  write_output();
+  has_pushed_output_ = true;
+  // One turn of another client can fill the buffers of many receivers before any of them wakes.
+  if (2 * get_unsent_bytes() > buffer_memory_.get_size_bytes() + kUnreservedBufferBytes)
+    update_flow_control(!has_waiting_requests_);
   wake();
 }
 
@@ -227,7 +306,7 @@ std::string Session::describe(MonotonicTime now) const {
       "ssub={} "
       "multi={} watch={} qbuf={} multi-mem={} omem={} tot-mem={} cmd={} user={} redir={} resp={} "
       "lib-name={} lib-ver={}",
-      get_id(), info.address, port_.get_self().host, get_endpoint().port, info.name,
+      get_id(), info.address, port_.get_self().host, get_copy_address().port, info.name,
       (now - info.created_at) / 1s, (now - get_last_request_time()) / 1s,
       flags.empty() ? "N" : flags, info.has_redirect_capability ? "r" : "",
       get_subscriptions(SubscriptionKind::kChannel).size(),

@@ -1,5 +1,5 @@
-// One client connection: its input, its output, flow control and closing. A session lives on the
-// worker that owns its port's shard copy.
+// This file defines one client connection: its input, its output, flow control and closing. A
+// session lives on the worker that owns its port's shard copy.
 #pragma once
 
 #include <boost/intrusive/list_hook.hpp>
@@ -21,8 +21,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   using ListHook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   using ReplyFunction = std::move_only_function<void(Session&, resp::ReplyWriter&)>;
-  // Callable once, from any thread. Runs its argument on the session's worker if the session still
-  // exists, to write the reply of a suspended command or to suspend it again.
+  // It is callable once, from any thread. Runs its argument on the session's worker if the session
+  // still exists, to write the reply of a suspended command or to suspend it again.
   using Resumer = std::function<void(ReplyFunction write_reply)>;
 
   // Above any of these, the session executes nothing until replies have left. The first keeps the
@@ -45,6 +45,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // that neither reads nor sends for the timeout is disconnected.
   static constexpr std::size_t kUnreservedBufferBytes = 32 * kKiB;
   static constexpr Duration kStallTimeoutAtLimit = 250ms;
+  // While a write needs their memory, buffers may wait for their client for this long in all.
+  static constexpr Duration kPreemptionTimeout = 100ms;
 
   Session(ClientPort& port, std::uint64_t id, io::FileDescriptor socket);
   // Makes the executor of a forwarded client, which has no connection.
@@ -54,10 +56,18 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // --- For RequestScheduler ---
 
   RequestBuffer& get_input() { return input_; }
+  const RequestBuffer& get_input() const { return input_; }
+  // Returns whether the last turn has left a complete request.
+  bool has_waiting_requests() const { return has_waiting_requests_; }
   bool can_execute() const {
     return !is_closing_ && !has_pending_request() && !is_output_full() &&
            (find_forwarded_client() == nullptr || find_forwarded_client()->can_execute());
   }
+
+  // Lets another thread parse the input's large request.
+  void start_large_request();
+  // Replaces execute_request() for an empty request, which may stand for a large one.
+  bool execute_large_request(MonotonicTime& now);
 
   // Reports the input's parse error and closes the connection.
   void reject_input();
@@ -77,17 +87,25 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   // Schedules handle_wakeup().
   void wake() override;
+  // Closes once it has executed the requests that arrive next. A client that waits for each reply
+  // then gets the end of the stream before it can send another request.
+  void close_after_next_reply() { is_input_final_ = true; }
   // Answers the complete requests received so far, then closes.
   void close_after_input();
   // Executes nothing further, sends the pending replies, then closes.
   void close_after_replies();
   // Discards the pending replies. The session is destroyed after the running callback.
   void abort() override;
-  // Also logs `cause`, and counts the disconnection.
+  // Aborts the connection, logs `cause`, and counts the disconnection.
   void abort_at_limit(std::string_view cause);
-  // Returns the memory of the buffers if the client has not moved them for kStallTimeoutAtLimit, as
-  // far as earlier calls have seen, and 0 otherwise.
-  std::size_t measure_stalled_buffers(MonotonicTime now);
+  // Call this for an idle session.
+  void free_empty_buffers();
+  std::size_t get_reserved_bytes() const { return buffer_memory_.get_size_bytes(); }
+  // Returns whether the reserved buffers have waited for the client for kPreemptionTimeout.
+  bool is_slow(MonotonicTime now) const;
+  // Returns whether the client has not moved them at all for kStallTimeoutAtLimit, as far as
+  // earlier calls have seen.
+  bool check_stall(MonotonicTime now);
   void append_input(std::string_view bytes) override { handle_input(bytes); }
 
   // Follows a change of the user or of the port's settings.
@@ -97,7 +115,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   ClientPort& get_port() const { return port_; }
 
-  // One line of CLIENT LIST, without its line ending.
+  // Returns one line of CLIENT LIST, without its line ending.
   std::string describe(MonotonicTime now) const;
 
   // Returns to the state of a new connection.
@@ -107,26 +125,31 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Throws CommandError inside a transaction.
   Resumer suspend();
 
+  // Adds output that no request has asked for, or disconnects a client that has too much of it.
+  void push_output(absl::FunctionRef<void()> write_output);
+
   // Subscriber
   void receive_message(const Message& message, const std::string* pattern) override;
 
   ListHook ready_hook;
-  std::int64_t ready_slice_index = 0;  // When `ready_hook` was linked.
+  std::int64_t ready_slice_index = 0;  // `ready_hook` was linked during this slice.
   ListHook wakeup_hook;
   std::unique_ptr<RequestTrace> trace;
 
  private:
   // ClientExecutor
   bool is_leaving() const override {
-    return (find_forwarded_client() != nullptr && find_forwarded_client()->is_cancelled()) ||
-           is_closing_ || has_input_ended_;
+    return (find_forwarded_client() != nullptr && find_forwarded_client()->is_leaving()) ||
+           is_closing_ || has_input_ended_ || is_end_of_input_pending_;
   }
   void handle_user_change() override { refresh_input_limits(); }
+  void handle_redirection(Slot slot) override;
 
   // io::StreamHandler
   std::size_t handle_input(std::string_view input) override;
   void handle_close(const Error& error) override;
   bool handle_end_of_input() override;
+  void handle_pending_end_of_input() override;
   void handle_output_drained() override { wake(); }
 
   std::size_t get_unsent_bytes() const {
@@ -141,26 +164,42 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void release_replies();
   void update_flow_control(bool is_input_exhausted);
   void watch_output_stall();
+  // Delays the last turn, because the requests of one pipeline can arrive in separate packets.
+  void handle_final_input(std::string_view input);
   std::pair<std::uint64_t, std::size_t> measure_progress() const;
+  bool waits_for_client() const;
   void account_buffers(std::size_t buffer_bytes);
   void count_large_buffers(std::size_t buffer_bytes);
   void reserve_buffer_memory(std::size_t allocated_bytes);
+  std::size_t get_forwarded_pipeline_bytes() const;
+  bool has_backlog_at_memory_limit() const;
+  void abort_at_memory_limit();
+  void refuse_input(std::size_t byte_count);
 
   ClientPort& port_;
   bool is_closing_ = false;
   bool is_aborted_ = false;
   bool has_input_ended_ = false;
+  bool is_end_of_input_pending_ = false;
+  bool closes_after_input_ = false;  // `has_input_ended_` implies this.
+  bool is_input_final_ = false;      // `closes_after_input_` implies this.
   bool has_waiting_requests_ = false;
-  std::size_t socket_queued_bytes_ = 0;  // As of the last release of replies.
+  // No flow control limits such output, so its buffer is copied as it grows, and counts twice.
+  bool has_pushed_output_ = false;
+  bool is_parsing_large_request_ = false;
+  std::size_t socket_queued_bytes_ = 0;  // Each release of replies updates this.
   MemoryReservation buffer_memory_{get_port_executor().get_context().memory_budget,
                                    MemoryUse::kOutput};
   RequestBuffer input_;
   std::optional<Connection> connection_;
   std::unique_ptr<io::Timer> output_stall_timer_;
+  std::unique_ptr<io::Timer> final_turn_timer_;
+  std::shared_ptr<const LargeRequest> large_request_;
   std::size_t large_buffer_bytes_ = 0;
   std::size_t peak_socket_bytes_ = 0;  // This is the maximum since the socket's queue was empty.
   std::pair<std::uint64_t, std::size_t> last_progress_;
   MonotonicTime last_progress_time_;
+  MonotonicTime client_wait_start_time_ = MonotonicTime::max();
 };
 
 }  // namespace keelkv::server

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "control/control_plane.h"
 #include "server/client_port.h"
+#include "server/memory/replay_memory_guard.h"
 #include "store/database_state.h"
 #include "store/heap.h"
 
@@ -56,18 +57,18 @@ void ShardCopy::apply_assignment(const control::CopyAssignment& assignment) {
 }
 
 void ShardCopy::set_unloaded(bool is_unloaded) {
-  if (is_unloaded == shard_.is_unloaded()) return;
+  if (is_unloaded == shard_.get_rebuilder().is_unloaded()) return;
   if (is_unloaded) {
     log_warning("shard {}: {}", shard_.get_id(), kUnloadedProblem);
     snapshots_.cancel_load();
   }
-  shard_.set_unloaded(is_unloaded);
+  shard_.get_rebuilder().set_unloaded(is_unloaded);
 }
 
 void ShardCopy::tick(MonotonicTime now) {
   shard_.tick();
-  if (!shard_.is_offloaded()) {
-    account_memory(static_cast<std::int64_t>(shard_.get_database().get_memory_bytes()));
+  if (const store::Database* const database = shard_.find_database()) {
+    account_memory(static_cast<std::int64_t>(database->get_memory_bytes()));
   }
   if (now - latency_window_start_ < kLatencyWindow) return;
   latency_window_start_ = now;
@@ -79,10 +80,10 @@ void ShardCopy::tick(MonotonicTime now) {
 }
 
 const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
-  if (shard_.is_offloaded()) return committed_statistics_;
-  const store::Database& database = shard_.get_database();
+  const store::Database* const database = shard_.find_database();
+  if (database == nullptr) return committed_statistics_;
   const UncommittedStatistics current{shard_.get_applied_lsn(),
-                                      {database.get_statistics(), database.get_memory_bytes()}};
+                                      {database->get_statistics(), database->get_memory_bytes()}};
   if (!uncommitted_statistics_ || current.lsn <= shard_.get_commit_lsn()) {
     uncommitted_statistics_ = current;
   }
@@ -93,8 +94,9 @@ const ShardCopy::DataStatistics& ShardCopy::get_committed_statistics() {
 }
 
 Lsn ShardCopy::find_last_change_lsn() {
-  if (shard_.is_offloaded()) return last_change_lsn_;
-  const std::uint64_t digest = shard_.get_database().get_digest();
+  const store::Database* const database = shard_.find_database();
+  if (database == nullptr) return last_change_lsn_;
+  const std::uint64_t digest = database->get_digest();
   if (std::exchange(last_digest_, digest) != digest) {
     last_change_lsn_ = shard_.get_applied_lsn();
   }
@@ -119,6 +121,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.last_change_lsn = find_last_change_lsn();
   status.key_count = statistics.database.key_count;
   status.memory_bytes = statistics.memory_bytes;
+  status.saved_bytes = statistics.database.saved_bytes;
   status.command_count = port_.get_statistics().command_count;
   status.commit_latency_p99 = commit_latency_p99_;
   if (status.role == control::CopyRole::kLoading && log_status.known_commit_lsn > 0) {
@@ -129,13 +132,14 @@ control::CopyStatus ShardCopy::get_status() {
       shard_.get_log_session(), shard_.get_options().node_name, control::kMinReportedClockOffset);
   status.commit_loss = log_status.commit_loss;
   status.used_view_mask = port_.get_view_usage().get_used_view_mask(MonotonicClock::now());
+  status.is_forwarding = status.used_view_mask != 0 || port_.get_gateway().has_unanswered_request();
   status.owned_slots = slots.owned_slots;
   status.finished_move_id = slots.finished.attempt.move_id;
   status.latest_import_move_id = slots.latest_import.move_id;
   status.problem = port_.get_listener_problem().empty()
                        ? shard_.get_divergence_monitor().describe_problem(status.epoch)
                        : port_.get_listener_problem();
-  if (shard_.is_unloaded()) status.problem = kUnloadedProblem;
+  if (shard_.get_rebuilder().is_unloaded()) status.problem = kUnloadedProblem;
   if (status.problem.empty()) status.problem = shard_.describe_move_problem();
   status.has_primary_diverged = shard_.get_divergence_monitor().has_primary_diverged(status.epoch);
   snapshots_.fill_status(status);
@@ -147,6 +151,7 @@ ClusterVersion ShardCopy::get_cluster_version() const {
 }
 
 void ShardCopy::handle_state_change() {
+  *is_spare_ = shard_.get_role() != shard::Role::kPrimary && !shard_.get_primary_node().empty();
   port_.handle_shard_state_change();
   state_hook_.schedule();
 }
@@ -188,6 +193,16 @@ void ShardCopy::run_task(shard::TaskLength length, store::BackgroundTask task) {
     task();
     wake();
   });
+}
+
+shard::ReplayLimits ShardCopy::get_replay_limits() {
+  shard::ReplayLimits limits = make_replay_limits(port_.get_node(), is_spare_);
+  limits.report_memory = [this] { update_memory_accounting(); };
+  return limits;
+}
+
+void ShardCopy::handle_memory_overflow(Lsn lsn) {
+  port_.get_node().control_plane->unload_copy(shard_.get_id(), lsn);
 }
 
 void ShardCopy::dispose_database(std::unique_ptr<store::Database> database) {

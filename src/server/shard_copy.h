@@ -36,7 +36,7 @@ class ShardCopy final : private shard::ShardHost {
   void set_unloaded(bool is_unloaded);
   void request_snapshot() { snapshots_.request_snapshot(); }
 
-  // Current if no write is in flight, and otherwise as of an earlier call.
+  // The result is current if no write is in flight, and otherwise as of an earlier call.
   const DataStatistics& get_committed_statistics();
   control::CopyStatus get_status();
 
@@ -72,6 +72,8 @@ class ShardCopy final : private shard::ShardHost {
   void load_snapshot(Lsn min_lsn) override { snapshots_.load_snapshot(min_lsn); }
   void send_to_shard(ShardId shard_id, std::string message) override;
   void run_task(shard::TaskLength length, store::BackgroundTask task) override;
+  shard::ReplayLimits get_replay_limits() override;
+  void handle_memory_overflow(Lsn lsn) override;
   void dispose_database(std::unique_ptr<store::Database> database) override;
 
   void publish_state();
@@ -89,12 +91,14 @@ class ShardCopy final : private shard::ShardHost {
   std::int64_t accounted_group_bytes_ = 0;
   DataStatistics committed_statistics_;
   std::optional<std::uint64_t> last_digest_;
-  Lsn last_change_lsn_ = 0;  // The LSN at which last_digest_ was first seen.
+  Lsn last_change_lsn_ = 0;  // This is the LSN at which last_digest_ was first seen.
   std::optional<UncommittedStatistics> uncommitted_statistics_;
   MonotonicTime latency_window_start_ = MonotonicClock::now();
   Duration commit_latency_p99_{};
   // A task that ends later finds from this whether the copy still exists.
   const std::shared_ptr<ShardCopy*> self_ = std::make_shared<ShardCopy*>(this);
+  // Replays read from this whether another node has the shard's primary.
+  const std::shared_ptr<std::atomic<bool>> is_spare_ = std::make_shared<std::atomic<bool>>();
   shard::Shard shard_;
   SnapshotAgent snapshots_;
 };

@@ -8,8 +8,8 @@
 
 namespace keelkv::server {
 
-// The Topology and what the server derives from it. Immutable, and shared by all workers. A member
-// that did not change is the same object as in the previous state.
+// The Topology and what the server derives from it. It is immutable, and shared by all workers. A
+// member that did not change is the same object as in the previous state.
 struct SharedState {
   std::shared_ptr<const control::Topology> topology;
   std::shared_ptr<const UserTable> users;

@@ -1,6 +1,7 @@
 #include "server/shared_state_editor.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/codec.h"
@@ -28,6 +29,24 @@ Status check_edit_size(Arguments arguments) {
                     size_bytes, kMaxEditBytes);
 }
 
+// A node disables a user whose rules name a command that it does not know.
+Status check_rule_version(const UserCodec& codec, std::string_view rule, ClusterVersion version) {
+  constexpr auto kCommandsOfVersion2 = std::to_array<std::string_view>(
+      {"client|caching", "client|getredir", "client|trackinginfo", "cluster|slot-stats",
+       "clusterscan", "commandlog", "keelkv|finalize-upgrade", "lastsave", "latency|history",
+       "latency|reset", "memory|patterns", "memory|stats", "migration", "monitor", "restore-asking",
+       "tokendel", "tokenscan", "tokenset"});
+  if (version >= ClusterVersion::k2 || !(rule.starts_with('+') || rule.starts_with('-'))) return {};
+  for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
+       spec != nullptr; spec = spec->parent) {
+    if (std::ranges::count(kCommandsOfVersion2, spec->name) == 0) continue;
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "The previous release does not know this command; run `keelkv cluster "
+                      "finalize-upgrade` first");
+  }
+  return {};
+}
+
 Result<Entries> set_user(const UserCodec& codec, const control::ClusterMap& map, Lsn map_lsn,
                          std::span<const std::string> arguments) {
   const std::string& name = arguments.front();
@@ -38,7 +57,8 @@ Result<Entries> set_user(const UserCodec& codec, const control::ClusterMap& map,
     user->set_id(map_lsn);
   }
   for (const std::string& rule : arguments.subspan(1)) {
-    const Status status = user->apply_rule(rule);
+    Status status = check_rule_version(codec, rule, map.get_version());
+    if (status) status = user->apply_rule(rule);
     if (status) continue;
     return make_error(ErrorCode::kInvalidArgument, "Error in ACL SETUSER modifier '{:.128}': {}",
                       rule.starts_with('!') ? "<" : rule, status.error().message);

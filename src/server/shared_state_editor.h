@@ -1,5 +1,5 @@
-// What ACL SETUSER, ACL DELUSER and CONFIG SET mean. The node that receives such a command makes an
-// edit from its arguments alone, and the controller applies that to the committed map.
+// Defines what ACL SETUSER, ACL DELUSER and CONFIG SET mean. The node that receives such a command
+// makes an edit from its arguments alone, and the controller applies that to the committed map.
 #pragma once
 
 #include "control/shared_state_policy.h"

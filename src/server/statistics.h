@@ -18,14 +18,14 @@ struct CommandStatistics {
 
   std::uint64_t call_count = 0;
   Duration total_duration{};
-  std::uint64_t rejected_count = 0;  // Refused before execution.
-  std::uint64_t failed_count = 0;    // Executed, with an error reply.
+  std::uint64_t rejected_count = 0;  // These calls were refused before execution.
+  std::uint64_t failed_count = 0;    // These calls executed and replied with an error.
   // Element i counts the calls of up to kFirstBucketLimit * 2^i that exceed half of that. Element 0
   // stays 0, so that fast calls do not touch the array.
   std::array<std::uint64_t, 26> slow_call_counts = {};
 };
 
-// The counters of one client port.
+// Represents the counters of one client port.
 struct PortStatistics {
   static constexpr std::size_t kMaxErrorCodeCount = 128;
   static constexpr std::size_t kMaxErrorCodeBytes = 32;
@@ -61,7 +61,7 @@ struct PortStatistics {
     record_error(reply.substr(1));
   }
 
-  std::vector<CommandStatistics> commands;  // Indexed by CommandSpec::index.
+  std::vector<CommandStatistics> commands;  // It is indexed by CommandSpec::index.
   std::uint64_t command_count = 0;
   std::uint64_t read_key_count = 0;
   std::uint64_t missing_key_count = 0;
@@ -78,7 +78,7 @@ struct PortStatistics {
   // The database's own counters cannot be reset.
   std::uint64_t expired_key_count_at_reset = 0;
   std::uint64_t expired_field_count_at_reset = 0;
-  std::map<std::string, std::uint64_t> error_counts = {};  // By error code.
+  std::map<std::string, std::uint64_t> error_counts = {};  // The keys are error codes.
 };
 
 }  // namespace keelkv::server

@@ -17,10 +17,11 @@ inline constexpr std::array kSubscriptionKinds{
     SubscriptionKind::kChannel, SubscriptionKind::kPattern, SubscriptionKind::kShardChannel};
 
 enum class MessageScope : std::uint8_t {
-  kCluster,    // PUBLISH: channel and pattern subscribers of every port.
-  kShard,      // SPUBLISH: shard channel subscribers of the shard's copies.
-  kPort,       // A keyspace event: channel and pattern subscribers of this port.
-  kSitePorts,  // A keyspace event of the primary: those subscribers that came through a site port.
+  kCluster,  // PUBLISH: channel and pattern subscribers of every port.
+  kShard,    // SPUBLISH: shard channel subscribers of the shard's copies.
+  kPort,     // This is a keyspace event: channel and pattern subscribers of this port.
+  // This is a keyspace event of the primary: those subscribers that came through a site port.
+  kSitePorts,
 };
 
 struct Message {
@@ -42,7 +43,7 @@ class Subscriber {
     return subscriptions_[static_cast<std::size_t>(kind)];
   }
   bool has_subscriptions() const { return subscription_bytes_ > 0; }
-  // An estimate of the memory that the subscriptions use.
+  // Returns an estimate of the memory that the subscriptions use.
   std::size_t get_subscription_bytes() const { return subscription_bytes_; }
 
  private:
@@ -52,7 +53,7 @@ class Subscriber {
   std::array<NameSet, kSubscriptionKinds.size()> subscriptions_;
 };
 
-// The Pub/Sub subscriptions of one client port. Not thread-safe.
+// Represents the Pub/Sub subscriptions of one client port. Not thread-safe.
 class SubscriptionRegistry {
  public:
   using SubscribersByName = std::map<std::string, std::set<Subscriber*>, std::less<>>;

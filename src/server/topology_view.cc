@@ -8,7 +8,7 @@
 namespace keelkv::server {
 namespace {
 
-using control::Endpoint;
+using control::CopyAddress;
 using control::ShardRoute;
 
 std::size_t count_slots(const ShardRoute& shard) {
@@ -28,20 +28,20 @@ std::vector<std::reference_wrapper<const ShardRoute>> list_shards(const Topology
 }
 
 // The primary, then the replicas that can answer reads.
-std::vector<const Endpoint*> list_routable_copies(const ShardRoute& shard) {
-  std::vector<const Endpoint*> copies = {&shard.get_primary()};
-  for (const Endpoint& copy : shard.copies) {
+std::vector<const CopyAddress*> list_routable_copies(const ShardRoute& shard) {
+  std::vector<const CopyAddress*> copies = {&shard.get_primary()};
+  for (const CopyAddress& copy : shard.copies) {
     if (copy.is_serving && &copy != copies.front()) copies.push_back(&copy);
   }
   return copies;
 }
 
 void write_slot_range(resp::ReplyWriter& reply, SlotRange range, const ShardRoute& shard) {
-  const std::vector<const Endpoint*> copies = list_routable_copies(shard);
+  const std::vector<const CopyAddress*> copies = list_routable_copies(shard);
   reply.write_array_header(2 + copies.size());
   reply.write_integer(range.first);
   reply.write_integer(range.last);
-  for (const Endpoint* copy : copies) {
+  for (const CopyAddress* copy : copies) {
     reply.write_array_header(4);
     reply.write_bulk_string(copy->host);
     reply.write_integer(copy->port);
@@ -50,7 +50,8 @@ void write_slot_range(resp::ReplyWriter& reply, SlotRange range, const ShardRout
   }
 }
 
-void write_shard_node(resp::ReplyWriter& reply, const Endpoint& node, bool is_primary, Lsn offset) {
+void write_shard_node(resp::ReplyWriter& reply, const CopyAddress& node, bool is_primary,
+                      Lsn offset) {
   const std::string_view loaded_health = node.is_serving ? "online" : "loading";
   const std::pair<std::string_view, std::string_view> text_fields[] = {
       {"id", node.cluster_node_id},
@@ -74,7 +75,7 @@ void write_shard_node(resp::ReplyWriter& reply, const Endpoint& node, bool is_pr
 
 const ShardRoute* TopologyView::find_own_shard() const {
   for (const ShardRoute& shard : shards) {
-    if (std::ranges::count(shard.copies, self.cluster_node_id, &Endpoint::cluster_node_id) > 0) {
+    if (std::ranges::count(shard.copies, self.cluster_node_id, &CopyAddress::cluster_node_id) > 0) {
       return &shard;
     }
   }
@@ -104,7 +105,7 @@ void TopologyView::write_shards(resp::ReplyWriter& reply) const {
     }
     reply.write_bulk_string("nodes");
     reply.write_array_header(shard.copies.size());
-    for (const Endpoint& copy : shard.copies) {
+    for (const CopyAddress& copy : shard.copies) {
       write_shard_node(reply, copy, &copy == &shard.get_primary(),
                        copy.cluster_node_id == self.cluster_node_id ? applied_lsn : Lsn());
     }
@@ -114,12 +115,12 @@ void TopologyView::write_shards(resp::ReplyWriter& reply) const {
 std::string TopologyView::describe_nodes() const {
   std::string text = find_own_shard() == nullptr ? describe_node(self, nullptr) + '\n' : "";
   for (const ShardRoute& shard : list_shards(*this)) {
-    for (const Endpoint& copy : shard.copies) text += describe_node(copy, &shard) + '\n';
+    for (const CopyAddress& copy : shard.copies) text += describe_node(copy, &shard) + '\n';
   }
   return text;
 }
 
-std::string TopologyView::describe_node(const Endpoint& node, const ShardRoute* shard) const {
+std::string TopologyView::describe_node(const CopyAddress& node, const ShardRoute* shard) const {
   const bool is_self = node.cluster_node_id == self.cluster_node_id;
   const bool is_primary = shard == nullptr || &node == &shard->get_primary();
   const bool is_connected = is_self || node.is_reachable;

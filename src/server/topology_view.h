@@ -11,9 +11,10 @@ namespace keelkv::server {
 // Describes a Topology in Redis Cluster's terms, from the viewpoint of one endpoint. Each shard
 // copy is a cluster node, and so is an endpoint without a copy: a primary with no slots.
 struct TopologyView {
-  std::span<const control::ShardRoute> shards;  // Topology::shards or SiteView::shards.
-  control::Endpoint self;
-  Lsn applied_lsn = 0;  // The replication offset of `self`. Those of other nodes are shown as 0.
+  std::span<const control::ShardRoute> shards;  // This is Topology::shards or SiteView::shards.
+  control::CopyAddress self;
+  // This is the replication offset of `self`. Those of other nodes are shown as 0.
+  Lsn applied_lsn = 0;
 
   // Returns the shard that `self` is a copy of, or nullptr.
   const control::ShardRoute* find_own_shard() const;
@@ -22,7 +23,8 @@ struct TopologyView {
   void write_shards(resp::ReplyWriter& reply) const;
   std::string describe_nodes() const;
   // One line of CLUSTER NODES, without its line ending. `shard` is null for a node without one.
-  std::string describe_node(const control::Endpoint& node, const control::ShardRoute* shard) const;
+  std::string describe_node(const control::CopyAddress& node,
+                            const control::ShardRoute* shard) const;
   std::string describe_state() const;
 };
 

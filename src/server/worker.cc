@@ -27,78 +27,6 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
 
 }  // namespace
 
-// Each phase ends at its deadline at the latest, because the other nodes may be stopping too.
-class Worker::Shutdown {
- public:
-  Shutdown(Worker& worker, io::Task on_finished)
-      : worker_(worker),
-        on_finished_(std::move(on_finished)),
-        timer_(worker.loop_, [this] { advance(); }),
-        deadline_(MonotonicClock::now() + kHandoverTimeout) {
-    for (const auto& [index, port] : worker_.ports_) {
-      if (shard::Shard* shard = port->find_shard()) shard->set_eligible(false);
-    }
-    advance();
-  }
-
- private:
-  enum class Phase { kHandingOver, kRedirecting, kClosing };
-
-  static constexpr Duration kPollInterval = 2ms;
-  static constexpr Duration kHandoverTimeout = 1s;
-  // Lets active clients receive MOVED, which unlike a closed connection they all handle safely.
-  static constexpr Duration kRedirectionDuration = 200ms;
-
-  void advance() {
-    const MonotonicTime now = MonotonicClock::now();
-    if (phase_ == Phase::kHandingOver && (hand_over_primaries() || now >= deadline_)) {
-      phase_ = Phase::kRedirecting;
-      // A site's client may know no other node, so it must not miss its redirection.
-      deadline_ = now + (has_site_clients(now) ? ViewUsage::kDrainDuration : kRedirectionDuration);
-    }
-    if (phase_ == Phase::kRedirecting && (!has_sessions() || now >= deadline_)) {
-      phase_ = Phase::kClosing;
-      deadline_ = now + worker_.node_.configuration.server.write_timeout;
-      for (const auto& [index, port] : worker_.ports_) port->close_sessions();
-    }
-    if (phase_ == Phase::kClosing && (!has_sessions() || now >= deadline_)) {
-      on_finished_();
-      return;
-    }
-    timer_.start_after(kPollInterval);
-  }
-
-  // Returns whether no copy is a primary, and all that have clients know where to redirect them.
-  bool hand_over_primaries() const {
-    bool is_finished = true;
-    for (const auto& [index, port] : worker_.ports_) {
-      shard::Shard* const shard = port->find_shard();
-      if (shard == nullptr) continue;
-      shard->hand_over({});
-      is_finished &= shard->get_role() != shard::Role::kPrimary &&
-                     (port->get_sessions().empty() || !shard->get_primary_node().empty());
-    }
-    return is_finished;
-  }
-
-  bool has_site_clients(MonotonicTime now) const {
-    return std::ranges::any_of(worker_.ports_, [now](const auto& entry) {
-      return entry.second->get_view_usage().get_used_view_mask(now) != 0;
-    });
-  }
-
-  bool has_sessions() const {
-    return std::ranges::any_of(
-        worker_.ports_, [](const auto& entry) { return !entry.second->get_sessions().empty(); });
-  }
-
-  Worker& worker_;
-  io::Task on_finished_;
-  io::Timer timer_;
-  Phase phase_ = Phase::kHandingOver;
-  MonotonicTime deadline_;
-};
-
 Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
     : node_(node),
       index_(index),
@@ -106,7 +34,8 @@ Worker::Worker(NodeContext& node, std::size_t index, SharedState state)
       loop_(node.loop_options),
       log_client_(loop_, node.peer_context, make_log_client_options(node), *node.lease_table),
       exchange_(loop_, index, node.exchanges),
-      scheduler_(loop_, node.commands, [this] { links_.send_queued_items(); }),
+      scheduler_(loop_, node.commands, node.configuration.server.write_timeout,
+                 [this] { links_.send_queued_items(); }),
       tick_timer_(loop_, [this] { tick(); }),
       broadcast_hook_(loop_, [this] { flush_broadcasts(); }) {
   tick_timer_.start_periodic(shard::Shard::kTickInterval);
@@ -168,7 +97,7 @@ std::function<void(Worker::SessionTask)> Worker::make_session_poster(std::uint16
 }
 
 void Worker::shut_down(io::Task on_finished) {
-  shutdown_ = std::make_unique<Shutdown>(*this, std::move(on_finished));
+  shutdown_ = std::make_unique<WorkerShutdown>(*this, std::move(on_finished));
 }
 
 ClientPort* Worker::find_port(ShardId shard_id) const {
@@ -182,6 +111,7 @@ ClientPort* Worker::find_port(ShardId shard_id) const {
 void Worker::tick() {
   const MonotonicTime now = MonotonicClock::now();
   for (const auto& [port_index, port] : ports_) port->tick(now);
+  scheduler_.age_queued_requests();
   if (node_.configuration.server.spread_connections) balance_connections(now);
   if (now < next_report_time_) return;
   next_report_time_ = now + kReportInterval - (shard::Shard::kTickInterval / 2);
@@ -194,7 +124,7 @@ void Worker::balance_connections(MonotonicTime now) {
       to_seconds(last_statistics_.get_foreground_duration() - previous.get_foreground_duration());
   const double period_seconds = to_seconds(now - std::exchange(last_tick_time_, now));
   const std::size_t active_local_count = exchange_.start_activity_period();
-  const bool has_own_clients = active_local_count + exchange_.get_offloaded_count() > 0;
+  const bool has_own_clients = active_local_count + exchange_.get_lent_count() > 0;
   load_ = {.delay_seconds = static_cast<float>(
                (last_statistics_.delay_integral - previous.delay_integral) / period_seconds),
            .utilization_percent =
@@ -205,13 +135,18 @@ void Worker::balance_connections(MonotonicTime now) {
   loads.reserve(node_.workers.size());
   for (const Worker* worker : node_.workers) loads.push_back(worker->load_);
   const BalancingStep step =
-      plan_balancing_step({index_, loads, active_local_count, exchange_.get_offloaded_count()});
-  exchange_.offload_active_connections(step.offload_to_index, step.offload_count);
+      plan_balancing_step({index_, loads, active_local_count, exchange_.get_lent_count()});
+  exchange_.lend_active_connections(step.lend_to_index, step.lend_count);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     if (const std::size_t count = step.reclaim_counts[index]; count > 0) {
       exchange_.reclaim_connections(index, count);
     }
   }
+}
+
+void Worker::evict_slow_sessions(std::uint64_t needed_bytes) {
+  const MonotonicTime now = MonotonicClock::now();
+  for (const auto& [port_index, port] : ports_) port->evict_slow_sessions(now, needed_bytes);
 }
 
 void Worker::report_copies() {
@@ -253,7 +188,9 @@ void Worker::flush_broadcasts() {
 void Worker::post_messages(const std::shared_ptr<const std::vector<Message>>& messages,
                            std::size_t byte_count) {
   if (!has_subscribers_) return;
-  if (incoming_message_bytes_ > kMaxIncomingMessageBytes) {
+  const std::size_t max_bytes =
+      control::get_max_message_queue_bytes(node_.self) / node_.workers.size();
+  if (incoming_message_bytes_ > std::min(max_bytes, kMaxIncomingMessageBytes)) {
     dropped_message_count_ += messages->size();
     return;
   }

@@ -18,16 +18,18 @@
 #include "server/node_context.h"
 #include "server/request_scheduler.h"
 #include "server/shared_state.h"
+#include "server/worker_shutdown.h"
 
 namespace keelkv::server {
 
 class ClientPort;
 
 // One event loop, with the client ports and shard copies that it owns and their connection to the
-// log. Created, run and destroyed on one thread; only the methods marked so are thread-safe.
+// log. It is created, run and destroyed on one thread; only the methods marked so are thread-safe.
 class Worker {
  public:
-  using PortMap = std::map<std::uint16_t, std::unique_ptr<ClientPort>>;  // By port index.
+  // The keys are port indexes.
+  using PortMap = std::map<std::uint16_t, std::unique_ptr<ClientPort>>;
 
   Worker(NodeContext& node, std::size_t index, SharedState state);
   ~Worker();
@@ -50,15 +52,18 @@ class Worker {
   std::function<void(SessionTask)> make_session_poster(std::uint16_t port_index,
                                                        std::uint64_t session_id);
 
+  // See ClientPort::evict_slow_sessions().
+  void evict_slow_sessions(std::uint64_t needed_bytes = 0);
   void start_defragmentation() { defragmentation_job_.start_pass(); }
 
   // Sends the status of all copies to the control thread.
   void report_copies();
 
-  // Hands the primaries over, answers the requests already received and closes the connections.
-  // Then calls `on_finished`.
+  // Hands the primaries over, redirects the clients until they have left, and closes the
+  // connections. Then calls `on_finished`.
   void shut_down(io::Task on_finished);
   bool is_shutting_down() const { return shutdown_ != nullptr; }
+  WorkerShutdown* find_shutdown() const { return shutdown_.get(); }
 
   // Sends `message` to the subscribers of all workers and nodes at the end of the iteration.
   void broadcast_message(Message message);
@@ -81,8 +86,6 @@ class Worker {
   std::uint64_t get_dropped_message_count() const { return dropped_message_count_; }
 
  private:
-  class Shutdown;
-
   void tick();
   void balance_connections(MonotonicTime now);
   void flush_broadcasts();
@@ -116,7 +119,7 @@ class Worker {
   CompressionJob compression_job_{*this};
   WorkerLinks links_{*this};
   PortMap ports_;
-  std::unique_ptr<Shutdown> shutdown_;
+  std::unique_ptr<WorkerShutdown> shutdown_;
 };
 
 // Runs `task` on every worker, and then `on_finished` on the last of them.

@@ -8,7 +8,7 @@
 
 namespace keelkv::server {
 
-// The OffloadThread of one port on an event loop. The thread starts with its first task.
+// Represents the OffloadThread of one port on an event loop. The thread starts with its first task.
 class WorkerOffloadThread final : public OffloadThread {
  public:
   explicit WorkerOffloadThread(io::EventLoop& loop);

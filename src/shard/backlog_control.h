@@ -41,7 +41,7 @@ class BacklogLimit {
   bool was_full_ = false;
 };
 
-// The wait of one write for room in the backlog.
+// Represents the wait of one write for room in the backlog.
 struct BacklogWait {
   std::int64_t ticket = 0;  // Waiting writes are woken in this order. It is 0 without a wait.
   Lsn initial_lsn = 0;      // This was the last record when the wait began.

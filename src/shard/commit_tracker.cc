@@ -19,7 +19,7 @@ void CommitTracker::begin_term(Lsn commit_lsn) {
   if (earlier_terms_.size() > kMaxEarlierTerms) earlier_terms_.pop_front();
   active_term_id_ = latest_term_.id + 1;
   latest_term_ = {.id = active_term_id_, .commit_lsn = commit_lsn};
-  wake_everyone();
+  wake_all_waiters();
 }
 
 void CommitTracker::advance_commit(Lsn lsn) {
@@ -36,11 +36,11 @@ void CommitTracker::advance_confirmation() {
 
 void CommitTracker::end_term() {
   active_term_id_ = 0;
-  wake_everyone();
+  wake_all_waiters();
 }
 
 void CommitTracker::seal_term() {
-  if (!std::exchange(latest_term_.is_sealed, true)) wake_everyone();
+  if (!std::exchange(latest_term_.is_sealed, true)) wake_all_waiters();
 }
 
 void CommitTracker::set_primary_known(bool is_known) {
@@ -158,7 +158,7 @@ const CommitTracker::Term* CommitTracker::find_term(TermId id) const {
   return term == earlier_terms_.end() ? nullptr : &*term;
 }
 
-void CommitTracker::wake_everyone() {
+void CommitTracker::wake_all_waiters() {
   wake_all(commit_waiters_);
   wake_all(offer_waiters_);
   wake_all(confirmation_waiters_);

@@ -16,10 +16,10 @@ namespace keelkv::shard {
 // Numbers this copy's uninterrupted periods as primary, from 1. A term can span several epochs.
 using TermId = std::uint32_t;
 
-// What a reply was derived from.
+// Holds what a reply was derived from.
 struct Dependency {
-  Lsn lsn = 0;                // The highest uncommitted record that it observed or wrote, or 0.
-  TermId term_id = 0;         // 0 if the reply depends on nothing.
+  Lsn lsn = 0;         // This is the highest uncommitted record that it observed or wrote, or 0.
+  TermId term_id = 0;  // It is 0 if the reply depends on nothing.
   bool wrote_record = false;  // The record at `lsn` is the command's own.
   bool was_undone = false;    // The command was too large for a record, and had no effect.
 };
@@ -140,7 +140,7 @@ class CommitTracker {
   using WaiterSet = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
 
   const Term* find_term(TermId id) const;
-  void wake_everyone();
+  void wake_all_waiters();
   static void insert_waiter(WaiterSet& waiters, Waiter& waiter, std::int64_t threshold);
   static void wake_up_to(WaiterSet& waiters, std::int64_t threshold);
   static void wake_all(WaiterSet& waiters);
@@ -152,9 +152,9 @@ class CommitTracker {
   TermId active_term_id_ = 0;
   bool is_primary_known_ = false;
   bool is_closed_ = false;
-  WaiterSet commit_waiters_;        // By LSN.
-  WaiterSet offer_waiters_;         // By LSN.
-  WaiterSet confirmation_waiters_;  // By round.
+  WaiterSet commit_waiters_;        // These wait for an LSN.
+  WaiterSet offer_waiters_;         // These wait for an LSN.
+  WaiterSet confirmation_waiters_;  // These wait for a round.
   WaiterSet state_waiters_;
 };
 

@@ -27,25 +27,26 @@ class DivergenceMonitor {
  public:
   static constexpr Duration kDigestInterval = 1s;
 
-  // On the primary: returns whether to append a digest record after `last_lsn` now.
+  // Returns whether the primary should append a digest record after `last_lsn` now.
   bool try_schedule_digest(Lsn last_lsn, MonotonicTime now);
 
-  // On a replica whose state before `record` has `digest`. After an error the copy must be rebuilt.
+  // Checks `record` on a replica whose state before it has `digest`. After an error the copy must
+  // be rebuilt.
   Status check_digest(std::string_view record, Epoch epoch, Lsn lsn, std::uint64_t digest);
 
   void report_rebuild(const Error& cause);
   void report_recovery() { rebuild_cause_.clear(); }
 
-  // Whether the primary of `epoch` has logged a digest that its log does not produce. It must hand
-  // the shard over; as a replica it then finds the difference and is rebuilt.
+  // Returns whether the primary of `epoch` has logged a digest that its log does not produce. It
+  // must hand the shard over; as a replica it then finds the difference and is rebuilt.
   bool has_primary_diverged(Epoch epoch) const { return epoch != 0 && epoch == diverged_epoch_; }
 
-  // The LSN of the last digest record that this copy's state has passed.
+  // Returns the LSN of the last digest record that this copy's state has passed.
   Lsn get_checked_lsn() const { return checked_lsn_; }
 
   std::uint64_t get_rebuild_count() const { return rebuild_count_; }
 
-  // For operators. Empty if nothing is wrong in `epoch`.
+  // Returns a description for operators, or an empty string if nothing is wrong in `epoch`.
   std::string describe_problem(Epoch epoch) const;
 
  private:

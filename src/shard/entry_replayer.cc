@@ -14,6 +14,9 @@ constexpr std::size_t kMaxPrefetchedRecordCount = 32;
 // A busy worker has many shards, so an entry often has too few records to prefetch them by itself.
 void EntryReplayer::prefetch_entries(store::Database& database, std::string_view entries,
                                      Lsn applied_lsn) {
+  // The worker applies a whole message at once, and `entries` shrinks within a message.
+  if (entries.size() >= std::exchange(remaining_entry_bytes_, entries.size()))
+    database.reset_replay_work();
   if (applied_lsn < prefetched_lsn_) return;
   store::KeyPrefetcher& prefetcher = store::get_key_prefetcher();
   prefetched_lsn_ = applied_lsn;
@@ -36,6 +39,7 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
   Status status;
   Lsn next_lsn = first_lsn;
   const bool is_prefetched = entry.get_last_lsn() <= prefetched_lsn_;
+  const bool reports_ends = receipt_listener_ != nullptr && receipt_listener_->needs_record_ends();
   const auto apply_batch = [&] {
     if (status)
       status = database.apply_records(record_batch_, may_offload ? &slow_records : nullptr);
@@ -67,8 +71,9 @@ Result<Lsn> EntryReplayer::apply_records(store::Database& database, const log::E
       status = forks_.apply_group_record(record);
     } else if (!record.empty() && !reach_injection_point("bug_skip_record_on_replica")) {
       record_batch_.push_back(record);
-      if (is_prefetched) apply_batch();  // A batch of one is not prefetched again.
+      if (is_prefetched || reports_ends) apply_batch();  // A batch of one is not prefetched again.
     }
+    if (reports_ends && receipt) receipt_listener_->handle_record_end();
   });
   apply_batch();
   KEELKV_RETURN_IF_ERROR(status);

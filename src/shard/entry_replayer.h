@@ -34,6 +34,7 @@ class EntryReplayer {
   DivergenceMonitor& divergence_;
   ReceiptListener* receipt_listener_ = nullptr;
   Lsn prefetched_lsn_ = 0;
+  std::size_t remaining_entry_bytes_ = 0;
   std::vector<std::string_view> record_batch_;
 };
 

@@ -21,11 +21,12 @@ void ExpiryScheduler::schedule_expiry() {
   std::vector<store::DeadlineExtension> extensions;
   const auto find_short_deadlines = [&](store::Transaction& transaction) {
     // Reading the elapsed time last keeps a preemption from looking like a suspension.
-    const std::int64_t offset_ms = compute_clock_offset(time_.now_ms, host_.read_monotonic_clock());
+    const std::int64_t offset_ms =
+        compute_clock_offset(context_.time.now_ms, context_.host.read_monotonic_clock());
     extensions = store::KeyExpirer(transaction)
                      .get_provisional_deadlines()
-                     .take_extensions(
-                         {now_, time_.sample_request_time, offset_ms, time_.max_primary_lag_ms});
+                     .take_extensions({context_.now, context_.time.sample_request_time, offset_ms,
+                                       context_.time.max_primary_lag_ms});
   };
   context_.execute_internal(find_short_deadlines, nullptr);
   for (const store::DeadlineExtension& extension : extensions) {
@@ -37,34 +38,33 @@ void ExpiryScheduler::schedule_expiry() {
   }
 
   // These samples confirm the next tick's expiry, and reveal a suspension of this machine soon.
-  if (context_.get_database().may_have_expired_keys(std::numeric_limits<UnixMilliseconds>::max())) {
-    context_.get_log_session().request_clock_samples();
+  if (context_.database->may_have_expired_keys(std::numeric_limits<UnixMilliseconds>::max())) {
+    context_.session->request_clock_samples();
   }
-  const UnixMilliseconds watermark = context_.get_database().get_expiry_watermark();
-  if (context_.get_database().may_have_expired_keys(std::max(time_.confirmed_ms, watermark))) {
+  const UnixMilliseconds watermark = context_.database->get_expiry_watermark();
+  if (context_.database->may_have_expired_keys(std::max(context_.time.confirmed_ms, watermark))) {
     // One step runs whatever the backlog, so that constant writes cannot stop the expiry.
-    if (delete_expired_keys()) host_.schedule_background_work();
-  } else if (time_.is_known && watermark > time_.now_ms + kMaxWatermarkLeadMs &&
-             context_.get_slot_ownership().is_served(std::nullopt)) {
+    if (delete_expired_keys()) context_.host.schedule_background_work();
+  } else if (context_.time.is_known && watermark > context_.time.now_ms + kMaxWatermarkLeadMs &&
+             context_.slots.is_served(std::nullopt)) {
     reach_injection_point("shard_watermark_lowered");
     context_.execute_internal(
         [this](store::Transaction& transaction) {
-          store::KeyExpirer(transaction).set_expiry_watermark(time_.confirmed_ms);
+          store::KeyExpirer(transaction).set_expiry_watermark(context_.time.confirmed_ms);
         },
         nullptr);
   }
 }
 
 bool ExpiryScheduler::run_step() {
-  is_due_ &= context_.is_accepting_commands();
-  if (is_due_ && host_.read_monotonic_clock() == now_ &&
-      !context_.get_log_session().is_backlog_full()) {
+  is_due_ &= context_.is_accepting_commands;
+  if (is_due_ && context_.host.read_monotonic_clock() == context_.now &&
+      !context_.session->is_backlog_full()) {
     context_.refresh_time();
-    if (time_.is_local_clock_stopped) schedule_expiry();
+    if (context_.time.is_local_clock_stopped) schedule_expiry();
   }
-  return is_due_ && !context_.get_log_session().is_backlog_full() &&
-         context_.get_log_session().get_backlog_bytes() < kMaxExpiryBacklogBytes &&
-         delete_expired_keys();
+  return is_due_ && !context_.session->is_backlog_full() &&
+         context_.session->get_backlog_bytes() < kMaxExpiryBacklogBytes && delete_expired_keys();
 }
 
 // Returns whether more keys are likely to have expired.
@@ -74,7 +74,7 @@ bool ExpiryScheduler::delete_expired_keys() {
         is_due_ = store::KeyExpirer(transaction).expire_keys();
       },
       nullptr);
-  if (dependency.wrote_record) host_.handle_expiry(dependency);
+  if (dependency.wrote_record) context_.host.handle_expiry(dependency);
   return is_due_;
 }
 

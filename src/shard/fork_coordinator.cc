@@ -18,28 +18,29 @@ bool ForkCoordinator::can_start(const ForkKeys& keys, MonotonicTime now) const {
 bool ForkCoordinator::run_step(bool has_task_ended) {
   if (has_task_ended) replayer_.continue_assembly();
   if (lock_waiter_turn_end_ != MonotonicTime::min() &&
-      host_.read_monotonic_clock() >= lock_waiter_turn_end_) {
+      context_.host.read_monotonic_clock() >= lock_waiter_turn_end_) {
     lock_waiter_turn_end_ = MonotonicTime::min();
   }
   if (is_feed_held_) update_feed_hold();
   if (!scheduler_.is_active()) return lock_waiter_turn_end_ != MonotonicTime::min();
   context_.refresh_time();
-  if (scheduler_.run_step(host_.read_monotonic_clock())) tracker_.wake_state_waiters();
+  if (scheduler_.run_step(context_.host.read_monotonic_clock()))
+    context_.tracker->wake_state_waiters();
   return scheduler_.has_work();
 }
 
 void ForkCoordinator::tick() {
-  if (scheduler_.is_active() || is_feed_held_) host_.schedule_background_work();
+  if (scheduler_.is_active() || is_feed_held_) context_.host.schedule_background_work();
 }
 
 bool ForkCoordinator::reserve_snapshot_position() {
   const bool is_inside_group =
       scheduler_.find_open_group() != nullptr || replayer_.has_open_group();
   const bool may_start = !is_inside_group || reach_injection_point("bug_snapshot_inside_group");
-  snapshot_reservation_end_ = may_start
-                                  ? MonotonicTime::min()
-                                  : host_.read_monotonic_clock() + kSnapshotReservationDuration;
-  if (is_feed_held_) host_.schedule_background_work();
+  snapshot_reservation_end_ =
+      may_start ? MonotonicTime::min()
+                : context_.host.read_monotonic_clock() + kSnapshotReservationDuration;
+  if (is_feed_held_) context_.host.schedule_background_work();
   return may_start;
 }
 
@@ -50,13 +51,13 @@ bool ForkCoordinator::has_locked_key_in(const SlotSet& slots) const {
 }
 
 Status ForkCoordinator::apply_group_record(std::string_view record) {
-  KEELKV_RETURN_IF_ERROR(replayer_.apply_record(context_.get_database(), record));
+  KEELKV_RETURN_IF_ERROR(replayer_.apply_record(*context_.database, record));
   if (replayer_.has_open_group()) return {};
   if (std::exchange(has_lock_waiter_, false)) {
-    lock_waiter_turn_end_ = host_.read_monotonic_clock() + kLockWaiterTurnDuration;
-    host_.schedule_background_work();
+    lock_waiter_turn_end_ = context_.host.read_monotonic_clock() + kLockWaiterTurnDuration;
+    context_.host.schedule_background_work();
   }
-  tracker_.wake_state_waiters();
+  context_.tracker->wake_state_waiters();
   return {};
 }
 
@@ -65,30 +66,29 @@ Status ForkCoordinator::apply_group_record(std::string_view record) {
 void ForkCoordinator::update_feed_hold() {
   const bool delays_next_group = lock_waiter_turn_end_ != MonotonicTime::min() ||
                                  (snapshot_reservation_end_ != MonotonicTime::min() &&
-                                  host_.read_monotonic_clock() < snapshot_reservation_end_);
+                                  context_.host.read_monotonic_clock() < snapshot_reservation_end_);
   const bool must_hold = replayer_.has_open_group() ? replayer_.is_behind() : delays_next_group;
   const bool was_held = std::exchange(is_feed_held_, must_hold);
   if (must_hold) {
-    context_.get_log_session().pause_feed();
-  } else if (was_held && !context_.is_rebuilding()) {
-    context_.get_log_session().resume_feed();
+    context_.session->pause_feed();
+  } else if (was_held && context_.rebuild_state == RebuildState::kNone) {
+    context_.session->resume_feed();
   }
 }
 
 // The group stays open until that record commits, because this term may end first.
 void ForkCoordinator::abort_inherited_group() {
-  if (!replayer_.has_open_group() || !context_.get_log_session().is_leader()) return;
+  if (!replayer_.has_open_group() || !context_.session->is_leader()) return;
   reach_injection_point("shard_group_inherited");
-  group_abort_lsn_ =
-      context_.get_log_session().append(encode_group_record(RecordType::kGroupAbort));
+  group_abort_lsn_ = context_.session->append(encode_group_record(RecordType::kGroupAbort));
 }
 
 void ForkCoordinator::handle_commit(Lsn commit_lsn) {
-  if (scheduler_.is_active()) host_.schedule_background_work();
+  if (scheduler_.is_active()) context_.host.schedule_background_work();
   if (group_abort_lsn_ == 0 || commit_lsn < group_abort_lsn_) return;
   group_abort_lsn_ = 0;
   replayer_.discard_group();
-  tracker_.wake_state_waiters();
+  context_.tracker->wake_state_waiters();
 }
 
 void ForkCoordinator::interrupt_requests(Lsn commit_lsn) {

@@ -2,7 +2,7 @@
 
 #include "shard/fork_scheduler.h"
 #include "shard/group_replayer.h"
-#include "shard/shard_host.h"
+#include "shard/shard_context.h"
 
 namespace keelkv::shard {
 
@@ -10,13 +10,10 @@ namespace keelkv::shard {
 // and those that it inherits at a change of role. Snapshots and readers get a turn between two.
 class ForkCoordinator {
  public:
-  ForkCoordinator(ForkContext& context, ShardHost& host, CommitTracker& tracker,
-                  std::size_t fragment_bytes)
+  explicit ForkCoordinator(ShardContext& context)
       : context_(context),
-        host_(host),
-        tracker_(tracker),
-        scheduler_(context, fragment_bytes),
-        replayer_(context.make_task_runner(TaskLength::kShort)) {}
+        scheduler_(context, context.options.fragment_bytes),
+        replayer_(context.make_task_runner(TaskLength::kShort), context.host.get_replay_limits()) {}
 
   ForkScheduler& get_scheduler() { return scheduler_; }
   bool can_start(const ForkKeys& keys, MonotonicTime now) const;
@@ -44,9 +41,7 @@ class ForkCoordinator {
   void discard_group() { replayer_.discard_group(); }
 
  private:
-  ForkContext& context_;
-  ShardHost& host_;
-  CommitTracker& tracker_;
+  ShardContext& context_;
   ForkScheduler scheduler_;
   GroupReplayer replayer_;
   Lsn group_abort_lsn_ = 0;  // This is 0 unless this primary is aborting a predecessor's group.

@@ -19,14 +19,14 @@ void execute_request(ForkExecution& execution) {
 
 bool ForkScheduler::can_start(const ForkKeys& keys) const {
   return (keys.locked.empty() ? jobs_.size() < kMaxReadCount.get() : !writer_) &&
-         store::Fork::is_cheap(context_.get_database(), keys.shared);
+         store::Fork::is_cheap(*context_.database, keys.shared);
 }
 
 void ForkScheduler::start_request(const ForkKeys& keys, std::shared_ptr<ForkedRequest> request,
                                   const Dependency& dependency, MonotonicTime now) {
   const Threshold fragment_bytes{"fragment_bytes", fragment_bytes_, 16, 4 * kKiB};
-  auto execution = std::make_shared<ForkExecution>(context_.get_database(), keys,
-                                                   fragment_bytes.get(), std::move(request));
+  auto execution = std::make_shared<ForkExecution>(*context_.database, keys, fragment_bytes.get(),
+                                                   std::move(request));
   // A record that deleted an expired key confirms the leadership, but is not the request's own.
   jobs_.push_back({execution, {dependency.lsn, dependency.term_id}, !keys.locked.empty()});
   if (jobs_.back().is_write) writer_.emplace(context_, keys, execution, now);
@@ -49,7 +49,7 @@ bool ForkScheduler::run_step(MonotonicTime now) {
     has_progressed = true;
   }
   if (writer_ && writer_->get_closing_lsn() != 0 &&
-      writer_->get_closing_lsn() <= context_.get_log_session().get_commit_lsn()) {
+      writer_->get_closing_lsn() <= context_.session->get_commit_lsn()) {
     reach_injection_point("shard_group_committed");
     writer_.reset();
     has_progressed = true;
@@ -67,7 +67,7 @@ std::optional<ForkOutcome> ForkScheduler::advance_job(Job& job, MonotonicTime no
     if (!execution.is_finished) return std::nullopt;
     return execution.is_complete ? ForkOutcome::kExecuted : ForkOutcome::kInterrupted;
   }
-  if (!context_.is_accepting_commands()) return std::nullopt;
+  if (!context_.is_accepting_commands) return std::nullopt;
   const std::optional<ForkOutcome> outcome = writer_->run_step(now);
   if (outcome == ForkOutcome::kExecuted) {
     job.dependency.lsn = writer_->get_closing_lsn();

@@ -12,7 +12,7 @@ namespace keelkv::shard {
 class ForkScheduler {
  public:
   // A fragment holds about `fragment_bytes` of effects.
-  ForkScheduler(ForkContext& context, std::size_t fragment_bytes)
+  ForkScheduler(ShardContext& context, std::size_t fragment_bytes)
       : context_(context), fragment_bytes_(fragment_bytes) {}
 
   bool can_start(const ForkKeys& keys) const;
@@ -23,9 +23,7 @@ class ForkScheduler {
   bool is_active() const { return !jobs_.empty() || writer_; }
   // Returns whether a request that had to wait may now succeed.
   bool run_step(MonotonicTime now);
-  bool has_work() const {
-    return writer_ && writer_->has_work() && context_.is_accepting_commands();
-  }
+  bool has_work() const { return writer_ && writer_->has_work() && context_.is_accepting_commands; }
 
   // Returns null unless the last logged record is inside a group.
   const RecordGroup* find_open_group() const {
@@ -45,7 +43,7 @@ class ForkScheduler {
 
   std::optional<ForkOutcome> advance_job(Job& job, MonotonicTime now);
 
-  ForkContext& context_;
+  ShardContext& context_;
   const std::size_t fragment_bytes_;
   std::list<Job> jobs_;
   // This remains until the group's closing record has committed.

@@ -16,16 +16,22 @@ enum class ForkOutcome : std::uint8_t {
   kElementTooLarge,  // One element of the result exceeds store::kMaxEffectsBytes.
 };
 
-// What a write has consumed so far.
+// Holds what a write has consumed so far.
 struct SpaceUsage {
   std::uint64_t built_bytes = 0;  // This is 0 until the execution has finished.
   std::uint64_t logged_bytes = 0;
 };
 
 // Of two decisions, the later one prevails.
-enum class SpaceDecision : std::uint8_t { kGranted, kPending, kOutOfMemory, kOutOfLogSpace };
+enum class SpaceDecision : std::uint8_t {
+  kGranted,
+  kPending,
+  kOutOfMemory,
+  kOutOfLogSpace,
+  kTimedOut
+};
 
-// A request that takes too long for a worker, and so executes on a store::Fork.
+// Represents a request that takes too long for a worker, and so executes on a store::Fork.
 class ForkedRequest {
  public:
   // This may run on any thread.
@@ -55,7 +61,7 @@ class ForkedRequest {
   virtual void finish(ForkOutcome outcome, const Dependency& dependency) = 0;
 };
 
-// The state that a shard and its background tasks share for one ForkedRequest.
+// Represents the state that a shard and its background tasks share for one ForkedRequest.
 struct ForkExecution {
   ForkExecution(store::Database& database, const ForkKeys& keys, std::size_t fragment_bytes,
                 std::shared_ptr<ForkedRequest> forked_request)

@@ -2,21 +2,20 @@
 
 #include "base/injection.h"
 #include "base/threshold.h"
+#include "base/work_monitor.h"
 
 namespace keelkv::shard {
-namespace {
 
-constexpr Threshold kMaxWaitingBytes{"waiting_fragment_bytes", 64 * kMiB, 0, 4 * kKiB};
-
-}  // namespace
-
-void GroupReplayer::Assembly::apply_records(const std::vector<std::string>& records) {
+Status GroupReplayer::Assembly::apply_records(const std::vector<std::string>& records) {
   store::Fragment fragment;
   for (const std::string& record : records) {
-    if (status) status = decode_fragment_record(record, fragment);
-    if (status) status = fork.apply_fragment(fragment);
+    KEELKV_RETURN_IF_ERROR(decode_fragment_record(record, fragment));
+    if (fragment.kind == store::Fragment::Kind::kSection) {
+      announce_allocation(fragment.effects.size());
+    }
+    KEELKV_RETURN_IF_ERROR(fork.apply_fragment(fragment));
   }
-  is_running = false;
+  return {};
 }
 
 Status GroupReplayer::apply_record(store::Database& database, std::string_view record) {
@@ -46,23 +45,33 @@ Status GroupReplayer::apply_record(store::Database& database, std::string_view r
 
 void GroupReplayer::continue_assembly() {
   if (!assembly_ || assembly_->is_running) return;
+  if (!assembly_->status) {
+    assembly_status_ = assembly_->status;
+    group_->set_fork_bytes(0);
+    return discard_assembly();
+  }
   group_->set_fork_bytes(assembly_->fork.get_built_bytes());
   if (waiting_records_.empty()) return;
+  limits_.report_memory();
   assembly_->is_running = true;
   waiting_bytes_ = 0;
-  task_runner_([assembly = assembly_, records = std::exchange(waiting_records_, {})] {
-    assembly->apply_records(records);
+  task_runner_([assembly = assembly_, records = std::exchange(waiting_records_, {}),
+                run_replay = limits_.run_replay] {
+    assembly->status = run_replay([&] { return assembly->apply_records(records); });
+    assembly->is_running = false;
   });
 }
 
 bool GroupReplayer::is_behind() const {
   if (!assembly_) return false;
+  const Threshold max_bytes{"waiting_fragment_bytes", limits_.max_waiting_bytes, 0, 4 * kKiB};
   return is_prepared_ ? assembly_->is_running || waiting_bytes_ > 0
-                      : waiting_bytes_ > kMaxWaitingBytes.get();
+                      : waiting_bytes_ > max_bytes.get();
 }
 
 // `effects` are those that the primary executed together with the commit.
 Status GroupReplayer::commit_group(store::Database& database, std::string_view effects) {
+  KEELKV_RETURN_IF_ERROR(assembly_status_);
   if (assembly_ && is_prepared_ && !is_behind()) {
     KEELKV_RETURN_IF_ERROR(assembly_->status);
     group_->stage_changes(assembly_->fork);
@@ -76,12 +85,17 @@ Status GroupReplayer::commit_group(store::Database& database, std::string_view e
   return database.apply_record(effects);
 }
 
-void GroupReplayer::discard_group() {
+void GroupReplayer::discard_assembly() {
   // The fork may hold the last reference to a large value.
   if (assembly_) task_runner_([assembly = std::move(assembly_)] {});
-  group_.reset();
   waiting_records_.clear();
   waiting_bytes_ = 0;
+}
+
+void GroupReplayer::discard_group() {
+  discard_assembly();
+  group_.reset();
+  assembly_status_ = {};
   is_prepared_ = false;
 }
 

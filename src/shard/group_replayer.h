@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "shard/record_group.h"
+#include "shard/replay_limits.h"
 #include "store/task_runner.h"
 
 namespace keelkv::shard {
@@ -13,8 +14,10 @@ namespace keelkv::shard {
 class GroupReplayer {
  public:
   // By default, apply_record() assembles results itself.
-  explicit GroupReplayer(store::TaskRunner runner = [](store::BackgroundTask task) { task(); })
-      : task_runner_(std::move(runner)) {}
+  explicit GroupReplayer(
+      store::TaskRunner runner = [](store::BackgroundTask task) { task(); },
+      ReplayLimits limits = {})
+      : task_runner_(std::move(runner)), limits_(std::move(limits)) {}
   GroupReplayer(const GroupReplayer&) = delete;
   GroupReplayer& operator=(const GroupReplayer&) = delete;
   ~GroupReplayer() { discard_group(); }
@@ -35,7 +38,7 @@ class GroupReplayer {
  private:
   struct Assembly {
     Assembly(store::Database& database, const ForkKeys& keys) : fork(database, keys.shared) {}
-    void apply_records(const std::vector<std::string>& records);
+    Status apply_records(const std::vector<std::string>& records);
 
     // The other members belong to the task while this is true.
     std::atomic<bool> is_running = false;
@@ -44,10 +47,14 @@ class GroupReplayer {
   };
 
   Status commit_group(store::Database& database, std::string_view effects);
+  void discard_assembly();
 
   store::TaskRunner task_runner_;
+  const ReplayLimits limits_;
   std::unique_ptr<RecordGroup> group_;
-  std::shared_ptr<Assembly> assembly_;  // This is null for an adopted group.
+  std::shared_ptr<Assembly> assembly_;  // This is null for an adopted group, and after a failure.
+  // A failure matters only if the group commits. A result that does not fit usually aborts.
+  Status assembly_status_;
   std::vector<std::string> waiting_records_;
   std::size_t waiting_bytes_ = 0;
   bool is_prepared_ = false;

@@ -27,12 +27,12 @@ Duration estimate_replica_delay(const store::Fork& fork, Duration execution_time
 
 }  // namespace
 
-GroupWriter::GroupWriter(ForkContext& context, const ForkKeys& keys,
+GroupWriter::GroupWriter(ShardContext& context, const ForkKeys& keys,
                          std::shared_ptr<ForkExecution> execution, MonotonicTime now)
     : context_(context),
       execution_(*execution),
-      group_(std::make_unique<RecordGroup>(context.get_database(), keys.locked)),
-      begin_lsn_(context.get_log_session().append(encode_begin_record(keys))),
+      group_(std::make_unique<RecordGroup>(*context.database, keys.locked)),
+      begin_lsn_(context.session->append(encode_begin_record(keys))),
       begin_time_(now),
       encoder_(std::in_place, std::move(execution), context.make_task_runner(TaskLength::kShort)) {
   reach_injection_point("shard_group_begun");
@@ -83,7 +83,7 @@ bool GroupWriter::reserve_space() {
 
 // Returns false if no fragment may be logged now.
 bool GroupWriter::log_next_fragment() {
-  log::LogSession& session = context_.get_log_session();
+  log::LogSession& session = *context_.session;
   while (!uncommitted_fragments_.empty() &&
          uncommitted_fragments_.front().lsn <= session.get_commit_lsn()) {
     reach_injection_point("shard_fragment_committed");
@@ -100,7 +100,7 @@ bool GroupWriter::log_next_fragment() {
 }
 
 ForkOutcome GroupWriter::commit_group() {
-  log::LogSession& session = context_.get_log_session();
+  log::LogSession& session = *context_.session;
   session.append(encode_group_record(RecordType::kGroupPrepare));
   session.seal_entry();
   group_->stage_changes(execution_.fork);
@@ -122,7 +122,7 @@ ForkOutcome GroupWriter::commit_group() {
 }
 
 ForkOutcome GroupWriter::abort_group(ForkOutcome outcome) {
-  closing_lsn_ = context_.get_log_session().append(encode_group_record(RecordType::kGroupAbort));
+  closing_lsn_ = context_.session->append(encode_group_record(RecordType::kGroupAbort));
   group_->set_locked(false);
   has_work_ = false;
   encoder_.reset();

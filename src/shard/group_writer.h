@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "shard/fork_context.h"
 #include "shard/fragment_encoder.h"
+#include "shard/shard_context.h"
 
 namespace keelkv::shard {
 
@@ -13,7 +13,7 @@ namespace keelkv::shard {
 class GroupWriter {
  public:
   // Locks the keys and logs the begin record. The fork was created after the previous record.
-  GroupWriter(ForkContext& context, const ForkKeys& keys, std::shared_ptr<ForkExecution> execution,
+  GroupWriter(ShardContext& context, const ForkKeys& keys, std::shared_ptr<ForkExecution> execution,
               MonotonicTime now);
 
   // Logs a bounded part of the result. Returns the outcome once the closing record, commit or
@@ -42,7 +42,7 @@ class GroupWriter {
   ForkOutcome commit_group();
   ForkOutcome abort_group(ForkOutcome outcome);
 
-  ForkContext& context_;
+  ShardContext& context_;
   ForkExecution& execution_;
   std::unique_ptr<RecordGroup> group_;
   const Lsn begin_lsn_;

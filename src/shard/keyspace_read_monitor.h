@@ -39,7 +39,7 @@ class KeyspaceReadMonitor {
  private:
   std::uint64_t read_count_ = 0;
   std::uint64_t move_id_ = 0;
-  Duration burst_duration_{};  // The total since that move became ready.
+  Duration burst_duration_{};  // This is the total since that move became ready.
   MonotonicTime burst_end_time_ = MonotonicTime::min();
 };
 

@@ -14,8 +14,8 @@ constexpr Duration kMaxMoveMessagePause = 2ms;
 
 void MoveCoordinator::begin_term() {
   if (reach_injection_point("bug_forget_readers_at_failover")) return;
-  source_.begin_term(host_.read_monotonic_clock());
-  target_.begin_term(host_.read_monotonic_clock());
+  source_.begin_term(context_.host.read_monotonic_clock());
+  target_.begin_term(context_.host.read_monotonic_clock());
 }
 
 void MoveCoordinator::end_term() {
@@ -25,40 +25,41 @@ void MoveCoordinator::end_term() {
 
 void MoveCoordinator::start_move(SlotMove move) {
   source_.start_move(std::move(move));
-  host_.schedule_background_work();
+  context_.host.schedule_background_work();
 }
 
 void MoveCoordinator::handle_message(std::string_view bytes) {
   messages_.emplace_back(bytes);
-  host_.schedule_background_work();
+  context_.host.schedule_background_work();
 }
 
 void MoveCoordinator::tick(MonotonicTime now) {
   source_.tick(now);
   target_.tick(now);
-  if (context_.is_accepting_commands() && source_.is_active()) host_.schedule_background_work();
+  if (context_.is_accepting_commands && source_.is_active())
+    context_.host.schedule_background_work();
 }
 
 bool MoveCoordinator::run_step() {
   if (!messages_.empty()) process_next_message();
   if (!source_.is_active()) return false;
-  const bool is_streaming = source_.run_step(host_.read_monotonic_clock());
+  const bool is_streaming = source_.run_step(context_.host.read_monotonic_clock());
   const std::optional<MonotonicTime> poll_time = source_.get_poll_time();
-  if (poll_time && messages_.empty()) host_.schedule_background_work_at(*poll_time);
+  if (poll_time && messages_.empty()) context_.host.schedule_background_work_at(*poll_time);
   return is_streaming;
 }
 
 // Pauses for as long as each message took. An import that used a whole core would leave the
 // target's replicas, which repeat its work beside other shards' primaries, no time to catch up.
 void MoveCoordinator::process_next_message() {
-  if (const MonotonicTime start_time = host_.read_monotonic_clock();
+  if (const MonotonicTime start_time = context_.host.read_monotonic_clock();
       start_time >= next_message_time_) {
     process_message(messages_.front(), start_time);
     messages_.pop_front();
-    const MonotonicTime now = host_.read_monotonic_clock();
+    const MonotonicTime now = context_.host.read_monotonic_clock();
     next_message_time_ = now + std::min(now - start_time, kMaxMoveMessagePause);
   }
-  if (!messages_.empty()) host_.schedule_background_work_at(next_message_time_);
+  if (!messages_.empty()) context_.host.schedule_background_work_at(next_message_time_);
 }
 
 void MoveCoordinator::process_message(std::string_view bytes, MonotonicTime now) {

@@ -5,14 +5,14 @@
 
 #include "shard/move_source.h"
 #include "shard/move_target.h"
-#include "shard/shard_host.h"
 
 namespace keelkv::shard {
 
 // Runs both sides of the slot moves of one shard copy, and paces the messages that they receive.
 class MoveCoordinator {
  public:
-  MoveCoordinator(MoveContext& context, ShardHost& host) : context_(context), host_(host) {}
+  MoveCoordinator(ShardContext& context, AdmissionControl& admission, const ForkCoordinator& forks)
+      : context_(context), source_(context, admission, forks), target_(context, admission) {}
 
   void start_move(SlotMove move);
   void handle_message(std::string_view bytes);
@@ -30,10 +30,9 @@ class MoveCoordinator {
   void process_next_message();
   void process_message(std::string_view bytes, MonotonicTime now);
 
-  MoveContext& context_;
-  ShardHost& host_;
-  MoveSource source_{context_};
-  MoveTarget target_{context_};
+  ShardContext& context_;
+  MoveSource source_;
+  MoveTarget target_;
   // One is processed per background step, so that clients do not wait for a whole window of chunks.
   // The source's window bounds their size.
   std::deque<std::string> messages_;

@@ -48,13 +48,14 @@ bool has_keys(store::Transaction& transaction, const std::vector<SlotRange>& ran
 
 }  // namespace
 
-MoveSource::MoveSource(MoveContext& context) : context_(context) {}
+MoveSource::MoveSource(ShardContext& context, AdmissionControl& admission,
+                       const ForkCoordinator& forks)
+    : context_(context), admission_(admission), forks_(forks) {}
 MoveSource::~MoveSource() = default;
 
 void MoveSource::start_move(SlotMove move) {
-  const SlotState& state = context_.get_slot_ownership().get_state();
-  if (!context_.is_accepting_commands() || move_ ||
-      move.move_id <= state.finished.attempt.move_id) {
+  const SlotState& state = context_.slots.get_state();
+  if (!context_.is_accepting_commands || move_ || move.move_id <= state.finished.attempt.move_id) {
     return;
   }
   if ((make_slot_set(move.slots) & ~make_slot_set(state.owned_slots)).none()) {
@@ -67,17 +68,17 @@ bool MoveSource::is_exporting(Slot slot, MonotonicTime now) const {
 }
 
 void MoveSource::tick(MonotonicTime now) {
-  reads_.record_sample(context_.get_database().get_statistics().keyspace_read_count, now);
+  reads_.record_sample(context_.database->get_statistics().keyspace_read_count, now);
 }
 
 std::string MoveSource::describe_problem(MonotonicTime now) const {
   if (!progress_ || now - progress_->last_advance_time < kProblemTimeout) return {};
   return fmt::format("a slot move has made no progress for over {:.0f} s: {}",
-                     to_seconds(kProblemTimeout), progress_->obstacle);
+                     to_seconds(kProblemTimeout), progress_->stall_reason);
 }
 
 std::optional<MonotonicTime> MoveSource::get_poll_time() const {
-  const bool is_polling = context_.is_accepting_commands() && attempt_ && attempt_->exporter &&
+  const bool is_polling = context_.is_accepting_commands && attempt_ && attempt_->exporter &&
                           attempt_->sent_chunk_count > 0 && attempt_->in_flight_sizes.empty();
   return is_polling ? std::optional(attempt_->next_poll_time) : std::nullopt;
 }
@@ -91,12 +92,13 @@ void MoveSource::end_term() {
 }
 
 bool MoveSource::run_step(MonotonicTime now) {
-  const SlotOwnership& ownership = context_.get_slot_ownership();
-  if (!context_.is_accepting_commands() || ownership.has_uncommitted_state()) return false;
+  const SlotOwnership& ownership = context_.slots;
+  if (!context_.is_accepting_commands || ownership.has_uncommitted_state()) return false;
   const SlotState& state = ownership.get_state();
-  if (!progress_) progress_ = {.last_advance_time = now, .obstacle = "the target does not respond"};
+  if (!progress_)
+    progress_ = {.last_advance_time = now, .stall_reason = "the target does not respond"};
   if (state.frozen) {
-    progress_->obstacle = "its slots stay frozen until the target responds";
+    progress_->stall_reason = "its slots stay frozen until the target responds";
     request_outcome(*state.frozen, now);
     return false;
   }
@@ -112,12 +114,12 @@ bool MoveSource::run_step(MonotonicTime now) {
 }
 
 void MoveSource::start_attempt(MonotonicTime now) {
-  if (context_.has_locked_key_in(make_slot_set(move_->slots))) {
+  if (forks_.has_locked_key_in(make_slot_set(move_->slots))) {
     progress_->last_advance_time = now;
     return;
   }
   attempt_ = Attempt{.id = {move_->move_id, context_.get_epoch(), ++attempt_count_},
-                     .exporter = std::make_unique<store::SlotExporter>(context_.get_database(),
+                     .exporter = std::make_unique<store::SlotExporter>(*context_.database,
                                                                        make_slot_set(move_->slots)),
                      .last_progress_time = now,
                      .next_poll_time = now,
@@ -153,12 +155,12 @@ void MoveSource::abandon_attempt(MonotonicTime now, std::string_view reason) {
   set_writes_paused(false);
   next_attempt_time_ = std::max(now + kAttemptRetryDelay, attempt_->next_code_time);
   attempt_.reset();
-  progress_->obstacle = reason;
+  progress_->stall_reason = reason;
 }
 
 void MoveSource::set_writes_paused(bool is_paused) {
   if (std::exchange(are_writes_paused_, is_paused) == is_paused) return;
-  context_.pause_writes(is_paused ? make_slot_set(move_->slots) : SlotSet());
+  admission_.pause_writes(is_paused ? make_slot_set(move_->slots) : SlotSet());
 }
 
 bool MoveSource::stream_chunks(MonotonicTime now) {
@@ -196,7 +198,7 @@ void MoveSource::send_chunk(std::string_view effects, std::optional<FreezeReques
 
 void MoveSource::export_changed_code(MonotonicTime now) {
   Attempt& attempt = *attempt_;
-  const std::uint64_t digest = context_.get_database().get_metadata_digest();
+  const std::uint64_t digest = context_.database->get_metadata_digest();
   if (std::exchange(attempt.code_digest, digest) == digest) return;
   const Dependency dependency = context_.execute_internal(
       [&](store::Transaction& transaction) {
@@ -207,7 +209,7 @@ void MoveSource::export_changed_code(MonotonicTime now) {
   attempt.next_code_time =
       now + kMinCodeInterval + static_cast<std::int64_t>(attempt.code_bytes) * kCodeIntervalPerByte;
   attempt.is_code_committed = false;
-  context_.run_when_released(dependency, [this, id = attempt.id] {
+  context_.gated_actions.add(dependency, [this, id = attempt.id] {
     if (attempt_ && attempt_->id == id) attempt_->is_code_committed = true;
   });
 }
@@ -249,8 +251,8 @@ void MoveSource::update_flush_counts(const FlushCounts& target_flushes) {
 }
 
 void MoveSource::handle_reply(const ImportReply& reply, MonotonicTime now) {
-  const SlotOwnership& ownership = context_.get_slot_ownership();
-  if (!context_.is_accepting_commands() || ownership.has_uncommitted_state()) return;
+  const SlotOwnership& ownership = context_.slots;
+  if (!context_.is_accepting_commands || ownership.has_uncommitted_state()) return;
   if (const auto& frozen = ownership.get_state().frozen) {
     if (reply.attempt == frozen->attempt && reply.outcome >= ImportOutcome::kOwned) {
       record_outcome(reply.outcome, now);
@@ -288,7 +290,7 @@ void MoveSource::handle_chunks_received(const ImportReply& reply, MonotonicTime 
   const std::size_t remaining_bytes = attempt.in_flight_bytes + exporter.get_pending_bytes();
   if (remaining_bytes > kMaxBytesAtFreeze || !make_freeze_request(now)) return;
   if (!reply.may_freeze) {
-    progress_->obstacle = "the target waits for FLUSHALL or SCRIPT FLUSH to reach this shard";
+    progress_->stall_reason = "the target waits for FLUSHALL or SCRIPT FLUSH to reach this shard";
     return;
   }
   attempt.freeze_deadline = std::min(attempt.freeze_deadline, now + kMaxFreezeDelay);
@@ -304,9 +306,9 @@ void MoveSource::freeze_slots(MonotonicTime now) {
   freeze_time_ = now;
   for (std::string chunk; !(chunk = attempt_->exporter->take_chunk()).empty();) send_chunk(chunk);
   attempt_->exporter.reset();
-  attempt_->digest = context_.get_database().get_digest(make_slot_set(move_->slots));
+  attempt_->digest = context_.database->get_digest(make_slot_set(move_->slots));
 
-  SlotState state = context_.get_slot_ownership().get_state();
+  SlotState state = context_.slots.get_state();
   state.frozen = {attempt_->id, move_->target_shard, move_->slots};
   context_.execute_internal([](store::Transaction&) {}, &state);
   set_writes_paused(false);
@@ -325,8 +327,8 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
                       .digest = attempt_ ? attempt_->digest : 0,
                       .repeated_flushes = progress_->repeated_flushes,
                       .code = attempt_ ? attempt_->unsent_code : std::nullopt,
-                      .expiry_watermark = context_.get_database().get_expiry_watermark()};
-  if (reads_.is_being_read(now) && context_.get_cluster_version() >= ClusterVersion::k2) {
+                      .expiry_watermark = context_.database->get_expiry_watermark()};
+  if (reads_.is_being_read(now) && context_.host.get_cluster_version() >= ClusterVersion::k2) {
     context_.send_message(frozen.peer_shard, ImportFinishDuringRead{std::move(finish)});
   } else {
     context_.send_message(frozen.peer_shard, std::move(finish));
@@ -336,7 +338,7 @@ void MoveSource::request_outcome(const SlotTransfer& frozen, MonotonicTime now) 
 void MoveSource::record_outcome(ImportOutcome outcome, MonotonicTime now) {
   const bool is_owned_by_target = outcome != ImportOutcome::kRefused;
   reach_injection_point(is_owned_by_target ? "move_source_finishing" : "move_source_refused");
-  SlotState state = context_.get_slot_ownership().get_state();
+  SlotState state = context_.slots.get_state();
   const SlotTransfer transfer = *std::exchange(state.frozen, std::nullopt);
   if (is_owned_by_target) {
     state.owned_slots =

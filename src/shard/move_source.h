@@ -1,14 +1,14 @@
-// The side of a slot move that gives the slots away: stream, freeze, learn the outcome, delete.
-// Only the freeze is durable. Any failure before it starts a new attempt; after it, every primary
-// of the shard asks the target for the outcome.
+// This file defines the side of a slot move that gives the slots away: stream, freeze, learn the
+// outcome, delete. Only the freeze is durable. Any failure before it starts a new attempt; after
+// it, every primary of the shard asks the target for the outcome.
 #pragma once
 
 #include <deque>
 #include <memory>
 #include <optional>
 
+#include "shard/admission_control.h"
 #include "shard/keyspace_read_monitor.h"
-#include "shard/move_context.h"
 #include "shard/move_throttle.h"
 
 namespace keelkv::store {
@@ -25,16 +25,16 @@ struct SlotMove {
 
 class MoveSource {
  public:
-  explicit MoveSource(MoveContext& context);
+  MoveSource(ShardContext& context, AdmissionControl& admission, const ForkCoordinator& forks);
   ~MoveSource();
 
-  // Idempotent. Ignored unless this copy is the primary, owns the slots and has not finished a move
-  // with this or a higher id. Forgotten when its term ends.
+  // It is idempotent. It is ignored unless this copy is the primary, owns the slots and has not
+  // finished a move with this or a higher id. It is forgotten when its term ends.
   void start_move(SlotMove move);
 
   // Returns whether there is more to do at once.
   bool run_step(MonotonicTime now);
-  bool is_active() const { return move_ || context_.get_slot_ownership().get_state().frozen; }
+  bool is_active() const { return move_ || context_.slots.get_state().frozen; }
   // Returns whether an attempt to move `slot` is running or is about to start.
   bool is_exporting(Slot slot, MonotonicTime now) const;
   // Returns when run_step() must be called again, if no reply is expected that causes a call.
@@ -53,7 +53,7 @@ class MoveSource {
  private:
   struct Attempt {
     MoveAttempt id;
-    std::unique_ptr<store::SlotExporter> exporter;  // Null once the slots are frozen.
+    std::unique_ptr<store::SlotExporter> exporter;  // It is null once the slots are frozen.
     std::uint64_t sent_chunk_count = 0;
     std::deque<std::size_t> in_flight_sizes;
     std::size_t in_flight_bytes = 0;
@@ -67,17 +67,17 @@ class MoveSource {
     // The target shows code at once, so it is sent only after the source has committed it.
     std::optional<commands::scripting::ExportedCode> unsent_code;
     bool is_code_committed = false;
-    std::optional<std::uint64_t> code_digest;  // The metadata digest at the last export.
+    std::optional<std::uint64_t> code_digest;  // This is the metadata digest at the last export.
     std::size_t code_bytes = 0;
     MonotonicTime next_code_time;
   };
 
-  // What this primary knows about a move from all of its attempts.
+  // Holds what this primary knows about a move from all of its attempts.
   struct Progress {
     MonotonicTime last_advance_time;
     std::uint64_t max_received_bytes = 0;
-    std::string_view obstacle;
-    // When the move was first ready to freeze its slots.
+    std::string_view stall_reason;
+    // At this time, the move was first ready to freeze its slots.
     MonotonicTime ready_time = MonotonicTime::max();
     FlushCounts target_flushes;
     FlushCounts own_flushes;
@@ -98,13 +98,16 @@ class MoveSource {
   void request_outcome(const SlotTransfer& frozen, MonotonicTime now);
   void record_outcome(ImportOutcome outcome, MonotonicTime now);
 
-  MoveContext& context_;
+  ShardContext& context_;
+  AdmissionControl& admission_;
+  const ForkCoordinator& forks_;
   std::optional<SlotMove> move_;
   std::optional<Attempt> attempt_;
   std::optional<Progress> progress_;
   KeyspaceReadMonitor reads_;
   bool are_writes_paused_ = false;
-  std::optional<MonotonicTime> freeze_time_;  // Until the outcome of that freeze has committed.
+  // This is set until the outcome of that freeze has committed.
+  std::optional<MonotonicTime> freeze_time_;
   std::uint64_t attempt_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   MonotonicTime next_outcome_request_time_ = MonotonicTime::min();

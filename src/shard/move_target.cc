@@ -19,7 +19,7 @@ constexpr Duration kMaxKeylessPause = 250ms;
 }  // namespace
 
 void MoveTarget::tick(MonotonicTime now) {
-  reads_.record_sample(context_.get_database().get_statistics().keyspace_read_count, now);
+  reads_.record_sample(context_.database->get_statistics().keyspace_read_count, now);
   if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_) resume_keyless_commands();
 }
 
@@ -30,15 +30,15 @@ void MoveTarget::end_term() {
 }
 
 void MoveTarget::resume_keyless_commands() {
-  if (std::exchange(keyless_pause_deadline_, std::nullopt)) context_.pause_keyless_commands(false);
+  if (std::exchange(keyless_pause_deadline_, std::nullopt))
+    admission_.pause_keyless_commands(false);
 }
 
 void MoveTarget::handle_chunk(const ImportChunk& chunk, MonotonicTime now) {
   const bool is_current = import_ && import_->attempt == chunk.transfer.attempt;
-  if (is_current && chunk.index < import_->chunk_count) return;  // A duplicate.
-  const bool has_log_space =
-      context_.get_log_session().get_status().space_level == SpaceLevel::kAvailable;
-  const bool is_next = context_.is_accepting_commands() && has_log_space &&
+  if (is_current && chunk.index < import_->chunk_count) return;  // The message is a duplicate.
+  const bool has_log_space = context_.session->get_status().space_level == SpaceLevel::kAvailable;
+  const bool is_next = context_.is_accepting_commands && has_log_space &&
                        (is_current ? chunk.index == import_->chunk_count
                                    : chunk.index == 0 && start_import(chunk, now));
   if (!is_next) {
@@ -95,14 +95,14 @@ void MoveTarget::merge_code(const commands::scripting::ExportedCode& code, bool 
 // From here on, commands without keys wait on both shards, so that each sees the same owner.
 bool MoveTarget::grant_freeze(const FreezeRequest& request, MonotonicTime now) {
   tick(now);
-  const bool is_newly_listed = context_.get_slot_ownership().get_owned_slots().none() &&
+  const bool is_newly_listed = context_.slots.get_owned_slots().none() &&
                                now - *first_import_time_ < kMinListedDuration &&
                                !reach_injection_point("bug_take_slots_before_listed");
   const bool is_being_read = reads_.should_delay_move(import_->attempt.move_id, now) &&
                              !reach_injection_point("bug_move_slots_between_counts");
   if (is_newly_listed || is_being_read || is_flush_pending(request.repeated_flushes)) return false;
   keyless_pause_deadline_ = now + kMaxKeylessPause;
-  context_.pause_keyless_commands(true);
+  admission_.pause_keyless_commands(true);
   return true;
 }
 
@@ -125,7 +125,7 @@ bool MoveTarget::is_flush_pending(const FlushCounts& repeated_flushes) {
 
 bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
   const SlotTransfer& transfer = chunk.transfer;
-  const SlotOwnership& ownership = context_.get_slot_ownership();
+  const SlotOwnership& ownership = context_.slots;
   const SlotState& state = ownership.get_state();
   if (ownership.has_uncommitted_state() || transfer.attempt <= state.latest_import ||
       transfer.attempt.move_id <= state.finished.attempt.move_id ||
@@ -142,7 +142,7 @@ bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
 }
 
 Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_importing) {
-  SlotState state = context_.get_slot_ownership().get_state();
+  SlotState state = context_.slots.get_state();
   const std::optional<SlotTransfer> previous =
       std::exchange(state.importing, is_importing ? std::optional(transfer) : std::nullopt);
   state.latest_import = transfer.attempt;
@@ -157,8 +157,8 @@ Dependency MoveTarget::supersede_import(const SlotTransfer& transfer, bool is_im
 
 void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_read,
                                MonotonicTime now) {
-  const SlotOwnership& ownership = context_.get_slot_ownership();
-  if (!context_.is_accepting_commands() || ownership.has_uncommitted_state() ||
+  const SlotOwnership& ownership = context_.slots;
+  if (!context_.is_accepting_commands || ownership.has_uncommitted_state() ||
       reach_injection_point("move_target_ignores_finish")) {
     return;
   }
@@ -167,7 +167,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
   const bool is_importing = state.importing && state.importing->attempt == transfer.attempt;
   tick(now);
   const ImportOutcome owned_outcome =
-      reads_.is_being_read(now) && context_.get_cluster_version() >= ClusterVersion::k2
+      reads_.is_being_read(now) && context_.host.get_cluster_version() >= ClusterVersion::k2
           ? ImportOutcome::kOwnedDuringRead
           : ImportOutcome::kOwned;
 
@@ -177,7 +177,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
     send_reply({}, transfer, ImportOutcome::kRefused);
   } else if (import_ && import_->attempt == transfer.attempt &&
              import_->chunk_count == finish.chunk_count &&
-             context_.get_database().get_digest(make_slot_set(transfer.slots)) == finish.digest &&
+             context_.database->get_digest(make_slot_set(transfer.slots)) == finish.digest &&
              !is_flush_pending(finish.repeated_flushes)) {
     send_reply(take_ownership(finish, is_source_being_read), transfer, owned_outcome);
   } else {
@@ -189,7 +189,7 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
 
 Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source_being_read) {
   reach_injection_point("move_target_taking_ownership");
-  SlotState state = context_.get_slot_ownership().get_state();
+  SlotState state = context_.slots.get_state();
   state.owned_slots =
       make_slot_ranges(make_slot_set(state.owned_slots) | make_slot_set(finish.transfer.slots));
   state.importing.reset();
@@ -205,7 +205,7 @@ Dependency MoveTarget::take_ownership(const ImportFinish& finish, bool is_source
         if (is_source_being_read) {
           commands::count_shard_event(transaction, commands::ShardEvent::kSlotChangeDuringRead);
         }
-        if (finish.expiry_watermark > context_.get_database().get_expiry_watermark()) {
+        if (finish.expiry_watermark > context_.database->get_expiry_watermark()) {
           store::KeyExpirer(transaction).set_expiry_watermark(finish.expiry_watermark);
         }
       },
@@ -216,7 +216,7 @@ void MoveTarget::send_reply(const Dependency& dependency, const SlotTransfer& tr
                             ImportOutcome outcome, FlushCounts flushes, bool may_freeze) {
   const ImportReply reply{transfer.attempt, outcome, import_ ? import_->chunk_count : 0, flushes,
                           may_freeze};
-  context_.run_when_released(dependency, [this, source = transfer.peer_shard, reply] {
+  context_.gated_actions.add(dependency, [this, source = transfer.peer_shard, reply] {
     if (reply.outcome == ImportOutcome::kOwned ||
         reply.outcome == ImportOutcome::kOwnedDuringRead) {
       reach_injection_point("move_target_owned");

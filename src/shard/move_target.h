@@ -4,14 +4,15 @@
 
 #include <optional>
 
+#include "shard/admission_control.h"
 #include "shard/keyspace_read_monitor.h"
-#include "shard/move_context.h"
 
 namespace keelkv::shard {
 
 class MoveTarget {
  public:
-  explicit MoveTarget(MoveContext& context) : context_(context) {}
+  MoveTarget(ShardContext& context, AdmissionControl& admission)
+      : context_(context), admission_(admission) {}
 
   void handle_chunk(const ImportChunk& chunk, MonotonicTime now);
   void handle_finish(const ImportFinish& finish, bool is_source_being_read, MonotonicTime now);
@@ -37,9 +38,10 @@ class MoveTarget {
   void send_reply(const Dependency& dependency, const SlotTransfer& transfer, ImportOutcome outcome,
                   FlushCounts flushes = {}, bool may_freeze = false);
 
-  MoveContext& context_;
-  std::optional<Import> import_;                    // Started in this term, with no chunk missing.
-  std::optional<MonotonicTime> first_import_time_;  // In this term.
+  ShardContext& context_;
+  AdmissionControl& admission_;
+  std::optional<Import> import_;  // The import started in this term, and no chunk is missing.
+  std::optional<MonotonicTime> first_import_time_;  // Each term resets this.
   std::optional<MonotonicTime> keyless_pause_deadline_;
   KeyspaceReadMonitor reads_;
 };

@@ -50,7 +50,7 @@ inline std::string_view strip_forwarding_data(std::string_view record) {
   return get_record_type(record) == RecordType::kFence ? std::string_view() : record;
 }
 
-// The primary's side of one forwarded client.
+// Represents the primary's side of one forwarded client.
 class ReceiptSource {
  public:
   virtual ~ReceiptSource() = default;
@@ -59,8 +59,8 @@ class ReceiptSource {
   virtual void write_receipt(std::string_view reply, std::string& output) = 0;
 };
 
-// A gateway's view of its copy's log. These calls come from the log client, so they may read the
-// database but never change it.
+// Represents a gateway's view of its copy's log. These calls come from the log client, so they may
+// read the database but never change it.
 class ReceiptListener {
  public:
   struct Context {
@@ -74,6 +74,10 @@ class ReceiptListener {
 
   // A committed record with `receipt` is about to be applied. A primary does not apply its own.
   virtual void handle_receipt(const Receipt& receipt, const Context& context) = 0;
+  // While this is true, records are applied one at a time, and handle_record_end() follows each
+  // that has a receipt.
+  virtual bool needs_record_ends() const = 0;
+  virtual void handle_record_end() = 0;
   virtual void handle_fence() = 0;
   // The copy continues from a snapshot, and may have skipped receipts.
   virtual void handle_log_gap() = 0;

@@ -32,7 +32,8 @@ Result<ForkKeys> decode_begin_record(std::string_view record);
 std::string encode_fragment_record(const store::Fragment& fragment);
 Status decode_fragment_record(std::string_view record, store::Fragment& fragment);
 
-// What an open record group holds in a database: its locks, and its result once that is complete.
+// Describes what an open record group holds in a database: its locks, and its result once that is
+// complete.
 class RecordGroup {
  public:
   // Locks the keys. `database` must outlive the group.

@@ -5,8 +5,9 @@
 
 namespace keelkv::shard {
 
-// The first byte of a log record, except for kEffects. Effects have no tag, but the two low bits of
-// their first byte are never both zero. docs/contributors/formats/records.md specifies the records.
+// Represents the first byte of a log record, except for kEffects. Effects have no tag, but the two
+// low bits of their first byte are never both zero. docs/contributors/formats/records.md specifies
+// the records.
 enum class RecordType : std::uint8_t {
   kDigest = 0x00,
   kEffects = 0x01,

@@ -3,15 +3,15 @@
 #include <span>
 #include <utility>
 
+#include "base/buffer_retention.h"
 #include "base/injection.h"
 #include "store/types/memory.h"
 
 namespace keelkv::shard {
 namespace {
 
-// Above these capacities, an emptied gate frees its memory.
-constexpr std::size_t kMaxRetainedBytes = 32 * kKiB;
-constexpr std::size_t kMaxRetainedMarks = 512;
+// At most this many bytes of replies wait for a later reply of their batch.
+constexpr std::size_t kMaxCoalescedBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -71,8 +71,27 @@ void ReplyGate::release_replies(std::string& output) {
   clear();
 }
 
+const ReplyGate::Mark* ReplyGate::find_unofferable_mark(MonotonicTime now) const {
+  const std::span<const Mark> marks = std::span(marks_).subspan(first_mark_index_);
+  for (const Mark& mark : marks) {
+    if (mark.stamp.time != marks[0].stamp.time || mark.begin - released_bytes_ > kMaxCoalescedBytes)
+      break;
+    if (mark.dependency.lsn > tracker_->get_offerable_lsn() &&
+        mark.dependency.term_id == tracker_->get_active_term_id() &&
+        tracker_->get_reply_status(mark.dependency, mark.stamp, now) == ReplyStatus::kPending) {
+      return &mark;
+    }
+  }
+  return nullptr;
+}
+
 void ReplyGate::release_replies(Consumer& consumer, bool may_offer) {
   const MonotonicTime now = get_held_reply_count() > 0 ? stamp_new_replies() : MonotonicTime();
+  // An offer takes only one sync. The replies of a batch wait for it together, and then share one
+  // frame and one send to the client.
+  if (const Mark* mark = may_offer ? find_unofferable_mark(now) : nullptr) {
+    return tracker_->wait_for_offer(reply_waiter_, mark->dependency, mark->stamp);
+  }
   for (; first_mark_index_ < marks_.size(); ++first_mark_index_) {
     const Mark& mark = marks_[first_mark_index_];
     pass_ungated_bytes(mark.begin, consumer);
@@ -117,20 +136,30 @@ inline void ReplyGate::pass_ungated_bytes(std::size_t end, Consumer& consumer) {
 inline void ReplyGate::pass_reply(const Mark& mark, Lsn uncommitted_lsn, Consumer& consumer) {
   released_bytes_ = mark.end;
   if (mark.begin == mark.end) return;
-  consumer.consume_reply({buffer_.data() + mark.begin, mark.end - mark.begin}, uncommitted_lsn);
+  const bool is_last = &mark == &marks_.back() && mark.end == buffer_.size();
+  consumer.consume_reply({buffer_.data() + mark.begin, mark.end - mark.begin}, uncommitted_lsn,
+                         is_last ? &buffer_ : nullptr);
+}
+
+void ReplyGate::free_if_empty() {
+  if (!buffer_.empty() || !marks_.empty()) return;
+  buffer_.shrink_to_fit();
+  marks_.shrink_to_fit();
 }
 
 void ReplyGate::clear() {
   buffer_.clear();
   marks_.clear();
-  if (buffer_.capacity() > kMaxRetainedBytes) buffer_.shrink_to_fit();
-  if (marks_.capacity() > kMaxRetainedMarks) marks_.shrink_to_fit();
+  const std::size_t retained_bytes = get_retained_buffer_bytes();
+  if (buffer_.capacity() > retained_bytes) buffer_.shrink_to_fit();
+  if (marks_.capacity() * sizeof(Mark) > retained_bytes) marks_.shrink_to_fit();
   released_bytes_ = first_mark_index_ = first_unstamped_mark_index_ = max_dependency_lsn_ = 0;
 }
 
 void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string& output) {
   released_bytes_ = mark.end;
-  if (mark.begin == mark.end) return;  // CLIENT REPLY OFF, or a command that blocked.
+  // The client has sent CLIENT REPLY OFF, or the command has blocked.
+  if (mark.begin == mark.end) return;
   // The record of a read only deletes an expired key, so the read can be sent again.
   if (status == ReplyStatus::kUncertain && mark.is_write) {
     reach_injection_point("shard_reply_uncertain");

@@ -47,7 +47,9 @@ class ReplyGate {
     virtual ~Consumer() = default;
 
     // Unless `uncommitted_lsn` is 0, no client may see `reply` before that record is durable.
-    virtual void consume_reply(std::string_view reply, Lsn uncommitted_lsn) = 0;
+    // `storage` is null, or ends with `reply` and may be emptied to avoid a copy.
+    virtual void consume_reply(std::string_view reply, Lsn uncommitted_lsn,
+                               std::string* storage) = 0;
     // `replies` were written outside Shard::execute(), or replace a reply that has failed.
     virtual void consume_ungated_replies(std::string_view replies) = 0;
     // Returns whether it can now take a reply that depends on the uncommitted record `lsn`.
@@ -58,9 +60,12 @@ class ReplyGate {
 
   std::string& get_buffer() { return buffer_; }
   TimeWait& get_time_wait() { return time_wait_; }
+  bool is_waiting_for_backlog() const { return backlog_wait_.ticket != 0; }
+  void end_backlog_wait() { backlog_wait_.ticket = 0; }
   std::size_t get_held_bytes() const { return buffer_.size() - released_bytes_; }
   std::size_t get_held_reply_count() const { return marks_.size() - first_mark_index_; }
   bool is_empty() const { return get_held_bytes() == 0 && get_held_reply_count() == 0; }
+  void free_if_empty();
 
   // Declares that all requests so far arrived in `round` or before. Their confirmation can then be
   // sent before they execute. An owner that calls this once must call it for every arrival.
@@ -85,9 +90,11 @@ class ReplyGate {
   void release_final_replies(Consumer& consumer);
 
  private:
-  friend class Shard;
+  friend class AdmissionControl;
+  friend class CommandRunner;
+  friend class SlowCommandRunner;
 
-  // One gated reply, at [begin, end) of the buffer.
+  // Represents one gated reply, at [begin, end) of the buffer.
   struct Mark {
     std::size_t begin = 0;
     std::size_t end = 0;
@@ -110,7 +117,7 @@ class ReplyGate {
     if (tracker_ != tracker) [[unlikely]] {
       tracker_ = tracker;
     }
-    // By field, because copying a temporary would stall on its narrower stores.
+    // This assigns by field, because copying a temporary would stall on its narrower stores.
     Mark& mark = marks_.emplace_back();
     mark.begin = begin;
     mark.end = buffer_.size();
@@ -122,19 +129,21 @@ class ReplyGate {
     max_dependency_lsn_ = std::max(max_dependency_lsn_, dependency.lsn);
   }
 
-  // Whether a held reply comes from before `tracker`'s active term. Such a reply can still be
-  // released, and a command executed now might see an older state than it shows.
+  // Returns whether a held reply comes from before `tracker`'s active term. Such a reply can still
+  // be released, and a command executed now might see an older state than it shows.
   bool holds_reply_of_ended_term(const CommitTracker& tracker) const {
     return get_held_reply_count() > 0 &&
            (tracker_.get() != &tracker ||
             marks_.back().dependency.term_id != tracker.get_active_term_id());
   }
 
-  // Whether a held reply shows uncommitted state, which later reads must then see too.
+  // Returns whether a held reply shows uncommitted state, which later reads must then see too.
   bool holds_uncommitted_reply() const;
 
   // Stamps the replies that were added since the last call, and returns the current time.
   MonotonicTime stamp_new_replies();
+  // Returns the first reply of the oldest batch whose record cannot be offered yet, or null.
+  const Mark* find_unofferable_mark(MonotonicTime now) const;
   void replace_reply(const Mark& mark, ReplyStatus status, std::string& output);
   void move_bytes(std::size_t end, std::string& output);
   void pass_ungated_bytes(std::size_t end, Consumer& consumer);
@@ -148,7 +157,7 @@ class ReplyGate {
   std::size_t first_mark_index_ = 0;
   std::size_t first_unstamped_mark_index_ = 0;
   ReadRound arrival_round_ = std::numeric_limits<ReadRound>::max();
-  Lsn max_dependency_lsn_ = 0;  // Of the held replies.
+  Lsn max_dependency_lsn_ = 0;  // This is the maximum over the held replies.
   std::shared_ptr<CommitTracker> tracker_;
   ReceiptSource* receipt_source_ = nullptr;
   OwnerWaiter reply_waiter_;

@@ -5,9 +5,14 @@
 
 #include "base/cluster_version.h"
 #include "shard/commit_tracker.h"
-#include "shard/fork_context.h"
+#include "shard/replay_limits.h"
+#include "store/database.h"
+#include "store/task_runner.h"
 
 namespace keelkv::shard {
+
+// Short tasks never wait behind long ones, and no other task waits behind a long read.
+enum class TaskLength : std::uint8_t { kShort, kLong, kLongRead };
 
 // The callback rule of docs/contributors/architecture.md applies: a callback only reads state and
 // queues work.
@@ -28,7 +33,7 @@ class ShardHost {
 
   // Call run_background_step() soon, between I/O, until it returns false.
   virtual void schedule_background_work() = 0;
-  // The same, but at `time`. Replaces the time of the previous call.
+  // Call it at `time` instead. Replaces the time of the previous call.
   virtual void schedule_background_work_at(MonotonicTime time) = 0;
 
   // A background transaction has deleted expired keys. Events about them have `dependency`.
@@ -48,6 +53,11 @@ class ShardHost {
     task();
     schedule_background_work();
   }
+
+  virtual ReplayLimits get_replay_limits() { return {}; }
+  // The record at `lsn` does not fit into memory. Keep the copy unloaded until it can be rebuilt
+  // from a snapshot that includes the record.
+  virtual void handle_memory_overflow(Lsn /*lsn*/) {}
 
   // Takes a database that may be large, to destroy it on another thread.
   virtual void dispose_database(std::unique_ptr<store::Database> database) = 0;

@@ -12,7 +12,7 @@
 
 namespace keelkv::shard {
 
-// How often the target has executed FLUSHALL and SCRIPT FLUSH.
+// Describes how often the target has executed FLUSHALL and SCRIPT FLUSH.
 struct FlushCounts {
   std::uint64_t key_flush_count = 0;
   std::uint64_t script_flush_count = 0;
@@ -29,7 +29,7 @@ inline constexpr FlushKind kFlushKinds[] = {
 
 // Asks the target whether the source may freeze the slots.
 struct FreezeRequest {
-  // The flushes of the target after which the source has executed one of the same kind.
+  // These are the flushes of the target after which the source has executed one of the same kind.
   FlushCounts repeated_flushes;
 };
 
@@ -50,7 +50,7 @@ struct ImportFinish {
   std::uint64_t chunk_count = 0;
   std::uint64_t digest = 0;
   FlushCounts repeated_flushes;
-  // Set if the code has changed since the last chunk that had it.
+  // It is set if the code has changed since the last chunk that had it.
   std::optional<commands::scripting::ExportedCode> code;
   // The source may have hidden keys of the slots below this.
   UnixMilliseconds expiry_watermark = 0;
@@ -65,8 +65,8 @@ struct ImportFinishDuringRead {
 enum class ImportOutcome : std::uint8_t {
   kReceived,     // The first `chunk_count` chunks are committed.
   kInterrupted,  // The target cannot continue this attempt. Says nothing about ownership.
-  kOwned,        // Committed.
-  kRefused,      // Committed: the target will never own the slots through this attempt.
+  kOwned,        // The target has committed its ownership.
+  kRefused,      // The target has committed that it will never own the slots through this attempt.
   // Replaces kOwned while a reader of the target may be about to read the source. Requires cluster
   // version 2.
   kOwnedDuringRead,

@@ -18,6 +18,13 @@ std::optional<ShardId> SlotOwnership::find_new_owner(Slot slot) const {
   return was_moved && !is_owned(slot) ? std::optional(state_.finished.peer_shard) : std::nullopt;
 }
 
+std::optional<ShardId> SlotOwnership::find_last_recipient(Slot slot) const {
+  for (const auto& [shard_id, slots] : transferred_slots_) {
+    if (slots[slot]) return shard_id;
+  }
+  return std::nullopt;
+}
+
 bool SlotOwnership::load(store::Transaction& transaction) {
   const std::string_view stored_state = transaction.open_metadata(kSlotStateName).get_string();
   if (stored_state == encoded_state_ && !has_uncommitted_state()) return false;
@@ -48,6 +55,9 @@ void SlotOwnership::adopt(std::string encoded_state) {
                                   : decode<SlotState>(encoded_state_).value();
   served_slots_ = owned_slots_ = make_slot_set(state_.owned_slots);
   stop_serving(state_.frozen);
+  transferred_slots_[state_.finished.peer_shard] |= make_slot_set(state_.finished.slots);
+  for (auto& [shard_id, slots] : transferred_slots_) slots &= ~owned_slots_;
+  std::erase_if(transferred_slots_, [](const auto& entry) { return entry.second.none(); });
 }
 
 void SlotOwnership::stop_serving(const std::optional<SlotTransfer>& frozen) {

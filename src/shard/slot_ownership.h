@@ -1,8 +1,9 @@
-// Which slots a shard serves. The state is a metadata entry of the shard's own database, so it is
-// logged, replicated, undone and snapshotted like any key. docs/operators/resharding.md has the
-// protocol.
+// Describes which slots a shard serves. The state is a metadata entry of the shard's own database,
+// so it is logged, replicated, undone and snapshotted like any key. docs/operators/resharding.md
+// has the protocol.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,7 +14,7 @@
 
 namespace keelkv::shard {
 
-// The metadata entry. Its suffix is the version of the encoding of SlotState.
+// This is the metadata entry. Its suffix is the version of the encoding of SlotState.
 inline constexpr std::string_view kSlotStateName = "slots:1";
 
 // Increases across the whole cluster.
@@ -36,13 +37,13 @@ struct SlotTransfer {
 
 struct SlotState {
   std::vector<SlotRange> owned_slots;
-  // Owned but not served, until the target has committed either ownership or its refusal.
+  // It is owned but not served, until the target has committed either ownership or its refusal.
   std::optional<SlotTransfer> frozen;
-  // Not owned, and being filled by a source.
+  // A source is filling these slots, which the shard does not own yet.
   std::optional<SlotTransfer> importing;
-  // The latest attempt that this shard, as the target, has started or refused.
+  // This is the latest attempt that this shard, as the target, has started or refused.
   MoveAttempt latest_import;
-  // The latest move that changed this shard's slots, as source or target.
+  // This is the latest move that changed this shard's slots, as source or target.
   SlotTransfer finished;
 };
 
@@ -71,6 +72,8 @@ class SlotOwnership {
 
   // Returns the shard that took `slot` in this shard's latest move, which the map may not show yet.
   std::optional<ShardId> find_new_owner(Slot slot) const;
+  // Returns the shard that took `slot` in any move that this copy has seen. It may have moved on.
+  std::optional<ShardId> find_last_recipient(Slot slot) const;
 
   // Reads the state from a database without uncommitted writes. Returns whether it changed.
   bool load(store::Transaction& transaction);
@@ -88,12 +91,13 @@ class SlotOwnership {
   void stop_serving(const std::optional<SlotTransfer>& frozen);
 
   const std::vector<SlotRange> initial_slots_;
-  std::string encoded_state_;  // Empty until the first move.
+  std::string encoded_state_;  // It is empty until the first move.
   SlotState state_;
   SlotSet owned_slots_;
   SlotSet served_slots_;
   SlotSet paused_slots_;
   SlotSet writable_slots_;
+  std::map<ShardId, SlotSet> transferred_slots_;  // The key is the last recipient of those slots.
   bool is_changing_ = false;
   bool is_keyless_paused_ = false;
   std::string uncommitted_state_;

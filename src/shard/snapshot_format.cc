@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/injection.h"
+#include "base/parallel.h"
 
 namespace keelkv::shard {
 namespace {
@@ -18,6 +19,9 @@ constexpr std::uint64_t kFormatVersion = 1;
 constexpr int kCompressionLevel = 1;
 // Smaller snapshots get fewer threads.
 constexpr std::uint64_t kMinBytesPerThread = 1 * kMiB;
+// Each read in flight has a connection of its own, which takes about 1 MiB of memory.
+constexpr std::size_t kMaxReadsInFlight = 32;
+constexpr std::uint64_t kMinBytesPerReadInFlight = 32 * kMiB;
 
 struct Partition {
   std::vector<std::size_t> section_indexes;
@@ -55,6 +59,8 @@ class ParallelLoader {
   Status load(store::Database& database, std::size_t thread_count) {
     thread_count =
         std::min({thread_count, partitions_.size(), total_bytes_ / kMinBytesPerThread + 1});
+    reads_per_thread_ = std::min(kMaxReadsInFlight, total_bytes_ / kMinBytesPerReadInFlight) /
+                        std::max<std::size_t>(thread_count, 1);
     std::vector<store::Database> parts(thread_count);
     std::vector<std::future<Status>> results;
     results.reserve(parts.size());
@@ -73,9 +79,12 @@ class ParallelLoader {
     std::string effects;
     for (std::size_t partition_index = 0;
          (partition_index = next_partition_index_++) < partitions_.size();) {
-      for (const std::size_t section_index : partitions_[partition_index].section_indexes) {
+      const std::vector<std::size_t>& indexes = partitions_[partition_index].section_indexes;
+      ReadAhead reads(indexes.size(), reads_per_thread_,
+                      [&](std::size_t index) { return download_.read_section(indexes[index]); });
+      for (std::size_t count = indexes.size(); count > 0; --count) {
         if (has_failed_ || stop_token_.stop_requested()) return {};
-        if (Status status = load_section(section_index, effects, database); !status) {
+        if (Status status = load_next_section(reads, effects, database); !status) {
           has_failed_ = true;
           return status;
         }
@@ -84,8 +93,8 @@ class ParallelLoader {
     return {};
   }
 
-  Status load_section(std::size_t section_index, std::string& effects, store::Database& database) {
-    KEELKV_ASSIGN_OR_RETURN(const std::string section, download_.read_section(section_index));
+  Status load_next_section(ReadAhead& reads, std::string& effects, store::Database& database) {
+    KEELKV_ASSIGN_OR_RETURN(const std::string section, reads.take_next());
     KEELKV_RETURN_IF_ERROR(decompress_section(section, effects));
     if (filter_) {
       KEELKV_ASSIGN_OR_RETURN(effects, filter_(effects));
@@ -102,6 +111,7 @@ class ParallelLoader {
   std::atomic<std::uint32_t>& percent_;
   const std::stop_token stop_token_;
   std::uint64_t total_bytes_ = 0;
+  std::size_t reads_per_thread_ = 0;
   std::atomic<std::uint64_t> loaded_bytes_ = 0;
   std::atomic<std::size_t> next_partition_index_ = 0;
   std::atomic<bool> has_failed_ = false;

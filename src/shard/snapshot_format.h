@@ -1,5 +1,6 @@
-// The bytes that a data node stores in a log::SnapshotIndex and its sections, and the parallel
-// loader. docs/contributors/formats/snapshot.md specifies them. A section's tag is its partition.
+// This file defines the bytes that a data node stores in a log::SnapshotIndex and its sections, and
+// the parallel loader. docs/contributors/formats/snapshot.md specifies them. A section's tag is its
+// partition.
 #pragma once
 
 #include <atomic>

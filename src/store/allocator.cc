@@ -27,7 +27,9 @@ Entry* Allocator::create_compressed_entry(std::string_view name, const Compresse
       allocate(Entry::compute_size(name, bytes, deadline)), name, value.type, bytes, deadline);
   ++compression_totals_.entry_count;
   compression_totals_.memory_bytes += get_entry_memory_bytes(*entry);
-  compression_totals_.logical_bytes += payload.get_logical_bytes();
+  const auto header = BlockHeader::from_entry(*entry);
+  compression_totals_.logical_bytes += header.logical_bytes;
+  compression_totals_.uncompressed_bytes += header.uncompressed_bytes;
   return entry;
 }
 
@@ -35,7 +37,9 @@ void Allocator::forget_compressed_entry(const Entry& entry) {
   const auto payload = CompressedPayload::parse(entry);
   --compression_totals_.entry_count;
   compression_totals_.memory_bytes -= get_entry_memory_bytes(entry);
-  compression_totals_.logical_bytes -= payload.get_logical_bytes();
+  const auto header = BlockHeader::from_entry(entry);
+  compression_totals_.logical_bytes -= header.logical_bytes;
+  compression_totals_.uncompressed_bytes -= header.uncompressed_bytes;
   if (payload.dictionary != nullptr) intrusive_ptr_release(payload.dictionary);
   if (payload.tail.empty()) return;
   memory_bytes_ -= payload.get_tail_memory_bytes();
@@ -69,6 +73,7 @@ void Allocator::adopt_all(Allocator& other) {
   compression_totals_.entry_count += totals.entry_count;
   compression_totals_.memory_bytes += totals.memory_bytes;
   compression_totals_.logical_bytes += totals.logical_bytes;
+  compression_totals_.uncompressed_bytes += totals.uncompressed_bytes;
 }
 
 void Allocator::release(Value& value) {

@@ -23,6 +23,7 @@ class Allocator {
     std::size_t entry_count = 0;
     std::size_t memory_bytes = 0;
     std::size_t logical_bytes = 0;
+    std::size_t uncompressed_bytes = 0;
   };
 
   Allocator() = default;
@@ -86,8 +87,9 @@ class Allocator {
     return entry.is_inline() && !entry.is_compressed() && size <= kMaxRecycledEntryBytes ? size : 0;
   }
 
-  // Like release(), for an overwritten entry, but keeps the memory for the next entry of that size.
-  // A commit frees thousands of scattered entries at once, which overflows jemalloc's thread cache.
+  // Works like release(), for an overwritten entry, but keeps the memory for the next entry of that
+  // size. A commit frees thousands of scattered entries at once, which overflows jemalloc's thread
+  // cache.
   void recycle(Entry* entry, std::size_t size) {
     if (free_list_bytes_ >= kMaxFreeListBytes) return release(entry);
     memory_bytes_ -= size;
@@ -153,7 +155,7 @@ class Allocator {
 
   std::size_t memory_bytes_ = 0;
   std::size_t free_list_bytes_ = 0;
-  // Indexed by size / kFreeListStepBytes. Index 0 is the 8-byte class.
+  // It is indexed by size / kFreeListStepBytes. Index 0 is the 8-byte class.
   std::array<std::vector<char*>, kMaxRecycledEntryBytes / kFreeListStepBytes + 1> free_lists_;
   CompressionTotals compression_totals_;
   std::deque<PendingValue> values_;

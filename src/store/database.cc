@@ -41,6 +41,7 @@ void Database::roll_back_to(Lsn lsn) {
 }
 
 Status Database::apply_record(std::string_view effects) {
+  reset_replay_work();
   KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, nullptr));
   state_->key_compressor.assist_after_writes();
   return {};
@@ -62,6 +63,9 @@ Status Database::apply_records(std::span<const std::string_view> records,
         slow_records->emplace_back(effects);
       } else {
         KEELKV_RETURN_IF_ERROR(EffectApplier(transaction_).replay_record(effects, slow_records));
+        if (state_->key_expander.has_expansions()) [[unlikely]] {
+          state_->key_compressor.assist_after_writes();
+        }
       }
     }
     state_->key_compressor.assist_after_writes();
@@ -102,6 +106,10 @@ Status Database::finish_loading() {
 }
 
 KeyCompressor& Database::get_compressor() { return state_->key_compressor; }
+
+bool Database::is_expansion_backlog_full(bool is_pipelined) {
+  return state_->key_expander.is_backlog_full(is_pipelined);
+}
 
 void Database::prefetch(std::span<const KeyLookup> lookups) const {
   KeyPrefetcher& prefetcher = get_key_prefetcher();
@@ -161,6 +169,8 @@ DatabaseStatistics Database::get_statistics() const {
           .compressed_key_count = compression.entry_count,
           .compressed_bytes = compression.memory_bytes,
           .compressed_logical_bytes = compression.logical_bytes,
+          .saved_bytes = compression.uncompressed_bytes -
+                         std::min(compression.memory_bytes, compression.uncompressed_bytes),
           .decompression_count = state_->key_expander.get_total_expansion_count(),
           .keyspace_read_count = state_->keyspace_read_count};
 }

@@ -26,9 +26,9 @@ class KeyObserver {
 
   // May be called several times for one command.
   virtual void on_key_changed(std::string_view name) = 0;
-  // After delete_all_keys() or delete_slots().
+  // This is called after delete_all_keys() or delete_slots().
   virtual void on_all_keys_changed() = 0;
-  // Only on a primary, after on_key_changed().
+  // This is called only on a primary, after on_key_changed().
   virtual void on_key_created(std::string_view /*name*/) {}
   virtual void on_key_expired(std::string_view name) = 0;
   virtual void on_hash_fields_expired(std::string_view name, bool is_key_deleted) = 0;
@@ -38,7 +38,7 @@ class KeyObserver {
 struct DatabaseStatistics {
   std::uint64_t key_count = 0;
   std::uint64_t key_with_deadline_count = 0;
-  // Hashes in which at least one field has a deadline.
+  // These are hashes in which at least one field has a deadline.
   std::uint64_t key_with_field_deadline_count = 0;
   std::uint64_t token_count = 0;
   std::uint64_t token_bytes = 0;
@@ -49,14 +49,15 @@ struct DatabaseStatistics {
   std::uint64_t compressed_key_count = 0;
   std::uint64_t compressed_bytes = 0;
   std::uint64_t compressed_logical_bytes = 0;
+  std::uint64_t saved_bytes = 0;  // They would take this much more memory without compression.
   std::uint64_t decompression_count = 0;
   // Increases whenever a transaction counts or scans the keys.
   std::uint64_t keyspace_read_count = 0;
 };
 
-// The data of one shard copy. Performs no I/O and reads no clock. Not thread-safe, but it can be
-// built on one thread and then used on another. Only one transaction is open at a time, and the
-// methods that change state require that none is.
+// Represents the data of one shard copy. Performs no I/O and reads no clock. Not thread-safe, but
+// it can be built on one thread and then used on another. Only one transaction is open at a time,
+// and the methods that change state require that none is.
 class Database {
  public:
   Database();
@@ -88,10 +89,12 @@ class Database {
   // After an error the state is undefined and the copy must be rebuilt.
   Status apply_record(std::string_view effects);
   // This is faster, because it prefetches the keys. With `slow_records`, it stops inside a record
-  // that takes more than a few milliseconds, and appends the rest of it and all later records
-  // there. Nothing may read the database until those have been applied too.
+  // once that, or the large values since reset_replay_work(), have taken a few milliseconds. It
+  // appends the rest of the record and all later records there. Nothing may read the database until
+  // those have been applied too.
   Status apply_records(std::span<const std::string_view> records,
                        std::vector<std::string>* slow_records = nullptr);
+  void reset_replay_work() { transaction_.replay_work_ = 0; }
 
   // Applies one section of a SnapshotWriter. The sections of a partition must be loaded in order.
   Status load_snapshot_section(std::string_view effects);
@@ -102,9 +105,11 @@ class Database {
   Status finish_loading();
 
   KeyCompressor& get_compressor();
+  // See KeyExpander::is_backlog_full().
+  bool is_expansion_backlog_full(bool is_pipelined);
 
-  // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed.
-  // Best with 8 to 32 lookups.
+  // Starts loading the table cells, entries and sorted-set leaves that are about to be accessed. It
+  // is best with 8 to 32 lookups.
   void prefetch(std::span<const KeyLookup> lookups) const;
 
   // Returns whether KeyExpirer::expire_keys() might delete something.
@@ -129,18 +134,20 @@ class Database {
   // Closes idle value cursors. Call it regularly.
   void tick(MonotonicTime now);
 
-  // Includes old versions that are kept for undo or are waiting to be freed. Constant time.
+  // Includes old versions that are kept for undo or are waiting to be freed. It takes constant
+  // time.
   std::size_t get_memory_bytes() const;
   DatabaseStatistics get_statistics() const;
 
   // A checksum of all keys, values and deadlines, including uncommitted writes and the hidden
-  // keyspaces. Independent of insertion order, encodings and hash seed. Constant time.
+  // keyspaces. It is independent of insertion order, encodings and hash seed. It takes constant
+  // time.
   std::uint64_t get_digest() const;
   // Covers the keys and tokens of `slots`.
   std::uint64_t get_digest(const SlotSet& slots) const;
   std::uint64_t get_metadata_digest() const;
 
-  // For the snapshot code in this directory.
+  // The snapshot code in this directory uses this.
   DatabaseState& get_state() { return *state_; }
 
  private:

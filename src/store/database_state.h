@@ -1,5 +1,5 @@
-// The parts of a Database, and the mutations that transactions, replay and undo share. Internal to
-// this directory.
+// This file defines the parts of a Database, and the mutations that transactions, replay and undo
+// share. It is internal to this directory.
 #pragma once
 
 #include <map>
@@ -33,14 +33,15 @@ class MutationListener {
   // Follows before_key_change(), and only for values that are captured.
   virtual void before_value_change(const Value& /*value*/, const Effect& /*change*/) {}
   virtual void before_tables_change(const DetachedTables& /*tables*/) {}
-  // Only for a transaction that has written. Not for replay.
+  // This is called only for a transaction that has written, and not during replay.
   virtual void after_transaction(std::string_view /*effects*/) {}
   virtual void before_undo(std::uint64_t undo_sequence) = 0;
-  // The last call. The listener must not use the database afterwards.
+  // This is the last call. The listener must not use the database afterwards.
   virtual void detach() = 0;
 };
 
-// A new value whose elements belong at `effects_offset` in the effects of a fork's transaction.
+// Represents a new value whose elements belong at `effects_offset` in the effects of a fork's
+// transaction.
 struct DeferredValue {
   std::size_t effects_offset = 0;
   KeyName key;
@@ -145,6 +146,14 @@ Value::Outcome DatabaseState::change_value(const KeyLocation& location, Entry& e
     layer_merger.handle_change(value);
   }
   allocator.count_resize(old_bytes, value.get_memory_bytes());
+  // A token is a string.
+  if constexpr (std::is_same_v<AnyChange, effect::WriteRange> ||
+                std::is_same_v<AnyChange, effect::TruncateString> ||
+                std::is_same_v<AnyChange, SnapshotRun>) {
+    if (is_token_table(location.table) && value.get_type() == ValueType::kString) [[unlikely]] {
+      keyspace.count_token_resize(location.table, old_bytes, value.get_memory_bytes());
+    }
+  }
   keyspace.update_value_digest(location, entry, old_digest);
   if (value.has_field_deadlines()) [[unlikely]] {
     keyspace.register_deadline(location, entry);

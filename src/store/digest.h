@@ -1,6 +1,6 @@
-// The terms of the state digest, which is their sum modulo 2^64. A sum is independent of order and
-// can be updated by subtracting the old term. Snapshots store digests, so these functions are part
-// of the format.
+// This file defines the terms of the state digest, which is their sum modulo 2^64. A sum is
+// independent of order and can be updated by subtracting the old term. Snapshots store digests, so
+// these functions are part of the format.
 #pragma once
 
 #include <bit>
@@ -15,7 +15,7 @@ namespace keelkv::store {
 // A string is hashed in blocks, so that writing a range rehashes only the blocks that it overlaps.
 inline constexpr std::size_t kDigestBlockBytes = 1024;
 
-// A bijection of each argument (the SplitMix64 finalizer).
+// Returns a bijection of each argument (the SplitMix64 finalizer).
 constexpr std::uint64_t combine_digest(std::uint64_t digest, std::uint64_t number) {
   digest += (number + 1) * 0x9E37'79B9'7F4A'7C15;
   digest = (digest ^ (digest >> 30)) * 0xBF58'476D'1CE4'E5B9;
@@ -61,7 +61,7 @@ inline std::uint64_t compute_score_digest(std::string_view member, double score)
   return combine_digest(compute_member_digest(member), std::bit_cast<std::uint64_t>(score + 0.0));
 }
 
-// What a key's term depends on, apart from its deadline and value.
+// Returns what a key's term depends on, apart from its deadline and value.
 inline std::uint64_t compute_name_digest(TableId table, std::string_view name) {
   return compute_member_digest(name) + (std::uint64_t{table} << 8);
 }

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/threshold.h"
+#include "base/work_monitor.h"
 #include "store/database_state.h"
 
 namespace keelkv::store {
@@ -18,19 +19,27 @@ constexpr std::uint64_t kMaxReservedCount = 128 * kKiB;
 // A unit of work is about 50 ns. Leaving the worker costs the copy its entries in flight, so this
 // limit is higher than that of a request.
 constexpr Threshold kMaxInlineWork{"inline_replay_work", 128 * 1024, 4, 200};
+constexpr std::size_t kWorkPerEffect = 4;
 
-std::size_t estimate_work(const Key& key, const Effect& any_effect) {
-  constexpr std::size_t kWorkPerEffect = 4;
+// Returns the work beyond kWorkPerEffect, apart from that of decompression.
+std::size_t estimate_change_work(const Key& key, const Effect& any_effect) {
   constexpr std::size_t kWorkPerRemovedMember = 2;
   constexpr std::size_t kBytesPerWorkUnit = 64;
   if (const auto* ranks = std::get_if<effect::RemoveRanks>(&any_effect))
-    return kWorkPerEffect + (kWorkPerRemovedMember * ranks->count);
+    return kWorkPerRemovedMember * ranks->count;
   if (const auto* elements = std::get_if<effect::RemoveElements>(&any_effect))
-    return kWorkPerEffect + elements->count;
+    return elements->count;
   const auto* range = std::get_if<effect::WriteRange>(&any_effect);
-  if (range == nullptr) return kWorkPerEffect;
-  return kWorkPerEffect +
-         (key.get_bytes_filled_by_write(range->offset, range->bytes.size()) / kBytesPerWorkUnit);
+  if (range == nullptr) return 0;
+  return key.get_bytes_filled_by_write(range->offset, range->bytes.size()) / kBytesPerWorkUnit;
+}
+
+std::size_t estimate_block_work(const Entry& compressed_entry, bool is_expanded) {
+  constexpr std::size_t kExpandedBytesPerWorkUnit = 32;
+  constexpr std::size_t kCopiedBytesPerWorkUnit = 128;
+  return is_expanded
+             ? BlockHeader::from_entry(compressed_entry).logical_bytes / kExpandedBytesPerWorkUnit
+             : compressed_entry.get_size_bytes() / kCopiedBytesPerWorkUnit;
 }
 
 bool has_scores(const Key& key) {
@@ -96,6 +105,12 @@ bool replaces_value(const Effect& effect) {
          std::holds_alternative<effect::SetCompressed>(effect);
 }
 
+bool needs_value(const Effect& effect) {
+  return !replaces_value(effect) && !std::holds_alternative<effect::SetDeadline>(effect) &&
+         !std::holds_alternative<effect::RenameFrom>(effect) &&
+         !std::holds_alternative<effect::CopyFrom>(effect);
+}
+
 // Prefetches the members of the next few effects of `reader`, as long as they set a score in
 // `sorted_set`. Returns their number.
 std::size_t prefetch_next_members(const SortedSet& sorted_set, EffectReader reader) {
@@ -108,6 +123,34 @@ std::size_t prefetch_next_members(const SortedSet& sorted_set, EffectReader read
   }
   if (count > 0) prefetcher.prefetch_all();
   return count;
+}
+
+// If `any_effect` creates a small hash, and all of its fields follow in `reader`, consumes those.
+std::optional<Hash> try_read_whole_hash(const Effect& any_effect, EffectReader& reader) {
+  constexpr std::size_t kMaxFieldCount = 2048;
+  const auto* const creation = std::get_if<effect::CreateValue>(&any_effect);
+  if (creation == nullptr || creation->type != ValueType::kHash || creation->expected_size == 0 ||
+      creation->expected_size > kMaxFieldCount) {
+    return std::nullopt;
+  }
+  EffectReader lookahead = reader;
+  std::vector<HashField> fields(creation->expected_size);
+  for (HashField& field : fields) {
+    effect::SetField next;
+    if (!lookahead.read_next_if<KeyForm::kPrevious>(next)) return std::nullopt;
+    field = {next.field, next.value, next.deadline};
+  }
+  std::optional<Hash> hash = Hash::try_pack_fields(fields);
+  if (hash) reader = lookahead;
+  return hash;
+}
+
+std::string encode_remaining_effects(const KeyedEffect& next, const EffectReader& reader) {
+  EffectWriter writer;
+  std::visit([&](const auto& effect) { writer.write(next.table, next.name, effect); }, next.effect);
+  std::string effects(writer.take_bytes());
+  effects += reader.get_remaining();
+  return effects;
 }
 
 std::unexpected<Error> make_mismatch_error(const Key& key, const Effect& effect) {
@@ -151,19 +194,17 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
   Key key;
   bool has_key = false;
   std::size_t prefetched_count = 0;
-  std::size_t work = 0;
+  std::size_t effect_count = 0;
   for (KeyedEffect next; reader.read_next(next);) {
     if (next.form == KeyForm::kNone) {
       key = {};
       has_key = false;
     } else if (next.form != KeyForm::kPrevious) {
-      const KeyLocation location = locate_key(next.table, next.name);
-      key = is_snapshot || replaces_value(next.effect) ? transaction_.find_without_value(location)
-                                                       : transaction_.find(location);
+      key = transaction_.find_without_value(locate_key(next.table, next.name));
       has_key = true;
       // A section cannot continue a compressed value, whose dictionary may not be loaded yet.
-      if (key.exists() && key.entry_->is_compressed() && !replaces_value(next.effect))
-          [[unlikely]] {
+      if (is_snapshot && key.exists() && key.entry_->is_compressed() &&
+          !replaces_value(next.effect)) [[unlikely]] {
         return make_mismatch_error(key, next.effect);
       }
     }
@@ -172,13 +213,25 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
       has_key = false;
       continue;
     }
-    work += estimate_work(key, next.effect);
-    if (work > kMaxInlineWork.get() && slow_records != nullptr && has_key) [[unlikely]] {
-      EffectWriter writer;
-      std::visit([&](const auto& effect) { writer.write(next.table, next.name, effect); },
-                 next.effect);
-      slow_records->emplace_back(writer.take_bytes()) += reader.get_remaining();
-      return {};
+    if (slow_records != nullptr) transaction_.replay_work_ += estimate_value_work(key, next);
+    const std::size_t work = transaction_.replay_work_ + (kWorkPerEffect * ++effect_count);
+    if (work > kMaxInlineWork.get() && has_key) [[unlikely]] {
+      if (slow_records != nullptr) {
+        slow_records->push_back(encode_remaining_effects(next, reader));
+        return {};
+      }
+      poll_work_monitor();
+    }
+    if (std::holds_alternative<effect::CreateValue>(next.effect) && has_key && !state_.is_fork) {
+      if (std::optional<Hash> hash = try_read_whole_hash(next.effect, reader)) {
+        effect_count += hash->size();
+        transaction_.put_hash(key, *std::move(hash), kNoDeadline);
+        continue;
+      }
+    }
+    if (key.exists() && key.entry_->is_idle()) [[unlikely]] {
+      needs_value(next.effect) ? transaction_.expand_value(key)
+                               : transaction_.mark_used_without_value(key);
     }
     if (prefetched_count > 0) {
       --prefetched_count;
@@ -197,6 +250,27 @@ Status EffectApplier::apply_effects(std::string_view effects, bool is_snapshot,
     }
   }
   return reader.get_status();
+}
+
+Key EffectApplier::find_source_key(TableId table, std::string_view name) const {
+  return transaction_.find_without_value(table < kSlotCount ? locate_key(name)
+                                                            : locate_key(table, name));
+}
+
+// Returns the work of `keyed` beyond kWorkPerEffect.
+std::size_t EffectApplier::estimate_value_work(const Key& key, const KeyedEffect& keyed) const {
+  const std::size_t work = key.exists() && key.entry_->is_compressed()
+                               ? estimate_block_work(*key.entry_, needs_value(keyed.effect)) +
+                                     estimate_change_work(Key(), keyed.effect)
+                               : estimate_change_work(key, keyed.effect);
+  const auto* copy = std::get_if<effect::CopyFrom>(&keyed.effect);
+  const auto* rename = std::get_if<effect::RenameFrom>(&keyed.effect);
+  if (copy == nullptr && rename == nullptr) return work;
+  const Key source = find_source_key(keyed.table, copy != nullptr ? copy->source : rename->source);
+  if (source.exists() && source.entry_->is_compressed())
+    return work + estimate_block_work(*source.entry_, /*is_expanded=*/false);
+  constexpr std::size_t kClonedBytesPerWorkUnit = 16;
+  return work + (copy != nullptr ? source.get_bytes_cloned_by_copy() / kClonedBytesPerWorkUnit : 0);
 }
 
 // Returns false unless `keyed` is a valid effect that occurs only in snapshots.
@@ -227,8 +301,7 @@ bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
   using namespace effect;
   bool has_source = true;
   const auto find_source = [&](std::string_view name) {
-    Key source = transaction_.find(keyed.table < kSlotCount ? locate_key(name)
-                                                            : locate_key(keyed.table, name));
+    Key source = find_source_key(keyed.table, name);
     has_source = source.exists();
     return source;
   };
@@ -248,8 +321,11 @@ bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
               transaction_.copy_key(source, key);
           },
           [&](const CreateValue& creation) {
-            transaction_.create_value(key, creation.type,
-                                      std::min(creation.expected_size, max_reserved_count));
+            const std::uint64_t count = std::min(creation.expected_size, max_reserved_count);
+            if (count > kMaxReservedCount && creation.type != ValueType::kString) {
+              announce_allocation(count * sizeof(std::uint64_t));
+            }
+            transaction_.create_value(key, creation.type, count);
           },
           [&](const ClearTables& cleared) {
             transaction_.clear_tables(cleared.first, cleared.last);
@@ -260,6 +336,11 @@ bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
                                     std::min(reservation.key_count, max_reserved_count));
           },
           [&](const WriteRange& change) {
+            if (WorkMonitor::current != nullptr) {
+              const std::size_t filled_bytes =
+                  key.get_bytes_filled_by_write(change.offset, change.bytes.size());
+              if (filled_bytes > kMiB) announce_allocation(filled_bytes);
+            }
             transaction_.write_string_range(key, change.offset, change.bytes);
           },
           [](const TruncateString&) {},

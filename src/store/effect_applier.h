@@ -23,6 +23,8 @@ class EffectApplier {
  private:
   Status apply_effects(std::string_view effects, bool is_snapshot,
                        std::vector<std::string>* slow_records);
+  Key find_source_key(TableId table, std::string_view name) const;
+  std::size_t estimate_value_work(const Key& key, const KeyedEffect& keyed) const;
   bool load_compressed_data(Key& key, const KeyedEffect& keyed);
   bool execute_effect(Key& key, const KeyedEffect& keyed, std::uint64_t max_reserved_count);
 

@@ -42,7 +42,8 @@ struct CreateValue {
   std::uint64_t expected_size = 0;
 };
 
-// Only in snapshots. Replaces the key with a CompressedValue. `dictionary_id` is 0 for none.
+// This effect occurs only in snapshots. It replaces the key with a CompressedValue. `dictionary_id`
+// is 0 for none.
 struct SetCompressed {
   ValueType type = ValueType::kNone;
   std::uint64_t dictionary_id = 0;
@@ -52,7 +53,7 @@ struct SetCompressed {
 
 // --- Effects without a key ---
 
-// Only in snapshots, once and in any partition.
+// This effect occurs only in snapshots, once and in any partition.
 struct DefineDictionary {
   std::string_view bytes;
 };
@@ -71,7 +72,7 @@ struct WriteRange {
   std::uint64_t offset = 0;
   std::string_view bytes;
 };
-// Only in undo records.
+// This effect occurs only in undo records.
 struct TruncateString {
   std::uint64_t size = 0;
 };
@@ -124,7 +125,7 @@ using Effect =
                  effect::RemoveRanks, effect::InsertElement, effect::SetElement,
                  effect::RemoveElements, effect::SetCompressed, effect::DefineDictionary>;
 
-// The low two bits of an effect's first byte.
+// Represents the low two bits of an effect's first byte.
 enum class KeyForm : std::uint8_t { kPrevious, kClient, kHidden, kNone };
 
 template <typename AnyEffect>
@@ -283,7 +284,7 @@ void read_fields(ByteReader& reader, AnyEffect& effect) {
 
 struct KeyedEffect {
   KeyForm form = KeyForm::kNone;
-  // Set for kClient and kHidden, and unchanged for kPrevious.
+  // It is set for kClient and kHidden, and unchanged for kPrevious.
   TableId table = 0;
   std::string_view name;
   Effect effect;
@@ -297,7 +298,7 @@ class EffectReader {
   // Returns false at the end or after malformed input.
   bool read_next(KeyedEffect& result);
 
-  // Consumes the next effect only if it is an AnyEffect with key form `kForm`. Faster.
+  // Consumes the next effect only if it is an AnyEffect with key form `kForm`. It is faster.
   template <KeyForm kForm, typename AnyEffect>
   bool read_next_if(AnyEffect& result) {
     static_assert(kForm == KeyForm::kPrevious || kForm == KeyForm::kNone);

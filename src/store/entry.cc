@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "store/value.h"
 
 namespace keelkv::store {
@@ -40,6 +41,10 @@ Entry* Entry::construct_compressed(char* memory, std::string_view name, ValueTyp
   return reinterpret_cast<Entry*>(memory);
 }
 
-std::string_view Entry::get_referenced_string() const { return get_value()->get_string(); }
+std::string_view Entry::get_referenced_string() const {
+  KEELKV_CHECK(!is_compressed(), "key {:?} is read without being expanded",
+               get_name().substr(0, 100));
+  return get_value()->get_string();
+}
 
 }  // namespace keelkv::store

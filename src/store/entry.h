@@ -1,4 +1,4 @@
-// One key with its deadline and value, in a single allocation.
+// This file defines one key with its deadline and value, in a single allocation.
 #pragma once
 
 #include <cstddef>
@@ -14,7 +14,7 @@ class Value;
 
 enum class ValueType : std::uint8_t { kNone, kString, kList, kSet, kSortedSet, kHash, kStream };
 
-// The deadline of a key or hash field that never expires. Real deadlines are positive.
+// This is the deadline of a key or hash field that never expires. Real deadlines are positive.
 inline constexpr UnixMilliseconds kNoDeadline = 0;
 
 // Layout, without padding:
@@ -30,7 +30,7 @@ class Entry {
  public:
   static constexpr int kMaxAge = 3;
 
-  // Return the size of the memory that the construct functions need.
+  // These return the size of the memory that the construct functions need.
   static std::size_t compute_size(std::string_view name, std::string_view bytes,
                                   UnixMilliseconds deadline) {
     return compute_header_size(name, deadline) + get_varint_size(bytes.size()) + bytes.size();
@@ -57,10 +57,6 @@ class Entry {
   bool has_deadline() const { return (get_flags() & kDeadlineFlag) != 0; }
   bool is_inline() const { return (get_flags() & kReferenceFlag) == 0; }
   bool is_compressed() const { return (get_flags() & kCompressedFlag) != 0; }
-  // A compressed hash has no field with a deadline.
-  bool is_uncompressed_hash() const {
-    return (get_flags() & (kTypeMask | kCompressedFlag)) == static_cast<int>(ValueType::kHash);
-  }
 
   // Returns whether the entry is compressed or has an age, which KeyCompressor describes.
   bool is_idle() const { return get_flags() >= kCompressedFlag; }
@@ -91,10 +87,13 @@ class Entry {
     store_unaligned(reinterpret_cast<char*>(this) + (get_payload() - get_bytes()), value);
   }
 
-  // Precondition: get_type() is kString.
+  // Aborts if the entry is compressed. Precondition: get_type() is kString.
   std::string_view get_string() const {
-    return is_inline() ? load_string(get_payload()) : get_referenced_string();
+    return (get_flags() & (kReferenceFlag | kCompressedFlag)) == 0 ? get_inline_bytes()
+                                                                   : get_referenced_string();
   }
+  // Returns an inline string or a CompressedPayload. Precondition: is_inline().
+  std::string_view get_inline_bytes() const { return load_string(get_payload()); }
 
   // Returns the size of this allocation, without the Value.
   std::size_t get_size_bytes() const {
@@ -105,7 +104,7 @@ class Entry {
 
  private:
   static constexpr std::uint8_t kTypeMask = 7;
-  // Also the size of the deadline.
+  // This is also the size of the deadline.
   static constexpr std::uint8_t kDeadlineFlag = 8;
   static constexpr std::uint8_t kReferenceFlag = 16;
   static constexpr std::uint8_t kCompressedFlag = 32;

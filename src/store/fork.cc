@@ -16,7 +16,7 @@ class Fork::Implementation final : public MutationListener {
       : time_bounds_(origin.transaction_.time_),
         options_{.mode = origin.transaction_.is_read_only() ? TransactionMode::kReplica
                                                             : TransactionMode::kLatest,
-                 .now_ms = origin.transaction_.options_.now_ms,
+                 .now_ms = origin.transaction_.now_ms_,
                  .lsn = 1,
                  .time_bounds = &time_bounds_},
         keys_(keys.begin(), keys.end()),
@@ -177,6 +177,16 @@ bool Fork::is_cheap(Database& origin, std::span<const KeyName> keys) {
     return entry == nullptr || entry->is_inline() ||
            entry->get_value()->get_excess_change_bytes() == 0;
   });
+}
+
+bool Fork::can_share_keys(Database& origin, std::span<const KeyName> keys) {
+  constexpr std::size_t kMaxCopiedBytes = 2 * kMiB;
+  std::size_t copied_bytes = 0;
+  for (const KeyName& key : keys) {
+    const Entry* entry = origin.get_state().keyspace.find(key.locate());
+    if (entry != nullptr && entry->is_compressed()) copied_bytes += entry->get_size_bytes();
+  }
+  return copied_bytes <= kMaxCopiedBytes;
 }
 
 Transaction& Fork::begin_transaction() { return implementation_->begin_transaction(); }

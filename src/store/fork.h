@@ -12,7 +12,7 @@
 
 namespace keelkv::store {
 
-// A part of the effects of a fork's transaction.
+// Represents a part of the effects of a fork's transaction.
 struct Fragment {
   // A section holds elements of a new value, in the form of a snapshot section, which loads faster.
   enum class Kind : std::uint8_t { kEffects, kSection };
@@ -34,6 +34,8 @@ class Fork {
   // Returns whether constructing a fork would take little time. If not, it will once the earlier
   // forks are destroyed and the origin has done its background work.
   static bool is_cheap(Database& origin, std::span<const KeyName> keys);
+  // Returns false if the compressed values among `keys` are too large for a worker to copy.
+  static bool can_share_keys(Database& origin, std::span<const KeyName> keys);
 
   // Begins the fork's only transaction. It has the time of the origin's last transaction, which has
   // opened the keys, and is read-only if that was.
@@ -82,7 +84,7 @@ class StagedChanges {
  private:
   struct Change {
     KeyName key;
-    Entry* entry = nullptr;  // Null for a deletion.
+    Entry* entry = nullptr;  // It is null for a deletion.
   };
 
   Database& origin_;

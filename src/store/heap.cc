@@ -56,7 +56,7 @@ void write_control(const std::string& name, T value) {
                "cannot write {}", name);
 }
 
-// Never destroyed, because threads may allocate while the process exits.
+// It is never destroyed, because threads may allocate while the process exits.
 struct Heap {
   // MALLOC_CONF=thp:default leaves the page size of the data to the system too.
   HugePagePool pages{read_control<const char*>("opt.thp") != std::string_view("default")};
@@ -70,10 +70,14 @@ struct Heap {
 void* allocate_extent(extent_hooks_t* hooks, void* address, std::size_t size, std::size_t alignment,
                       bool* is_zeroed, bool* is_committed, unsigned arena);
 
+bool purge_extent(extent_hooks_t* hooks, void* address, std::size_t size, std::size_t offset,
+                  std::size_t length, unsigned arena);
+
 Heap& get_heap() {
   static Heap& heap = *[] {
     auto* new_heap = new Heap;
     new_heap->hooks.alloc = allocate_extent;
+    new_heap->hooks.purge_forced = purge_extent;
     return new_heap;
   }();
   return heap;
@@ -90,6 +94,17 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   return heap.pages.take_page(arena);
 }
 
+// This points to the argument of the release_free_pages() that the thread is executing.
+constinit thread_local const std::function<void()>* after_purge = nullptr;
+
+bool purge_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size, std::size_t offset,
+                  std::size_t length, unsigned arena) {
+  extent_hooks_t* const hooks = get_heap().default_hooks;
+  const bool has_failed = hooks->purge_forced(hooks, address, size, offset, length, arena);
+  if (after_purge != nullptr && *after_purge) (*after_purge)();
+  return has_failed;
+}
+
 // Returns an arena that grows by one huge page at a time.
 unsigned create_arena(ssize_t decay_ms) {
   const auto arena = read_control<unsigned>("arenas.create");
@@ -99,7 +114,7 @@ unsigned create_arena(ssize_t decay_ms) {
   return arena;
 }
 
-// The flags of mallocx() for data, or 0 before the thread's first use.
+// These are the flags of mallocx() for data, or 0 before the thread's first use.
 constinit thread_local int data_flags = 0;
 
 // A thread's ordinary cache would mix data and buffers.
@@ -163,7 +178,8 @@ void purge_arena(unsigned arena) {
   KEELKV_CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0, "cannot call {}", name);
 }
 
-// The result of jemalloc's experimental.utilization.query. A bin is one size class of one arena.
+// Represents the result of jemalloc's experimental.utilization.query. A bin is one size class of
+// one arena.
 struct SlabUtilization {
   const char* next_slab = nullptr;  // The bin's next allocation comes from this slab.
   std::size_t free_region_count = 0;
@@ -242,8 +258,10 @@ HeapUsage measure_heap() {
   return usage;
 }
 
-void release_free_pages() {
+void release_free_pages(const std::function<void()>& after_range) {
+  after_purge = &after_range;
   for (const unsigned arena : list_arenas()) purge_arena(arena);
+  after_purge = nullptr;
 }
 
 void release_free_buffer_pages() {
@@ -304,7 +322,7 @@ RelocationScope::~RelocationScope() { data_flags = previous_flags_; }
 namespace keelkv::store {
 
 char* allocate_bytes(std::size_t size) {
-  // The alignment that DataAllocated promises.
+  // This is the alignment that DataAllocated promises.
   const std::size_t alignment = std::clamp<std::size_t>(size & -size, sizeof(void*), 4 * kKiB);
   void* bytes = nullptr;
   KEELKV_CHECK(posix_memalign(&bytes, alignment, size) == 0, "allocation of {} bytes failed", size);
@@ -323,7 +341,7 @@ std::uint64_t* allocate_cell_array(std::size_t cell_count) {
 void free_cell_array(std::uint64_t* cells) { free_bytes(cells); }
 std::jthread start_heap_maintenance() { return {}; }
 HeapUsage measure_heap() { return {}; }
-void release_free_pages() {}
+void release_free_pages(const std::function<void()>& /*after_range*/) {}
 void release_free_buffer_pages() {}
 void set_immediate_buffer_release(bool /*is_enabled*/) {}
 void release_thread_pages() {}

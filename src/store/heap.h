@@ -1,23 +1,24 @@
 // Keeps stored data in huge pages, apart from buffers. Returning a free range to the kernel splits
-// the huge page around it, and buffers leave free ranges all the time. See journal/allocator.md.
-// Thread-safe: any thread may free what another has allocated.
+// the huge page around it, and buffers leave free ranges all the time. See journal/allocator.md. It
+// is thread-safe: any thread may free what another has allocated.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <thread>
 
 namespace keelkv::store {
 
-// For entries and the elements of containers. Aborts if the allocation fails.
+// Allocates an entry or the elements of a container. Aborts if the allocation fails.
 char* allocate_bytes(std::size_t size);
 // `bytes` may be null.
 void free_bytes(void* bytes);
-// Faster: passing the size spares the allocator a lookup that usually misses the cache.
+// It is faster: passing the size spares the allocator a lookup that usually misses the cache.
 void free_bytes(void* bytes, std::size_t size);
 
-// A base class whose instances are allocated with allocate_bytes(). Its size classes align an
-// object to any power of two, up to the page size, that divides the object's size.
+// Represents a base class whose instances are allocated with allocate_bytes(). Its size classes
+// align an object to any power of two, up to the page size, that divides the object's size.
 struct DataAllocated {
   static void* operator new(std::size_t size) { return allocate_bytes(size); }
   static void operator delete(void* object, std::size_t size) { free_bytes(object, size); }
@@ -44,14 +45,14 @@ struct DataAllocator {
 std::uint64_t* allocate_cell_array(std::size_t cell_count);
 void free_cell_array(std::uint64_t* cells);
 
-// For a process that stores data; call it before starting the threads that allocate. Makes the
+// A process that stores data calls this before it starts the threads that allocate. Makes the
 // allocator return free buffer pages within a second. The returned thread prefaults huge pages.
 [[nodiscard]] std::jthread start_heap_maintenance();
 
 // Covers the allocations of up to 14 KiB from this file. All are 0 in a sanitizer build.
 struct HeapUsage {
   std::size_t allocated_bytes = 0;
-  // The free parts of slabs that are in use. Only moving allocations can return them.
+  // These are the free parts of slabs that are in use. Only moving allocations can return them.
   std::size_t fragmented_bytes = 0;
   // Free pages that are still resident.
   std::size_t free_page_bytes = 0;
@@ -59,8 +60,9 @@ struct HeapUsage {
 
 // These functions may block.
 HeapUsage measure_heap();
-// Returns the free data pages to the kernel. Nothing else does.
-void release_free_pages();
+// Returns the free data pages to the kernel. Nothing else does. Unless `after_range` is empty,
+// it is called after each system call, and may sleep but not allocate.
+void release_free_pages(const std::function<void()>& after_range = {});
 // Returns the free pages of buffers now, instead of within a second.
 void release_free_buffer_pages();
 // While this is enabled, freeing a buffer returns its pages, at the cost of a system call.

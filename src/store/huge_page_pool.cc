@@ -52,7 +52,8 @@ struct HugePagePool::Tables {
     bool has_many_holes;
   };
 
-  std::array<Owner, kAddressSpaceBytes / kPageBytes> owners;  // Indexed by address / kPageBytes.
+  // It is indexed by address / kPageBytes.
+  std::array<Owner, kAddressSpaceBytes / kPageBytes> owners;
   std::array<Mapping, kAddressSpaceBytes / kMappingBytes> mappings;
 };
 

@@ -33,11 +33,12 @@ class HugePagePool {
 
   // The kernel's khugepaged makes a huge page wholly resident again if any part of it is, which
   // would undo the return of free ranges. This examines the next 4 GiB, and withdraws the request
-  // for huge pages from the mappings with many holes until those are refilled. For one thread at a
-  // time.
+  // for huge pages from the mappings with many holes until those are refilled. It is meant for one
+  // thread at a time.
   void update_advice();
 
-  // Keeps pages resident for take_page() until a stop is requested. For one thread at a time.
+  // Keeps pages resident for take_page() until a stop is requested. It is meant for one thread at a
+  // time.
   void run_prefaulting(const std::stop_token& stop_token);
 
   std::size_t get_resident_page_count() const;
@@ -56,7 +57,8 @@ class HugePagePool {
   std::array<char*, 2> resident_pages_{};
   std::size_t resident_page_count_ = 0;
   char* next_page_ = nullptr;
-  std::size_t remaining_page_count_ = 0;  // From next_page_ to the end of its mapping.
+  // This counts the pages from next_page_ to the end of its mapping.
+  std::size_t remaining_page_count_ = 0;
 };
 
 }  // namespace keelkv::store

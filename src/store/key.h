@@ -27,8 +27,8 @@ struct KeyLocation {
   TableId table = 0;
 };
 
-// The result of one lookup, whether or not the key exists. Valid until its transaction finishes or
-// rolls back, and as long as the bytes of its name.
+// The result of one lookup, whether or not the key exists. It is valid until its transaction
+// finishes or rolls back, and as long as the bytes of its name.
 //
 // A primitive updates the Key that it is given. Another Key for the same name is still safe to read
 // and to pass to primitives, but its getters may show the earlier type, deadline or string.
@@ -77,12 +77,14 @@ class Key {
 
  private:
   friend class EffectApplier;
+  friend class ElementWriter;
   friend class KeyExpirer;
+  friend class KeyWriter;
   friend class Transaction;
 
   KeyLocation location_;
   Entry* entry_ = nullptr;
-  // The keyspace's version when `entry_` was looked up.
+  // This is the keyspace's version when `entry_` was looked up.
   std::uint64_t version_ = 0;
   // Fields with an earlier deadline have expired. This is 0 if the lookup hid nothing.
   UnixMilliseconds hidden_before_ms_ = 0;

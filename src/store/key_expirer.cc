@@ -10,7 +10,7 @@ namespace {
 
 // The number of hash fields and scanned keys that one request deletes.
 constexpr Threshold kMaxInlineDeletionCount{"inline_deletions", 64, 0, 4};
-// The number of hash fields that one call of expire_keys() deletes.
+// This is the number of hash fields that one call of expire_keys() deletes.
 constexpr Threshold kMaxExpiredFieldCount{"expired_fields_per_step", 256, 1, 8};
 
 bool has_deadline_in_range(const Hash& hash, UnixMilliseconds first_ms, UnixMilliseconds end_ms) {
@@ -22,7 +22,11 @@ bool has_deadline_in_range(const Hash& hash, UnixMilliseconds first_ms, UnixMill
 
 UnixMilliseconds get_final_deadline(const Entry& entry) {
   const UnixMilliseconds deadline = entry.has_deadline() ? entry.get_deadline() : kNeverMs;
-  if (!entry.is_uncompressed_hash()) return deadline;
+  if (entry.get_type() != ValueType::kHash) return deadline;
+  if (entry.is_compressed()) {
+    const UnixMilliseconds field_deadline = BlockHeader::from_entry(entry).final_field_deadline;
+    return field_deadline == kNoDeadline ? deadline : std::min(deadline, field_deadline);
+  }
   return std::min(deadline,
                   entry.get_value()->get_if<Hash>()->find_final_deadline().value_or(kNeverMs));
 }
@@ -64,6 +68,7 @@ void KeyExpirer::apply_deadlines(Key& key) {
                                   state_.undo_log.find_newest(key.location_) != nullptr &&
                                   !reach_injection_point("bug_keep_expired_data_in_fork");
   if (final_deadline < time_.passed_before_ms) {
+    transaction_.record_passed_deadline(final_deadline);
     if (is_written_by_fork || prepare_expiry_write()) delete_expired_key(key);
     if (transaction_.is_read_only()) {
       key.entry_ = nullptr;
@@ -71,6 +76,7 @@ void KeyExpirer::apply_deadlines(Key& key) {
     }
     return;
   }
+  transaction_.expand_value(key);
   const Hash* hash = key.get_hash();
   if (final_deadline < time_.future_from_ms ||
       has_deadline_in_range(*hash, time_.passed_before_ms, time_.future_from_ms)) {
@@ -106,6 +112,14 @@ void KeyExpirer::rely_on_watermark(bool must_raise) {
   transaction_.mark_incidental(savepoint);
 }
 
+void KeyExpirer::log_passed_deadlines() {
+  if (transaction_.get_effects_bytes() > 0 &&
+      transaction_.latest_passed_deadline_ >= state_.expiry_watermark &&
+      time_.passed_before_ms > state_.expiry_watermark) {
+    rely_on_watermark(/*must_raise=*/true);
+  }
+}
+
 void KeyExpirer::set_expiry_watermark(UnixMilliseconds watermark) {
   std::string bytes;
   ByteWriter(bytes).write_varint(watermark);
@@ -117,6 +131,7 @@ void KeyExpirer::set_expiry_watermark(UnixMilliseconds watermark) {
 void KeyExpirer::delete_expired_key(Key& key) {
   const bool has_own_deadline_passed =
       key.entry_->has_deadline() && key.get_deadline() < time_.passed_before_ms;
+  if (!has_own_deadline_passed) transaction_.expand_value(key);
   const std::size_t field_count = has_own_deadline_passed ? 0 : key.get_hash()->size();
   const Transaction::Savepoint savepoint = transaction_.get_savepoint();
   transaction_.delete_key(key);
@@ -138,6 +153,7 @@ std::size_t KeyExpirer::delete_expired_fields(Key& key, std::size_t max_field_co
   for (; field_count < max_field_count; ++field_count) {
     const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
     if (!field || field->deadline_ms >= time_.passed_before_ms) break;
+    transaction_.record_passed_deadline(field->deadline_ms);
     transaction_.delete_field(key, field->name);
   }
   transaction_.mark_incidental(savepoint);
@@ -156,9 +172,14 @@ bool KeyExpirer::expire_keys() {
   const auto expire_key = [&](Key key) {
     if (state_.key_locks.is_locked(key.location_))
       return keyspace.register_deadline(key.location_, *key.entry_);
-    if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
-    if (!key.entry_->is_uncompressed_hash()) return;
-    field_budget -= delete_expired_fields(key, field_budget);
+    if (key.entry_->has_deadline() && key.get_deadline() < passed_before_ms)
+      return delete_expired_key(key);
+    if (key.get_type() != ValueType::kHash) return;
+    // Compressed hashes are expanded by later calls, one at a time.
+    if (!key.entry_->is_compressed()) {
+      if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
+      field_budget -= delete_expired_fields(key, field_budget);
+    }
     keyspace.register_deadline(key.location_, *key.entry_);
     if (get_earliest_deadline(*key.entry_) < passed_before_ms) {
       unfinished_names.emplace_back(key.get_name());
@@ -171,6 +192,8 @@ bool KeyExpirer::expire_keys() {
     has_more = keyspace.sweep(passed_before_ms, expired);
     for (const auto& [table, entry] : expired)
       expire_key(transaction_.find_without_value(locate_key(table, entry->get_name())));
+  } else if (state_.key_expander.is_backlog_full(/*is_pipelined=*/true)) {
+    return false;
   } else {
     // The sweep would return to such a hash only after a whole cycle.
     const std::string name = std::move(unfinished_names.back());

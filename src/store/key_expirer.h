@@ -20,6 +20,9 @@ class KeyExpirer {
   // Deletes a bounded number of expired keys, tokens and hash fields, and raises the expiry
   // watermark. Returns whether calling again at once is likely to find more.
   bool expire_keys();
+  // Raises the watermark if the transaction's writes depend on a deadline that it does not cover.
+  // A replica could otherwise show those writes together with data that had expired before them.
+  void log_passed_deadlines();
 
   // Precondition: `watermark` is above the present one, or nothing expired is left to delete.
   void set_expiry_watermark(UnixMilliseconds watermark);

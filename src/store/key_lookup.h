@@ -16,10 +16,10 @@ inline KeyLocation locate_key(std::string_view name) {
   return locate_key(get_key_slot(name), name);
 }
 
-// What a command or a log record is expected to access. A wrong guess costs only time.
+// Holds what a command or a log record is expected to access. A wrong guess costs only time.
 struct KeyLookup {
   KeyLocation location;
-  std::string_view member = {};  // Of a sorted set, or empty.
+  std::string_view member = {};  // This is the member of a sorted set, or empty.
   std::optional<double> new_score = {};
 };
 

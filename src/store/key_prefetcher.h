@@ -38,7 +38,7 @@ class KeyPrefetcher {
   struct Probe {
     KeyLookup lookup;
     const KeyTable* keys = nullptr;
-    const UndoLog* undo_log = nullptr;  // Null if the database has no uncommitted write.
+    const UndoLog* undo_log = nullptr;  // It is null if the database has no uncommitted write.
     const Entry* entry = nullptr;
     const Value* value = nullptr;
   };

@@ -59,10 +59,10 @@ std::optional<std::uint64_t> KeyTable::scan(std::uint64_t position, std::size_t 
       if (compute_key_hash(get_entry(*cell)->get_name()) >= position)
         entries.push_back(get_entry(*cell));
     }
-    const std::span<const Cell> cells = cells_.get_segment_slots(position);
+    const std::span<const Cell> cells = cells_.get_segment_cells(position);
     Cell previous = run.first_certain > run.begin ? *run.begin : 0;
     for (const Cell cell : cells.subspan(run.first_certain - cells.data())) {
-      if (cell == Cells::kEmptySlot) continue;
+      if (cell == Cells::kEmptyCell) continue;
       if (entries.size() >= limit && (cell ^ previous) > Cells::kPayloadMask)
         return run.get_tagged_hash(cell);
       previous = cell;
@@ -81,9 +81,9 @@ KeyTable::SweepResult KeyTable::sweep(std::uint64_t position, UnixMilliseconds n
   if (earliest_deadline < now_ms) {
     std::array<Entry*, Cells::kMaxSegmentEntries + 1> candidates;
     std::size_t count = 0;
-    for (const Cell cell : cells_.get_segment_slots(position)) {
+    for (const Cell cell : cells_.get_segment_cells(position)) {
       candidates[count] = get_entry(cell);
-      count += cell != Cells::kEmptySlot && (cell & kDeadlineBit) != 0 ? 1 : 0;
+      count += cell != Cells::kEmptyCell && (cell & kDeadlineBit) != 0 ? 1 : 0;
     }
     for (const Entry* entry : std::span(candidates).first(count)) prefetch_line(entry);
     earliest_deadline = kNeverMs;
@@ -104,7 +104,7 @@ KeyTable::SweepResult KeyTable::sweep(std::uint64_t position, UnixMilliseconds n
 void KeyTable::release_segment(std::vector<Entry*>& entries) {
   cells_.release_segment([&](const Cell* begin, const Cell* end) {
     for (const Cell cell : std::span(begin, end)) {
-      if (cell == Cells::kEmptySlot) continue;
+      if (cell == Cells::kEmptyCell) continue;
       entries.push_back(get_entry(cell));
       prefetch_line(get_entry(cell));
     }

@@ -1,4 +1,4 @@
-// The hash table of one slot. See journal/keyspace-table.md.
+// This file defines the hash table of one slot. See journal/keyspace-table.md.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "store/entry.h"
-#include "store/types/slot_table.h"
+#include "store/types/cell_table.h"
 
 namespace keelkv::store {
 
@@ -23,7 +23,7 @@ UnixMilliseconds get_earliest_field_deadline(const Entry& entry);
 // Returns the earliest deadline of the key or of its hash fields, or kNeverMs.
 inline UnixMilliseconds get_earliest_deadline(const Entry& entry) {
   const UnixMilliseconds deadline = entry.has_deadline() ? entry.get_deadline() : kNeverMs;
-  if (!entry.is_uncompressed_hash()) return deadline;
+  if (entry.get_type() != ValueType::kHash) return deadline;
   return std::min(deadline, get_earliest_field_deadline(entry));
 }
 
@@ -33,7 +33,7 @@ inline UnixMilliseconds get_earliest_deadline(const Entry& entry) {
 // Every `hash` is compute_key_hash() of the name. The table does not own its entries.
 class KeyTable {
   static constexpr int kTagBits = 18;
-  using Cells = SlotTable<kTagBits, KeyTablePolicy>;
+  using Cells = CellTable<kTagBits, KeyTablePolicy>;
 
  public:
   // This many bits of a scan position, from the top, can be nonzero.
@@ -96,7 +96,7 @@ class KeyTable {
   void release_segment(std::vector<Entry*>& entries);
 
  private:
-  using Cell = Cells::Slot;
+  using Cell = Cells::Cell;
 
   static constexpr Cell kDeadlineBit = (Cells::kPayloadMask + 1) / 2;
   static constexpr int kAlignmentBits = 3;
@@ -106,7 +106,7 @@ class KeyTable {
   }
   static void compute_hashes(const Cell* cells, std::size_t count, std::uint64_t* hashes);
 
-  // Also lowers the deadline of the segment.
+  // This also lowers the deadline of the segment.
   Cell make_payload(std::uint64_t hash, const Entry* entry, UnixMilliseconds deadline);
   Cell* find_cell(std::uint64_t hash, const Entry* entry) const;
 

@@ -22,16 +22,17 @@ std::uint64_t compute_entry_digest(std::uint64_t name_digest, const Entry* entry
 }
 
 bool has_field_deadlines(const Entry* entry) {
-  return entry != nullptr && entry->is_uncompressed_hash() &&
-         entry->get_value()->has_field_deadlines();
+  return entry != nullptr && entry->get_type() == ValueType::kHash &&
+         get_earliest_field_deadline(*entry) != kNeverMs;
 }
-
-bool is_token_table(std::size_t table) { return table - kFirstTokenTable < kSlotCount; }
 
 std::size_t count_token_units(const Entry* entry) {
   if (entry == nullptr) return 0;
-  const std::size_t value_bytes = entry->is_inline() ? 0 : entry->get_value()->get_memory_bytes();
-  return (get_size_class(entry->get_size_bytes()) + value_bytes) / Table::kTokenUnitBytes;
+  const bool has_string =
+      !entry->is_inline() && entry->get_value()->get_type() == ValueType::kString;
+  const std::size_t value_bytes = has_string ? entry->get_value()->get_memory_bytes() : 0;
+  return (get_size_class(entry->get_size_bytes()) / Table::kTokenUnitBytes) +
+         (value_bytes / Table::kTokenUnitBytes);
 }
 
 int count_deadline(const Entry* entry) { return entry != nullptr && entry->has_deadline() ? 1 : 0; }
@@ -109,10 +110,16 @@ void Keyspace::exchange(const KeyLocation& location, Entry* old_entry, Entry* ne
   }
   memory_bytes_ += table.keys.get_memory_bytes();
   if (is_token_table(location.table)) [[unlikely]] {
-    // A value that has changed its size in place leaves a remainder.
-    if (table.keys.get_size() == 0) table.token_unit_count = 0;
     add_token_totals(table, 1);
   }
+}
+
+void Keyspace::count_token_resize(TableId id, std::size_t old_bytes, std::size_t new_bytes) {
+  Table& table = get_table(id);
+  add_token_totals(table, -1);
+  table.token_unit_count +=
+      (new_bytes / Table::kTokenUnitBytes) - (old_bytes / Table::kTokenUnitBytes);
+  add_token_totals(table, 1);
 }
 
 void Keyspace::update_entry_address(TableId table, std::uint64_t hash, const Entry* old_entry,

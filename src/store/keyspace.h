@@ -11,7 +11,7 @@
 
 namespace keelkv::store {
 
-// One cache line.
+// Represents one cache line.
 struct alignas(64) Table {
   KeyTable keys;
   std::uint64_t digest = 0;
@@ -25,6 +25,8 @@ struct alignas(64) Table {
 
   static constexpr std::size_t kTokenUnitBytes = 16;
 };
+
+inline bool is_token_table(std::size_t table) { return table - kFirstTokenTable < kSlotCount; }
 
 using DetachedTables = std::vector<std::pair<TableId, Table>>;
 
@@ -65,14 +67,14 @@ class Keyspace {
   void exchange(const KeyLocation& location, Entry* old_entry, Entry* new_entry);
   // Precondition: both the old and the new deadline are real.
   void set_deadline(const KeyLocation& location, Entry& entry, UnixMilliseconds deadline);
-  // To be called after a change inside the Value of `entry`.
+  // Call this after a change inside the Value of `entry`.
   void update_value_digest(const KeyLocation& location, const Entry& entry,
                            std::uint64_t old_value_digest);
-  // To be called after a field of `entry` got a deadline, and for an entry that sweep() reported
-  // and that still exists.
+  // Call this after a field of `entry` got a deadline, and for an entry that sweep() reported and
+  // that still exists.
   void register_deadline(const KeyLocation& location, Entry& entry);
 
-  // To be called when a hash gets its first field deadline (1) or loses its last (-1).
+  // Call this when a hash gets its first field deadline (1) or loses its last (-1).
   void count_field_deadlines(TableId id, int difference);
 
   // Call this after an entry has moved. It does not read `old_entry`.
@@ -106,7 +108,9 @@ class Keyspace {
   // Counts the clients' keys in the served slots.
   KeyCounts get_counts() const { return counts_; }
   TokenTotals get_token_totals() const { return token_totals_; }
-  // Without entries and values.
+  // Follows a change of a token's value in place, with the memory of that value.
+  void count_token_resize(TableId id, std::size_t old_bytes, std::size_t new_bytes);
+  // The result excludes entries and values.
   std::size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:

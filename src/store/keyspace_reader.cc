@@ -20,7 +20,7 @@ std::uint64_t make_cursor(std::size_t slot, std::uint64_t position) {
   return slot << kCursorPositionBits | position >> kUnusedPositionBits;
 }
 
-// Like KeyTable::scan(), but does not stop between two keys that have the same cursor.
+// Works like KeyTable::scan(), but does not stop between two keys that have the same cursor.
 std::optional<std::uint64_t> scan_table(const KeyTable& keys, std::uint64_t position,
                                         std::size_t count, std::vector<Entry*>& entries) {
   std::optional<std::uint64_t> next = keys.scan(position, count, entries);
@@ -161,7 +161,7 @@ void KeyspaceReader::append_live_keys(std::span<Entry* const> entries,
       keys.push_back({entry->get_name(), entry->get_type()});
       if (deadline < time_.future_from_ms) transaction_.wait_reason_ = WaitReason::kTime;
     } else if (KeyExpirer(transaction_).try_reserve_inline_deletions(1)) {
-      Key key = transaction_.find(locate_key(entry->get_name()));
+      Key key = transaction_.find_without_value(locate_key(entry->get_name()));
       KeyExpirer(transaction_).delete_expired_key(key);
     } else {
       latest_hidden_deadline = std::max(latest_hidden_deadline, deadline);

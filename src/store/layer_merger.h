@@ -49,7 +49,7 @@ class LayerMerger {
   std::deque<Value*> values_;
   std::size_t unexamined_count_ = 0;
   std::shared_ptr<CloneJob> clone_job_;
-  // The value that waits for `clone_job_`. Null if it was deleted.
+  // This is the value that waits for `clone_job_`. It is null if it was deleted.
   Value* clone_target_ = nullptr;
 };
 

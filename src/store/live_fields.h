@@ -8,8 +8,8 @@
 
 namespace keelkv::store {
 
-// The fields of a hash, without those that have expired and still wait for their deletion. No
-// method's cost grows with the number of such hidden fields.
+// Represents the fields of a hash, without those that have expired and still wait for their
+// deletion. No method's cost grows with the number of such hidden fields.
 class LiveFields {
  public:
   LiveFields() = default;

@@ -1,4 +1,4 @@
-// The limit on the size of one command's effects.
+// This file defines the limit on the size of one command's effects.
 #pragma once
 
 #include <string_view>

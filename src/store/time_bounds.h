@@ -11,20 +11,21 @@ namespace keelkv::store {
 // has expired, on every copy, whether or not it has been deleted yet.
 inline constexpr std::string_view kExpiryWatermarkName = "expiry:1";
 
-// How far a transaction may rely on TransactionOptions::now_ms. If it needs more, it has to wait.
+// Describes how far a transaction may rely on TransactionOptions::now_ms. If it needs more, it has
+// to wait.
 struct TimeBounds {
   // A deadline before `passed_before_ms` has passed, and one from `future_from_ms` on has not.
   UnixMilliseconds passed_before_ms = 0;
   UnixMilliseconds future_from_ms = 0;
-  // The shortest lifetime that may be counted from `now_ms`.
+  // This is the shortest lifetime that may be counted from `now_ms`.
   std::int64_t min_lifetime_ms = 0;
-  // Whether `now_ms` may be used at all.
+  // This says whether `now_ms` may be used at all.
   bool is_known = true;
   // See ProvisionalDeadlines, which needs it only if `min_lifetime_ms` is positive.
   std::int64_t clock_offset_ms = 0;
 };
 
-// Why a transaction could not complete.
+// Describes why a transaction could not complete.
 enum class WaitReason : std::uint8_t {
   kNone,
   kTime,      // It needs tighter TimeBounds or, on a replica, a later expiry watermark.

@@ -1,6 +1,6 @@
-// Lookups, dependencies and the life cycle of a transaction.
 #include "store/transaction.h"
 
+#include "base/injection.h"
 #include "base/threshold.h"
 #include "store/database_state.h"
 #include "store/key_expirer.h"
@@ -21,6 +21,7 @@ void Transaction::reset_progress() {
   is_replaying_ = false;
   has_read_old_version_ = false;
   must_retry_ = false;
+  inline_deletion_count_ = 0;
   // A replayed record, or a transaction that was not finished, has left these.
   if (state_.key_expander.has_expansions()) [[unlikely]] {
     state_.key_expander.keep_expansions();
@@ -40,62 +41,10 @@ TransactionResult Transaction::finish() {
   const std::string_view effects = state_.effects.get_bytes();
   if (effects.empty()) return {.dependency_lsn = dependency_lsn_};
   for (MutationListener* listener : state_.listeners) listener->after_transaction(effects);
-  return {.effects = effects, .dependency_lsn = options_.lsn};
+  return {.effects = effects, .dependency_lsn = lsn_};
 }
 
 bool Transaction::has_served_slots() const { return state_.keyspace.get_served_slots().any(); }
-
-std::string_view Transaction::get_effects() const { return state_.effects.get_bytes(); }
-
-std::size_t Transaction::get_effects_bytes() const { return state_.effects.get_size(); }
-
-Transaction::Savepoint Transaction::get_savepoint() const {
-  return {get_effects_bytes(), state_.undo_log.get_end_sequence()};
-}
-
-void Transaction::mark_incidental(const Savepoint& savepoint) {
-  UndoLog& undo_log = state_.undo_log;
-  for (auto sequence = savepoint.undo_sequence; sequence < undo_log.get_end_sequence(); ++sequence)
-    undo_log.get(sequence).is_incidental = true;
-}
-
-bool Transaction::has_requested_write(const Savepoint& savepoint) const {
-  const UndoLog& undo_log = state_.undo_log;
-  for (auto sequence = savepoint.undo_sequence; sequence < undo_log.get_end_sequence();
-       ++sequence) {
-    if (!undo_log.get(sequence).is_incidental) return true;
-  }
-  return false;
-}
-
-void Transaction::roll_back(const Savepoint& savepoint) {
-  while (state_.undo_log.get_end_sequence() > savepoint.undo_sequence) state_.undo_newest();
-  state_.effects.truncate(savepoint.effects_bytes);
-  std::erase_if(state_.deferred_values, [&](const DeferredValue& deferred) {
-    return deferred.effects_offset > savepoint.effects_bytes;
-  });
-}
-
-void Transaction::roll_back() { roll_back({.undo_sequence = first_undo_sequence_}); }
-
-void Transaction::switch_to_latest() {
-  if (options_.mode != TransactionMode::kCommitted) return;
-  options_.mode = TransactionMode::kLatest;
-  must_retry_ = has_read_old_version_;
-}
-
-// The transaction's own LSN is left to finish(), because its writes may still be rolled back.
-void Transaction::add_dependency(Lsn lsn) {
-  if (lsn == 0 || lsn > previous_lsn_) return;
-  switch_to_latest();
-  dependency_lsn_ = std::max(dependency_lsn_, lsn);
-}
-
-void Transaction::depend_on_all_writes() { add_dependency(previous_lsn_); }
-
-void Transaction::wait_for_locks(std::size_t first_table, std::size_t end_table) {
-  if (state_.key_locks.has_lock_in(first_table, end_table)) wait_reason_ = WaitReason::kLock;
-}
 
 void Transaction::limit_expanded_keys() {
   if (state_.key_expander.count_expansions() > kMaxExpandedKeyCount.get())
@@ -104,11 +53,26 @@ void Transaction::limit_expanded_keys() {
 
 Key Transaction::find(const KeyLocation& location) const {
   Key key = find_without_value(location);
+  expand_value(key);
+  return key;
+}
+
+void Transaction::expand_value(Key& key) const {
   if (key.exists() && key.entry_->is_idle()) [[unlikely]] {
-    key.entry_ = state_.key_expander.activate_entry(location, *key.entry_, expansion_meter_);
+    key.entry_ = state_.key_expander.activate_entry(key.location_, *key.entry_, expansion_meter_);
     key.version_ = state_.keyspace.get_version();
   }
-  return key;
+}
+
+void Transaction::mark_used_without_value(const Key& key) const {
+  if (!key.exists() || !key.entry_->is_idle()) [[likely]] {
+    return;
+  }
+  if (!key.entry_->is_compressed()) {
+    key.entry_->set_age(0);
+  } else if (expansion_meter_ != nullptr) {
+    expansion_meter_->record_unexpanded_block(key.entry_->get_size_bytes());
+  }
 }
 
 Key Transaction::find_without_value(const KeyLocation& location) const {
@@ -121,9 +85,15 @@ Key Transaction::find_without_value(const KeyLocation& location) const {
 
 Key Transaction::open(const KeyLocation& location) {
   Key key = find(location);
+  observe_key(key);
+  return key;
+}
+
+void Transaction::observe_key(Key& key) {
+  const KeyLocation& location = key.location_;
   if (state_.key_locks.is_locked(location)) [[unlikely]] {
     wait_reason_ = WaitReason::kLock;
-    return key;
+    return;
   }
   if (previous_lsn_ != 0) {
     if (const UndoRecord* record = state_.undo_log.find_newest(location))
@@ -133,13 +103,20 @@ Key Transaction::open(const KeyLocation& location) {
   if (key.exists() && get_earliest_deadline(*key.entry_) < time_.future_from_ms) [[unlikely]] {
     KeyExpirer(*this).apply_deadlines(key);
   }
-  return key;
 }
 
 Key Transaction::open(std::string_view name) {
-  Key key = is_located(name) ? open(*options_.located_key) : open(locate_key(name));
-  ++lookup_count_;
-  if (!key.exists()) ++miss_count_;
+  Key key = is_located(name) ? open(*located_key_) : open(locate_key(name));
+  count_lookup(key.exists());
+  return key;
+}
+
+Key Transaction::open_without_value(std::string_view name) {
+  Key key =
+      is_located(name) ? find_without_value(*located_key_) : find_without_value(locate_key(name));
+  mark_used_without_value(key);
+  observe_key(key);
+  count_lookup(key.exists());
   return key;
 }
 
@@ -159,6 +136,25 @@ Result<ValuePage> Transaction::open_value_cursor(const Key& key, std::uint64_t r
 
 Result<ValuePage> Transaction::read_value_page(std::string_view name, std::uint64_t cursor) {
   return state_.value_cursors.read_next_page(name, cursor);
+}
+
+void Transaction::count_expirations(std::size_t key_count, std::size_t field_count) {
+  state_.expired_key_count += key_count;
+  state_.expired_field_count += field_count;
+}
+
+// Replaces the key with another reference to the value of `entry`, or deletes it. Logs no effect.
+void Transaction::install_entry(const KeyLocation& location, const Entry* entry) {
+  Key key = find_without_value(location);
+  if (entry != nullptr) {
+    replace_entry(key, state_.allocator.share_entry(location.name, *entry, entry->get_deadline()));
+  } else if (key.exists()) {
+    replace_entry(key, nullptr);
+  } else {
+    return;
+  }
+  if (!is_replaying_ && !reach_injection_point("bug_read_version_before_group"))
+    state_.undo_log.get_newest().is_old_version_stale = true;
 }
 
 }  // namespace keelkv::store

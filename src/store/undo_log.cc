@@ -1,5 +1,7 @@
 #include "store/undo_log.h"
 
+#include <memory>
+
 namespace keelkv::store {
 namespace {
 
@@ -35,13 +37,14 @@ UndoRecord& UndoLog::push(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& loc
     resize(2 * ring_.size());
   }
   prefetch_line(&get(end_sequence_ + kPrefetchDistance));
-  UndoRecord& record = get(end_sequence_);
-  record = {.lsn = lsn,
-            .hash = location.hash,
-            .entry = entry,
-            .inverse_end = buffer_offset_ + inverses_.get_size(),
-            .table = location.table,
-            .kind = kind};
+  // Copying a temporary would stall on its narrower stores, and so on the earlier cache misses.
+  UndoRecord& record = *std::construct_at(&get(end_sequence_));
+  record.lsn = lsn;
+  record.hash = location.hash;
+  record.entry = entry;
+  record.inverse_end = buffer_offset_ + inverses_.get_size();
+  record.table = location.table;
+  record.kind = kind;
   if (kind == UndoRecord::Kind::kClearTables) [[unlikely]] {
     clear_lsns_.push_back(lsn);
   } else {
@@ -49,6 +52,14 @@ UndoRecord& UndoLog::push(UndoRecord::Kind kind, Lsn lsn, const KeyLocation& loc
   }
   ++end_sequence_;
   return record;
+}
+
+void UndoLog::update_entry_address(const KeyLocation& location, const Entry* old_entry,
+                                   Entry* new_entry) {
+  for (const UndoRecord* record = find_newest(location); record != nullptr;
+       record = find_previous(*record)) {
+    if (record->entry == old_entry) ring_[record - ring_.data()].entry = new_entry;
+  }
 }
 
 void UndoLog::pop_oldest() {

@@ -17,16 +17,16 @@ struct alignas(kCacheLineBytes) UndoRecord {
 
   Lsn lsn = 0;
   std::uint64_t hash = 0;
-  // The key's entry after the mutation. Null after a deletion.
+  // This is the key's entry after the mutation. It is null after a deletion.
   Entry* entry = nullptr;
   union {
-    // kReplaceEntry. Null if the key was missing. Owned by this record.
+    // kReplaceEntry. It is null if the key was missing. It is owned by this record.
     Entry* old_entry = nullptr;
     // kSetDeadline.
     UnixMilliseconds old_deadline;
-    // kChangeValue of a sorted set. NaN after a removal.
+    // kChangeValue of a sorted set. It is NaN after a removal.
     double new_score;
-    // kClearTables. Owned by this record.
+    // kClearTables. It is owned by this record.
     DetachedTables* tables;
   };
   // These three are set by UndoLog::push().
@@ -38,7 +38,7 @@ struct alignas(kCacheLineBytes) UndoRecord {
   // The result of a fork is ordered before records that may have committed already, so the version
   // that it replaces is not a part of the committed state.
   bool is_old_version_stale = false;
-  // Nonzero if `old_entry` is to be recycled, which then need not be read again.
+  // It is nonzero if `old_entry` is to be recycled, which then need not be read again.
   std::uint16_t recycled_size = 0;
   // See Transaction::mark_incidental().
   bool is_incidental = false;
@@ -47,7 +47,8 @@ struct alignas(kCacheLineBytes) UndoRecord {
   std::string_view get_name() const { return (entry != nullptr ? entry : old_entry)->get_name(); }
 };
 
-// The uncommitted mutations in execution order, and an index from key to its newest mutation.
+// Represents the uncommitted mutations in execution order, and an index from key to its newest
+// mutation.
 //
 // Records are numbered by a sequence that starts at 1. The index is a set of hash chains through
 // the records, in descending sequence. A link below the first sequence ends its chain, so a commit
@@ -58,6 +59,10 @@ class UndoLog {
 
   bool is_empty() const { return first_sequence_ == end_sequence_; }
   std::uint64_t get_end_sequence() const { return end_sequence_; }
+  std::size_t get_size() const { return end_sequence_ - first_sequence_; }
+  std::size_t get_inverse_bytes() const {
+    return is_empty() ? 0 : get_newest().inverse_end - oldest_inverse_offset_;
+  }
   const UndoRecord& get(std::uint64_t sequence) const { return ring_[sequence & ring_mask_]; }
   UndoRecord& get(std::uint64_t sequence) { return ring_[sequence & ring_mask_]; }
   const UndoRecord& get_oldest() const { return get(first_sequence_); }
@@ -88,6 +93,9 @@ class UndoLog {
   const UndoRecord* find_previous(const UndoRecord& record) const {
     return record.previous_of_key >= first_sequence_ ? &get(record.previous_of_key) : nullptr;
   }
+
+  // Call this after `new_entry` has replaced the key's entry without a change of its contents.
+  void update_entry_address(const KeyLocation& location, const Entry* old_entry, Entry* new_entry);
 
   // Returns the LSN of the newest uncommitted kClearTables record, or 0.
   Lsn get_clear_lsn() const { return clear_lsns_.empty() ? Lsn() : clear_lsns_.back(); }

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "store/compression/compressed_value.h"
 #include "store/digest.h"
 #include "store/key_table.h"
 #include "store/types/memory.h"
@@ -24,6 +25,10 @@ void write_inverse(EffectWriter* inverse, const AnyChange& change) {
 }  // namespace
 
 UnixMilliseconds get_earliest_field_deadline(const Entry& entry) {
+  if (entry.is_compressed()) [[unlikely]] {
+    const UnixMilliseconds deadline = BlockHeader::from_entry(entry).earliest_field_deadline;
+    return deadline == kNoDeadline ? kNeverMs : deadline;
+  }
   const Hash& hash = *entry.get_value()->get_if<Hash>();
   if (hash.is_packed()) return kNeverMs;
   const std::optional<HashField> field = hash.find_earliest_deadline();

@@ -24,13 +24,13 @@ struct SnapshotRun {
   EffectReader& reader;
 };
 
-// A container or a long string, with its digest. Reference-counted, because after a rename, a
-// deletion or a new deadline, the undo log and snapshots may still hold it.
+// Represents a container or a long string, with its digest. It is reference-counted, because after
+// a rename, a deletion or a new deadline, the undo log and snapshots may still hold it.
 class Value : public DataAllocated {
  public:
   struct Outcome {
     bool is_changed = true;
-    // Whether the field or member existed.
+    // This says whether the field or member existed.
     bool existed = false;
     double old_score = 0;
   };
@@ -90,8 +90,8 @@ class Value : public DataAllocated {
   Outcome apply(const effect::InsertElement& change, EffectWriter* inverse);
   Outcome apply(const effect::SetElement& change, EffectWriter* inverse);
   Outcome apply(const effect::RemoveElements& change, EffectWriter* inverse);
-  // Adds the elements of the same key that follow in a snapshot section. Much faster than applying
-  // them one by one. Reports `existed` if one was already present, which is an error.
+  // Adds the elements of the same key that follow in a snapshot section. It is much faster than
+  // applying them one by one. Reports `existed` if one was already present, which is an error.
   Outcome apply(const SnapshotRun& run, EffectWriter* inverse);
   // Adds `members` to a sorted set. Returns false if one was already present, which is an error.
   bool add_new_members(std::span<const ScoredMember> members);
@@ -103,8 +103,8 @@ class Value : public DataAllocated {
   std::unique_ptr<Value> clone() const;
   void prefetch_container() const;
 
-  // Like clone(), but a large container becomes layered (types/README.md). The result may be used
-  // on another thread. Each of the two that is the value of a key belongs in the LayerMerger.
+  // Works like clone(), but a large container becomes layered (types/README.md). The result may be
+  // used on another thread. Each of the two that is the value of a key belongs in the LayerMerger.
   std::unique_ptr<Value> share(SharingPurpose purpose);
   // Returns 0 if share() is cheap. Otherwise the value has too many layers to get another one, and
   // this returns the size of the changes in its top layer.

@@ -5,7 +5,8 @@
 
 namespace keelkv::store {
 
-// A part of one key. Passing all parts to Database::load_snapshot_section() reproduces that key.
+// Represents a part of one key. Passing all parts to Database::load_snapshot_section() reproduces
+// that key.
 struct ValuePage {
   std::string effects;
   // This is 0 after the last page.

@@ -1,4 +1,4 @@
-// The functions of Value that share its contents with another Value.
+// This file implements the functions of Value that share its contents with another Value.
 #include "base/injection.h"
 #include "base/overloaded.h"
 #include "base/threshold.h"

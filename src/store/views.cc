@@ -189,20 +189,19 @@ bool collect_field_changes(DatabaseState& state, const TimeBounds& time, const E
 
 // Returns the entry that `view` shows, or null unless it has type `type`.
 const Entry* Transaction::open_view(std::string_view name, ValueType type, ViewBase& view) {
-  const Entry* const entry = is_located(name) ? open_view(*options_.located_key, type, view)
+  const Entry* const entry = is_located(name) ? open_view(*located_key_, type, view)
                                               : open_view(locate_key(name), type, view);
-  ++lookup_count_;
-  if (!view.exists()) ++miss_count_;
+  count_lookup(view.exists());
   return entry;
 }
 
 const Entry* Transaction::open_view(const KeyLocation& location, ValueType type, ViewBase& view) {
-  const UndoRecord* newest = options_.mode == TransactionMode::kCommitted
-                                 ? state_.undo_log.find_newest(location)
-                                 : nullptr;
+  const UndoRecord* newest =
+      mode_ == TransactionMode::kCommitted ? state_.undo_log.find_newest(location) : nullptr;
   std::optional<const Entry*> entry;
   // A second container would overwrite the change lists of the first one's view.
-  if (newest != nullptr && (type == ValueType::kString || !has_read_old_version_)) {
+  if (newest != nullptr &&
+      (type == ValueType::kString || type == ValueType::kNone || !has_read_old_version_)) {
     state_.value_changes.clear();
     entry = find_committed(state_, time_, *newest, location.name);
     const bool is_hash = entry && *entry != nullptr && (*entry)->get_type() == ValueType::kHash;
@@ -213,13 +212,20 @@ const Entry* Transaction::open_view(const KeyLocation& location, ValueType type,
     has_read_old_version_ = true;
     view.has_changes_ = !state_.value_changes.empty();
   } else {
-    const Key key = open(location);
+    Key key = type == ValueType::kNone ? find_without_value(location) : find(location);
+    observe_key(key);
     entry = key.entry_;
     view.hidden_before_ms_ = key.hidden_before_ms_;
   }
   view.type_ = *entry == nullptr ? ValueType::kNone : (*entry)->get_type();
   view.has_wrong_type_ = view.exists() && view.type_ != type;
   return view.type_ == type ? *entry : nullptr;
+}
+
+bool Transaction::has_key(std::string_view name) {
+  ViewBase view;
+  open_view(name, ValueType::kNone, view);
+  return view.exists();
 }
 
 StringView Transaction::open_string(std::string_view name) {

@@ -1,6 +1,7 @@
-// Read access to one key that, in TransactionMode::kCommitted, shows the last committed version and
-// so lets the reply leave without waiting for writes in flight. In other modes a view shows the
-// current value. A view is valid until the next primitive or the end of the transaction.
+// This file implements read access to one key that, in TransactionMode::kCommitted, shows the last
+// committed version and so lets the reply leave without waiting for writes in flight. In other
+// modes a view shows the current value. A view is valid until the next primitive or the end of the
+// transaction.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -19,7 +20,7 @@ namespace keelkv::store {
 class ViewBase {
  public:
   bool exists() const { return type_ != ValueType::kNone; }
-  // The WRONGTYPE condition.
+  // This is the WRONGTYPE condition.
   bool has_wrong_type() const { return has_wrong_type_; }
 
  protected:
@@ -41,7 +42,7 @@ class StringView : public ViewBase {
   std::string_view bytes_;
 };
 
-// One uncommitted change of a hash field. An absent value is an absent field.
+// Represents one uncommitted change of a hash field. An absent value is an absent field.
 struct FieldChange {
   std::string_view field;
   std::optional<std::string_view> old_value;
@@ -59,11 +60,11 @@ class HashView : public ViewBase {
   friend class Transaction;
 
   LiveFields fields_;
-  // The oldest uncommitted change of each field, sorted by field.
+  // This is the oldest uncommitted change of each field, sorted by field.
   std::span<const FieldChange> changes_;
 };
 
-// One uncommitted change of a sorted-set member. NaN stands for an absent member.
+// Represents one uncommitted change of a sorted-set member. NaN stands for an absent member.
 struct ScoreChange {
   std::string_view member;
   double old_score = 0;

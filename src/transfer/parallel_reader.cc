@@ -1,7 +1,9 @@
 #include "transfer/parallel_reader.h"
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -13,6 +15,10 @@ namespace {
 
 constexpr std::size_t kMaxBatchKeyCount = 4096;
 constexpr std::size_t kMaxBatchBytes = 1 * kMiB;
+
+std::unexpected<Error> make_cancellation_error() {
+  return make_error(ErrorCode::kCancelled, "another thread has failed");
+}
 
 struct SharedProgress {
   std::atomic<bool> has_failed = false;
@@ -54,7 +60,7 @@ class PartReader final : public rdb::EncodedFileVisitor {
 
   Status process_batch() {
     is_cancelled_ = progress_.has_failed;
-    if (is_cancelled_) return make_error(ErrorCode::kCancelled, "another thread has failed");
+    if (is_cancelled_) return make_cancellation_error();
     if (batch_.empty()) return {};
     KEELKV_RETURN_IF_ERROR(options_.process_keys(thread_index_, batch_));
     const std::size_t key_count = batch_.size();
@@ -73,21 +79,75 @@ class PartReader final : public rdb::EncodedFileVisitor {
   bool is_cancelled_ = false;
 };
 
+// A cluster's file is ordered by slot, so distant parts of it go to different shards of the target.
+// Each thread therefore gets the part that is farthest from those of the other threads.
+class PartQueue {
+ public:
+  void add_part(rdb::FilePart part) {
+    const std::lock_guard lock(mutex_);
+    parts_by_index_.emplace(part_count_++, std::move(part));
+    has_changed_.notify_one();
+  }
+
+  void close() {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    has_changed_.notify_all();
+  }
+
+  // Returns null once the queue is closed and empty.
+  rdb::FilePart take_part(std::size_t thread_index) {
+    std::unique_lock lock(mutex_);
+    part_indexes_by_thread_.erase(thread_index);
+    has_changed_.wait(lock, [this] { return is_closed_ || !parts_by_index_.empty(); });
+    if (parts_by_index_.empty()) return nullptr;
+    const auto part = parts_by_index_.extract(std::ranges::max_element(
+        parts_by_index_, {}, [this](const auto& entry) { return measure_distance(entry.first); }));
+    part_indexes_by_thread_[thread_index] = part.key();
+    return std::move(part.mapped());
+  }
+
+ private:
+  int measure_distance(int part_index) const {
+    int distance = part_count_;
+    for (const auto& [thread_index, other_index] : part_indexes_by_thread_)
+      distance = std::min(distance, std::abs(part_index - other_index));
+    return distance;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable has_changed_;
+  std::map<int, rdb::FilePart> parts_by_index_;
+  std::map<std::size_t, int> part_indexes_by_thread_;
+  int part_count_ = 0;
+  bool is_closed_ = false;
+};
+
 }  // namespace
 
-// A cluster's file is ordered by slot, so distant parts of it go to different shards of the target.
-Status read_in_parallel(std::string_view contents, const ParallelReadOptions& options) {
+Status read_in_parallel(const rdb::GrowingFile& file, const ParallelReadOptions& options) {
   SharedProgress progress;
+  PartQueue queue;
+  const auto read_parts = [&](std::size_t thread_index) -> Status {
+    while (const rdb::FilePart part = queue.take_part(thread_index)) {
+      if (progress.has_failed) break;
+      KEELKV_RETURN_IF_ERROR(PartReader(options, thread_index, progress).read_part(part));
+    }
+    return {};
+  };
   std::vector<std::future<Status>> threads;
-  const std::size_t part_bytes =
-      std::max((contents.size() / options.thread_count) + 1, kMaxBatchBytes);
-  const auto libraries = rdb::divide_file(contents, part_bytes, [&](rdb::FilePart part) {
-    threads.push_back(
-        std::async(std::launch::async, [&, thread_index = threads.size(), part = std::move(part)] {
-          return PartReader(options, thread_index, progress).read_part(part);
-        }));
+  bool is_cancelled = false;
+  const auto wait_for_prefix = [&](std::size_t min_bytes) -> Result<rdb::FilePrefix> {
+    is_cancelled = progress.has_failed;
+    return is_cancelled ? make_cancellation_error() : file(min_bytes);
+  };
+  const auto libraries = rdb::divide_file(wait_for_prefix, kMaxBatchBytes, [&](rdb::FilePart part) {
+    queue.add_part(std::move(part));
+    if (threads.size() < options.thread_count)
+      threads.push_back(std::async(std::launch::async, read_parts, threads.size()));
   });
-  if (!libraries) {
+  queue.close();
+  if (!libraries && !is_cancelled) {
     progress.has_failed = true;
     return std::unexpected(libraries.error());
   }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "rdb/encoded_key.h"
+#include "rdb/file_reader.h"
 
 namespace keelkv::transfer {
 
@@ -23,7 +23,7 @@ struct ParallelReadOptions {
   std::function<void(std::size_t key_count)> report_batch;
 };
 
-// Returns once all calls have ended, with one of their errors or that of the file `contents`.
-Status read_in_parallel(std::string_view contents, const ParallelReadOptions& options);
+// Returns once all calls have ended, with one of their errors or that of `file`.
+Status read_in_parallel(const rdb::GrowingFile& file, const ParallelReadOptions& options);
 
 }  // namespace keelkv::transfer

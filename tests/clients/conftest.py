@@ -7,7 +7,7 @@ from harness.stock_clients import CounterClient
 
 @pytest.fixture
 def start_client():
-    """A function that starts a CounterClient for this test."""
+    """Returns a function that starts a CounterClient for this test."""
     clients = []
 
     def start(client, *arguments):

@@ -9,6 +9,7 @@ import {setTimeout as sleep} from 'node:timers/promises';
 import {createCluster} from 'redis';
 
 const TIMEOUT_MS = 1000;
+const TOPOLOGY_REFRESH_DELAY_MS = 100;
 const REPLACEMENT_INTERVAL_MS = 2000;
 const POLL_INTERVAL_MS = 20;
 const REPORT_INTERVAL_MS = 50;
@@ -46,7 +47,9 @@ const connectors = {
 
   async 'node-redis'(nodes, mode) {
     const options = {rootNodes: nodes.map((node) => ({socket: node}))};
-    if (mode !== 'default')
+    if (mode === 'site')
+      options.topologyRefreshOnReconnectionAttemptStrategy = TOPOLOGY_REFRESH_DELAY_MS;
+    else if (mode !== 'default')
       options.defaults = {socket: {socketTimeout: TIMEOUT_MS}, pingInterval: TIMEOUT_MS / 4};
     if (mode === 'tokens') options.keyPrefix = KEY_PREFIX;
     const cluster = await createCluster(options).on('error', () => {}).connect();
@@ -122,7 +125,7 @@ Logger.init('off');
 const connect = () => connectors[client](nodes, mode);
 const firstClient = await connect();
 assert.deepEqual(await firstClient.runTransaction(), ['OK', 2]);
-const needsReplacing = mode !== 'default' && client !== 'ioredis';
+const needsReplacing = mode !== 'default' && mode !== 'site' && client !== 'ioredis';
 const increment = needsReplacing ? replaceAfterErrors(firstClient, connect) : firstClient.increment;
 const counters = keys.map((key) => ({key, acknowledged: 0, failed: 0, value: 0, max_wait_ms: 0}));
 const state = {

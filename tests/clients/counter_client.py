@@ -3,6 +3,7 @@
 The argument is a JSON object with "addresses", "keys" and "mode":
 
     default       the client's default settings
+    site          the settings for a failure of a node in the client's own site
     at_most_once  the settings that never resend a write
     tokens        settings that resend, with an idempotency token on each increment
 
@@ -47,7 +48,9 @@ class AtMostOnceCluster(RedisCluster):
 def connect_to_cluster(addresses, mode):
     nodes = [ClusterNode(host, int(port)) for host, port in (item.split(":") for item in addresses)]
     options = {}
-    if mode != "default":
+    if mode == "site":
+        options.update(dynamic_startup_nodes=False)
+    elif mode != "default":
         options.update(socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
     if mode == "at_most_once":
         options.update(retry=Retry(NoBackoff(), 0))

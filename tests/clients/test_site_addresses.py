@@ -7,7 +7,7 @@ import pytest
 
 from harness import SITES, Connection, wait_until
 from harness.client_sites import get_site_addresses
-from harness.stock_clients import CLIENT_COMMANDS, UNLIMITED
+from harness.stock_clients import CLIENT_COMMANDS, GO_CLIENT, UNLIMITED
 
 CLIENT_SITE = "b"
 OTHER_SITES = [site for site in SITES if site != CLIENT_SITE]
@@ -16,12 +16,12 @@ GATEWAY_NODE = f"data-{CLIENT_SITE}1"
 
 @pytest.fixture
 def start_clients(start_client):
-    """A function that starts one client of each library, and returns them by name."""
+    """Returns a function that starts one client of each library, and returns them by name."""
 
-    def start(addresses, names=CLIENT_COMMANDS):
+    def start(addresses, names=CLIENT_COMMANDS, mode="default"):
         clients = {
             name: start_client(
-                name, "default", addresses, [f"counter:{name}:{index}" for index in range(10)]
+                name, mode, addresses, [f"counter:{name}:{mode}:{index}" for index in range(10)]
             )
             for name in names
         }
@@ -77,6 +77,22 @@ def test_counters_are_exact_across_failovers_of_other_sites(
     check_exact_counters(clients)
 
 
+def test_go_redis_continues_on_a_direct_address_and_is_exact_on_a_site_address(
+    start_cluster, start_client, start_clients
+):
+    cluster = start_cluster(shard_count=2)
+    site_clients = start_clients(get_site_addresses(cluster, CLIENT_SITE)[:1], [GO_CLIENT])
+    direct_client = start_client(GO_CLIENT, "default", cluster.seed_addresses, ["a", "b"])
+    direct_client.set_limit(UNLIMITED)
+    direct_client.wait_for_progress()
+    hand_over_shard(cluster, "data-a1")
+    cluster.kill_nodes("a")
+    direct_client.wait_for_progress()
+    assert all(counter["value"] >= counter["acknowledged"] for counter in direct_client.counters)
+    wait_for_progress(site_clients)
+    check_exact_counters(site_clients)
+
+
 def count_substitute_clients(addresses):
     """Returns how many connections to `addresses` have sent an increment in the last second."""
     client_count = 0
@@ -93,26 +109,33 @@ def test_clients_continue_after_a_crash_of_their_gateway_and_return(
 ):
     cluster = start_cluster(shard_count=2, up_arguments=("--data-nodes", node_count))
     seeds = get_site_addresses(cluster, CLIENT_SITE)
+    tuned_clients = {}
     if node_count == 1:
-        # redis-py forgets its seeds, so it needs a second node in its site.
+        # By default, redis-py forgets its seeds, so it needs a second node in its site.
         clients = start_clients(seeds, CLIENT_COMMANDS.keys() - {"redis-py"})
+        tuned_clients = start_clients(seeds, ["redis-py", "node-redis"], "site")
     else:
         clients = start_clients(seeds[:1])
     cluster.kill_nodes(GATEWAY_NODE)
     wait_for_progress(clients)
+    wait_for_progress(tuned_clients)
     assert count_substitute_clients(seeds[node_count:]) > 0
     cluster.start_nodes(GATEWAY_NODE)
     wait_until(lambda: count_substitute_clients(seeds[node_count:]) == 0, "the clients return")
     wait_for_progress(clients)
+    wait_for_progress(tuned_clients)
 
 
 def test_restart_of_a_gateway_and_resharding_return_no_error(start_cluster, start_clients):
     cluster = start_cluster(shard_count=2)
-    clients = start_clients(get_site_addresses(cluster, CLIENT_SITE)[:1])
+    home, *other_seeds = get_site_addresses(cluster, CLIENT_SITE)
+    clients = start_clients([home])
     cluster.terminate_node(GATEWAY_NODE)
     wait_for_progress(clients)
+    assert count_substitute_clients(other_seeds) > 0
     cluster.start_nodes(GATEWAY_NODE)
     cluster.wait_until_healthy()
+    wait_until(lambda: count_substitute_clients(other_seeds) == 0, "the clients return")
     for shard_count in (3, 2):
         cluster.run_cluster("reshard", "--shards", shard_count)
     wait_for_progress(clients)

@@ -37,6 +37,13 @@ def test_documented_settings_apply_at_most_once(start_cluster, start_client, cli
     cluster = start_cluster(shard_count=3)
     client = start_client(client_name, "at_most_once", cluster.seed_addresses)
     client.set_limit(UNLIMITED)
+    client.wait_for_progress()
+    node = cluster.wait_for_primary()["node"]
+    cluster.terminate_node(node)
+    client.wait_for_progress()
+    assert not [counter for counter in client.counters if counter["failed"]]
+    cluster.start_nodes(node)
+    cluster.wait_until_replicated()
     for inject_fault, repair_fault in [
         (cluster.kill_nodes, cluster.start_nodes),
         (cluster.isolate_site, lambda _site: cluster.heal_network()),

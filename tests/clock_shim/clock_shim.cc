@@ -62,7 +62,8 @@ const ClockSettings* map_settings(const char* directory_path, const char* node_n
 [[gnu::constructor]] void initialize_shim(int argument_count, char** arguments) {
   read_real_clock = reinterpret_cast<decltype(read_real_clock)>(dlsym(RTLD_NEXT, "clock_gettime"));
   const char* directory_path = secure_getenv("KEELKV_CLOCK_DIRECTORY");
-  const char* name = secure_getenv("KEELKV_CLOCK_NAME");  // For a tool, which has no --name.
+  // A tool has no --name, and uses this variable instead.
+  const char* name = secure_getenv("KEELKV_CLOCK_NAME");
   for (int index = 1; index + 1 < argument_count; ++index) {
     if (std::string_view(arguments[index]) == "--name") name = arguments[index + 1];
   }

@@ -1,4 +1,4 @@
-"""The differences from Valkey that a comparison with Debian's Redis 7.0 must leave out."""
+"""Lists the differences from Valkey that a comparison with Debian's Redis 7.0 must leave out."""
 
 from differential.generator import Command
 

@@ -1,4 +1,4 @@
-"""The grammar of the generated commands.
+"""Defines the grammar of the generated commands.
 
 In a template, `<name>` is a placeholder of generator.py, `[a | b]` is optional, `(a | b)` is a
 choice, and `{a}` repeats one to three times. `<count>` is the number of repetitions of the next

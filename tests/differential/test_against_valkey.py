@@ -29,6 +29,7 @@ UNTESTED_COMMANDS = {
     "idempotent",
     "tokendel",
     "tokenscan",
+    "tokenset",
 }
 
 

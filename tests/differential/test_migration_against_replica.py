@@ -7,11 +7,10 @@ import time
 import pytest
 
 from differential.generator import KEY_PREFIX, CommandGenerator
-from differential.redis_7 import is_numeric_sort
 from differential.templates import EXPIRY, FIELDS, GEO_ORIGIN, GEO_SHAPE
 from harness import Connection, wait_until
 from harness.paths import KEELKV_INSTRUMENTED
-from harness.peers import HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, NEWEST_REDIS, REFERENCE_SERVER
+from harness.peers import HAS_FIELD_EXPIRY, NEWEST_REDIS, REFERENCE_SERVER
 from harness.values import convert_pairs, read_elements
 
 # Each history has its own hash tag. It is short, so that later writes rarely hide a difference.
@@ -86,8 +85,6 @@ def generate_history(seed, is_redis):
     history = []
     while len(history) < HISTORY_LENGTH:
         commands = [generator.generate_command(may_mutate=False) for _ in range(4)]
-        if not HAS_CURRENT_PEERS:
-            commands = [command for command in commands if not is_numeric_sort(command)]
         # A transaction keeps blocking commands from waiting.
         is_transaction = choices.random() < 0.2 or any(name[0] in "Bb" for name, *_ in commands)
         history += [["MULTI"], *commands, ["EXEC"]] if is_transaction else commands

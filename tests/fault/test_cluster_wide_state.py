@@ -17,7 +17,9 @@ ALL_PERMISSIONS = ("allkeys", "allchannels", "+@all")
 
 @pytest.fixture
 def connect():
-    """A function that connects to the first port of a site's data node, and authenticates."""
+    """Returns a function that connects to the first port of a site's data node, and
+    authenticates.
+    """
     with ExitStack() as cleanup:
 
         def open_connection(cluster, site, *credentials):
@@ -33,7 +35,7 @@ def connect():
 
 @pytest.fixture
 def start_secured_cluster(start_cluster, connect, tmp_path):
-    """A function that starts a cluster whose password "old" has been replaced by "new"."""
+    """Returns a function that starts a cluster whose password "old" has been replaced by "new"."""
     for password in ("old", "new"):
         (tmp_path / password).write_text(password)
 
@@ -80,6 +82,32 @@ def test_acknowledged_change_is_seen_at_once_in_another_site(start_cluster, conn
         transaction = [("MULTI",), ("CONFIG", "GET", "hz"), ("EXEC",)]
         assert second.execute_pipeline(transaction)[-1] == [["hz", str(index)]]
         client.execute("RESET")
+
+
+def test_changes_pass_through_the_third_site_while_a_route_is_cut(cluster, connect):
+    def find_controller(connection):
+        return json.loads(connection.execute("KEELKV", "STATUS"))["cluster"]["controller"]
+
+    cluster.wait_until_healthy()
+    controller = find_controller(connect(cluster, "a"))
+    controller_site = cluster.get_site(controller)
+    client_site = next(site for site in SITES if site != controller_site)
+    client, observer = connect(cluster, client_site), connect(cluster, controller_site)
+    cluster.isolate_site(client_site, "--from", controller_site)
+    wait_until(lambda: find_controller(client) is None, "the link to the controller closes")
+    client.execute("CONFIG", "SET", "hz", 7)
+    assert observer.execute("CONFIG", "GET", "hz") == ["hz", "7"]
+    start_time = time.monotonic()
+    client.execute("ACL", "SETUSER", "user", "on", ">secret")
+    assert observer.execute("ACL", "DELUSER", "user") == 1
+    # Every node has confirmed the changes, so neither has waited for the end of a lease.
+    assert time.monotonic() - start_time < USER_LEASE_S
+    assert client.execute("ACL", "GETUSER", "user") is None
+    subscriber = connect(cluster, controller_site)
+    subscriber.execute("SUBSCRIBE", "channel")
+    client.execute("PUBLISH", "channel", 1)
+    assert subscriber.read_reply() == ["message", "channel", "1"]
+    assert find_controller(observer) == controller
 
 
 def test_isolated_node_answers_nothing_from_outdated_state(cluster, connect):

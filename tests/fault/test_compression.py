@@ -1,17 +1,16 @@
 """Players who fit only when compressed survive each change of the access pattern."""
 
-import re
+import os
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import KEELKV, backup, run_bench, run_keelkv, wait_until
 from harness.info import read_info
+from harness.limits import MIB, check_peak_memory, record_write_failures
 from harness.paths import PREVIOUS_KEELKV
 from harness.thresholds import make_threshold_options
 
-MIB = 1 << 20
 PLAYER_BYTES = 50_000
 KEYS_PER_PLAYER = 11
 DATA_NODES = ["data-a1", "data-b1", "data-c1"]
@@ -20,11 +19,6 @@ DATA_NODES = ["data-a1", "data-b1", "data-c1"]
 def read_memory_field(cluster, name):
     with cluster.connect_to_primary() as connection:
         return int(read_info(connection, "memory")[name])
-
-
-def read_peak_resident_bytes(cluster, node_name):
-    status = Path(f"/proc/{cluster.get_node(node_name)['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
 
 
 @pytest.mark.parametrize(
@@ -44,8 +38,7 @@ def test_more_players_than_memory(start_cluster, tmp_path, max_memory_mib, playe
     def run_players(**options):
         report = run_bench(cluster.seed_addresses, connections=16, timeout=30, **players, **options)
         assert [phase["errors"] for phase in report["measurements"]] in ([], [0])
-        for name in DATA_NODES:
-            assert read_peak_resident_bytes(cluster, name) <= 1.1 * max_memory_mib * MIB
+        check_peak_memory(cluster, max_memory_mib * MIB)
 
     # Each run's audit is a scan of every key.
     run_players(
@@ -60,6 +53,72 @@ def test_more_players_than_memory(start_cluster, tmp_path, max_memory_mib, playe
     cluster.wait_until_replicated()
     cluster.run_cluster("reshard", "--shards", 2)
     run_players(duration=0)
+
+
+@pytest.mark.soak
+def test_promotion_rebuild_and_slot_move_on_nearly_full_nodes(start_cluster, tmp_path):
+    """Incompressible values leave room to expand only a part of the players."""
+    max_memory_bytes, player_count = 256 * MIB, 2000
+    cluster = start_cluster(settings={"data_nodes.max_memory": "256MiB"})
+    players = {
+        "workload": "players",
+        "players": player_count,
+        "seed": 1,
+        "state": tmp_path / "state",
+    }
+    storm = {"requests": 6 * player_count, "requests_per_login": 22, "cold_fraction": 1}
+
+    def run_storm_and_scan():
+        report = run_bench(cluster.seed_addresses, connections=32, timeout=30, **players, **storm)
+        assert [phase["errors"] for phase in report["measurements"]] == [0]
+        check_peak_memory(cluster, max_memory_bytes)
+
+    with cluster.connect_to_primary() as client:
+        for first in range(0, 13_000, 500):
+            batch = [("SET", index, os.urandom(8000)) for index in range(first, first + 500)]
+            assert client.execute_pipeline(batch) == ["OK"] * len(batch)
+    run_storm_and_scan()
+    cluster.run_cluster("snapshot")
+    primary = cluster.wait_for_primary()["node"]
+    cluster.kill_nodes(primary)
+    run_storm_and_scan()
+    assert read_memory_field(cluster, "used_memory_rss") >= 0.7 * max_memory_bytes
+    cluster.start_nodes(primary)
+    cluster.wait_until_replicated()
+    cluster.run_cluster("reshard", "--shards", 2)
+    run_storm_and_scan()
+
+
+def test_commands_that_are_allowed_at_the_limit_expand_a_bounded_size(start_cluster):
+    """The hashes would take twice the limit without compression."""
+    cluster = start_cluster(
+        settings={"data_nodes.max_memory": "192MiB", "server.compress_after": "0s"}
+    )
+    client = cluster.connect_to_primary()
+    keys = [f"{{tag}}{index}" for index in range(6000)]
+    for first in range(0, len(keys), 20):
+        document = os.urandom(3000).hex() + '{"item":"sword","level":1}' * 2200
+        batch = [("HSET", key, "a", 1, "b", 1, "c", document) for key in keys[first : first + 20]]
+        assert client.execute_pipeline(batch) == [3] * len(batch)
+    wait_until(
+        lambda: read_memory_field(cluster, "compressed_keys") == len(keys), "all are compressed"
+    )
+
+    def execute_for_all_keys(name, *arguments, expected):
+        replies = client.execute_pipeline([(name, key, *arguments) for key in keys])
+        assert replies == [expected] * len(keys)
+
+    with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+        assert client.execute("EXISTS", *keys) == len(keys)
+        assert client.execute("WATCH", *keys) == "OK"
+        execute_for_all_keys("EXPIRE", 10_000, expected=1)
+        assert read_memory_field(cluster, "decompressions") == 0
+        execute_for_all_keys("HDEL", "a", expected=1)
+        execute_for_all_keys("HEXPIRE", 10_000, "FIELDS", 1, "b", expected=[1])
+        assert client.execute("DEL", *keys[:500]) == 500
+    cluster.wait_until_replicated()
+    assert not failures
+    check_peak_memory(cluster, 192 * MIB)
 
 
 def test_checked_history_with_every_value_compressed(start_cluster, start_load):

@@ -72,7 +72,7 @@ def test_everything_is_killed_and_two_sites_return(start_cluster, start_load, lo
     load.finish()
 
 
-def test_log_node_restarts_while_another_site_is_dark(start_cluster, start_load):
+def test_log_node_restarts_while_another_site_is_unreachable(start_cluster, start_load):
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)
     cluster.isolate_site("c")

@@ -1,6 +1,8 @@
 """A gateway forwards every kind of request, and hides the failure of a primary in another site."""
 
+import os
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from threading import Event
@@ -11,6 +13,7 @@ from harness import Connection, ReplyError, wait_until
 from harness.client_sites import get_site_addresses
 from harness.info import read_info
 from harness.large_values import fill_sorted_set
+from harness.limits import MIB, check_peak_memory, is_out_of_memory, record_write_failures
 from harness.local_cluster import SITES
 from harness.metrics import get_metrics_address, read_metrics
 from harness.paths import KEELKV_INSTRUMENTED
@@ -41,13 +44,13 @@ def count_blocked_clients(connection):
 
 @pytest.fixture(scope="module")
 def key(shared_cluster):
-    """A key of shard 0, which is also a hash tag."""
+    """Returns a key of shard 0, which is also a hash tag."""
     return "{" + shared_cluster.find_key_in_shard(0) + "}"
 
 
 @pytest.fixture(params=["replica", "primary"])
 def connect(request, shared_cluster, key):
-    """A function that connects to a site port of the emptied shard 0."""
+    """Returns a function that connects to a site port of the emptied shard 0."""
     sites = list_replica_sites(shared_cluster)
     site = sites[0] if request.param == "replica" else (set(SITES) - set(sites)).pop()
     gateway_address = find_gateway(shared_cluster, site, key)
@@ -91,10 +94,75 @@ def test_local_and_forwarded_replies_keep_their_order(connect, key):
     assert "Protocol error" in str(client.read_reply())
 
 
-def test_transaction_with_a_connection_command_is_refused(connect, key):
-    commands = [("MULTI",), ("SET", key, 1), ("CLIENT", "SETNAME", "n"), ("EXEC",), ("GET", key)]
-    *_, error, value = connect().execute_pipeline(commands)
-    assert error.code == "EXECABORT" and "site address" in error.message and value is None
+def test_transaction_with_connection_commands_replies_as_on_a_direct_address(connect, direct, key):
+    def make_block(*commands):
+        return [("MULTI",), *commands, ("EXEC",)]
+
+    def execute_blocks(client):
+        replies = client.execute_pipeline([("FLUSHALL",), ("FLUSHTOKENS",), *commands])
+        return [reply for reply in replies if reply not in ("OK", "QUEUED")]
+
+    direct.execute("ACL", "SETUSER", "no_incr", "on", "nopass", "+@all", "-incr", "~*", "&*")
+    increment, get_name = ("INCR", key), ("CLIENT", "GETNAME")
+    script = ("EVAL", "return redis.pcall('INCR', KEYS[1]).err and 'denied'", 1, key)
+    commands = [
+        *make_block(get_name, increment, ("CLIENT", "SETNAME", "first"), increment, get_name),
+        *[("WATCH", key), increment, *make_block(("CLIENT", "SETNAME", "aborted"), increment)],
+        *[("WATCH", key), *make_block(get_name)],
+        *make_block(("IDEMPOTENT", key + "token"), get_name, increment) * 2,
+        *make_block(("AUTH", "no_incr", ""), script),
+        script,
+        *make_block(("HGETALL", key + "hash"), ("HELLO", 3), ("HGETALL", key + "hash")),
+        *make_block(("HGETALL", key + "hash"), ("SUBSCRIBE", "channel")),
+    ]
+    for client in (connect(), connect(direct.address)):
+        replies = execute_blocks(client)
+        assert replies[-2].pop(1)["id"] == client.execute("CLIENT", "ID")
+        assert replies == [
+            [None, 1, "OK", 2, "first"],
+            *[3, None, ["first"]],
+            *[["OK", "first", 4], ["DUPLICATE", "first", 4]],
+            *[["OK", "denied"], "denied"],
+            *[[[], {}], [{}, ["subscribe", "channel", 1]]],
+        ]
+
+    client = connect()
+    client.execute_pipeline([("AUTH", "no_incr", ""), ("MULTI",), ("DEL", key), get_name])
+    direct.execute("ACL", "SETUSER", "no_incr", "-client")
+    error, value = client.execute_pipeline([("EXEC",), ("GET", key)])
+    assert (error.code, value) == ("EXECABORT", "4")
+
+
+def test_transaction_behind_a_blocked_command_follows_revocation_and_disconnection(
+    connect, direct, key
+):
+    direct.execute("ACL", "SETUSER", "revoked", "on", "nopass", "+@all", "~*", "&*")
+    client, leaving_client, observer = connect(), connect(), connect()
+    list_leaving_client = ("CLIENT", "LIST", "ID", leaving_client.execute("CLIENT", "ID"))
+    for connection in (client, leaving_client):
+        connection.execute("AUTH", "revoked", "")
+        for command in [("BLPOP", key, 0), ("MULTI",), ("GET", key), ("SUBSCRIBE", "a"), ("EXEC",)]:
+            connection.send_command(*command)
+    wait_until(lambda: count_blocked_clients(direct) == 2, "both clients block")
+    leaving_client.close()
+    wait_until(lambda: not observer.execute(*list_leaving_client), "the session ends")
+    direct.execute("ACL", "SETUSER", "revoked", "resetchannels")
+    direct.execute("RPUSH", key, 1)
+    assert "NOPERM" in str([client.read_reply() for _ in range(5)][-1])
+
+
+def test_user_that_is_deleted_during_a_transaction_crashes_no_node(connect, direct, key):
+    script = "local stop = os.clock() + 0.5 while os.clock() < stop do end"
+    for client in (connect(), connect(direct.address)):
+        direct.execute("ACL", "SETUSER", "deleted", "on", "nopass", "+@all", "~*")
+        client.execute_pipeline(
+            [("AUTH", "deleted", ""), ("MULTI",), ("EVAL", script, 1, key), ("ACL", "WHOAMI")]
+        )
+        client.send_command("EXEC")
+        direct.execute("ACL", "DELUSER", "deleted")
+        with suppress(ConnectionError):
+            client.read_reply()
+        assert connect(client.address).execute("EXISTS", key) == 0
 
 
 def test_watch_sees_other_writers_until_it_ends(connect, direct, key):
@@ -164,6 +232,98 @@ def test_large_requests_replies_and_commands_pass(connect, key):
     fill_sorted_set(client, key + "board", 50_000)
     commands = [("ZUNIONSTORE", key + "next", 1, key + "board"), ("ZCARD", key + "next")]
     assert client.execute_pipeline(commands) == [50_000] * 2
+
+
+def test_long_read_ends_with_its_client(connect, direct, key):
+    fill_sorted_set(direct, key, 300_000)
+    reader = connect()
+    reader.send_command("ZINTERCARD", 70_000, *[key] * 70_000)  # This would take minutes.
+    reader.socket.shutdown(socket.SHUT_WR)
+    assert "was cancelled" in reader.read_reply().message
+
+
+def test_blocking_pop_of_a_closed_client_is_not_resent(cluster):
+    site = list_replica_sites(cluster)[0]
+    consumer, observer = (Connection(find_gateway(cluster, site)) for _ in range(2))
+    producer = cluster.connect_to_primary()
+    consumer.send_command("BLPOP", "key", 0)
+    wait_until(lambda: count_blocked_clients(observer) == 1, "the consumer blocks")
+    cluster.isolate_site(site)
+    wait_until(lambda: count_blocked_clients(observer) == 0, "the stream ends")
+    wait_until(lambda: count_blocked_clients(producer) == 0, "the primary drops the stream")
+    consumer.socket.shutdown(socket.SHUT_WR)
+    producer.execute("RPUSH", "key", "job")
+    cluster.heal_network()
+    assert b"job" not in consumer.socket.recv(1000)
+    assert producer.execute("LRANGE", "key", 0, -1) == ["job"]
+
+
+def test_terminated_gateway_loses_no_popped_element(start_cluster):
+    cluster = start_cluster(site_delay_ms=10)
+    site = list_replica_sites(cluster)[0]
+    address = find_gateway(cluster, site)
+    consumers = [Connection(address) for _ in range(900)]
+    for consumer in consumers:
+        consumer.send_command("BLPOP", "key", 0)
+    producer = cluster.connect_to_primary()
+    wait_until(lambda: count_blocked_clients(producer) == 900, "the consumers block")
+    push_count = pop_count = 0
+    with ThreadPoolExecutor() as pool:
+        termination = pool.submit(cluster.terminate_node, f"data-{site}1")
+        while not termination.done():
+            producer.send_command("RPUSH", "key", push_count)
+            push_count += 1
+            time.sleep(0.005)
+    assert all(isinstance(producer.read_reply(), int) for _ in range(push_count))
+    for consumer in consumers:
+        with suppress(ConnectionError), consumer:
+            pop_count += isinstance(consumer.read_reply(), list)
+    assert pop_count > 0
+    assert pop_count + producer.execute("LLEN", "key") == push_count
+
+
+def test_moved_gateway_redirects_blocked_requests_and_finishes_running_ones(start_cluster):
+    cluster = start_cluster(up_arguments=["--data-nodes", 2])
+    node = cluster.get_shard()["replicas"][0]["node"]
+    consumer, writer = (Connection(find_gateway(cluster, cluster.get_site(node))) for _ in range(2))
+    consumer.send_command("BLPOP", "key", 0)
+    wait_until(lambda: count_blocked_clients(writer) == 1, "the consumer blocks")
+    cluster.connect_to_primary().execute("CLIENT", "PAUSE", 4000, "WRITE")
+    writer.send_command("INCR", "counter")
+    cluster.run_cluster("remove-node", "--name", node)
+    assert consumer.read_reply().code == "MOVED"
+    assert writer.read_reply() == 1
+
+
+def test_receipts_leave_room_for_deletions_on_full_disks(start_cluster):
+    cluster = start_cluster(
+        settings={"log_nodes.max_disk_size": "128MiB", "log.journal_size": "16MiB"}
+    )
+    client = Connection(find_gateway(cluster, list_replica_sites(cluster)[0]), decode=False)
+    for index in range(1000):
+        if is_out_of_memory(*client.execute_pipeline([("SET", index, os.urandom(500_000))])):
+            break
+    else:
+        pytest.fail("the disks never filled")
+    for _ in range(400):
+        client.execute_pipeline([("GETEX", 0, "EX", 1000)])
+    assert client.execute("DEL", 2) == 1
+
+
+def test_large_reply_stays_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "512MiB"})
+    primary = cluster.connect_to_primary()
+    size = primary.execute("SETRANGE", "key", 190 * MIB, "x")
+    replica_sites = list_replica_sites(cluster)
+    with record_write_failures(primary, "probe") as failures:
+        for site in SITES:
+            reader = Connection(find_gateway(cluster, site), decode=False)
+            [reply] = reader.execute_pipeline([("GET", "key")])
+            # The primary's own gateway would need a third copy of the value.
+            assert len(reply) == size if site in replica_sites else is_out_of_memory(reply)
+            time.sleep(0.3)
+    check_peak_memory(cluster, 512 * MIB)
+    assert not failures
 
 
 def test_client_that_does_not_read_stops_only_its_own_session(connect, key):

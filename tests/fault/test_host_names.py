@@ -18,7 +18,7 @@ NODE_NAMES = [f"{role}-{site}" for role in ("log", "data") for site in SITES]
 
 
 class NamedCluster:
-    """Six nodes on loopback, each with the host name NAME.test."""
+    """Runs six nodes on loopback, each with the host name NAME.test."""
 
     def __init__(self, directory, base_port):
         self.directory = directory
@@ -85,8 +85,8 @@ def named_cluster(tmp_path):
         cluster = NamedCluster(tmp_path, ports.base_port)
         yield cluster
         cluster.kill_nodes(*cluster.processes)
-    for journal in tmp_path.glob("*/journal"):
-        journal.unlink()
+    for path in [*tmp_path.glob("*/journal"), *tmp_path.glob("*/reserve")]:
+        path.unlink()
 
 
 @pytest.mark.parametrize(

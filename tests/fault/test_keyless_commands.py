@@ -156,7 +156,7 @@ FROZEN_KEY = find_key_in_slots(range(16384 - 512, 16384))
 
 @pytest.fixture
 def frozen_cluster(start_cluster):
-    """A cluster whose two keys are 10, and in which the slot of FROZEN_KEY stays frozen."""
+    """Returns a cluster whose two keys are 10, and in which the slot of FROZEN_KEY stays frozen."""
     cluster = start_cluster(
         executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": "move_target_ignores_finish"}
     )

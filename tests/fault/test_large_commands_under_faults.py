@@ -1,4 +1,4 @@
-"""Checked histories in which a large write is running nearly all the time."""
+"""Tests checked histories in which a large write is running nearly all the time."""
 
 import time
 from datetime import datetime, timezone

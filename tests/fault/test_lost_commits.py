@@ -56,7 +56,9 @@ def assert_election_is_blocked(cluster):
 
 @pytest.fixture
 def old_image(cluster, tmp_path):
-    """An image of log-b1 with the counter at 1. Then sites a and b count on, while c is down."""
+    """Returns an image of log-b1 with the counter at 1. Then sites a and b count on, while c is
+    down.
+    """
     with cluster.create_client() as client:
         client.execute("INCR", "counter")
         commit_lsn = cluster.wait_until_replicated()["shards"][0]["commit_lsn"]

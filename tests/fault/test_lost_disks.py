@@ -198,4 +198,6 @@ def test_disks_fill_and_a_snapshot_frees_them(start_cluster, start_load):
                 cluster.run_cluster("snapshot")
     # The values are twice the size of a disk, so writes must also have resumed after a refusal.
     assert refused_write_count >= 2
+    # The last write may have filled the disks without being refused, and automatic trims are off.
+    cluster.run_cluster("snapshot")
     load.finish()

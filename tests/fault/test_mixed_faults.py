@@ -1,4 +1,6 @@
-"""Seeded combinations of clock, site, disk and process faults, while every feature is in use."""
+"""Tests seeded combinations of clock, site, disk and process faults, while every
+feature is in use.
+"""
 
 import random
 import time
@@ -71,7 +73,7 @@ class MixedFaultInjector:
     def run_round(self):
         if not self._scenarios:
             self._scenarios = [
-                self._reboot_while_site_is_dark,
+                self._reboot_while_site_is_unreachable,
                 self._fail_sites_in_turn,
                 self._pause_and_crash_nodes,
                 self._suspend_machine,
@@ -119,12 +121,12 @@ class MixedFaultInjector:
         fail(site)
         return lambda: repair(site)
 
-    def _reboot_while_site_is_dark(self, _):
+    def _reboot_while_site_is_unreachable(self, _):
         cluster = self._cluster
-        dark_site, site = self._random.sample(SITES, 2)
+        unreachable_site, site = self._random.sample(SITES, 2)
         node, disk = f"log-{site}1", self._random.choice(["intact", "old", "empty"])
         image = MachineImage(cluster, node, self._image_directory) if disk == "old" else None
-        repair_site = self._fail_site(dark_site)
+        repair_site = self._fail_site(unreachable_site)
         self._sleep_randomly()
         time.sleep(self._random.choice([0, 2]))
         report_event("reboot", node, "with its disk", disk)

@@ -1,4 +1,4 @@
-"""Seeded sequences of overlapping faults and maintenance under load."""
+"""Tests seeded sequences of overlapping faults and maintenance under load."""
 
 import itertools
 import random

@@ -1,10 +1,18 @@
 """Resharding under load loses nothing, wherever its source, target or controller fails."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slots, wait_until
+from harness import (
+    KEELKV_INSTRUMENTED,
+    SITES,
+    Connection,
+    ReplyError,
+    find_key_in_slots,
+    wait_until,
+)
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 SOURCE_STEPS = ("started", "streaming", "freezing", "frozen", "finishing")
@@ -118,3 +126,20 @@ def test_node_crashes_during_a_move(start_cluster, start_load, crash_point):
     assert crash_count > 0
     wait_until(lambda: list_slot_counts(cluster) == [8192] * 2, "two shards own equal shares")
     load.finish()
+
+
+def test_slots_move_through_the_third_site_while_a_route_is_cut(start_cluster):
+    cluster = start_cluster(shard_count=2)
+    cluster.wait_until_healthy()
+    controller = json.loads(cluster.run_cluster("status", "--json").stdout)["cluster"]["controller"]
+    address = cluster.get_node(controller)["address"]
+    sites = [site for site in SITES if site != cluster.get_site(controller)]
+    for shard_id, site in enumerate(sites):
+        cluster.run_cluster("failover", "--shard", shard_id, "--to", f"data-{site}1")
+    key = cluster.find_key_in_shard(1)
+    with cluster.connect_to_primary(1) as source, cluster.connect_to_primary(0) as target:
+        source.execute("SET", key, 1)
+        cluster.isolate_site(sites[0], "--from", sites[1])
+        with Connection(address) as administrator:
+            administrator.execute("KEELKV", "RESHARD", 1)
+        wait_until(lambda: target.execute_pipeline([("GET", key)]) == ["1"], f"{key} has moved")

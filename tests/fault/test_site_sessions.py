@@ -7,9 +7,11 @@ import pytest
 from test_mixed_faults import MixedFaultInjector, run_rounds
 from test_random_faults import SETTINGS, run_random_faults
 
-from harness import KEELKV, Connection, wait_until
+from harness import KEELKV, Connection, ReplyError, wait_until
 from harness.client_sites import find_gateway
 from harness.thresholds import make_threshold_options
+from history.overload_client import OverloadClient
+from history.registers import REGISTER_TYPES, decode_large_string, make_large_string
 from history.session_clients import CacheClient, PipelineClient
 
 LARGE_MEMBER_COUNT = 20_000
@@ -96,6 +98,29 @@ def test_mixed_faults(start_cluster, start_sessions, tmp_path, seed):
     load.finish()
 
 
+@pytest.mark.soak
+@pytest.mark.parametrize("seed", range(40, 48))
+def test_faults_with_overload_and_large_values(
+    start_cluster, start_sessions, start_load, tmp_path, seed
+):
+    options = make_options(seed)
+    if seed % 2:
+        # With random thresholds, every script would leave the worker, and so not overload it.
+        options |= make_threshold_options(0, "store_compress_everything", "journal_force_async_io")
+    cluster = start_cluster(has_clock_shim=True, **options)
+    overload_client = OverloadClient(cluster, seed)
+    sessions = start_sessions(cluster, [overload_client, CacheClient(cluster, seed)])
+    load = start_load(cluster, has_site_clients=True, type_names=list(REGISTER_TYPES))
+    if seed % 4 >= 2:
+        injector = MixedFaultInjector(cluster, seed, tmp_path / "image")
+        run_rounds(cluster, load, injector, sessions.clients, round_count=4)
+        load.finish()
+    else:
+        run_random_faults(cluster, load, seed, round_count=10, is_resharding=False)
+    sessions.finish()
+    assert overload_client.shed_request_count > 0
+
+
 @pytest.mark.parametrize(
     "direction",
     ["both", *(pytest.param(name, marks=pytest.mark.soak) for name in ("inbound", "outbound"))],
@@ -116,6 +141,20 @@ def test_route_to_the_primarys_site_fails(start_cluster, start_sessions, directi
     time.sleep(1)
     cluster.kill_nodes("data-c1")
     cluster.start_nodes("data-c1")
+    load.wait_for_progress()
+    cluster.heal_network()
+    load.finish()
+    assert not any(+client.error_counts for client in clients)
+
+
+def test_primary_moves_behind_a_failed_route(start_cluster, start_sessions):
+    cluster = start_cluster(settings=LONG_TIMEOUT_SETTINGS)
+    cluster.run_cluster("failover", "--shard", 0, "--to", "data-c1")
+    clients = [PipelineClient(cluster, seed, views=["b"]) for seed in range(3)]
+    load = start_sessions(cluster, clients)
+    cluster.isolate_site("a", "--from", "b")
+    time.sleep(2)  # Site b then sees the primary's lease on only two members.
+    cluster.run_cluster("failover", "--shard", 0, "--to", "data-a1")
     load.wait_for_progress()
     cluster.heal_network()
     load.finish()
@@ -149,6 +188,30 @@ def test_pipeline_check_rejects_a_foreign_write(shared_cluster, command, key_nam
 
     with shared_cluster.create_client() as writer, pytest.raises(AssertionError, match="is wrong"):
         wait_until(corrupt_and_run_step, "the client reads the changed key")
+
+
+@pytest.mark.parametrize(
+    "seed, corruption, message",
+    [(0, ("HINCRBY", 0, 1), "twice"), (1, ("HDEL", 0), "is lost"), (2, ("HSET", 1, 1), "refused")],
+)
+def test_overload_check_rejects_changed_data(shared_cluster, seed, corruption, message):
+    client, key = OverloadClient(shared_cluster, seed), f"overload{seed}:0"
+    client.CONNECTION_COUNT = client.PIPELINE_LENGTH = 1
+    client.run_step()
+    client.record_reply(key, 0, 1)
+    client.record_reply(key, 1, ReplyError("CLUSTERDOWN"))
+    with shared_cluster.create_client() as writer:
+        writer.execute("HSET", key, 0, 1)
+        client.check_data(writer)
+        writer.execute(corruption[0], key, *corruption[1:])
+        with pytest.raises(AssertionError, match=message):
+            client.check_data(writer)
+
+
+def test_large_string_check_rejects_a_changed_byte():
+    assert decode_large_string(make_large_string(5)) == 5
+    with pytest.raises(ValueError, match="padding of value 5"):
+        decode_large_string(make_large_string(5)[:-1] + "?")
 
 
 def test_cache_check_rejects_a_missing_invalidation(shared_cluster, monkeypatch):

@@ -1,7 +1,17 @@
 """Each site address shows its site's copies as primaries, and others only while those are down."""
 
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import cache
+from itertools import count, takewhile
+
+import pytest
 from harness import Connection, ReplyError, wait_until
 from harness.client_sites import get_site_addresses
+from harness.cluster_client import find_key_in_slots
 from harness.local_cluster import SITES
 from harness.info import read_info
 
@@ -74,6 +84,25 @@ def test_clients_use_another_copy_until_their_own_returns(cluster):
         assert connection.execute("INCR", "key") == 2
 
 
+def test_stopping_gateway_serves_its_last_slot_and_leaves_the_view_before_it_closes(cluster):
+    home, other_seed, _ = get_site_addresses(cluster, "b")
+    last_key = find_key_in_slots({16383})
+    with Connection(home) as connection:
+        connection.execute("INCR", "key")
+        # The port notices its client at its next tick.
+        time.sleep(0.3)
+        os.kill(cluster.get_node("data-b1")["pid"], signal.SIGTERM)
+
+        def read_during_drain():
+            reply, *others = connection.execute_pipeline([("GET", "key"), ("SET", last_key, 1)])
+            return isinstance(reply, ReplyError) and [reply.code, *others]
+
+        assert wait_until(read_during_drain, f"{home} redirects") == ["MOVED", "OK"]
+        for seed in (home, other_seed):
+            wait_until(lambda: home not in list_gateways(seed), f"{seed} omits {home}")
+        assert try_execute(connection, "GET", last_key).code == "MOVED"
+
+
 def test_isolated_site_keeps_its_clients(cluster):
     home = get_site_addresses(cluster, "b")[0]
     direct_address = cluster.get_node("data-b1")["address"]
@@ -86,6 +115,55 @@ def test_isolated_site_keeps_its_clients(cluster):
         assert try_execute(connection, "GET", "key").code == "CLUSTERDOWN"
         cluster.heal_network()
         wait_until(lambda: try_execute(connection, "SET", "key", 1) == "OK", "the gateway serves")
+
+
+def test_source_whose_map_lags_redirects_moved_slots(start_cluster):
+    cluster = start_cluster(shard_count=2, settings={"controller.spread_primaries": "false"})
+    cluster.run_cluster("failover", "--shard", 1, "--to", "data-c1")
+    seed_address = get_site_addresses(cluster, "c")[0]
+    cluster.run_local("delay", "log-c1", "--delay-ms", 200)
+    codes = set()
+    with ThreadPoolExecutor() as executor, ExitStack() as connections:
+        connect = cache(lambda address: connections.enter_context(Connection(address)))
+        resharding = executor.submit(cluster.run_cluster, "reshard", "--shards", 1)
+        for key in takewhile(lambda _: not resharding.done(), count()):
+            reply = connect(seed_address).execute_pipeline([("GET", key)])[0]
+            while isinstance(reply, ReplyError):
+                codes.add(reply.code)
+                assert reply.code == "MOVED", reply
+                reply = connect(reply.message.split()[2]).execute_pipeline([("GET", key)])[0]
+        resharding.result()
+    assert codes == {"MOVED"}
+
+
+@pytest.mark.parametrize("is_block", [False, True])
+def test_lagging_gateway_of_a_moved_slot_does_not_redirect_back(start_cluster, is_block):
+    cluster = start_cluster(shard_count=2)
+    seed_address = get_site_addresses(cluster, "c")[0]
+    initial_gateways = list_gateways(seed_address)
+    redirect_counts = []
+    with ThreadPoolExecutor() as executor, ExitStack() as connections:
+        connect = cache(lambda address: connections.enter_context(Connection(address)))
+
+        def count_redirects(address, key):
+            commands = [("MULTI",), ("INCR", key), ("EXEC",)] if is_block else [("INCR", key)]
+            for redirect_count in range(16):
+                replies = connect(address).execute_pipeline(commands)
+                error = next((reply for reply in replies if isinstance(reply, ReplyError)), None)
+                if error is None or error.code != "MOVED":
+                    break
+                address = error.message.split()[2]
+            return redirect_count
+
+        resharding = executor.submit(cluster.run_cluster, "reshard", "--shards", 1)
+        # A gateway needs to know of the resharding, but of none of its further moves.
+        wait_until(lambda: list_gateways(seed_address) != initial_gateways, "slots have moved")
+        cluster.run_local("delay", "log-c1", "--delay-ms", 30)
+        while not resharding.done():
+            redirect_counts.append(count_redirects(seed_address, len(redirect_counts) % 1000))
+        resharding.result()
+    # The slot can move while the client follows the first redirection.
+    assert max(redirect_counts) <= 2
 
 
 def test_direct_ports_take_precedence_in_a_small_port_range(start_cluster):

@@ -5,16 +5,17 @@ import time
 import pytest
 from test_random_faults import SETTINGS, FaultInjector
 
-from harness.thresholds import FORKING_SEED, make_threshold_options
+from harness.thresholds import FORKING_SEED, SLOW_GROUP_SEED, make_threshold_options
 from history.slot_checker import SlotChecker
 
 # Clients run for this long between two rounds of faults.
 HEALTHY_DURATION_S = 1
+SOAK_SEEDS = [*range(1, 14), SLOW_GROUP_SEED]
 
 
 @pytest.mark.parametrize(
     "seed, round_count",
-    [(FORKING_SEED, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in range(1, 14))],
+    [(FORKING_SEED, 3), *(pytest.param(seed, 10, marks=pytest.mark.soak) for seed in SOAK_SEEDS)],
 )
 @pytest.mark.parametrize("has_site_clients", [False, True], ids=["direct", "mixed"])
 def test_random_faults(start_cluster, record_property, seed, round_count, has_site_clients):
@@ -37,7 +38,7 @@ def test_random_faults(start_cluster, record_property, seed, round_count, has_si
 @pytest.mark.parametrize("bug", ["bug_read_version_before_group", "bug_keep_expired_data_in_fork"])
 def test_checker_catches_deliberate_bug(start_cluster, bug):
     cluster = start_cluster(
-        shard_count=3, site_delay_ms=3, **make_threshold_options(FORKING_SEED, bug)
+        shard_count=3, site_delay_ms=3, **make_threshold_options(SLOW_GROUP_SEED, bug)
     )
     with SlotChecker(cluster, seed=1) as checker:
         time.sleep(30)

@@ -1,6 +1,5 @@
 """A slow request delays only its own shard, and never causes a failover."""
 
-import select
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -20,7 +19,7 @@ FILL_SCRIPT = "for i = ARGV[1], ARGV[2] do redis.call('ZADD', KEYS[1], i, i) end
 
 
 @pytest.fixture
-def crowded_cluster(start_cluster):
+def single_worker_cluster(start_cluster):
     """Each worker has two primaries, and would lose both after a stall of a second."""
     return start_cluster(shard_count=6, worker_count=1, settings={"log.worker_stall_timeout": "1s"})
 
@@ -35,46 +34,42 @@ def find_shards_of_one_worker(cluster):
     return [index for index, node in enumerate(nodes) if node == max(nodes, key=nodes.count)][:2]
 
 
-def has_reply(connection):
-    return bool(select.select([connection.socket], [], [], 0)[0])
-
-
 def wait_for_offloaded_requests(observer, count=1):
     expected_line = f"offloaded_requests:{count}\r\n"
     wait_until(lambda: expected_line in observer.execute("INFO", "stats"), "the request starts")
 
 
-def test_many_slow_commands_cause_no_failover(crowded_cluster):
-    slow_shard, other_shard = find_shards_of_one_worker(crowded_cluster)
-    key = crowded_cluster.find_key_in_shard(slow_shard)
-    other_key = crowded_cluster.find_key_in_shard(other_shard)
+def test_many_slow_commands_cause_no_failover(single_worker_cluster):
+    slow_shard, other_shard = find_shards_of_one_worker(single_worker_cluster)
+    key = single_worker_cluster.find_key_in_shard(slow_shard)
+    other_key = single_worker_cluster.find_key_in_shard(other_shard)
     member_count = 1_000_000
     with ExitStack() as cleanup:
-        address = crowded_cluster.wait_for_primary(slow_shard)["address"]
+        address = single_worker_cluster.wait_for_primary(slow_shard)["address"]
         clients = [cleanup.enter_context(Connection(address, 300)) for _ in range(32)]
-        other = cleanup.enter_context(crowded_cluster.connect_to_primary(other_shard))
+        other = cleanup.enter_context(single_worker_cluster.connect_to_primary(other_shard))
         for name in (key, f"{{{key}}}2"):
             for first in range(0, member_count, 10_000):
                 clients[0].execute("EVAL", FILL_SCRIPT, 1, name, first + 1, first + 10_000)
-        epochs = get_epochs(crowded_cluster)
+        epochs = get_epochs(single_worker_cluster)
         for client in clients:
             client.send_command("ZINTERCARD", 2, key, f"{{{key}}}2")
         for count in range(1, 21):
             assert other.execute("INCR", other_key) == count
-        assert not all(map(has_reply, clients))
+        assert not all(client.has_input() for client in clients)
         assert [client.read_reply() for client in clients] == [member_count] * 32
-    assert get_epochs(crowded_cluster) == epochs
+    assert get_epochs(single_worker_cluster) == epochs
 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
-def test_other_shards_of_the_worker_continue(crowded_cluster, is_in_block):
-    slow_shard, other_shard = find_shards_of_one_worker(crowded_cluster)
-    key = crowded_cluster.find_key_in_shard(slow_shard)
-    other_key = crowded_cluster.find_key_in_shard(other_shard)
-    epochs = get_epochs(crowded_cluster)
+def test_other_shards_of_the_worker_continue(single_worker_cluster, is_in_block):
+    slow_shard, other_shard = find_shards_of_one_worker(single_worker_cluster)
+    key = single_worker_cluster.find_key_in_shard(slow_shard)
+    other_key = single_worker_cluster.find_key_in_shard(other_shard)
+    epochs = get_epochs(single_worker_cluster)
     with (
-        crowded_cluster.connect_to_primary(slow_shard) as client,
-        crowded_cluster.connect_to_primary(other_shard) as other,
+        single_worker_cluster.connect_to_primary(slow_shard) as client,
+        single_worker_cluster.connect_to_primary(other_shard) as other,
     ):
         client.execute("CONFIG", "SET", "script-timeout", 60_000)
         script = ("EVAL", SPINNING_SCRIPT, 1, key, 3)
@@ -85,25 +80,25 @@ def test_other_shards_of_the_worker_continue(crowded_cluster, is_in_block):
             assert (
                 other.execute("EVAL", "return redis.call('INCR', KEYS[1])", 1, other_key) == count
             )
-        assert not has_reply(client)
+        assert not client.has_input()
         assert client.read_reply() == ([2] if is_in_block else 2)
-    assert get_epochs(crowded_cluster) == epochs
+    assert get_epochs(single_worker_cluster) == epochs
 
 
-def test_sorting_large_strings_ends_at_the_time_limit(crowded_cluster):
-    shard_id, _ = find_shards_of_one_worker(crowded_cluster)
-    key = crowded_cluster.find_key_in_shard(shard_id)
-    epochs = get_epochs(crowded_cluster)
+def test_sorting_large_strings_ends_at_the_time_limit(single_worker_cluster):
+    shard_id, _ = find_shards_of_one_worker(single_worker_cluster)
+    key = single_worker_cluster.find_key_in_shard(shard_id)
+    epochs = get_epochs(single_worker_cluster)
     script = """redis.call('SET', KEYS[1], 1)
                 local text, references = string.rep(string.rep('x', 1e4), 2e3), {}
                 for i = 1, 3000 do references[i] = text end
                 table.sort(references)"""
-    with crowded_cluster.connect_to_primary(shard_id) as client:
+    with single_worker_cluster.connect_to_primary(shard_id) as client:
         with pytest.raises(ReplyError, match="^ERR Script stopped and its writes undone"):
             client.execute("EVAL", script, 1, key)
         assert client.execute("GET", key) is None
-    assert get_epochs(crowded_cluster) == epochs
-    assert f'"{key}" of client' in crowded_cluster.read_process_logs(1000)
+    assert get_epochs(single_worker_cluster) == epochs
+    assert f'"{key}" of client' in single_worker_cluster.read_process_logs(1000)
 
 
 def test_block_is_undone_at_the_time_limit(cluster):

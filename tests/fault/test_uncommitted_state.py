@@ -128,7 +128,7 @@ def read_available_replies(connection):
 
 
 class Probe:
-    """A connection, and the replies on it that the committed state allows."""
+    """Represents a connection, and the replies on it that the committed state allows."""
 
     def __init__(self, address, text):
         self.text = text

@@ -1,17 +1,24 @@
-"""The rolling upgrade from the previous release, which scripts/build-previous-release builds."""
+"""Tests the rolling upgrade from the previous release, which scripts/build-previous-
+release builds.
+"""
 
 import json
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import KEELKV, backup, run_keelkv, wait_until
+from harness import KEELKV, BenchProcess, backup, run_keelkv, wait_until
 from harness.paths import PREVIOUS_KEELKV
+from history.checked_load import GAME_DURATION_S, GAME_OPTIONS
 from history.connection import CONNECTION_LOST
 from history.linearizability import check_history
 from history.operations import Action, Outcome
+from history.recorder import summarize_history
 
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
+# A stopping node waits until such a generator has used all its slots, so it has fewer players.
+SLOT_BY_SLOT_OPTIONS = {"no_slot_map_reload": True, "players": 200}
 
 
 @pytest.fixture
@@ -31,13 +38,33 @@ def get_cluster_version(cluster):
     return json.loads(cluster.run_cluster("status", "--json").stdout)["cluster"]["version"]
 
 
-def check_no_outcome_is_uncertain(operations):
-    """The recorder also sends to a node that is exiting, which must not execute those requests."""
+def list_copy_addresses(cluster, name):
+    shards = cluster.wait_until_replicated()["shards"]
+    copies = [copy for shard in shards for copy in (shard["primary"], *shard["replicas"])]
+    return [copy["address"] for copy in copies if copy["node"] == name]
+
+
+def check_no_write_is_unknown(operations, previous_release_stops=()):
+    """Each stop is the addresses of a node of the previous release, and the range of its restart.
+
+    Such a node closes connections that the recorder still uses, and must not execute their
+    unanswered requests.
+    """
     for operation in operations:
         if operation.outcome == Outcome.UNKNOWN and operation.action != Action.EXPIRE:
             assert operation.result == CONNECTION_LOST, operation
-            operation.outcome = Outcome.REFUSED
+            if any(
+                operation.address in addresses and operation.end_ns in times_ns
+                for addresses, times_ns in previous_release_stops
+            ):
+                operation.outcome = Outcome.REFUSED
+    counts = summarize_history(operations)
+    assert counts["write_ok"] > 0 and "write_unknown" not in counts
     assert not check_history(operations)
+
+
+def check_game_has_no_error(report):
+    assert [phase["errors_by_cause"] for phase in report["measurements"]] == [{}]
 
 
 def test_restart_with_this_release_keeps_every_write(previous_cluster, start_load):
@@ -63,20 +90,61 @@ def test_restart_with_this_release_keeps_every_write(previous_cluster, start_loa
 def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
     cluster = previous_cluster
     load = start_load(cluster)
-    for name in NODE_NAMES:
-        restart_node(cluster, name, KEELKV)
-        load.wait_for_progress()
+    previous_release_stops = []
+
+    def upgrade_nodes(names):
+        for name in names:
+            addresses, start_ns = list_copy_addresses(cluster, name), time.monotonic_ns()
+            restart_node(cluster, name, KEELKV)
+            previous_release_stops.append((addresses, range(start_ns, time.monotonic_ns())))
+            load.wait_for_progress()
+
+    upgrade_nodes(NODE_NAMES)
     assert get_cluster_version(cluster) == 1
     cluster.run_cluster("snapshot")
-    for executable in (PREVIOUS_KEELKV, KEELKV):
+    options = GAME_OPTIONS | SLOT_BY_SLOT_OPTIONS | {"duration": GAME_DURATION_S, "warmup": 0}
+    with BenchProcess(cluster.seed_addresses, **options, report_interval=0.2) as game:
+        game.wait_until_measuring()
         for name in ("log-b1", "data-b1"):
-            restart_node(cluster, name, executable)
+            restart_node(cluster, name, PREVIOUS_KEELKV)
             load.wait_for_progress()
+        check_game_has_no_error(game.finish())
+    upgrade_nodes(("log-b1", "data-b1"))
     cluster.run_cluster("finalize-upgrade")
     assert get_cluster_version(cluster) == 2
     load.wait_for_progress()
-    check_no_outcome_is_uncertain(load.finish())
-    assert [phase["unknown_writes"] for phase in load.game_report["measurements"]] == [0]
+    check_no_write_is_unknown(load.finish(), previous_release_stops)
+    check_game_has_no_error(load.game_report)
+
+
+@pytest.mark.parametrize(
+    "names", [["data-a1"], pytest.param(NODE_NAMES * 5, marks=pytest.mark.soak)], ids=["one", "all"]
+)
+def test_rolling_restart_of_this_release_fails_no_write(start_cluster, start_load, names):
+    cluster = start_cluster(shard_count=3)
+    load = start_load(cluster, has_site_clients=True, **SLOT_BY_SLOT_OPTIONS)
+    for name in names:
+        restart_node(cluster, name, KEELKV)
+        load.wait_for_progress()
+    check_no_write_is_unknown(load.finish())
+    check_game_has_no_error(load.game_report)
+
+
+def test_rules_name_new_commands_only_after_finalization(previous_cluster):
+    cluster = previous_cluster
+    old_names = set(cluster.connect_to_primary().execute("COMMAND", "LIST"))
+    cluster.stop_cluster()
+    cluster.executable = KEELKV
+    cluster.start_cluster()
+    connection = cluster.connect_to_primary()
+    new_names = set(connection.execute("COMMAND", "LIST")) - old_names
+    edits = [("ACL", "SETUSER", "game", f"-{name.upper()}") for name in new_names]
+    assert "monitor" in new_names
+    assert all("finalize-upgrade` first" in str(r) for r in connection.execute_pipeline(edits))
+    assert connection.execute("ACL", "SETUSER", "game", *(f"+{name}" for name in old_names)) == "OK"
+    cluster.wait_until_healthy()
+    cluster.run_cluster("finalize-upgrade")
+    assert set(connection.execute_pipeline(edits)) == {"OK"}
 
 
 def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_cluster, tmp_path):

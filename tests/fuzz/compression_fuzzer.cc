@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   std::ignore = CompressedValue{type, dictionary.get(), bytes}.decompress_block();
   std::ignore = deserialize_container(type, bytes);
-  const std::string block = compress_value(type, bytes, FrameEncoder(dictionary));
+  std::string block;
+  compress_value(type, bytes, size, FrameEncoder(dictionary), block);
   const CompressedValue compressed{type, dictionary.get(), block};
   KEELKV_CHECK(compressed.decompress_block() == bytes);
   return 0;

@@ -1,10 +1,11 @@
-// The request parser, the reply parser and the glob matcher on arbitrary bytes.
+// This file fuzzes the parsers of requests, replies and slot maps, and the glob matcher.
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/check.h"
 #include "base/glob.h"
+#include "client/slot_map.h"
 #include "resp/reply_parser.h"
 #include "resp/request_parser.h"
 
@@ -44,6 +45,7 @@ void check_input(std::string_view bytes) {
   const ParseResult result = parse_reply(bytes, reply);
   if (result.status == ParseStatus::kComplete) {
     KEELKV_CHECK(ReplyFramer().find_reply_end(bytes).byte_count == result.byte_count);
+    std::ignore = client::parse_slot_map(reply, {});
   }
   match_glob(bytes.substr(0, bytes.size() / 2), bytes.substr(bytes.size() / 2));
 }

@@ -15,7 +15,7 @@ BENCH_TIMEOUT_S = 600
 
 
 class BenchProcess:
-    """`keelkv bench` in the background. An option `write_fraction=1` is --write-fraction 1.
+    """Runs `keelkv bench` in the background. An option `write_fraction=1` is --write-fraction 1.
 
     `command_prefix` wraps the command, for example in taskset.
     """
@@ -64,9 +64,13 @@ class BenchProcess:
             )
         return json.loads(output)
 
+    def end_measurement(self) -> None:
+        """Makes the generator stop at the end of its report interval, and await its replies."""
+        self._process.send_signal(signal.SIGINT)
+
     def finish(self, check: bool = True) -> Any:
         """Ends the measurement, and returns the report after the audit."""
-        self._process.send_signal(signal.SIGINT)
+        self.end_measurement()
         return self.wait_for_report(check)
 
     def close(self) -> None:

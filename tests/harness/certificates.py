@@ -8,7 +8,7 @@ DAY_COUNT = 365
 
 
 class CertificateAuthority:
-    """A self-signed authority whose files are in `directory`."""
+    """Represents a self-signed authority whose files are in `directory`."""
 
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)

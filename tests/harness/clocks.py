@@ -11,7 +11,7 @@ SETTING_BYTES = 8
 
 
 class Clock:
-    """One clock of one node. Its setting survives a restart of the node."""
+    """Represents one clock of one node. Its setting survives a restart of the node."""
 
     def __init__(self, settings: mmap.mmap, index: int, clock_id: int) -> None:
         self._setting = ctypes.c_int64.from_buffer(settings, index * SETTING_BYTES)
@@ -38,7 +38,9 @@ class Clock:
 
 
 class NodeClocks:
-    """The `wall` clock and the `elapsed` time clock of the node that maps the file `path`."""
+    """Represents the `wall` clock and the `elapsed` time clock of the node that maps the file
+    `path`.
+    """
 
     def __init__(self, path: Path) -> None:
         with path.open("r+b") as file:

@@ -1,8 +1,7 @@
-"""A minimal Redis Cluster client that applies each command at most once."""
+"""Implements a minimal Redis Cluster client that applies each command at most once."""
 
 import binascii
 import itertools
-import select
 import time
 from collections.abc import Container
 from typing import Any
@@ -77,7 +76,7 @@ class ClusterClient:
     def _get_connection(self, address: str) -> Connection:
         connection = self._connections.get(address)
         # An idle connection is readable only if the server has closed it.
-        if connection is not None and select.select([connection.socket], [], [], 0)[0]:
+        if connection is not None and connection.has_input():
             self._connections.pop(address).close()
         if address not in self._connections:
             self._connections[address] = Connection(address, self._timeout_s)

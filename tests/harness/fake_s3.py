@@ -1,4 +1,6 @@
-"""An in-memory S3 server on loopback that checks signatures and session tokens, and can fail."""
+"""Implements an in-memory S3 server on loopback that checks signatures and session tokens, and can
+fail.
+"""
 
 import hashlib
 import hmac

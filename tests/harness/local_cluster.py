@@ -1,4 +1,4 @@
-"""A three-site KeelKV cluster on loopback, driven through `keelkv local`."""
+"""Runs a three-site KeelKV cluster on loopback, driven through `keelkv local`."""
 
 import json
 import os
@@ -18,6 +18,8 @@ from harness.resp import Connection, split_address
 from harness.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 SITES = ("a", "b", "c")
+# docs/operators/operations.md allows a data node this long to drain its clients.
+STOP_TIMEOUT_S = 90
 
 JsonObject = dict[str, Any]
 
@@ -146,7 +148,7 @@ class LocalCluster(ManagedCluster):
         pid = self.get_node(name)["pid"]
         self.fault_count += 1
         os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not is_process_running(pid), f"{name} (pid {pid}) exits")
+        wait_until(lambda: not is_process_running(pid), f"{name} (pid {pid}) exits", STOP_TIMEOUT_S)
 
     def _inject_fault(self, subcommand: str, *arguments: str) -> None:
         self.fault_count += 1

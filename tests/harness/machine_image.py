@@ -8,7 +8,9 @@ from harness.local_cluster import LocalCluster
 
 
 class MachineImage:
-    """The disk of the running log node `node_name`, and the shared memory that vouches for it."""
+    """Represents the disk of the running log node `node_name`, and the shared memory that vouches
+    for it.
+    """
 
     def __init__(self, cluster: LocalCluster, node_name: str, image_directory: Path) -> None:
         node = cluster.get_node(node_name)

@@ -1,4 +1,4 @@
-"""The lifetime of a test cluster in a `with` statement."""
+"""Manages the lifetime of a test cluster in a `with` statement."""
 
 from abc import ABC, abstractmethod
 from typing import Self

@@ -1,4 +1,4 @@
-"""A live migration, and a standalone Redis or Valkey as its source."""
+"""Runs a live migration, and a standalone Redis or Valkey as its source."""
 
 import os
 import re
@@ -20,7 +20,9 @@ class Target(Protocol):
 
 
 class StandaloneServer(Connection):
-    """A server with a configuration file in `directory`, and a connection that returns bytes."""
+    """Represents a server with a configuration file in `directory`, and a connection that returns
+    bytes.
+    """
 
     def __init__(self, directory: Path, executable: Path = REFERENCE_SERVER) -> None:
         directory.mkdir()

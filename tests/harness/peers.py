@@ -1,4 +1,5 @@
-"""The third-party servers and clients of the tests: conda-forge's if installed, or else Debian's.
+"""Selects the third-party servers and clients of the tests: conda-forge's if installed, or else
+Debian's.
 
 Debian 12 has Redis 7.0 and redis-py 4.3, and neither Valkey nor SeaweedFS.
 """

@@ -5,10 +5,12 @@ import socket
 from harness.waiting import wait_until
 
 # Below the kernel's ephemeral range, so no outgoing connection takes a reserved port.
-FIRST_PORT = 20000
+FIRST_PORT = 10000
 END_PORT = 32000
 PORTS_PER_RANGE = 1000
 BASE_PORTS = list(range(FIRST_PORT, END_PORT, PORTS_PER_RANGE))
+# The stored clusters of tests/released_formats need this range.
+BASE_PORTS.remove(19000)
 RESERVATION_TIMEOUT_S = 600
 
 
@@ -40,7 +42,7 @@ def try_reserve_range(base_port: int) -> socket.socket | None:
 
 
 class PortRange:
-    """Exclusive use of the ports `base_port` to `base_port + 999` until `release`.
+    """Holds exclusive use of the ports `base_port` to `base_port + 999` until `release`.
 
     `fixed_base_port` is for stored cluster state, which contains its addresses.
     """

@@ -1,12 +1,13 @@
-"""A proxy for the primary of a one-shard cluster that can deliver requests a second time."""
+"""Implements a proxy for the primary of a one-shard cluster that can deliver requests a second
+time.
+"""
 
-import select
 import socket
 import socketserver
 import threading
 from contextlib import suppress
 
-from harness.resp import Connection, split_address
+from harness.resp import Connection, split_address, wait_for_input
 
 
 class RecordingProxy:
@@ -58,7 +59,7 @@ class RecordingProxy:
         new_endpoint = f"{host}\r\n:{self._port}\r\n".encode()
         with socket.create_connection((host, port)) as primary:
             while True:
-                sender = select.select([primary, client], [], [])[0][0]
+                sender = wait_for_input([primary, client], None)[0]
                 data = sender.recv(1 << 16)
                 if not data:
                     return

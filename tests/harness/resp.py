@@ -1,5 +1,6 @@
-"""A blocking RESP2/RESP3 connection that never retries or follows a redirect."""
+"""Implements a blocking RESP2/RESP3 connection that never retries or follows a redirect."""
 
+import selectors
 import socket
 import ssl
 from collections.abc import Callable
@@ -9,7 +10,7 @@ DEFAULT_TIMEOUT_S = 30.0
 
 
 class ReplyError(Exception):
-    """An error reply. `code` is its first word, such as MOVED or WRONGTYPE."""
+    """Represents an error reply. `code` is its first word, such as MOVED or WRONGTYPE."""
 
     def __init__(self, message: str) -> None:
         super().__init__(message)
@@ -92,8 +93,16 @@ class ReplyParser:
         raise ValueError(f"invalid RESP line: {line[:80]!r}")
 
 
+def wait_for_input(sockets: list[socket.socket], timeout_s: float | None) -> list[socket.socket]:
+    """Returns the readable `sockets`. Unlike select(), it accepts descriptors above 1023."""
+    with selectors.PollSelector() as selector:
+        for candidate in sockets:
+            selector.register(candidate, selectors.EVENT_READ, candidate)
+        return [key.data for key, _ in selector.select(timeout_s)]
+
+
 class Connection:
-    """One TCP connection to `address` (HOST:PORT).
+    """Represents one TCP connection to `address` (HOST:PORT).
 
     Strings are returned as str, or as bytes with decode=False. A timeout raises TimeoutError and
     consumes no input, so the reply can still be read later.
@@ -133,6 +142,10 @@ class Connection:
     def read_reply(self) -> Any:
         """Returns the next reply or push message. An error reply is returned, not raised."""
         return self._parser.parse_reply()
+
+    def has_input(self, timeout_s: float = 0) -> bool:
+        """Returns whether the socket has unread bytes, or is closed, within `timeout_s`."""
+        return bool(wait_for_input([self.socket], timeout_s))
 
     def set_timeout(self, timeout_s: float) -> None:
         self.socket.settimeout(timeout_s)

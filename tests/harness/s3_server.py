@@ -1,4 +1,4 @@
-"""A SeaweedFS S3 server on loopback."""
+"""Runs a SeaweedFS S3 server on loopback."""
 
 import http.client
 import json

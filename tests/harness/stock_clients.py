@@ -15,6 +15,13 @@ CLIENT_COMMANDS = {
     "node-redis": ["node", CLIENTS_DIRECTORY / "counter_client.mjs"],
     "glide": ["node", CLIENTS_DIRECTORY / "counter_client.mjs"],
 }
+# Debian's go-redis 5 cannot parse the COMMAND reply of any current server, so it has no slot map
+# and follows MOVED for each command. Its process ends with its standard input.
+GO_CLIENT = "go-redis-5"
+GO_COMMAND = [
+    *("env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "CGO_ENABLED=0", "/usr/bin/go", "run"),
+    CLIENTS_DIRECTORY / "counter_client.go",
+]
 COUNTER_KEYS = [f"counter{index}" for index in range(50)]
 UNLIMITED = 10**9
 PROGRESS_TIMEOUT_S = 120
@@ -27,7 +34,10 @@ class CounterClient:
         arguments = {"client": client, "mode": mode, "addresses": addresses, "keys": keys}
         self.counters = [{"acknowledged": 0}] * len(keys)
         self._process = subprocess.Popen(
-            [*CLIENT_COMMANDS[client], json.dumps(arguments)],
+            [
+                *(GO_COMMAND if client == GO_CLIENT else CLIENT_COMMANDS[client]),
+                json.dumps(arguments),
+            ],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -63,3 +73,4 @@ class CounterClient:
     def close(self):
         self._process.kill()
         self._process.wait()
+        self._process.stdin.close()

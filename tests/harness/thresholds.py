@@ -7,6 +7,8 @@ from harness.paths import KEELKV_INSTRUMENTED
 # With this seed, a command with a few arguments stays on the worker, a MULTI block leaves it, and
 # every container that is not packed can be shared.
 FORKING_SEED = 20
+# This seed forks the same requests, and logs each result in many fragments over several commits.
+SLOW_GROUP_SEED = 18224
 
 
 def make_threshold_options(seed: int, *enabled_points: str) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""A Valkey cluster on loopback, the reference for tests and benchmarks."""
+"""Runs a Valkey cluster on loopback, the reference for tests and benchmarks."""
 
 import subprocess
 from collections.abc import Sequence
@@ -15,7 +15,7 @@ CLUSTER_BUS_PORT_OFFSET = 500
 
 
 class ValkeyCluster(ManagedCluster):
-    """`shard_count` primaries with `replica_count` replicas each, without persistence.
+    """Represents `shard_count` primaries with `replica_count` replicas each, without persistence.
 
     `server_arguments` override that configuration. `addresses` lists the primaries first.
     Without Valkey, the servers are Debian's Redis.

@@ -1,4 +1,4 @@
-"""Polling with a timeout."""
+"""Implements polling with a timeout."""
 
 import time
 from collections.abc import Callable

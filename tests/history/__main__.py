@@ -9,7 +9,7 @@ from pathlib import Path
 from history.linearizability import check_history
 from history.operations import Operation, load_history, save_history
 from history.recorder import DEFAULT_CLOCK_ERROR_MS, Recorder, summarize_history
-from history.registers import REGISTER_TYPES
+from history.registers import DEFAULT_TYPE_NAMES, REGISTER_TYPES
 
 MAX_PRINTED_VIOLATIONS = 10
 
@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--duration", type=int, default=30, metavar="SECONDS")
     record.add_argument("--clients", type=int, default=12)
     record.add_argument("--keys", type=int, default=27, help="keys in use at one time")
-    record.add_argument("--types", nargs="+", choices=REGISTER_TYPES, default=list(REGISTER_TYPES))
+    record.add_argument("--types", nargs="+", choices=REGISTER_TYPES, default=DEFAULT_TYPE_NAMES)
     record.add_argument("--password", help="password of the default user")
     record.add_argument(
         "--clock-error-ms",

@@ -1,5 +1,6 @@
-"""The load that fault tests run: a recorded history beside the game workload."""
+"""Generates the load that fault tests run: a recorded history beside the game workload."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -7,6 +8,7 @@ from harness import BenchProcess, LocalCluster, wait_until
 from history.linearizability import check_history
 from history.operations import Operation, save_history
 from history.recorder import Recorder, summarize_history
+from history.registers import DEFAULT_TYPE_NAMES
 
 GAME_OPTIONS = {"players": 2000, "rate": 6000, "connections": 24, "pipeline": 16, "threads": 1}
 # Longer than any test, which ends the benchmark with a signal.
@@ -22,12 +24,18 @@ class CheckedLoad:
     """
 
     def __init__(
-        self, cluster: LocalCluster, has_site_clients: bool = False, **game_options: Any
+        self,
+        cluster: LocalCluster,
+        has_site_clients: bool = False,
+        type_names: Sequence[str] = DEFAULT_TYPE_NAMES,
+        **game_options: Any,
     ) -> None:
         self.cluster = cluster
         sites = cluster.get_status().get("sites", []) if has_site_clients else []
         seeds = {site["name"]: site["client_addresses"] for site in sites}
-        self.recorder = Recorder(cluster.seed_addresses, site_seed_addresses=list(seeds.values()))
+        self.recorder = Recorder(
+            cluster.seed_addresses, type_names=type_names, site_seed_addresses=list(seeds.values())
+        )
         if seeds:
             seeds["direct"] = cluster.seed_addresses
             game_options["client_site"] = [

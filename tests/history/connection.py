@@ -1,7 +1,8 @@
-"""A pipelined asyncio connection that accepts a reply however late it arrives."""
+"""Implements a pipelined asyncio connection that accepts a reply however late it arrives."""
 
 import asyncio
 import itertools
+import select
 from collections import deque
 from collections.abc import Callable
 from typing import Any
@@ -30,6 +31,12 @@ class PipelinedConnection(asyncio.Protocol):
 
     def is_open(self) -> bool:
         return not self._transport.is_closing()
+
+    def has_peer_closed(self) -> bool:
+        """Asks the kernel, as the pool of redis-py does, because the event loop may be behind."""
+        poller = select.poll()
+        poller.register(self._transport.get_extra_info("socket"), select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def get_pending_count(self) -> int:
         return len(self._requests)
@@ -78,7 +85,7 @@ class PipelinedConnection(asyncio.Protocol):
 
 
 class ConnectionPool:
-    """At most one open connection per address. Each sends `setup_commands` first."""
+    """Holds at most one open connection per address. Each sends `setup_commands` first."""
 
     def __init__(self, setup_commands: list[Command]) -> None:
         self._setup_commands = setup_commands
@@ -86,7 +93,7 @@ class ConnectionPool:
 
     async def get_connection(self, address: str) -> PipelinedConnection | None:
         connection = self._connections.get(address)
-        if connection is not None and connection.is_open():
+        if connection is not None and connection.is_open() and not connection.has_peer_closed():
             return connection
         connecting = asyncio.get_running_loop().create_connection(
             lambda: PipelinedConnection(address), *split_address(address)

@@ -1,4 +1,4 @@
-"""The history format, and the sequential model that gives each operation its meaning.
+"""Defines the history format, and the sequential model that gives each operation its meaning.
 
 Every key is a register that holds an integer or nothing. No value is written to a key twice.
 """
@@ -43,7 +43,9 @@ STORE_ACTIONS = (Action.WRITE, Action.SWAP, Action.PUT_IF_ABSENT)
 
 @dataclass(slots=True)
 class Operation:
-    """One request. The operations of one `connection_id` appear in the order they were sent."""
+    """Represents one request. The operations of one `connection_id` appear in the order they were
+    sent.
+    """
 
     key: str
     action: Action

@@ -29,7 +29,7 @@ from harness.cluster_client import compute_slot
 from harness.resp import ReplyError
 from history.connection import CONNECTION_LOST, ConnectionPool, PipelinedConnection, connection_ids
 from history.operations import READ_ACTIONS, STORE_ACTIONS, Action, Operation, Outcome
-from history.registers import EXPIRY_MS, REGISTER_TYPES, Command, Request
+from history.registers import DEFAULT_TYPE_NAMES, EXPIRY_MS, REGISTER_TYPES, Command, Request
 
 # The errors that docs/developers/clients.md allows. Any other, even ASK or TRYAGAIN, is a
 # violation.
@@ -60,7 +60,7 @@ class Register:
 
 @dataclass
 class SlotRange:
-    """One row of CLUSTER SLOTS. `addresses` starts with the primary."""
+    """Represents one row of CLUSTER SLOTS. `addresses` starts with the primary."""
 
     slots: range
     addresses: list[str]
@@ -75,7 +75,7 @@ class Resend:
 
 @dataclass
 class View:
-    """What the direct clients, or those of one site, know about the cluster."""
+    """Holds what the direct clients, or those of one site, know about the cluster."""
 
     addresses: list[str]
     routed_client_count: int
@@ -113,7 +113,7 @@ class Recorder:
         seed_addresses: Sequence[str],
         client_count: int = 12,
         active_key_count: int = 27,
-        type_names: Sequence[str] = tuple(REGISTER_TYPES),
+        type_names: Sequence[str] = DEFAULT_TYPE_NAMES,
         setup_commands: Sequence[Command] = (),
         clock_error_ms: int = DEFAULT_CLOCK_ERROR_MS,
         site_seed_addresses: Sequence[Sequence[str]] = (),

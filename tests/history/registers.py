@@ -1,5 +1,6 @@
 """Implements the register of `operations.py` on each data type and atomicity mechanism."""
 
+import random
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,6 +11,9 @@ from history.operations import Action
 Command = tuple[object, ...]
 EXPIRY_MS = 20
 BLOCKING_TIMEOUT_S = 0.02
+# A log node writes the larger ones to a segment instead of its journal.
+LARGE_STRING_SIZES = (40_000, 49_100, 65_536, 100_000, 131_072, 200_000, 262_144)
+PADDING_SOURCE = random.Random(0).randbytes(max(LARGE_STRING_SIZES)).hex()
 
 
 def decode_integer(reply: Any) -> int | None:
@@ -81,6 +85,30 @@ def make_string_requests(key: str, value: int) -> list[Request]:
         Request(Action.PUT_IF_ABSENT, [("SET", key, text, "NX", "GET")]),
         Request(Action.TAKE, [("GETDEL", key)]),
         make_watched_swap(key, ("GET", key), ("SET", key, text)),
+    ]
+
+
+def make_large_string(value: int) -> str:
+    offset = value % max(LARGE_STRING_SIZES)
+    size = LARGE_STRING_SIZES[value % len(LARGE_STRING_SIZES)]
+    return f"{value} {PADDING_SOURCE[offset : offset + size]}"
+
+
+def decode_large_string(reply: str | None) -> int | None:
+    if reply is None:
+        return None
+    value = int(reply.partition(" ")[0])
+    if reply != make_large_string(value):
+        raise ValueError(f"the padding of value {value} is wrong")
+    return value
+
+
+def make_large_string_requests(key: str, value: int) -> list[Request]:
+    text = make_large_string(value)
+    return [
+        Request(Action.READ, [("GET", key)], decode_large_string),
+        Request(Action.WRITE, [("SET", key, text)], decode_nothing),
+        Request(Action.SWAP, [("SET", key, text, "GET")], decode_large_string),
     ]
 
 
@@ -212,4 +240,7 @@ REGISTER_TYPES: dict[str, Callable[[str, int], list[Request]]] = {
     "set": make_set_requests,
     "stream": make_stream_requests,
     "pair": make_pair_requests,
+    "large_string": make_large_string_requests,
 }
+# Large strings would fill the small disks of some tests.
+DEFAULT_TYPE_NAMES = tuple(name for name in REGISTER_TYPES if name != "large_string")

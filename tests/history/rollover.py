@@ -26,7 +26,7 @@ Command = Sequence[object]
 
 @dataclass(frozen=True)
 class Observation:
-    """The state that one transaction saw, after its own writes."""
+    """Represents the state that one transaction saw, after its own writes."""
 
     client: str
     start_s: float
@@ -115,6 +115,7 @@ class RolloverLoad:
             )
             connection.execute("COPY", source, destination)
             connection.execute("SET", f"{self._tag}version", 0)
+            connection.execute("WAIT", 2, 0)
         writes_by_client: dict[str, Callable[[int], list[Command]]] = {
             "rollover": lambda index: [
                 ["IDEMPOTENT", f"{self._tag}rollover{index}"],
@@ -139,7 +140,7 @@ class RolloverLoad:
         first_index = len(self.observations)
 
         def has_progressed() -> bool:
-            assert not self._errors
+            assert not self._errors, self._errors
             clients = [seen.client.split(":")[0] for seen in self.observations[first_index:]]
             return clients.count("rollover") >= 2 and len(set(clients)) == 4
 

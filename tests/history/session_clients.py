@@ -61,7 +61,7 @@ class Router:
 
 @dataclass(frozen=True)
 class SlotState:
-    """The values of the keys with one hash tag."""
+    """Represents the values of the keys with one hash tag."""
 
     count: int = 0
     text: str = ""
@@ -153,7 +153,8 @@ def list_next_states(request: Request, reply: Any, states: set[SlotState]) -> se
 
 
 class PipelineClient(SequentialClient):
-    """The only writer of its keys. Each pipeline goes to a random view, and is never resent.
+    """Represents the only writer of its keys. Each pipeline goes to a random view, and is never
+    resent.
 
     So each pipeline must see what the previous one was told through another site, a refused write
     must never apply, and the requests of a pipeline must apply in their order.
@@ -231,7 +232,7 @@ class PipelineClient(SequentialClient):
 
 
 class Cache:
-    """A client-side cache of the key `key`, which it drops with its connection."""
+    """Represents a client-side cache of the key `key`, which it drops with its connection."""
 
     def __init__(self, router: Router, key: str, setup_commands: list[Command]) -> None:
         self.value: int | None = None

@@ -16,7 +16,7 @@ CHANGE_MINUTE = 20
 
 @pytest.fixture(scope="module")
 def healthy_series(shared_cluster):
-    """The value of each series of each node, with the labels that a scrape adds."""
+    """Returns the value of each series of each node, with the labels that a scrape adds."""
     shared_cluster.wait_until_healthy()
     series = {"keelkv_backup_lag_seconds": "1"}
     for node in shared_cluster.get_status()["nodes"]:

@@ -1,4 +1,4 @@
-"""`keelkv backup` and `keelkv restore` against running clusters."""
+"""Tests `keelkv backup` and `keelkv restore` against running clusters."""
 
 import math
 import time
@@ -166,14 +166,14 @@ def test_backup_follows_resharding_and_a_lost_site(start_cluster, directory_arch
 
 
 def test_unreachable_archive_raises_an_alert_and_blocks_nothing(cluster, tmp_path):
-    obstacle = tmp_path / "mount"
-    obstacle.touch()
-    archive = ["--archive", obstacle / "archive"]
+    blocking_file = tmp_path / "mount"
+    blocking_file.touch()
+    archive = ["--archive", blocking_file / "archive"]
     with run_backup(cluster, archive) as backup:
         wait_until(lambda: backup.read_metric("failing"), "the backup fails")
         write_keys(cluster, "during")
         cluster.run_cluster("snapshot")
-        obstacle.unlink()
+        blocking_file.unlink()
         wait_until_archived(archive)
         wait_until(lambda: not backup.read_metric("failing"), "it works again")
     assert "has 20 keys" in run_tool("restore", *archive, "--check").stdout

@@ -67,6 +67,12 @@ def test_measurement_reports_changed_value(server, tmp_path):
     assert report["measurements"][0]["wrong_answers"] > 0
 
 
+def test_load_rate_limits_the_load(server):
+    report = run_bench(server.addresses, workload="strings", keys=500, load_rate=1000, duration=0)
+    assert report["load"]["write"]["count"] == report["audit"]["read"]["count"] == 500
+    assert report["load"]["seconds"] >= 0.45
+
+
 def test_state_file_of_other_options_is_refused(server, tmp_path):
     options = {"seed": 77, "state": tmp_path / "state", "duration": 0}
     run_bench(server.addresses, players=100, **options)

@@ -1,12 +1,16 @@
 """Work that needs much memory or log space reserves it, and only that work fails at the limit."""
 
 import random
+import resource
 import socket
+import threading
 import time
+from contextlib import contextmanager, suppress
 
 import pytest
 
 from harness import SITES, Connection, ReplyError, encode_command, wait_until
+from harness.client_sites import find_gateway
 from harness.large_values import fill_key, fill_sorted_set
 from harness.limits import (
     MIB,
@@ -98,6 +102,153 @@ def test_stalled_readers_make_no_write_fail(start_cluster):
     wait_until_nothing_is_reserved(cluster)
 
 
+@pytest.mark.parametrize("stalled_role", ["primary", "gateway"])
+def test_stalled_readers_make_no_forwarded_pipeline_fail(start_cluster, stalled_role):
+    cluster = start_cluster(settings=SETTINGS)
+    shard = cluster.get_shard()
+    copies = {"primary": shard["primary"], "gateway": shard["replicas"][0]}
+    with Connection(find_gateway(cluster, cluster.get_site(copies["gateway"]["node"]))) as writer:
+        writer.execute("SET", "value", "x" * 256 * 1024)
+        readers = []
+        for _ in range(10):
+            readers += open_stalled_readers(copies[stalled_role]["address"], "value", 40)
+            assert writer.execute_pipeline([("SET", "key", "y" * 30_000)] * 50) == ["OK"] * 50
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
+@contextmanager
+def read_slowly(addresses, key, connection_count):
+    """Each connection asks for `key` once, and keeps reading the reply at about 1.5 MB/s."""
+    readers = [Connection(address) for address in addresses for _ in range(connection_count)]
+    should_stop = threading.Event()
+
+    def read_repeatedly():
+        while not should_stop.wait(0.04):
+            for reader in readers:
+                with suppress(OSError):
+                    # Input counts as progress too, and does not depend on the kernel's buffers.
+                    reader.socket.send(b"\r\n")
+                    reader.socket.recv(64 * 1024)
+
+    for reader in readers:
+        reader.execute("READONLY")
+        reader.send_command("GET", key)
+        reader.socket.recv(1)
+        reader.socket.setblocking(False)
+    thread = threading.Thread(target=read_repeatedly)
+    thread.start()
+    try:
+        yield
+    finally:
+        should_stop.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("is_write_large", [False, True], ids=["ordinary", "large"])
+def test_slow_readers_give_way_to_growing_data(start_cluster, is_write_large):
+    cluster = start_cluster(settings=SETTINGS)
+    generator = random.Random(1)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "{t}value", generator.randbytes(12 * MIB))
+        shard = cluster.wait_until_replicated()["shards"][0]
+        addresses = [copy["address"] for copy in (shard["primary"], shard["replicas"][0])]
+        with read_slowly(addresses, "{t}value", 9):
+            if is_write_large:
+                assert connection.execute("SETRANGE", "{t}new", 90 * MIB - 1, "x") == 90 * MIB
+            else:
+                for key in range(900):
+                    connection.execute("SET", key, generator.randbytes(100 * 1024))
+            cluster.wait_until_replicated()
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+    cluster.wait_until_healthy()
+
+
+def stop_replica_and_lower_its_limit(cluster):
+    """Returns its node, which then has as little room as if it held more shards than others."""
+    node_name = cluster.get_shard()["replicas"][0]["node"]
+    cluster.kill_nodes(node_name)
+    path = cluster.directory / "keelkv.toml"
+    path.write_text(path.read_text().replace("1GiB", "192MiB"))
+    return node_name
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        [("MULTI",), *[("SUNIONSTORE", f"{{t}}{key}", "{t}set") for key in range(8)], ("EXEC",)],
+        [("EVAL", "return redis.call('SETRANGE', KEYS[1], ARGV[1], 'x')", 1, "{t}0", 170 * MIB)],
+    ],
+    ids=["group", "record"],
+)
+def test_replica_that_misses_a_reservation_stays_within_its_limit(start_cluster, write):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "1GiB"})
+    node_name = stop_replica_and_lower_its_limit(cluster)
+    cluster.start_nodes(node_name)
+    with cluster.connect_to_primary() as connection:
+        fill_key(connection, "SADD", "{t}set", 22_000, lambda index: [f"{index:01000}"])
+        cluster.wait_until_replicated()
+        cluster.pause_nodes(node_name)
+        wait_until(
+            lambda: not is_out_of_memory(connection.execute_pipeline(write)[-1]),
+            "the write ignores the paused node",
+        )
+        cluster.resume_nodes(node_name)
+        wait_until(
+            lambda: "does not fit" in str(cluster.get_status()["problems"]), "the copy is reported"
+        )
+        connection.execute("DEL", *(f"{{t}}{key}" for key in range(8)))
+    cluster.wait_until_healthy()
+    assert read_peak_resident_bytes(cluster.get_node(node_name)["pid"]) <= 1.1 * MAX_MEMORY_BYTES
+
+
+def test_messages_for_a_paused_node_make_no_write_fail(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with cluster.connect_to_primary() as publisher:
+        with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+            cluster.pause_nodes(cluster.get_shard()["replicas"][0]["node"])
+            for _ in range(10):
+                publisher.execute_pipeline([("PUBLISH", "channel", b"x" * 1_000_000)] * 50)
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
+def test_idle_connections_keep_no_buffers(start_cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = start_cluster(settings=SETTINGS)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "value", "x" * 14_000)
+    shard = cluster.get_shard()
+    node_names = [shard["primary"]["node"], shard["replicas"][0]["node"]]
+    addresses = [get_metrics_address(cluster, name) for name in node_names]
+    gateway = find_gateway(cluster, cluster.get_site(node_names[1]))
+    readers = [Connection(gateway) for _ in range(3000)]
+    with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+        for first_index in range(0, len(readers), 20):
+            execute_concurrently(
+                [(r, ("MGET", "value", "value")) for r in readers[first_index:][:20]]
+            )
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+    wait_until(
+        lambda: all(
+            read_metrics(node)["keelkv_used_memory_bytes"] < 80 * MIB for node in addresses
+        ),
+        "the buffers are freed",
+        timeout_s=20,
+    )
+    for reader in readers:
+        reader.close()
+
+
+def test_block_of_server_commands_is_bounded(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with cluster.connect_to_primary() as connection:
+        replies = connection.execute_pipeline([("MULTI",), *[("COMMAND",)] * 5000, ("EXEC",)])[-1]
+    assert len(replies) == 5000 and isinstance(replies[0], list)
+    assert "not executed" in replies[-1].message
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
 def test_request_that_does_not_fit_is_refused(start_cluster):
     cluster = start_cluster(settings=SETTINGS)
     with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
@@ -107,6 +258,19 @@ def test_request_that_does_not_fit_is_refused(start_cluster):
             assert is_out_of_memory(connection.read_reply())
     assert not failures
     check_peak_memory(cluster, MAX_MEMORY_BYTES)
+
+
+@pytest.mark.parametrize(("value_mib", "expected"), [(16, "OK"), (45, "OOM")])
+def test_large_value_reserves_its_copies_in_the_log(start_cluster, value_mib, expected):
+    cluster = start_cluster(settings=SETTINGS)
+    request = ("SET", "key", random.Random(1).randbytes(value_mib * MIB))
+    with record_write_failures(cluster.connect_to_primary(), "probe") as failures:
+        with cluster.connect_to_primary() as connection:
+            (reply,) = connection.execute_pipeline([request])
+        cluster.wait_until_replicated()
+    assert not failures
+    check_peak_memory(cluster, MAX_MEMORY_BYTES)
+    assert getattr(reply, "code", reply) == expected
 
 
 def test_sort_space_and_results_of_a_block_are_reserved(start_cluster):
@@ -232,11 +396,7 @@ def test_value_that_two_keys_share_is_defragmented(start_cluster):
 )
 def test_returning_copy_that_does_not_fit_stays_empty_until_it_does(start_cluster, has_snapshot):
     cluster = start_cluster(settings={"data_nodes.max_memory": "1GiB"})
-    node_name = cluster.get_shard()["replicas"][0]["node"]
-    cluster.kill_nodes(node_name)
-    # Only the restarted node gets the lower limit, as if it held more shards than the others.
-    path = cluster.directory / "keelkv.toml"
-    path.write_text(path.read_text().replace("1GiB", "192MiB"))
+    node_name = stop_replica_and_lower_its_limit(cluster)
     generator = random.Random(1)
     with cluster.connect_to_primary() as connection:
         for key in range(250):

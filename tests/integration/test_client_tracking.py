@@ -9,11 +9,20 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import Connection, ReplyError, wait_until
+from harness import SITES, Connection, ReplyError, compute_slot, wait_until
 from harness.client_sites import find_gateway
+from harness.limits import MIB, check_peak_memory, record_write_failures
 from harness.paths import KEELKV_INSTRUMENTED, REPOSITORY_ROOT
+from harness.peers import CLIENT_PYTHON, HAS_CURRENT_PEERS
 
 ALL_KEYS = None
+CACHING_CLIENTS = {"node-redis": ["node", REPOSITORY_ROOT / "tests/clients/caching_client.mjs"]}
+# Debian's redis-py 4.3 has no cache.
+if HAS_CURRENT_PEERS:
+    CACHING_CLIENTS["redis-py"] = [
+        CLIENT_PYTHON,
+        REPOSITORY_ROOT / "tests/clients/caching_client.py",
+    ]
 
 
 class TrackingClient(Connection):
@@ -132,6 +141,75 @@ def test_redirection_and_invalid_options(address):
         wait_until(is_broken, "the redirection is broken")
 
 
+@pytest.mark.parametrize("options", [["BCAST"], []])
+def test_noloop_hides_only_the_own_writes_on_each_site_address(shared_cluster, options):
+    tag = "{" + shared_cluster.find_key_in_shard(0) + "}"
+    own_keys, other_keys = (
+        [f"{tag}{owner}{index}" for index in range(100)] for owner in ("own", "other")
+    )
+    for site in SITES:
+        shared_cluster.wait_until_replicated()
+        address = find_gateway(shared_cluster, site)
+        with Connection(address) as writer, TrackingClient(address, "NOLOOP", *options) as client:
+            client.execute("MGET", tag, *own_keys, *other_keys)
+            for own_key, other_key in zip(own_keys, other_keys):
+                client.send_command("INCR", own_key)
+                writer.send_command("INCR", other_key)
+            for connection in [client, writer] * len(own_keys):
+                connection.read_reply()
+            writer.execute("INCR", tag)
+            assert client.take_invalidations_until(tag) == set(other_keys), site
+
+
+def test_reads_are_tracked_if_their_transaction_enables_that(address):
+    with Connection(address) as writer, TrackingClient(address, "OPTIN") as client:
+        for preparation, enabling_command in [
+            (("PING",), ("CLIENT", "CACHING", "YES")),
+            (("CLIENT", "TRACKING", "OFF"), ("CLIENT", "TRACKING", "ON")),
+        ]:
+            block = [("MULTI",), enabling_command, ("GET", "a"), ("EXEC",)]
+            client.cache["a"] = client.execute_pipeline([preparation, *block])[-1][1]
+            writer.execute("INCR", "a")
+            wait_until(lambda: client.execute("PING") and not client.cache, "a is invalid", 5)
+
+
+def test_wrapped_and_keyless_writes_invalidate_before_their_replies(shared_cluster):
+    key = "{" + shared_cluster.find_key_in_shard(0) + "}wrapped"
+    for site in SITES:
+        with TrackingClient(find_gateway(shared_cluster, site)) as client:
+            for index, write in enumerate([("IDEMPOTENT", key + site, "INCR", key), ("FLUSHALL",)]):
+                shared_cluster.wait_until_replicated()
+                client.cache[key] = client.execute("IDEMPOTENT", f"{key}{site}{index}", "GET", key)
+                client.execute(*write)
+                assert not client.cache, write
+            for arguments in [(), ("EX", "x"), ("UNKNOWN",)]:
+                with pytest.raises(ReplyError):
+                    client.execute("IDEMPOTENT", key, *arguments)
+
+
+def test_tracked_keys_and_broadcasts_stay_within_max_memory(start_cluster):
+    cluster = start_cluster(shard_count=8, settings={"data_nodes.max_memory": "192MiB"})
+    tags = ["{" + cluster.find_key_in_shard(shard_id) + "}" for shard_id in range(8)]
+    with ExitStack() as cleanup:
+        failures = cleanup.enter_context(
+            record_write_failures(cluster.connect_to_primary(1), tags[1])
+        )
+        for tag in tags:
+            address = find_gateway(cluster, "b", compute_slot(tag))
+            reader = cleanup.enter_context(TrackingClient(address))
+            for batch in range(30):
+                reader.execute("EXISTS", *(f"{tag}{batch}:{index:01000}" for index in range(900)))
+        writer = cleanup.enter_context(cluster.connect_to_primary())
+        clients = [
+            cleanup.enter_context(TrackingClient(writer.address, "BCAST")) for _ in range(400)
+        ]
+        writer.execute("MSET", *(f"{tags[0]}player:session:{index}" for index in range(18_000)))
+        for client in clients:
+            client.take_invalidations_until(ALL_KEYS)
+    check_peak_memory(cluster, 192 * MIB)
+    assert not failures
+
+
 def test_noloop_permissions_and_limits(cluster):
     cluster.wait_until_healthy()
     address = cluster.wait_for_primary()["address"]
@@ -235,8 +313,8 @@ def test_slot_move_and_isolation_invalidate_everything(cluster):
                 client.take_invalidations_until(ALL_KEYS)
 
 
-def test_node_redis_caches_and_sees_changes(cluster):
-    command = ["node", REPOSITORY_ROOT / "tests/clients/caching_client.mjs"]
+@pytest.mark.parametrize("command", CACHING_CLIENTS.values(), ids=CACHING_CLIENTS)
+def test_stock_client_caches_and_sees_changes(cluster, command):
     with cluster.connect_to_primary() as writer:
         for address in (cluster.address, find_gateway_address(cluster)):
             writer.execute_pipeline([("SET", "counter", 0), ("CONFIG", "RESETSTAT")])

@@ -1,4 +1,4 @@
-"""`keelkv cluster`, and deployment from a configuration file."""
+"""Tests `keelkv cluster`, and deployment from a configuration file."""
 
 import json
 import os

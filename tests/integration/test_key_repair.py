@@ -1,4 +1,4 @@
-"""`keelkv restore` of selected keys into a running cluster, and `keelkv backup history`."""
+"""Tests `keelkv restore` of selected keys into a running cluster, and `keelkv backup history`."""
 
 import os
 import subprocess
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import KEELKV, Connection, ReplyError, compute_slot
+from harness import KEELKV, Connection, ReplyError, compute_slot, wait_until
 from harness.backup import format_time, run_backup, run_backup_once, run_tool, wait_until_archived
 from harness.client_sites import get_site_addresses
 from harness.large_values import fill_sorted_set
@@ -118,19 +118,26 @@ def test_repair_of_a_hash_tag_holds_only_its_slot(cluster, archive):
         primary.execute("FLUSHALL")
 
         arguments = ["--address", cluster.address, "--time", repair_time, "--replace"]
-        process = subprocess.Popen([KEELKV, "restore", *archive, *arguments, "--hash-tag", "p"])
-        max_resident_bytes = 0
-        while os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
-            max_resident_bytes = max(max_resident_bytes, read_resident_bytes(process.pid))
-            time.sleep(0.005)
-        print(f"The repair used {max_resident_bytes} bytes")
-        assert process.wait() == 0 and max_resident_bytes < 250_000_000
+        for selection in [("--match", "*:kept"), ("--hash-tag", "p")]:
+            process = subprocess.Popen([KEELKV, "restore", *archive, *arguments, *selection])
+            max_resident_bytes = 0
+            while os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+                max_resident_bytes = max(max_resident_bytes, read_resident_bytes(process.pid))
+                time.sleep(0.005)
+            print(f"The repair used {max_resident_bytes} bytes")
+            assert process.wait() == 0 and max_resident_bytes < 250_000_000
+            assert primary.execute("GET", "{p}:kept") == "1"
         assert [primary.execute("EXISTS", key) for key in keys] == [1, 1, 0, 0]
         assert primary.execute("SCARD", "{p}:union") == 40_000
 
         result = repair_keys(archive, cluster, repair_time, "--hash-tag", "q")
         assert "rebuilding all slots" in result.stderr
         assert primary.execute("GET", "{q}:arrived") == "2"
+        for key in ("{p}:union", "{q}:arrived"):
+            primary.execute("FLUSHALL")
+            result = repair_keys(archive, cluster, repair_time, "--match", f"?{key[1:]}")
+            assert "rebuilding all slots" in result.stderr
+            assert primary.execute("KEYS", "*") == [key]
 
 
 def test_keys_that_have_expired_since_are_deleted(cluster, archive):
@@ -187,6 +194,62 @@ def test_only_undone_writes_apply_again_with_their_tokens(cluster, archive, sele
         assert replies == [1000, 1100, 1200, 100, 1100]
         assert primary.execute("MGET", "{p}:gold", "p") == ["1200", "300100"]
         assert "Deleted 2 idempotency tokens, and invalidated 0" in output
+
+
+def test_later_restore_brings_back_the_tokens_of_its_writes(start_cluster, archive):
+    cluster, new_cluster = start_cluster(), start_cluster(shard_count=2)
+    payment = make_payment("{p}a", "{p}:gold")
+    purchase = ("IDEMPOTENT", "{p}b", "MSET", "{p}:gems", 0, "{p}:sword", 1)
+    execute_all(cluster, ("SET", "{p}:gold", 1000))
+    early_time = record_time()
+    execute_all(cluster, payment, purchase)
+    late_time = record_time()
+    run_backup_once(cluster, archive)
+    repair_keys(archive, cluster, early_time, "--hash-tag", "p")
+    repair_keys(archive, cluster, late_time, "--key", "{p}:sword")
+    with cluster.connect_to_primary() as primary, pytest.raises(ReplyError, match="has undone"):
+        primary.execute(*purchase)
+    repair_keys(archive, cluster, late_time, "--hash-tag", "p")
+    repair_keys(archive, new_cluster, late_time)
+    for target in (cluster, new_cluster):
+        with target.create_client() as client:
+            assert [client.execute(*payment), client.execute(*purchase)] == [1100, "OK"]
+            assert client.execute("GET", "{p}:gold") == "1100"
+
+
+@pytest.mark.parametrize("is_flushed", [False, True])
+def test_whole_restore_deletes_the_tokens_of_the_writes_that_it_undoes(
+    cluster, archive, is_flushed
+):
+    payments = [make_payment("{p}a", "{p}:gold"), make_payment("{p}b", "{p}:new")]
+    execute_all(cluster, ("SET", "{p}:gold", 1000))
+    restore_time = record_time()
+    execute_all(cluster, *payments)
+    run_backup_once(cluster, archive)
+    with cluster.connect_to_primary() as primary:
+        if is_flushed:
+            primary.execute("FLUSHALL")
+        repair_keys(archive, cluster, restore_time)
+        assert primary.execute_pipeline(payments) == [1100, 100]
+        assert primary.execute("MGET", "{p}:gold", "{p}:new") == ["1100", "100"]
+
+
+def test_tokens_of_large_commands_stop_no_restore(start_cluster, archive):
+    cluster, new_cluster = start_cluster(), start_cluster()
+    large_pop = ("IDEMPOTENT", "{s}b", "LPOP", "{s}queue", 69)
+    with cluster.connect_to_primary() as primary:
+        primary.execute_pipeline([("SET", "gold:1", 1), ("SADD", "{s}set", *range(100_000))])
+        primary.execute("IDEMPOTENT", "{s}a", "EX", 1, "SUNIONSTORE", "{s}union", "{s}set")
+        primary.execute_pipeline([("RPUSH", "{s}queue", "x" * 1_000_000)] * 70)
+        primary.execute(*large_pop)
+        wait_until(lambda: "\nidempotency_tokens:1\r" in primary.execute("INFO"), "a token expires")
+    repair_time = record_time()
+    run_backup_once(cluster, archive)
+    repair_keys(archive, cluster, repair_time, "--match", "gold:*")
+    repair_keys(archive, new_cluster, repair_time)
+    with new_cluster.connect_to_primary() as primary:
+        refusal, *replies = primary.execute_pipeline([large_pop, ("LLEN", "{s}queue")])
+        assert (refusal.code, replies) == ("ERR", [1])
 
 
 def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive):

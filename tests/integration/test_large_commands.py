@@ -1,7 +1,6 @@
 """Commands on large values succeed once, and other clients continue meanwhile."""
 
 import os
-import select
 import time
 from pathlib import Path
 
@@ -13,10 +12,6 @@ from harness.large_values import fill_key, fill_sorted_set, format_member
 BOARD = "{season}board"
 NEXT = "{season}next"
 MEMBER_COUNT = 50_000
-
-
-def has_reply(connection, timeout_s=0.0):
-    return bool(select.select([connection.socket], [], [], timeout_s)[0])
 
 
 def measure_worker_cpu_s(pid):
@@ -37,7 +32,7 @@ def test_union_above_the_record_limit_commits_while_its_source_is_written(start_
         admin.execute("ZADD", BOARD, 0, "player")
         admin.send_command("ZUNIONSTORE", NEXT, 1, BOARD, "WEIGHTS", 0.5)
         write_count = 0
-        while not has_reply(admin):
+        while not admin.has_input():
             write_count = int(player.execute("ZINCRBY", BOARD, 1, "player"))
         assert admin.read_reply() == member_count + 1
         # A blocking command would have missed only the one write that waited behind it.
@@ -171,7 +166,7 @@ def test_only_observers_of_the_destination_wait_and_a_successor_aborts_the_write
         observers.append(connection)
     assert player.execute("ZCARD", BOARD) == MEMBER_COUNT + 1
     assert len(player.execute("ZRANGE", BOARD, 0, -1)) == MEMBER_COUNT + 1
-    assert not any(has_reply(connection, 0.05) for connection in observers)
+    assert not any(connection.has_input(0.05) for connection in observers)
 
     cluster.run_cluster("failover", "--shard", 0)
     assert admin.read_reply().code == "MOVED"
@@ -210,7 +205,7 @@ def test_read_after_a_later_write_to_the_source_sees_the_result(start_cluster):
         # This only makes it likely that the union starts before the first increment.
         time.sleep(0.002)
         observations = []
-        while not has_reply(admin):
+        while not admin.has_input():
             score = int(player.execute("ZINCRBY", BOARD, 1, "player"))
             observations.append((score, player.execute("ZCARD", NEXT)))
         assert admin.read_reply() == MEMBER_COUNT + 1

@@ -369,6 +369,8 @@ def test_redis_is_migrated(cluster, start_standalone, start_migration):
     migration.wait_until_following()
     fill_server(source, [5, 300], has_field_expiry=False)
     source.execute("SETEX", "session", 5000, "value")
+    source.execute("RPUSH", "{sort}input", 2, "", " 1", -1, "0x10", "inf", "3\0x")
+    source.execute("SORT", "{sort}input", "STORE", "{sort}output")
     migration.cut_over()
     with cluster.connect_to_primary() as primary:
         assert primary.execute("DBSIZE") == source.execute("DBSIZE")

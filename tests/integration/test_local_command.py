@@ -1,4 +1,4 @@
-"""The command-line contract of `keelkv local`."""
+"""Tests the command-line contract of `keelkv local`."""
 
 import json
 import signal

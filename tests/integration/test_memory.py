@@ -1,4 +1,6 @@
-"""Resident memory after churn, the limit on every node with a copy, and the memory of tokens."""
+"""Tests resident memory after churn, the limit on every node with a copy, and the
+memory of tokens.
+"""
 
 import itertools
 import random

@@ -1,4 +1,4 @@
-"""The process that lets a crashed data node's sockets close before its memory is freed."""
+"""Tests the process that lets a crashed data node's sockets close before its memory is freed."""
 
 from pathlib import Path
 

@@ -1,5 +1,6 @@
 """A migration is a state of the cluster, with one source, one owner and one cutover."""
 
+import os
 import signal
 import threading
 from contextlib import contextmanager
@@ -69,6 +70,7 @@ def test_clients_cannot_write_until_the_cutover(cluster, standalone, start_migra
         [("MULTI",), ("INCR", "{a}block"), ("EXEC",)],
         [("MULTI",), ("IDEMPOTENT", "{a}2"), ("INCR", "{a}block"), ("EXEC",)],
         [("SADD", "{a}large", *range(100_000))],
+        [("SET", "{a}long", "x" * 5_000_000)],
         [("FUNCTION", "LOAD", LIBRARY)],
         [("FLUSHTOKENS",)],
         [("FLUSHALL",)],
@@ -223,6 +225,25 @@ def test_copy_of_a_lost_source_is_usable(cluster, standalone, start_migration, h
         assert primary.execute("PEXPIRETIME", "session") == DEADLINE_MS
         assert primary.execute("FCALL", "answer", 0) == 42
         wait_until(lambda: primary.execute("DBSIZE") == 1, "the short key expires")
+
+
+def test_first_snapshot_is_loaded_as_it_arrives_and_replaced_if_it_breaks_off(
+    cluster, standalone, start_migration
+):
+    writes = [("SET", index, os.urandom(20_000)) for index in range(1000)]
+    execute_all(standalone, [*writes, ("CONFIG", "SET", "rdb-key-save-delay", 10_000)])
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_for_output(r": [1-9]\d?\d? keys loaded")
+    execute_all(
+        standalone,
+        [
+            ("DEL", *range(900)),
+            ("CONFIG", "SET", "rdb-key-save-delay", 0),
+            ("CLIENT", "KILL", "TYPE", "replica"),
+        ],
+    )
+    migration.wait_until_following()
+    migration.cut_over()
 
 
 def test_migration_has_one_source_and_one_owner(

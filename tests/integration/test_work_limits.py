@@ -118,7 +118,16 @@ DEFAULT_VALUES = {
 
 # These need an argument that the syntax cannot supply, or always fail.
 COMMANDS_WITHOUT_VALID_REQUEST = {
-    *("MOVE", "SWAPDB", "RESTORE", "EVALSHA", "EVALSHA_RO", "SCRIPT SHOW", "SCRIPT KILL"),
+    *(
+        "MOVE",
+        "SWAPDB",
+        "TOKENSET",
+        "RESTORE",
+        "EVALSHA",
+        "EVALSHA_RO",
+        "SCRIPT SHOW",
+        "SCRIPT KILL",
+    ),
     *("RESTORE-ASKING", "CLUSTERSCAN"),
     *("FUNCTION KILL", "FUNCTION LOAD", "FUNCTION RESTORE"),
 }

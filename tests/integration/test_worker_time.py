@@ -17,12 +17,12 @@ PAIR_COUNT = 200_000
 MIN_CPU_S = 0.003
 
 
-def measure_task_cpu_s(pid):
-    """Returns the CPU time of the threads that take work from the workers."""
+def measure_task_cpu_s(pid, thread_names=("offload", "long-task", "short-task")):
+    """Returns the CPU time of threads, by default those that take work from the workers."""
     return sum(
         int((task / "schedstat").read_text().split()[0]) / 1e9
         for task in Path(f"/proc/{pid}/task").iterdir()
-        if (task / "comm").read_text().startswith(("offload", "long-task", "short-task"))
+        if (task / "comm").read_text().startswith(thread_names)
     )
 
 
@@ -66,6 +66,14 @@ def test_record_with_many_keys(cluster):
     pairs = [word for index in range(PAIR_COUNT) for word in (f"{KEY}{index}", index)]
     probe = ["MGET", f"{KEY}0", f"{KEY}{PAIR_COUNT - 1}"]
     check_work_leaves_every_worker(cluster, ["MSET", *pairs], probe, ["0", str(PAIR_COUNT - 1)])
+
+
+def test_request_with_many_arguments_is_parsed_on_another_thread(cluster):
+    pid = cluster.get_node(cluster.wait_for_primary()["node"])["pid"]
+    start_cpu_s = measure_task_cpu_s(pid, "short-task")
+    with cluster.connect_to_primary() as primary, pytest.raises(ReplyError, match="CROSSSLOT"):
+        primary.execute("EXISTS", *[KEY] * 1_000_000, "other")
+    assert measure_task_cpu_s(pid, "short-task") - start_cpu_s > MIN_CPU_S
 
 
 def test_write_of_a_string_that_a_copy_shares(cluster):

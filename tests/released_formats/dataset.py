@@ -1,4 +1,4 @@
-"""The data in the released files."""
+"""Defines the data in the released files."""
 
 import hashlib
 

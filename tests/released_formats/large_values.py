@@ -1,8 +1,10 @@
-"""What only releases from 0.2.0 on store: record groups, and entries that skip the journal."""
+"""Defines what only releases from 0.2.0 on store: record groups, and entries that skip
+the journal.
+"""
 
 from harness import LocalCluster
 
-RELEASES_WITHOUT_LARGE_VALUES = ("0.1.0", "9d4fcc2")
+RELEASES_WITHOUT_LARGE_VALUES = ("0.1.0", "0.1.1")
 MEMBERS = [f"{index:06}".ljust(200, "m") for index in range(30_000)]
 MEMBERS_PER_COMMAND = 1000
 LARGE_STRING = "value" * 200_000

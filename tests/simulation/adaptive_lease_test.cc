@@ -22,10 +22,25 @@ class AdaptiveLease : public LogScenario {
     return get_log_node(kSiteB).get_service()->get_status(kShardId)->lease.duration;
   }
 
+  // The earliest time as `now` selects only pauses that have ended.
+  bool has_first_node_paused() {
+    return get_data_node(kSiteA).get_lease_table().get_last_pause_time(MonotonicTime::min()) !=
+           MonotonicTime::min();
+  }
+
   void isolate_first_site() {
     cluster_->set_site_isolated("a", true);
     run_for(1s);
     cluster_->set_site_isolated("a", false);
+  }
+
+  void return_leadership_to_first_site() {
+    run_for(2s);
+    ASSERT_EQ(get_leader_name(), "data-b1");
+    get_data_node(kSiteB).get_worker().run(
+        [this] { get_session(kSiteB).release_leadership("data-a1"); });
+    run_for(500ms);
+    ASSERT_EQ(get_leader_name(), "data-a1");
   }
 
   // The members receive the first request for a short lease, and nothing after it.
@@ -65,6 +80,22 @@ TEST_F(AdaptiveLease, GrowsWithPausesAndShrinksAfterThem) {
   run_for(LeaseDurationPolicy::kDelayRetention);
   EXPECT_EQ(get_granted_duration(), 120ms);
   EXPECT_EQ(get_session(kSiteA).get_epoch(), 1);
+}
+
+TEST_F(AdaptiveLease, StaysShortAfterPauseThatNoLeaseOutlasts) {
+  start_with_short_lease();
+  EXPECT_FALSE(has_first_node_paused());
+  get_data_node(kSiteA).pause_for(700ms);
+  return_leadership_to_first_site();
+  EXPECT_EQ(get_granted_duration(), 120ms);
+  EXPECT_TRUE(has_first_node_paused());
+}
+
+TEST_F(AdaptiveLease, StaysShortAfterIsolation) {
+  start_with_short_lease();
+  isolate_first_site();
+  return_leadership_to_first_site();
+  EXPECT_EQ(get_granted_duration(), 120ms);
 }
 
 TEST_F(AdaptiveLease, GrowsWithRoundTripTime) {

@@ -1,23 +1,26 @@
-// What runs on the simulated data nodes, with its clients and its checker.
+// Describes what runs on the simulated data nodes, with its clients and its checker.
 #pragma once
 
 #include <memory>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "log/client/log_session.h"
 
 namespace keelkv::simulation {
 
 class SimulatedDataNode;
 
-// The state of one data node process. It is destroyed when the process stops.
+// Represents the state of one data node process. It is destroyed when the process stops.
 class NodeApplication {
  public:
   virtual ~NodeApplication() = default;
 
-  // For the faults and operator actions that the cluster injects.
+  // The cluster injects faults and operator actions through this session.
   virtual log::LogSession& get_session(ShardId shard_id) = 0;
   virtual void start_handover(ShardId shard_id, const std::string& successor_name) = 0;
+  // Follows a change of SimulatedDataNode::get_cluster_version().
+  virtual void apply_cluster_version() {}
 };
 
 // Lives for a whole run, and reports violations to the Scheduler.
@@ -26,6 +29,9 @@ class Application {
   virtual ~Application() = default;
 
   virtual std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) = 0;
+
+  // The cluster starts with at least this version.
+  virtual ClusterVersion get_required_version() const { return ClusterVersion::k1; }
 
   // If this returns true, the fault injector leaves all clocks to the application.
   virtual bool controls_clocks() const { return false; }

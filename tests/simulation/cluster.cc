@@ -125,6 +125,12 @@ bool Cluster::are_all_members_voting() {
   return true;
 }
 
+void Cluster::shift_all_wall_clocks(UnixMilliseconds offset_ms) {
+  scheduler_.trace("fault: all wall clocks jump by {} ms", offset_ms);
+  for (const auto& node : get_log_nodes()) node->get_clock().shift_unix_time(offset_ms);
+  for (const auto& node : get_data_nodes()) node->get_clock().shift_unix_time(offset_ms);
+}
+
 std::vector<Clock*> Cluster::list_clocks(MachineId machine_id) {
   std::vector<Clock*> clocks;
   const auto add_clocks = [&](const auto& nodes) {

@@ -20,7 +20,7 @@ struct ClusterOptions {
   double max_clock_rate_error = 0;
   // In these sites, data node i runs on the machine of log node i.
   std::set<std::string> shared_machine_sites;
-  log::LogClientOptions client;  // Without node_name and site.
+  log::LogClientOptions client;  // The cluster fills in node_name and site.
   // Leases adapt if this is below client.lease_duration.
   Duration min_lease_duration = Duration::max();
 };
@@ -52,15 +52,16 @@ class Cluster {
   SimulatedDataNode& get_data_node(std::size_t index) { return *data_nodes_[index]; }
   SimulatedLogNode& find_log_node(std::string_view name);
   std::vector<Clock*> list_clocks(MachineId machine_id);
+  void shift_all_wall_clocks(UnixMilliseconds offset_ms);
 
   // Every data node holds a copy of every shard, with these options.
   log::SessionOptions make_session_options(const SimulatedDataNode& node, ShardId shard_id) const;
 
-  // The running data node whose session leads `shard_id` in the highest epoch, or nullptr.
+  // Returns the running data node whose session leads `shard_id` in the highest epoch, or nullptr.
   SimulatedDataNode* find_leader(ShardId shard_id);
-  // The newest membership on any running log node.
+  // Returns the newest membership on any running log node.
   std::optional<log::Membership> find_membership(ShardId shard_id);
-  // True if all three members of every shard are running and vote, with that state synced.
+  // Returns true if all three members of every shard are running and vote, with that state synced.
   bool are_all_members_voting();
 
   // Stops all traffic between the nodes of `site` and the others, or lets it flow again.

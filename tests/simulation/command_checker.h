@@ -33,7 +33,7 @@ struct GroupState {
 // A request, with what replies had shown about its key group when it was first sent.
 struct Invocation {
   std::size_t group_index = 0;
-  WriteId write_id;  // Empty for a read.
+  WriteId write_id;  // It is empty for a read.
   Duration time{};
   std::size_t min_list_size = 0;
   std::size_t min_consumed_count = 0;

@@ -4,6 +4,7 @@
 #include "simulation/counter_client.h"
 #include "simulation/key_workload.h"
 #include "simulation/simulated_links.h"
+#include "simulation/simulated_reservations.h"
 
 namespace keelkv::simulation {
 namespace {
@@ -297,6 +298,15 @@ server::Link* CommandPort::find_link(const std::string& node_name) {
 
 bool CommandPort::should_use_gateway() {
   return workload_.uses_gateways && workload_.scheduler.draw_chance(0.75);
+}
+
+std::unique_ptr<RemoteReservation> CommandPort::open_memory_reservation(bool is_removal) {
+  return may_reserve() ? requester_->open_memory_reservation(is_removal, wake_shard_) : nullptr;
+}
+
+std::unique_ptr<RemoteReservation> CommandPort::open_log_reservation() {
+  const log::SessionStatus& status = port_.find_shard()->get_log_session().get_status();
+  return may_reserve() ? requester_->open_log_reservation(status, wake_shard_) : nullptr;
 }
 
 bool CommandPort::is_idle() const {

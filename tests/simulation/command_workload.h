@@ -14,8 +14,9 @@ namespace keelkv::simulation {
 
 class CounterClient;
 class SimulatedLinks;
+class SimulatedRequester;
 
-// What the clients of all copies share. It lives for a whole run.
+// Holds what the clients of all copies share. It lives for a whole run.
 struct CommandWorkload {
   explicit CommandWorkload(Scheduler& run_scheduler);
 
@@ -47,6 +48,11 @@ class CommandPort final : private server::TestWorker {
   ~CommandPort() override;
 
   server::TestPort& get_port() { return port_; }
+  // `wake` schedules the background work of the shard.
+  void use_reservations(SimulatedRequester& requester, std::function<void()> wake) {
+    requester_ = &requester;
+    wake_shard_ = std::move(wake);
+  }
   void handle_shard_state_change() { port_.handle_shard_state_change(); }
   // Returns whether every request was answered, except those that wait for an empty queue.
   bool is_idle() const;
@@ -60,10 +66,18 @@ class CommandPort final : private server::TestWorker {
   void handle_message(const server::Message& message) override;
   server::Link* find_link(const std::string& node_name) override;
   bool should_use_gateway() override;
+  std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override;
+  std::unique_ptr<RemoteReservation> open_log_reservation() override;
+
+  bool may_reserve() const {
+    return requester_ != nullptr && node_.get_cluster_version() >= ClusterVersion::k2;
+  }
 
   CommandWorkload& workload_;
   SimulatedDataNode& node_;
   SimulatedLinks* const links_;
+  SimulatedRequester* requester_ = nullptr;
+  std::function<void()> wake_shard_;
   server::TestPort port_;
   std::uint64_t connection_count_ = 0;
   std::vector<std::unique_ptr<Client>> clients_;

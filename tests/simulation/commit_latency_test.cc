@@ -5,9 +5,11 @@ namespace keelkv::simulation {
 namespace {
 
 constexpr Duration kSyncDuration = 100us;
-// One round trip with its jitter, a sync that waits for the previous one, and the iterations.
+// This allows for one round trip with its jitter, a sync that waits for the previous one, and the
+// iterations.
 constexpr double kMaxWriteMs = 2.45;
-// Two round trips inside the site, because one confirmation request is in flight at a time.
+// This allows for two round trips inside the site, because one confirmation request is in flight at
+// a time.
 constexpr double kMaxReadMs = 0.55;
 
 class CommitLatency : public LogScenario {

@@ -29,7 +29,7 @@ const commands::CommandTable& get_command_table() {
   return kTable;
 }
 
-// What outlives the processes of one system log.
+// Holds what outlives the processes of one system log.
 struct SharedStateRun {
   Cluster& cluster;
   const ShardId log_id;
@@ -37,7 +37,8 @@ struct SharedStateRun {
   const server::SharedStateEditor editor{codec};
   SharedStateHistory history{cluster.get_scheduler(), codec};
   SimulatedControlNode::Registry registry = {};
-  Lsn acknowledged_lsn = 0;  // Of the last change of users or settings that got a success reply.
+  // This is the last change of users or settings that got a success reply.
+  Lsn acknowledged_lsn = 0;
   // For each node, the value of `acknowledged_lsn` from each time on, by that node's clock.
   std::map<std::string, std::map<MonotonicTime, Lsn>> acknowledged_lsns = {};
   std::map<std::string, std::vector<std::string>> passwords_by_user = {};
@@ -47,7 +48,7 @@ struct SharedStateRun {
   bool is_workload_running = true;
 };
 
-// The state of one node's worker.
+// Represents the state of one node's worker.
 class SimulatedWorker final : private SimulatedControlNode::Listener {
  public:
   SimulatedWorker(SharedStateRun& shared_run, SimulatedDataNode& data_node)
@@ -80,7 +81,7 @@ class SimulatedWorker final : private SimulatedControlNode::Listener {
   void apply_confirmation(MonotonicTime time) override { directory.record_confirmation(time); }
 };
 
-// One connection, which sends a request at a time.
+// Represents one connection, which sends a request at a time.
 class SimulatedClient {
  public:
   explicit SimulatedClient(SimulatedWorker& worker)
@@ -328,9 +329,9 @@ class SimulatedClient {
   ClientAuthorization& authorization_;
   const bool is_administrator_;
   Request request_;
-  std::string unique_value_;  // What only this request writes, if anything.
-  Lsn start_lsn_ = 0;         // The acknowledged LSN when the request was sent.
-  Lsn submission_lsn_ = 0;    // The committed LSN when the change went to the controller.
+  std::string unique_value_;  // This is what only this request writes, if anything.
+  Lsn start_lsn_ = 0;         // This is the acknowledged LSN when the request was sent.
+  Lsn submission_lsn_ = 0;    // This is the committed LSN when the change went to the controller.
   // These describe the last successful authentication.
   std::string password_;
   Lsn authentication_lsn_ = 0;

@@ -1,4 +1,5 @@
-// The controller, users and settings under random faults. scripts/simulate runs many more seeds.
+// This file tests the controller, users and settings under random faults. scripts/simulate runs
+// many more seeds.
 #include <gtest/gtest.h>
 
 #include "simulation/control_application.h"

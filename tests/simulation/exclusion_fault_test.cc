@@ -1,4 +1,5 @@
-// Random faults while one site is always dark. The general faults rarely need a sole source.
+// This file tests random faults while one site is always unreachable. The general faults rarely
+// need a sole source.
 #include <gtest/gtest.h>
 
 #include "log/client/election.h"
@@ -11,60 +12,67 @@ namespace {
 constexpr ShardId kShardId = 0;
 constexpr int kFaultCount = 40;
 
-class DarkSiteFaults {
+class UnreachableSiteFaults {
  public:
-  explicit DarkSiteFaults(Cluster& cluster)
+  explicit UnreachableSiteFaults(Cluster& cluster)
       : cluster_(cluster), scheduler_(cluster.get_scheduler()) {
     for (const auto& node : cluster.get_log_nodes()) disk_images_.push_back(node->copy_disk());
-    set_site_dark(true);
+    set_site_unreachable(true);
   }
 
   void inject_fault() {
-    using Self = DarkSiteFaults;
-    constexpr std::array kFaults{
-        &Self::change_dark_site,  &Self::reboot_member, &Self::lose_disk,   &Self::copy_disk,
-        &Self::restart_data_node, &Self::pause_node,    &Self::move_member, &Self::bypass_member};
+    using Self = UnreachableSiteFaults;
+    constexpr std::array kFaults{&Self::change_unreachable_site,
+                                 &Self::reboot_member,
+                                 &Self::lose_disk,
+                                 &Self::copy_disk,
+                                 &Self::restart_data_node,
+                                 &Self::pause_node,
+                                 &Self::move_member,
+                                 &Self::bypass_member};
     (this->*kFaults[scheduler_.draw_index(kFaults.size())])();
   }
 
-  void set_site_dark(bool is_dark) {
-    cluster_.set_site_isolated(cluster_.get_log_node(dark_index_).get_address().site, is_dark);
+  void set_site_unreachable(bool is_unreachable) {
+    cluster_.set_site_isolated(cluster_.get_log_node(unreachable_index_).get_address().site,
+                               is_unreachable);
   }
 
  private:
   std::size_t draw_other_site() {
-    return (dark_index_ + 1 + scheduler_.draw_index(2)) % log::kMemberCount;
+    return (unreachable_index_ + 1 + scheduler_.draw_index(2)) % log::kMemberCount;
   }
 
-  // Returns the index of a log node outside the dark site.
+  // Returns the index of a log node outside the unreachable site.
   std::size_t draw_log_node() {
     return draw_other_site() +
            log::kMemberCount * scheduler_.draw_index(cluster_.get_options().log_nodes_per_site);
   }
 
-  void change_dark_site() {
-    set_site_dark(false);
-    dark_index_ = draw_other_site();
+  void change_unreachable_site() {
+    set_site_unreachable(false);
+    unreachable_index_ = draw_other_site();
     scheduler_.run_until(scheduler_.draw_log_uniform_duration(100us, 2s));
     // A node that closes its connections is excluded sooner than a silent one.
-    if (scheduler_.draw_chance(0.7)) cluster_.get_log_node(dark_index_).kill();
+    if (scheduler_.draw_chance(0.7)) cluster_.get_log_node(unreachable_index_).kill();
     scheduler_.run_until(5ms);
-    set_site_dark(true);
-    cluster_.get_log_node(dark_index_).start();
+    set_site_unreachable(true);
+    cluster_.get_log_node(unreachable_index_).start();
   }
 
-  // The dark site returns briefly while another fails, and then the third one loses its disk.
+  // The unreachable site returns briefly while another fails, and then the third one loses its
+  // disk.
   void bypass_member() {
-    const std::size_t excluded_index = dark_index_;
-    set_site_dark(false);
-    dark_index_ = draw_other_site();
-    const std::size_t third_index = log::kMemberCount - excluded_index - dark_index_;
-    set_site_dark(true);
+    const std::size_t excluded_index = unreachable_index_;
+    set_site_unreachable(false);
+    unreachable_index_ = draw_other_site();
+    const std::size_t third_index = log::kMemberCount - excluded_index - unreachable_index_;
+    set_site_unreachable(true);
     scheduler_.run_until(scheduler_.draw_duration(200ms, 2s));
     if (scheduler_.draw_chance(0.5)) restart_data_node_of_site(third_index);
-    set_site_dark(false);
-    dark_index_ = excluded_index;
-    set_site_dark(true);
+    set_site_unreachable(false);
+    unreachable_index_ = excluded_index;
+    set_site_unreachable(true);
     lose_disk_of_node(third_index);
   }
 
@@ -78,7 +86,7 @@ class DarkSiteFaults {
   void lose_disk() { lose_disk_of_node(draw_log_node()); }
 
   void lose_disk_of_node(std::size_t index) {
-    if (!cluster_.are_all_members_voting()) return;
+    if (!cluster_.are_all_members_voting() || scheduler_.get_time() < move_visibility_time_) return;
     SimulatedLogNode& node = cluster_.get_log_node(index);
     scheduler_.draw_chance(0.5) ? node.wipe_disk() : node.restore_disk(disk_images_[index]);
     reboot_node(node);
@@ -110,15 +118,18 @@ class DarkSiteFaults {
     const log::NodeAddress& destination =
         cluster_.get_log_node(scheduler_.draw_index(disk_images_.size())).get_address();
     leader->get_application().get_session(kShardId).replace_member(destination);
+    move_visibility_time_ = scheduler_.get_time() + 500ms;
   }
 
   Cluster& cluster_;
   Scheduler& scheduler_;
-  std::size_t dark_index_ = scheduler_.draw_index(log::kMemberCount);
+  std::size_t unreachable_index_ = scheduler_.draw_index(log::kMemberCount);
   std::vector<log::SimulatedFileSystem> disk_images_;
+  // A move uses up the redundancy, although every member still votes until its proposal arrives.
+  Duration move_visibility_time_{};
 };
 
-RunResult run_dark_site_faults(std::uint64_t seed, bool uses_early_replies) {
+RunResult run_unreachable_site_faults(std::uint64_t seed, bool uses_early_replies) {
   // Evidence of later commits would hide most mistakes in the quorum rules.
   InjectionScope::get_current().enable_bug("bug_ignore_commit_evidence");
   ClusterOptions options{.log_nodes_per_site = seed % 4 == 0 ? 2U : 1U};
@@ -134,37 +145,37 @@ RunResult run_dark_site_faults(std::uint64_t seed, bool uses_early_replies) {
   conditions.max_jitter = scheduler.draw_log_uniform_duration(50us, 8ms);
   conditions.loss_probability = conditions.reordering_probability = seed % 3 == 0 ? 0.03 : 0;
 
-  DarkSiteFaults faults(cluster);
+  UnreachableSiteFaults faults(cluster);
   for (int count = 0; count < kFaultCount; ++count) {
     scheduler.run_until(scheduler.draw_chance(0.4) ? scheduler.draw_log_uniform_duration(1ms, 200ms)
                                                    : scheduler.draw_duration(200ms, 1500ms));
     faults.inject_fault();
   }
-  faults.set_site_dark(false);
+  faults.set_site_unreachable(false);
   conditions = {};
   check_recovery(cluster);
   cluster.stop();
   return {scheduler.get_violation(), scheduler.get_event_count()};
 }
 
-RunResult run_with_dark_site(std::uint64_t seed) {
-  return run_dark_site_faults(seed, /*uses_early_replies=*/false);
+RunResult run_with_unreachable_site(std::uint64_t seed) {
+  return run_unreachable_site_faults(seed, /*uses_early_replies=*/false);
 }
 
-TEST(DarkSiteFaults, ReleasedRecordsCommit) {
+TEST(UnreachableSiteFaults, ReleasedRecordsCommit) {
   expect_seeds_pass({.first = 40, .count = 20}, [](std::uint64_t seed) {
-    return run_dark_site_faults(seed, /*uses_early_replies=*/true);
+    return run_unreachable_site_faults(seed, /*uses_early_replies=*/true);
   });
 }
 
-TEST(DarkSiteFaults, HistoryIsConsistentAndRecovers) {
-  expect_seeds_pass({.first = 0, .count = 40}, run_with_dark_site);
+TEST(UnreachableSiteFaults, HistoryIsConsistentAndRecovers) {
+  expect_seeds_pass({.first = 0, .count = 40}, run_with_unreachable_site);
 }
 
 class QuorumBugs : public testing::TestWithParam<const char*> {};
 
 TEST_P(QuorumBugs, IsFoundByRandomFaults) {
-  expect_bug_is_found(GetParam(), 1000, run_with_dark_site);
+  expect_bug_is_found(GetParam(), 1000, run_with_unreachable_site);
 }
 
 INSTANTIATE_TEST_SUITE_P(, QuorumBugs,

@@ -1,4 +1,5 @@
-// A dark site and one more failure. Member a is dark, member b fails, and member c is the source.
+// This file tests an unreachable site and one more failure. Member a is unreachable, member b
+// fails, and member c is the source.
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {
@@ -6,7 +7,7 @@ namespace {
 
 enum class Disk { kIntact, kOld, kEmpty };
 
-class DarkSite : public LogScenario, public testing::WithParamInterface<Disk> {
+class UnreachableSite : public LogScenario, public testing::WithParamInterface<Disk> {
  protected:
   void reboot_log_node(std::size_t index, const log::SimulatedFileSystem& old_disk,
                        Duration downtime) {
@@ -18,7 +19,7 @@ class DarkSite : public LogScenario, public testing::WithParamInterface<Disk> {
   }
 };
 
-TEST_P(DarkSite, ShardResumesAfterEachOtherMemberReboots) {
+TEST_P(UnreachableSite, ShardResumesAfterEachOtherMemberReboots) {
   start({}, {.mean_write_interval = 1ms, .mean_snapshot_interval = 1s});
   cluster_->set_site_isolated("a", true);
   for (const Duration downtime : {10ms, 3000ms}) {
@@ -32,7 +33,8 @@ TEST_P(DarkSite, ShardResumesAfterEachOtherMemberReboots) {
   cluster_->set_site_isolated("a", false);
 }
 
-INSTANTIATE_TEST_SUITE_P(, DarkSite, testing::Values(Disk::kIntact, Disk::kOld, Disk::kEmpty));
+INSTANTIATE_TEST_SUITE_P(, UnreachableSite,
+                         testing::Values(Disk::kIntact, Disk::kOld, Disk::kEmpty));
 
 TEST_F(LogScenario, RebootedMemberVotesBeforeItHasCaughtUp) {
   start();
@@ -79,7 +81,8 @@ class ExclusionRule : public MutatedLogScenario {
     run_for(100ms);
   }
 
-  // Member a is dark again and b has lost its disk, so c alone must not decide what has committed.
+  // Member a is unreachable again and b has lost its disk, so c alone must not decide what has
+  // committed.
   void offer_member_c_as_sole_source() {
     get_log_node(kSiteA).kill();
     get_log_node(kSiteB).wipe_disk();

@@ -32,7 +32,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
                             &Self::reset_connection,   &Self::inject_message_faults,
                             &Self::shift_wall_clock,   &Self::lose_disk,
                             &Self::move_member,        &Self::discard_former_member,
-                            &Self::hand_over,          &Self::alternate_dark_sites,
+                            &Self::hand_over,          &Self::alternate_unreachable_sites,
                             &Self::inject_lease_fault, &Self::impair_node}) {
     if (scheduler_.draw_chance(probability)) faults_.push_back(fault);
   }
@@ -271,7 +271,7 @@ void FaultInjector::isolate_site() {
   });
 }
 
-// In one direction or both.
+// Cuts off a data node in one direction or both.
 void FaultInjector::isolate_data_node() {
   const std::string& name = draw_data_node().get_name();
   const std::size_t directions = 1 + scheduler_.draw_index(3);
@@ -386,9 +386,7 @@ void FaultInjector::shift_wall_clock() {
   const auto offset_ms = static_cast<UnixMilliseconds>(scheduler_.draw_index(4000)) - 2000;
   if (scheduler_.draw_chance(0.5)) return draw_data_node().get_clock().shift_unix_time(offset_ms);
   // What has expired must stay gone even if the time of the shard moves backwards.
-  scheduler_.trace("fault: all wall clocks jump by {} ms", offset_ms);
-  for (const auto& node : cluster_.get_log_nodes()) node->get_clock().shift_unix_time(offset_ms);
-  for (const auto& node : cluster_.get_data_nodes()) node->get_clock().shift_unix_time(offset_ms);
+  cluster_.shift_all_wall_clocks(offset_ms);
 }
 
 void FaultInjector::inject_lease_fault() { lease_faults_.inject_random_fault(draw_shard()); }
@@ -401,8 +399,8 @@ void FaultInjector::copy_disk() {
 
 void FaultInjector::lose_disk() { lose_disk_of(scheduler_.draw_index(disk_images_.size())); }
 
-// Two sites are dark in turn, and then a log node of the third reboots or loses its disk.
-void FaultInjector::alternate_dark_sites() {
+// Two sites are unreachable in turn, and then a log node of the third reboots or loses its disk.
+void FaultInjector::alternate_unreachable_sites() {
   const std::size_t index = scheduler_.draw_index(log::kMemberCount);
   const std::size_t step_count = 1 + scheduler_.draw_index(3);
   Duration delay{};
@@ -412,7 +410,8 @@ void FaultInjector::alternate_dark_sites() {
     const Duration duration = scheduler_.draw_duration(500ms, 2500ms);
     scheduler_.schedule(delay, [this, &site, duration] {
       if (!is_active_) return;
-      scheduler_.trace("fault: site {} is dark for {:.1f} ms", site, to_milliseconds(duration));
+      scheduler_.trace("fault: site {} is unreachable for {:.1f} ms", site,
+                       to_milliseconds(duration));
       cluster_.set_site_isolated(site, true);
       scheduler_.schedule(duration, [this, &site] { cluster_.set_site_isolated(site, false); });
     });

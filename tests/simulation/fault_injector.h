@@ -67,7 +67,7 @@ class FaultInjector {
   void copy_disk();
   void lose_disk();
   void lose_disk_of(std::size_t index);
-  void alternate_dark_sites();
+  void alternate_unreachable_sites();
   void move_member();
   void discard_former_member();
   void hand_over();

@@ -1,7 +1,8 @@
-// Machines that are slow and have not failed. The lease threads measure the simulated network, and
-// the production monitor and planner act on their measurements.
+// This file tests machines that are slow and have not failed. The lease threads measure the
+// simulated network, and the production monitor and planner act on their measurements.
 #include <gmock/gmock.h>
 
+#include "control/handover_backoff.h"
 #include "control/planning/planner.h"
 #include "control/slow_copy_monitor.h"
 #include "control/status_exchange.h"
@@ -59,6 +60,37 @@ class GrayFailure : public LogScenario {
     handover_epochs_.clear();
   }
 
+  // Delays whichever node leads, as appends that saturate its link do.
+  void saturate_link_of_leader() {
+    if (const SimulatedDataNode* leader = cluster_->find_leader(kShardId)) {
+      cluster_->get_network().node_impairments = {{leader->get_name(), {.delay = 12ms}}};
+    }
+    cluster_->get_scheduler().schedule(50ms, [this, heal_count = heal_count_] {
+      if (heal_count == heal_count_) saturate_link_of_leader();
+    });
+  }
+
+  // Does what `keelkv cluster failover --to` does.
+  void fail_over_to(const std::string& node) {
+    map_.shards.at(kShardId).preferred_node = node;
+    hand_over(*cluster_->find_leader(kShardId), node);
+    run_for(500ms);
+    ASSERT_EQ(get_leader_name(), node);
+    handover_epochs_.clear();
+  }
+
+  // Starves each data node in turn for 3 s.
+  void run_bursts(int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      for (const auto& node : cluster_->get_data_nodes()) {
+        starve_node(*node);
+        run_for(3s);
+        heal_nodes();
+        run_for(30s);
+      }
+    }
+  }
+
   void heal_nodes() {
     cluster_->get_network().node_impairments.clear();
     ++heal_count_;
@@ -87,6 +119,12 @@ class GrayFailure : public LogScenario {
   std::set<Epoch> handover_epochs_;
 
  private:
+  static void hand_over(SimulatedDataNode& leader, const std::string& successor) {
+    leader.get_worker().run([&leader, successor] {
+      leader.get_application().get_session(kShardId).release_leadership(successor);
+    });
+  }
+
   // Plans with the status of the previous tick, which is the most that a real status is delayed.
   void run_controller() {
     const MonotonicTime now(cluster_->get_scheduler().get_time());
@@ -95,10 +133,9 @@ class GrayFailure : public LogScenario {
       SimulatedDataNode& leader = *cluster_->find_leader(kShardId);
       const auto& handover = std::get<control::HandOver>(command.operation);
       if (handover.epoch != get_session(leader.get_index()).get_epoch()) continue;
+      if (!backoff_.try_start_handover(kShardId, handover.successor_node, now)) continue;
       handover_epochs_.insert(handover.epoch);
-      leader.get_worker().run([&leader, handover] {
-        leader.get_application().get_session(kShardId).release_leadership(handover.successor_node);
-      });
+      hand_over(leader, handover.successor_node);
     }
     for (const auto& node : cluster_->get_data_nodes()) {
       const log::LogSession& session = get_session(node->get_index());
@@ -114,10 +151,11 @@ class GrayFailure : public LogScenario {
                                        [this] { run_controller(); });
   }
 
-  const control::ClusterMap map_ = make_cluster_map(1, 1);
+  control::ClusterMap map_ = make_cluster_map(1, 1);
   const config::ControllerSettings settings_;
   control::ClusterView view_;
   SlowCopyMonitor monitor_;
+  control::HandoverBackoff backoff_;
   int heal_count_ = 0;
 };
 
@@ -212,6 +250,63 @@ TEST_F(GrayFailure, RelapsesLengthenRecovery) {
     run_for(15s);
   }
   EXPECT_EQ(handover_epochs_.size(), 3);
+}
+
+TEST_F(GrayFailure, DelayThatFollowsThePrimaryCausesOneHandoverAndItsReversal) {
+  saturate_link_of_leader();
+  run_for(3min);
+  EXPECT_EQ(handover_epochs_.size(), 2);
+  EXPECT_EQ(get_leader_name(), "data-a1");
+
+  heal_nodes();
+  impair_node("data-a1", {.delay = 40ms});
+  run_for(3s);
+  EXPECT_EQ(handover_epochs_.size(), 3);
+}
+
+TEST_F(GrayFailure, BurstsOnSeveralNodesStopCausingHandovers) {
+  run_bursts(3);
+  EXPECT_EQ(handover_epochs_.size(), 2);
+
+  starve_node(get_data_node(kSiteA));
+  run_for(13s);
+  EXPECT_EQ(handover_epochs_.size(), 3);
+}
+
+TEST_F(GrayFailure, PrimaryWithDelayHandsOverDespiteBursts) {
+  run_bursts(1);
+  impair_node("data-a1", {.delay = 12ms});
+  run_for(3s);
+  EXPECT_EQ(handover_epochs_.size(), 3);
+}
+
+TEST_F(GrayFailure, SlowNodeThatTheOperatorChoseKeepsTheShardUntilItWorsens) {
+  impair_node("data-b1", {.delay = 12ms});
+  run_for(3s);
+  fail_over_to("data-b1");
+  run_for(150s);
+  EXPECT_EQ(handover_epochs_.size(), 0);
+
+  impair_node("data-b1", {.delay = 40ms});
+  run_for(3s);
+  EXPECT_EQ(get_leader_name(), "data-c1");
+}
+
+TEST_F(GrayFailure, OperatorCanReverseAHandover) {
+  impair_node("data-a1", {.delay = 12ms});
+  run_for(5s);
+  fail_over_to("data-a1");
+  expect_no_handover();
+}
+
+TEST_F(GrayFailure, RecoveringCopyReplacesASlowPrimary) {
+  impair_node("data-b1", {.delay = 20ms});
+  impair_node("data-c1", {.delay = 20ms});
+  run_for(5s);
+  heal_nodes();
+  impair_node("data-a1", {.delay = 40ms});
+  run_for(3s);
+  EXPECT_EQ(handover_epochs_.size(), 1);
 }
 
 }  // namespace

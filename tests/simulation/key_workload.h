@@ -36,10 +36,10 @@ std::string get_key_name(std::size_t key_index);
 
 struct Operation {
   std::size_t key_index = 0;
-  Token token = 0;  // 0 for a read.
+  Token token = 0;  // It is 0 for a read.
   bool may_be_stale = false;
   Duration invocation_time{};
-  // What replies had shown when the operation was invoked.
+  // This is what replies had shown when the operation was invoked.
   std::size_t min_size = 0;
   Token previous_token = 0;
 };
@@ -63,7 +63,7 @@ class ReplyChecker {
                           std::size_t& connection_size);
   std::string check_refusal(const Operation& operation);
 
-  // Whether a write of every key was invoked after `time` and acknowledged.
+  // Returns whether a write of every key was invoked after `time` and acknowledged.
   bool was_every_key_written_after(Duration time) const;
 
  private:

@@ -7,7 +7,8 @@ namespace {
 
 // After a reset, the revocation has reached the other sites within this time.
 constexpr Duration kRevocationDuration = 3ms;
-// Longer than a reconnection and a round trip, and shorter than the first candidate's delay.
+// This is longer than a reconnection and a round trip, and shorter than the first candidate's
+// delay.
 constexpr Duration kReconnectionDuration = 9ms;
 
 }  // namespace

@@ -15,7 +15,7 @@ using testing::HasSubstr;
 constexpr ShardId kShardId = 0;
 constexpr std::string_view kStaleRead = "answered a read from a stale state";
 
-// One shard under load, with its primary in site a.
+// Represents one shard under load, with its primary in site a.
 struct LoadedCluster {
   explicit LoadedCluster(const ClusterOptions& options = {}, std::string enabled_bug = {})
       : scope(std::move(enabled_bug)), cluster(0, options) {

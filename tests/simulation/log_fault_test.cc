@@ -1,4 +1,4 @@
-// The log protocol under random faults. scripts/simulate runs many more seeds.
+// This file tests the log protocol under random faults. scripts/simulate runs many more seeds.
 #include <gtest/gtest.h>
 
 #include "simulation/record_application.h"

@@ -1,4 +1,4 @@
-// Fixtures for chosen fault sequences.
+// This file provides fixtures for chosen fault sequences.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -70,8 +70,9 @@ class LogScenario : public testing::Test {
   }
 
   // Leaves the log on log-a1, log-b2 and log-c2, while log-a1, log-b1 and log-c1 look like its
-  // members with one damaged: they are rolled back, unaware of the moves, and empty.
-  void revive_first_membership() {
+  // members: they are rolled back, unaware of the moves, and empty or also rolled back.
+  void restore_first_membership(bool wipes_third_member) {
+    const log::SimulatedFileSystem old_third_disk = get_log_node(kSiteC).copy_disk();
     const log::SimulatedFileSystem old_disk = get_log_node(kSiteA).copy_disk();
     get_log_node(kSiteB).kill();
     for (const char* name : {"log-b2", "log-c2"}) {
@@ -79,7 +80,12 @@ class LogScenario : public testing::Test {
       run_for(2s);
       ASSERT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId));
     }
-    get_log_node(kSiteC).wipe_disk();
+    if (wipes_third_member) {
+      get_log_node(kSiteC).wipe_disk();
+    } else {
+      get_log_node(kSiteC).restore_disk(old_third_disk);
+      get_log_node(kSiteC).lose_power();
+    }
     get_log_node(kSiteA).restore_disk(old_disk);
     get_log_node(kSiteA).lose_power();
     for (const auto& node : cluster_->get_log_nodes()) node->start();

@@ -1,4 +1,4 @@
-// Chosen fault sequences. Time is simulated, so the bounds on durations are exact.
+// This file tests chosen fault sequences. Time is simulated, so the bounds on durations are exact.
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {
@@ -213,12 +213,15 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
   for (const char* name : {"log-a1", "log-b2", "log-c1"}) {
     EXPECT_TRUE(cluster_->find_log_node(name).get_service()->is_voting(kShardId)) << name;
   }
-  EXPECT_EQ(get_session(kSiteA).get_epoch(), 4);  // The exclusion, the move and one election.
+  // This allows for the exclusion, the move and one election.
+  EXPECT_EQ(get_session(kSiteA).get_epoch(), 4);
 }
 
-TEST_F(LogScenario, FormerMembersElectNobodyWhileCurrentOnesAreUnreachable) {
+class FormerMembers : public LogScenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(FormerMembers, ElectNobodyWhileCurrentOnesAreUnreachable) {
   start({.log_nodes_per_site = 2});
-  revive_first_membership();
+  restore_first_membership(/*wipes_third_member=*/GetParam());
   for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);
   restart_data_nodes();
   EXPECT_FALSE(commits_within(10s));
@@ -227,6 +230,8 @@ TEST_F(LogScenario, FormerMembersElectNobodyWhileCurrentOnesAreUnreachable) {
   EXPECT_TRUE(commits_within(30s));
   EXPECT_GT(scope_.get_counts().at("log_witness_objected"), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(, FormerMembers, testing::Bool());
 
 TEST_F(LogScenario, ElectionWithDamagedMemberNeedsOtherLogNodesOfTwoSitesOrForce) {
   start({.log_nodes_per_site = 2});

@@ -1,4 +1,5 @@
-// Machines that are reverted with their memory, and second faults that lose committed records.
+// This file tests machines that are reverted with their memory, and second faults that lose
+// committed records.
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {

@@ -9,7 +9,7 @@ namespace {
 constexpr int kClientSide = 0;
 constexpr int kServerSide = 1;
 constexpr Duration kCheckInterval = 250ms;
-constexpr int kMaxSilentCheckCount = 4;  // The idle timeout of io::PeerChannel.
+constexpr int kMaxSilentCheckCount = 4;  // This is the idle timeout of io::PeerChannel.
 constexpr Duration kMaxReconnectDelay = 100ms;
 constexpr Duration kMaxReorderingDelay = 2s;
 // TCP detects the loss of a lease renewal when the next one is acknowledged.
@@ -21,10 +21,10 @@ constexpr Duration kIterationDuration = 5us;
 struct Network::Socket {
   struct Side {
     log::NodeAddress node;
-    SimulatedEnvironment* environment = nullptr;  // Null once this side has closed.
+    SimulatedEnvironment* environment = nullptr;  // It is null once this side has closed.
     log::ConnectionId connection = 0;
     Duration last_arrival_time{};
-    std::vector<std::string> held_messages;  // For this side, behind a partition.
+    std::vector<std::string> held_messages;  // A partition holds these messages for this side.
   };
 
   std::array<Side, 2> sides;
@@ -141,8 +141,9 @@ SimulatedEnvironment::SimulatedEnvironment(Network& network, Thread& thread, log
 
 SimulatedEnvironment::~SimulatedEnvironment() { close_connections(); }
 
-void SimulatedEnvironment::set_endpoint(log::Endpoint& endpoint, std::function<void()> after_poll) {
-  endpoint_ = &endpoint;
+void SimulatedEnvironment::set_handler(log::ProtocolHandler& handler,
+                                       std::function<void()> after_poll) {
+  handler_ = &handler;
   after_poll_ = std::move(after_poll);
   request_poll();
 }
@@ -211,7 +212,7 @@ std::size_t SimulatedEnvironment::get_queued_bytes(log::ConnectionId /*connectio
 
 void SimulatedEnvironment::request_poll() {
   if (std::exchange(is_poll_scheduled_, true)) return;
-  thread_.schedule(kIterationDuration, [this] { poll_endpoint(); });
+  thread_.schedule(kIterationDuration, [this] { poll_handler(); });
 }
 
 void SimulatedEnvironment::attempt_connection(log::ConnectionId connection) {
@@ -235,7 +236,7 @@ void SimulatedEnvironment::attempt_connection(log::ConnectionId connection) {
   network_.scheduler_.schedule(network_.scheduler_.draw_duration({}, kCheckInterval),
                                [&network = network_, socket] { network.check_socket(socket); });
   request_poll();
-  endpoint_->handle_connected(connection);
+  handler_->handle_connected(connection);
 }
 
 void SimulatedEnvironment::handle_message(const Network::Socket* socket, int side,
@@ -243,7 +244,7 @@ void SimulatedEnvironment::handle_message(const Network::Socket* socket, int sid
   const auto connection = connections_.find(socket->sides[side].connection);
   if (connection == connections_.end() || connection->second.socket.get() != socket) return;
   request_poll();
-  endpoint_->handle_message(connection->first, bytes);
+  handler_->handle_message(connection->first, bytes);
 }
 
 void SimulatedEnvironment::handle_close(const Network::Socket* socket, int side) {
@@ -257,7 +258,7 @@ void SimulatedEnvironment::handle_close(const Network::Socket* socket, int side)
     thread_.schedule(5ms, [this, id] { attempt_connection(id); });
   }
   request_poll();
-  endpoint_->handle_disconnected(id);
+  handler_->handle_disconnected(id);
 }
 
 void SimulatedEnvironment::drop_connections(bool notifies_peers) {
@@ -269,9 +270,9 @@ void SimulatedEnvironment::drop_connections(bool notifies_peers) {
   }
 }
 
-void SimulatedEnvironment::poll_endpoint() {
+void SimulatedEnvironment::poll_handler() {
   is_poll_scheduled_ = false;
-  const MonotonicTime deadline = endpoint_->poll();
+  const MonotonicTime deadline = handler_->poll();
   if (after_poll_) after_poll_();
   if (deadline >= timer_deadline_) return;
   timer_deadline_ = deadline;

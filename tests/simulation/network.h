@@ -14,14 +14,14 @@
 namespace keelkv::simulation {
 
 struct NetworkConditions {
-  Duration site_delay = 1ms;  // One way.
+  Duration site_delay = 1ms;  // The delay is one way.
   Duration local_delay = 30us;
   Duration max_jitter = 100us;
-  // Probabilities per message.
+  // These are probabilities per message.
   double loss_probability = 0;
   double duplication_probability = 0;
   double reordering_probability = 0;
-  double congestion_probability = 0;  // Per call of get_queued_bytes().
+  double congestion_probability = 0;  // It applies to each call of get_queued_bytes().
 };
 
 class SimulatedEnvironment;
@@ -31,12 +31,12 @@ class Network {
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   NetworkConditions conditions;
-  // By site, the one-way delay that is added to its traffic with the other sites.
+  // Each site has a one-way delay that is added to its traffic with the other sites.
   std::map<std::string, Duration> extra_site_delays;
 
-  // A gray failure of all traffic from and to one node.
+  // Represents a gray failure of all traffic from and to one node.
   struct NodeImpairment {
-    Duration delay{};  // One way.
+    Duration delay{};  // The delay is one way.
     // A lost packet is retransmitted, and delays the rest of its connection until then.
     double packet_loss_probability = 0;
   };
@@ -65,15 +65,15 @@ class Network {
   std::uint64_t message_count_ = 0;
 };
 
-// The Environment of one thread. Destroying it closes its connections, as the exit of a process
-// does.
+// Represents the Environment of one thread. Destroying it closes its connections, as the exit of a
+// process does.
 class SimulatedEnvironment final : public log::Environment {
  public:
   SimulatedEnvironment(Network& network, Thread& thread, log::NodeAddress node);
   ~SimulatedEnvironment() override;
 
   // `after_poll` runs at the end of each iteration.
-  void set_endpoint(log::Endpoint& endpoint, std::function<void()> after_poll = {});
+  void set_handler(log::ProtocolHandler& handler, std::function<void()> after_poll = {});
   void start_listening();
   // Drops all connections without telling their peers, and sends nothing from now on.
   void go_silent();
@@ -100,7 +100,7 @@ class SimulatedEnvironment final : public log::Environment {
   friend class Network;
 
   struct Connection {
-    std::optional<log::NodeAddress> destination;  // Of an outgoing connection.
+    std::optional<log::NodeAddress> destination;  // Only an outgoing connection has one.
     std::shared_ptr<Network::Socket> socket;
   };
 
@@ -108,12 +108,12 @@ class SimulatedEnvironment final : public log::Environment {
   void handle_message(const Network::Socket* socket, int side, const std::string& bytes);
   void handle_close(const Network::Socket* socket, int side);
   void drop_connections(bool notifies_peers);
-  void poll_endpoint();
+  void poll_handler();
 
   Network& network_;
   Thread& thread_;
   const log::NodeAddress node_;
-  log::Endpoint* endpoint_ = nullptr;
+  log::ProtocolHandler* handler_ = nullptr;
   std::function<void()> after_poll_;
   std::map<log::ConnectionId, Connection> connections_;
   log::ConnectionId next_id_ = 1;

@@ -11,20 +11,21 @@
 namespace keelkv::simulation {
 
 struct RecordWorkload {
-  Duration mean_write_interval = 10ms;  // Per shard.
-  Duration mean_snapshot_interval{};    // Per copy. 0: no snapshots.
+  Duration mean_write_interval = 10ms;  // The interval applies to each shard.
+  // The interval applies to each copy, and 0 disables snapshots.
+  Duration mean_snapshot_interval{};
   bool pauses_feeds = false;
   bool uses_early_replies = false;  // Each copy is then also a gateway for every write.
 };
 
-// What has committed in one shard.
+// Holds what has committed in one shard.
 struct ShardHistory {
   struct Record {
     Epoch epoch = 0;
-    std::uint64_t state = 0;  // After the record.
+    std::uint64_t state = 0;  // This is the state after the record.
   };
 
-  std::vector<Record> records{Record{}};  // By LSN.
+  std::vector<Record> records{Record{}};  // The vector is indexed by LSN.
   std::map<Epoch, std::string> leader_names;
   Duration last_acknowledgement_time{};
   Duration longest_write_outage{};
@@ -39,6 +40,9 @@ class RecordApplication final : public Application {
   RecordApplication(Cluster& cluster, RecordWorkload workload);
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
+  ClusterVersion get_required_version() const override {
+    return workload_.uses_early_replies ? ClusterVersion::k2 : ClusterVersion::k1;
+  }
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
   void handle_faults_ended() override;
   bool is_available() override;

@@ -264,9 +264,14 @@ void ReshardingCluster::send_message(std::string bytes) {
           },
           [&](const auto& request) { return moves_[request.transfer.attempt.move_id - 1].target; }},
       message);
+  if (const auto* finish = std::get_if<shard::ImportFinish>(&message))
+    finished_attempt_ = finish->transfer.attempt;
+  if (const auto* request = std::get_if<shard::ImportFinishDuringRead>(&message))
+    finished_attempt_ = request->finish.transfer.attempt;
   const auto* reply = std::get_if<shard::ImportReply>(&message);
   if (reply != nullptr && last_fault_time_ < 0s &&
-      (reply->outcome == shard::ImportOutcome::kInterrupted ||
+      ((reply->outcome == shard::ImportOutcome::kInterrupted &&
+        reply->attempt > finished_attempt_) ||
        reply->outcome == shard::ImportOutcome::kRefused)) {
     throw ReshardingViolation("the target failed an attempt without a fault");
   }

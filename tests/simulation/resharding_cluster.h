@@ -13,6 +13,7 @@
 #include "base/slot.h"
 #include "base/types.h"
 #include "resp/reply_parser.h"
+#include "shard/slot_ownership.h"
 
 namespace keelkv::simulation {
 
@@ -83,11 +84,13 @@ class ReshardingCluster {
   std::mt19937_64 random_;
   Duration time_{};
   Duration last_fault_time_ = -1h;
+  // A delayed duplicate of one of its chunks is rejected although the attempt has succeeded.
+  shard::MoveAttempt finished_attempt_;
   bool has_faults_;
   bool is_moving_ = false;
   bool is_settling_ = false;
   std::unique_ptr<Services> services_;
-  std::vector<std::unique_ptr<ShardGroup>> groups_;  // By shard id.
+  std::vector<std::unique_ptr<ShardGroup>> groups_;  // The vector is indexed by shard ID.
   std::vector<Move> moves_;                          // Element i has the move id i + 1.
   std::deque<Message> messages_;
   SlotSet slots_at_last_execution_;

@@ -256,7 +256,7 @@ class ModelClient {
   ReshardingCluster& cluster_;
   std::int64_t sequence_number_ = 0;
   std::map<std::string, std::int64_t> values_;
-  std::map<std::string, std::int64_t> versions_;  // By library name.
+  std::map<std::string, std::int64_t> versions_;  // The keys are library names.
   std::set<std::size_t> scripts_;
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cinttypes>
 #include <csignal>
 
@@ -50,6 +51,23 @@ ClusterOptions draw_cluster_options(std::uint64_t seed) {
   options.client.max_retained_bytes = random.draw_chance(0.5) ? 1 * kKiB : 1 * kMiB;
   if (random.draw_chance(0.5)) options.min_lease_duration = options.client.lease_duration / 2;
   return options;
+}
+
+// A third of the seeds start before the upgrade is finalized. Most of those finalize during the
+// faults, and each data node learns of that at its own time.
+void draw_cluster_version(Cluster& cluster, std::uint64_t seed) {
+  Scheduler random(std::rotl(~seed, 32));
+  if (random.draw_index(3) != 0) return;
+  reach_injection_point("simulation_started_before_finalization");
+  const Duration finalization_time = random.draw_chance(0.7) ? random.draw_duration({}, 4s) : 1h;
+  for (const auto& node : cluster.get_data_nodes()) {
+    node->set_cluster_version(ClusterVersion::k1);
+    cluster.get_scheduler().schedule(finalization_time + random.draw_log_uniform_duration(1ms, 3s),
+                                     [&node] {
+                                       reach_injection_point("simulation_node_finalized");
+                                       node->set_cluster_version(kNewestClusterVersion);
+                                     });
+  }
 }
 
 }  // namespace
@@ -103,7 +121,7 @@ bool InjectionScope::handle_point(std::string_view name) {
   if (count == current_scope->counts_.end()) count = current_scope->counts_.emplace(name, 0).first;
   ++count->second;
   if (current_injector != nullptr) current_injector->handle_injection_point(name);
-  return false;
+  return current_scope->enabled_bugs_.contains(name);
 }
 
 RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_application,
@@ -116,6 +134,8 @@ RunResult run_with_faults(std::uint64_t seed, const ApplicationFactory& make_app
     node->varies_segment_size = true;
   }
   const std::unique_ptr<Application> application = make_application(cluster);
+  if (application->get_required_version() == ClusterVersion::k1)
+    draw_cluster_version(cluster, seed);
   cluster.start(*application);
   // Losing a disk before any election would also use up the redundancy for the log's creation.
   scheduler.run_until(1s, [&] { return cluster.are_all_members_voting(); }, 1ms);

@@ -14,7 +14,7 @@ namespace keelkv::simulation {
 using ApplicationFactory = std::function<std::unique_ptr<Application>(Cluster& cluster)>;
 
 struct RunResult {
-  std::string violation;  // Empty if the run passed.
+  std::string violation;  // It is empty if the run passed.
   std::uint64_t event_count = 0;
 };
 
@@ -27,7 +27,7 @@ class InjectionScope {
   static InjectionScope& get_current();
   void enable_bug(std::string bug) { enabled_bugs_.insert(std::move(bug)); }
 
-  // How often each point was reached.
+  // Returns how often each point was reached.
   const std::map<std::string, std::uint64_t, std::less<>>& get_counts() const { return counts_; }
 
  private:

@@ -1,4 +1,4 @@
-// Simulated time, randomness and threads. A run is a function of its seed alone.
+// Simulates time, randomness and threads. A run is a function of its seed alone.
 #pragma once
 
 #include <fmt/format.h>
@@ -21,7 +21,7 @@ class Scheduler {
  public:
   explicit Scheduler(std::uint64_t seed);
 
-  // True time since the start of the run, which no simulated node can read.
+  // Returns the true time since the start of the run, which no simulated node can read.
   Duration get_time() const { return time_; }
   std::uint64_t get_event_count() const { return event_count_; }
 
@@ -71,24 +71,24 @@ class Scheduler {
   Duration time_{};
   std::uint64_t next_sequence_ = 0;
   std::uint64_t event_count_ = 0;
-  std::vector<Event> events_;  // A min-heap.
+  std::vector<Event> events_;  // This is a min-heap.
   std::vector<Action> actions_;
   std::vector<std::size_t> free_action_indexes_;
   std::string violation_;
 };
 
-// The true Unix time at which a run starts.
+// This is the true Unix time at which a run starts.
 inline constexpr UnixMilliseconds kUnixOrigin = 1'800'000'000'000;
 
-// A machine's clocks. The monotonic one has an arbitrary origin, and a constant rate between its
-// faults.
+// Represents a machine's clocks. The monotonic one has an arbitrary origin, and a constant rate
+// between its faults.
 class Clock {
  public:
   // `max_rate_error` is relative: 0.05 gives a rate from 0.95 to 1.05.
   Clock(Scheduler& scheduler, double max_rate_error);
 
   MonotonicTime get_time() const;
-  // The true time that passes until this clock has reached `time`.
+  // Returns the true time that passes until this clock has reached `time`.
   Duration get_delay_until(MonotonicTime time) const;
   // These two are faults of the monotonic clock alone.
   void stop_for(Duration duration);
@@ -113,8 +113,8 @@ class Clock {
   Duration unix_stop_end_{};
 };
 
-// One thread of a simulated process. Its actions wait while it is paused, and are dropped once it
-// is destroyed.
+// Represents one thread of a simulated process. Its actions wait while it is paused, and are
+// dropped once it is destroyed.
 class Thread {
  public:
   Thread(Scheduler& scheduler, const Clock& clock) : scheduler_(scheduler), clock_(clock) {}

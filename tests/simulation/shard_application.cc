@@ -99,7 +99,8 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     shard_.execute(gate_, request, [&](store::Transaction& transaction) {
       gate_.get_buffer() += '+' + encode(encode(execute_operation(transaction, operation)));
     });
-    const std::optional<shard::Request> postponed = shard_.take_postponed_request();
+    const std::optional<shard::Request> postponed =
+        shard_.get_command_runner().take_postponed_request();
     return postponed ? shard_.admit(gate_, *postponed) : admission;
   }
 
@@ -109,8 +110,9 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
                        const TokenSequence* reply, const shard::Dependency& dependency) {
           if (!lifetime.expired()) finish_fork(request, reply, dependency);
         });
-    shard_.start_fork(gate_, request, forked->make_keys(), forked);
-    const std::optional<shard::Request> postponed = shard_.take_postponed_request();
+    shard_.get_slow_command_runner().start_fork(gate_, request, forked->make_keys(), forked);
+    const std::optional<shard::Request> postponed =
+        shard_.get_command_runner().take_postponed_request();
     is_forked_ = !postponed;
     return postponed ? shard_.admit(gate_, *postponed) : shard::Admission::kWait;
   }
@@ -122,7 +124,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
     if (reply == nullptr) return;
     const std::size_t reply_begin = gate_.get_buffer().size();
     gate_.get_buffer() += '+' + encode(encode(*reply));
-    shard_.hold_forked_reply(gate_, request, reply_begin, dependency);
+    shard_.get_slow_command_runner().hold_forked_reply(gate_, request, reply_begin, dependency);
     unanswered_.push_back(unexecuted_.front());
     unexecuted_.pop_front();
     if (marked_count_ > 0) --marked_count_;
@@ -138,10 +140,18 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
         const TokenSequence reply = decode<TokenSequence>(reader.read_string()).value();
         application_.report(
             node_, checker.check_reply(operation, reply, seen_sizes_[operation.key_index]));
+        if (reply.empty() && has_read_stored_fields(operation))
+          application_.handle_hidden_fields(node_);
       } else if (reader.read_bytes(reader.get_remaining().find('\n') + 1).starts_with("MOVED")) {
         application_.report(node_, checker.check_refusal(operation));
       }
     }
+  }
+
+  bool has_read_stored_fields(const Operation& operation) const {
+    return get_key_kind(operation.key_index) == KeyKind::kExpiringFields &&
+           !operation.may_be_stale && !shard_.is_offloaded() &&
+           shard_.get_database().get_statistics().key_with_field_deadline_count > 0;
   }
 
   void handle_gate_wakeup() override {
@@ -177,7 +187,7 @@ class ShardApplication::Connection final : private shard::ReplyGate::Owner {
 class ShardApplication::Copy final : private shard::ShardHost {
  public:
   Copy(ShardApplication& application, SimulatedDataNode& node, ShardId shard_id,
-       SimulatedLinks* links)
+       SimulatedLinks* links, SimulatedRequester* requester)
       : application_(application),
         cluster_(application.cluster_),
         scheduler_(cluster_.get_scheduler()),
@@ -187,6 +197,10 @@ class ShardApplication::Copy final : private shard::ShardHost {
     connections_.emplace_back(application, node, shard_, shard::Access::kReplicaRead);
     if (application.command_workload_)
       command_port_.emplace(*application.command_workload_, node, shard_, links);
+    if (requester != nullptr) {
+      command_port_->use_reservations(*requester, [this] { schedule_background_work(); });
+    }
+    apply_cluster_version();
     node.get_worker().schedule_periodically(shard::Shard::kTickInterval, [this] { tick(); });
   }
 
@@ -194,6 +208,9 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   shard::Shard& get_shard() { return shard_; }
   server::TestPort& get_port() { return command_port_->get_port(); }
+  void apply_cluster_version() {
+    if (command_port_) get_port().set_cluster_version(get_cluster_version());
+  }
   bool is_idle() const {
     return std::ranges::all_of(connections_, &Connection::is_idle) &&
            (!command_port_ || command_port_->is_idle());
@@ -265,6 +282,7 @@ class ShardApplication::Copy final : private shard::ShardHost {
 
   MonotonicTime read_monotonic_clock() override { return node_.get_clock().get_time(); }
   UnixMilliseconds read_wall_clock() override { return node_.get_clock().get_unix_time(); }
+  ClusterVersion get_cluster_version() const override { return node_.get_cluster_version(); }
   void handle_state_change() override {
     if (command_port_) command_port_->handle_shard_state_change();
   }
@@ -310,7 +328,8 @@ class ShardApplication::Copy final : private shard::ShardHost {
           database->load_snapshot_section(section).value();
         }
       }
-      shard_.install_database(std::move(database), snapshot ? snapshot->position : log::Position{});
+      shard_.get_rebuilder().install_database(std::move(database),
+                                              snapshot ? snapshot->position : log::Position{});
     });
   }
 
@@ -341,8 +360,11 @@ class ShardApplication::Node final : public NodeApplication {
  public:
   Node(ShardApplication& application, SimulatedDataNode& node) {
     if (application.uses_gateways()) open_links(application, node);
+    if (application.ledgers_) {
+      requester = std::make_unique<SimulatedRequester>(*application.ledgers_, node);
+    }
     for (ShardId id = 0; id < application.cluster_.get_options().shard_count; ++id) {
-      copies.emplace_back(application, node, id, links.get());
+      copies.emplace_back(application, node, id, links.get(), requester.get());
     }
   }
 
@@ -352,8 +374,12 @@ class ShardApplication::Node final : public NodeApplication {
   void start_handover(ShardId shard_id, const std::string& successor_name) override {
     copies[shard_id].get_shard().hand_over(successor_name);
   }
+  void apply_cluster_version() override {
+    for (Copy& copy : copies) copy.apply_cluster_version();
+  }
 
   std::unique_ptr<SimulatedLinks> links;
+  std::unique_ptr<SimulatedRequester> requester;
   std::deque<Copy> copies;
 
  private:
@@ -411,6 +437,20 @@ void ShardApplication::report(const SimulatedDataNode& node, const std::string& 
   cluster_.get_scheduler().report_violation("{}: {}", node.get_name(), violation);
 }
 
+// Only the committed watermark can keep the successor from showing the fields again.
+void ShardApplication::handle_hidden_fields(SimulatedDataNode& primary) {
+  if (remaining_expiry_crash_count_ == 0) return;
+  --remaining_expiry_crash_count_;
+  reach_injection_point("simulation_crash_after_hidden_fields");
+  Scheduler& scheduler = cluster_.get_scheduler();
+  scheduler.schedule({}, [this, &primary] {
+    primary.kill();
+    cluster_.shift_all_wall_clocks(/*offset_ms=*/-1000);
+  });
+  scheduler.schedule(scheduler.draw_duration(1ms, 500ms),
+                     [this, &primary] { primary.start(*this); });
+}
+
 void ShardApplication::deliver_move_message(ShardId shard_id, const std::string& message) {
   SimulatedDataNode* node = cluster_.find_leader(shard_id);
   if (node == nullptr) return;
@@ -429,7 +469,7 @@ bool ShardApplication::is_available() {
 
 bool ShardApplication::has_converged() {
   if (is_data_loss_allowed_ && moves_slots_) return true;
-  if (move_source_) return false;
+  if (move_source_ || (ledgers_ && !ledgers_->are_all_empty())) return false;
   std::size_t owned_slot_count = 0;
   for (ShardId shard_id = 0; shard_id < cluster_.get_options().shard_count; ++shard_id) {
     SimulatedDataNode* leader = cluster_.find_leader(shard_id);

@@ -9,6 +9,7 @@
 #include "simulation/cluster.h"
 #include "simulation/command_workload.h"
 #include "simulation/key_workload.h"
+#include "simulation/simulated_reservations.h"
 
 namespace keelkv::simulation {
 
@@ -21,6 +22,8 @@ class ShardApplication final : public Application {
     clock_faults_.emplace(cluster_);
     checker_.enable_deadline_checks();
   }
+  // Crashes a primary that has just hidden expired hash fields, and sets all wall clocks back.
+  void enable_crashes_after_expiry() { remaining_expiry_crash_count_ = 3; }
   // Adds clients that send real commands through the command executor.
   void enable_command_workload() { command_workload_.emplace(cluster_.get_scheduler()); }
   // Adds the clients of support/slot_check. No clock is faulty then.
@@ -30,13 +33,23 @@ class ShardApplication final : public Application {
     command_workload_->uses_gateways = true;
     return *command_workload_;
   }
+  // Makes every slow write reserve memory and log space, of which the nodes sometimes have little.
+  void enable_reservations() {
+    ledgers_.emplace(cluster_);
+    command_workload_->slot_workload->allow_refused_reservations();
+  }
+  ClusterVersion get_required_version() const override {
+    return uses_gateways() ? ClusterVersion::k2 : ClusterVersion::k1;
+  }
   bool controls_clocks() const override { return clock_faults_ || has_slot_workload(); }
 
   std::unique_ptr<NodeApplication> start_node(SimulatedDataNode& node) override;
   void allow_data_loss() override { is_data_loss_allowed_ = true; }
   void handle_faults_ended() override {
     faults_end_time_ = cluster_.get_scheduler().get_time();
+    remaining_expiry_crash_count_ = 0;
     if (clock_faults_) clock_faults_->stop();
+    if (ledgers_) ledgers_->end_shortages();
     if (command_workload_) command_workload_->has_link_faults = false;
   }
   bool is_available() override;
@@ -57,6 +70,7 @@ class ShardApplication final : public Application {
   bool check_slot_histories();
   bool uses_gateways() const { return command_workload_ && command_workload_->uses_gateways; }
   void report(const SimulatedDataNode& node, const std::string& violation);
+  void handle_hidden_fields(SimulatedDataNode& primary);
   void deliver_move_message(ShardId shard_id, const std::string& message);
 
   Cluster& cluster_;
@@ -64,18 +78,20 @@ class ShardApplication final : public Application {
   ReplyChecker checker_;
   std::optional<CommandWorkload> command_workload_;
   std::optional<ClockFaults> clock_faults_;
+  std::optional<SimulatedLedgers> ledgers_;
   const Duration mean_request_interval_;
   const bool takes_snapshots_;
   const bool moves_slots_;
   bool defragments_ = true;
+  int remaining_expiry_crash_count_ = 0;
   bool is_data_loss_allowed_ = false;
   bool is_workload_running_ = true;
   Duration faults_end_time_{};
 
-  // The controller's part of a move.
+  // This is the controller's part of a move.
   std::vector<ShardId> slot_owners_;
   shard::SlotMove latest_move_;
-  std::optional<ShardId> move_source_;  // Until it has finished the move.
+  std::optional<ShardId> move_source_;  // This is set until the source has finished the move.
 };
 
 }  // namespace keelkv::simulation

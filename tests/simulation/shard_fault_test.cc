@@ -80,6 +80,22 @@ TEST(ShardFaults, OneWrongClockMovesNoDeadline) {
   expect_seeds_pass({.first = 0, .count = 60}, run_with_one_wrong_clock);
 }
 
+RunResult run_with_crashes_after_expiry(std::uint64_t seed) {
+  return run_with_faults(seed, [](Cluster& cluster) {
+    auto application = std::make_unique<ShardApplication>(cluster);
+    application->enable_crashes_after_expiry();
+    return application;
+  });
+}
+
+TEST(ShardFaults, ExpiredFieldsStayHiddenWhenTimeMovesBackwards) {
+  expect_seeds_pass({.first = 0, .count = 20}, run_with_crashes_after_expiry);
+}
+
+TEST(ExpiryBugs, MissingWatermarkIsFoundThroughClientReplies) {
+  expect_bug_is_found("bug_hide_without_watermark", 1000, run_with_crashes_after_expiry);
+}
+
 class ClockBugs : public testing::TestWithParam<const char*> {};
 
 TEST_P(ClockBugs, IsFoundThroughClientReplies) {
@@ -104,8 +120,7 @@ INSTANTIATE_TEST_SUITE_P(Deliberate, ShardBugs,
                          testing::Values("bug_commit_on_one_site", "bug_acknowledge_before_sync",
                                          "bug_skip_dirty_check", "bug_skip_lease_check",
                                          "bug_serve_before_epoch_commit",
-                                         "bug_skip_record_on_replica",
-                                         "bug_hide_without_watermark"),
+                                         "bug_skip_record_on_replica"),
                          [](const auto& test) { return test.param; });
 
 }  // namespace

@@ -1,4 +1,5 @@
-// A sequential model of the users and settings, and the history of what the system log committed.
+// This file defines a sequential model of the users and settings, and the history of what the
+// system log committed.
 #pragma once
 
 #include <functional>
@@ -22,10 +23,11 @@ struct ModelUser {
 };
 
 struct ModelState {
-  std::map<std::string, ModelUser> users;  // Without the default user, which no request changes.
+  // This excludes the default user, which no request changes.
+  std::map<std::string, ModelUser> users;
   std::map<std::string, std::string, std::less<>> parameters;
   std::uint32_t target_shard_count = 0;
-  // How often a user of each name has been created.
+  // This is how often a user of each name has been created.
   std::map<std::string, int> creation_counts;
 
   // Executes ACL SETUSER, ACL DELUSER, CONFIG SET or KEELKV RESHARD, and returns the number of

@@ -15,8 +15,8 @@ struct SimulatedDataNode::Process {
                keeper_environment, lease_table),
         client(log::LogClient::create(options, worker_environment, lease_table,
                                       scheduler.draw_integer())) {
-    worker_environment.set_endpoint(*client);
-    keeper_environment.set_endpoint(keeper);
+    worker_environment.set_handler(*client);
+    keeper_environment.set_handler(keeper);
   }
 
   Thread worker;
@@ -49,8 +49,18 @@ void SimulatedDataNode::start(Application& application) {
   scheduler_.trace("{} starts", get_name());
   process_ = std::make_unique<Process>(scheduler_, network_, clock_, options_, min_lease_duration);
   process_->client->set_log_nodes(log_nodes);
-  process_->client->set_cluster_version(kNewestClusterVersion);
+  process_->client->set_cluster_version(cluster_version_);
   process_->application = application.start_node(*this);
+}
+
+void SimulatedDataNode::set_cluster_version(ClusterVersion version) {
+  scheduler_.trace("{} has cluster version {}", get_name(), get_version_number(version));
+  cluster_version_ = version;
+  if (!is_running()) return;
+  process_->worker.run([this] {
+    process_->client->set_cluster_version(cluster_version_);
+    process_->application->apply_cluster_version();
+  });
 }
 
 void SimulatedDataNode::kill() {

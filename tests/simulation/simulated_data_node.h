@@ -1,4 +1,5 @@
-// A data node's machine: one worker with the production LogClient, and the LeaseKeeper's thread.
+// This file defines a data node's machine: one worker with the production LogClient, and the
+// LeaseKeeper's thread.
 #pragma once
 
 #include <memory>
@@ -22,6 +23,9 @@ class SimulatedDataNode {
   MachineId get_machine_id() const { return options_.machine_id; }
   Clock& get_clock() { return clock_; }
   bool is_running() const { return process_ != nullptr; }
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  // The node learns of `version` when its worker runs, or at its next start.
+  void set_cluster_version(ClusterVersion version);
 
   // These require a running node. Application code runs only in actions of the worker.
   Thread& get_worker() const;
@@ -34,7 +38,7 @@ class SimulatedDataNode {
   void kill();
   void lose_power();
   void pause_for(Duration duration);
-  // A long command: the lease keeper goes on.
+  // Simulates a long command, during which the lease keeper goes on.
   void stall_worker_for(Duration duration);
   void reset_random_connection();
   // Resets the worker's connections to the log nodes of its own site.
@@ -52,6 +56,7 @@ class SimulatedDataNode {
   const std::size_t index_;
   const log::LogClientOptions options_;
   Clock clock_;
+  ClusterVersion cluster_version_ = kNewestClusterVersion;
   std::unique_ptr<Process> process_;
 };
 

@@ -6,8 +6,8 @@ class SimulatedLinks::Link final : public server::Link, public std::enable_share
  public:
   using FrameSender = std::function<void(std::string_view)>;
 
-  Link(Thread& thread, Acceptor acceptor, FrameSender send_frame)
-      : server::Link(std::move(acceptor)), thread_(thread), send_frame_(std::move(send_frame)) {}
+  Link(Thread& thread, const Acceptor& acceptor, FrameSender send_frame)
+      : server::Link(acceptor), thread_(thread), send_frame_(std::move(send_frame)) {}
 
   void set_frame_sender(FrameSender send_frame) { send_frame_ = std::move(send_frame); }
 
@@ -50,7 +50,7 @@ SimulatedLinks::SimulatedLinks(Cluster& cluster, SimulatedDataNode& node,
           node.get_worker(), acceptor_,
           [this](std::string_view frame) { local_gateway_end_->receive_frame(frame); })) {
   environment_.disable_message_faults();
-  environment_.set_endpoint(*this);
+  environment_.set_handler(*this);
   environment_.start_listening();
   for (const auto& peer : cluster.get_data_nodes()) {
     if (peer.get() != &node) find_link(peer->get_name());
@@ -88,12 +88,11 @@ void SimulatedLinks::abandon_random_connection() {
 }
 
 SimulatedLinks::Link& SimulatedLinks::add_link(log::ConnectionId connection,
-                                               server::Link::Acceptor acceptor) {
+                                               const server::Link::Acceptor& acceptor) {
   const auto send_frame = [=, this](std::string_view frame) {
     environment_.send(connection, frame, {});
   };
-  return *(links_[connection] =
-               std::make_shared<Link>(node_.get_worker(), std::move(acceptor), send_frame));
+  return *(links_[connection] = std::make_shared<Link>(node_.get_worker(), acceptor, send_frame));
 }
 
 void SimulatedLinks::handle_connected(log::ConnectionId connection) { add_link(connection, {}); }

@@ -9,7 +9,7 @@
 
 namespace keelkv::simulation {
 
-class SimulatedLinks final : private log::Endpoint {
+class SimulatedLinks final : private log::ProtocolHandler {
  public:
   SimulatedLinks(Cluster& cluster, SimulatedDataNode& node, server::Link::Acceptor acceptor);
   ~SimulatedLinks() override;
@@ -22,13 +22,13 @@ class SimulatedLinks final : private log::Endpoint {
  private:
   class Link;
 
-  // log::Endpoint
+  // log::ProtocolHandler
   void handle_connected(log::ConnectionId connection) override;
   void handle_disconnected(log::ConnectionId connection) override { links_.erase(connection); }
   void handle_message(log::ConnectionId connection, std::string_view bytes) override;
   MonotonicTime poll() override { return MonotonicTime::max(); }
 
-  Link& add_link(log::ConnectionId connection, server::Link::Acceptor acceptor);
+  Link& add_link(log::ConnectionId connection, const server::Link::Acceptor& acceptor);
 
   Cluster& cluster_;
   SimulatedDataNode& node_;

@@ -82,7 +82,7 @@ void SimulatedLogNode::start() {
   }
   process.service = *std::move(service);
   ++start_count_;
-  process.environment.set_endpoint(*process.service, [&process] { process.storage->flush(); });
+  process.environment.set_handler(*process.service, [&process] { process.storage->flush(); });
   process.environment.start_listening();
   process.thread.schedule_periodically(log::DiskStorage::kTickInterval,
                                        [&process] { process.storage->tick(); });

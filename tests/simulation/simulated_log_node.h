@@ -1,4 +1,5 @@
-// A log node's machine: the production LogService and DiskStorage over a simulated disk.
+// This file defines a log node's machine: the production LogService and DiskStorage over a
+// simulated disk.
 #pragma once
 
 #include <memory>
@@ -11,7 +12,8 @@
 
 namespace keelkv::simulation {
 
-// A snapshot of a running virtual machine: its disk, and the restart proof in its memory.
+// Represents a snapshot of a running virtual machine: its disk, and the restart proof in its
+// memory.
 struct MachineImage {
   log::SimulatedFileSystem disk;
   std::uint64_t incarnation = 0;
@@ -45,7 +47,7 @@ class SimulatedLogNode {
   void stall_disk_for(Duration duration);
   // Lets the disk hold only `free_bytes` more, or any amount.
   void limit_disk(std::optional<std::uint64_t> free_bytes);
-  Duration min_sync_duration = 50us;  // Of any disk job.
+  Duration min_sync_duration = 50us;  // These bound the duration of any disk job.
   Duration max_sync_duration = 300us;
   // Half of the starts then use tiny segments, which makes segment copies frequent and reads slow.
   bool varies_segment_size = false;
@@ -60,13 +62,13 @@ class SimulatedLogNode {
     return {disk_, proof_->incarnation, proof_->run_number, proof_->synced_sequence};
   }
 
-  // Null while the node is stopped.
+  // Returns null while the node is stopped.
   log::LogService* get_service() const;
   log::DiskLog* find_log(ShardId shard_id) const;
   bool has_quarantined(ShardId shard_id, log::Position position) const;
-  // True if the node is running and has synced all its mutations.
+  // Returns true if the node is running and has synced all its mutations.
   bool is_synced() const;
-  // Of the write sequence; only comparable while get_start_count() stays the same.
+  // Two results are comparable only while get_start_count() stays the same.
   std::uint64_t get_write_sequence() const;
   std::uint64_t get_synced_sequence() const;
   std::uint64_t get_start_count() const { return start_count_; }

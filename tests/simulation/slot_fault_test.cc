@@ -8,15 +8,25 @@
 namespace keelkv::simulation {
 namespace {
 
-RunResult run_slot_workload(std::uint64_t seed) {
+RunResult run_slot_application(std::uint64_t seed, bool has_reservations) {
   threshold_seed = seed;
-  RunResult result = run_with_faults(seed, [](Cluster& cluster) {
+  RunResult result = run_with_faults(seed, [has_reservations](Cluster& cluster) {
     auto application = std::make_unique<ShardApplication>(cluster);
     application->enable_slot_workload();
+    if (has_reservations) application->enable_reservations();
     return application;
   });
   threshold_seed = 0;
   return result;
+}
+
+RunResult run_slot_workload(std::uint64_t seed) {
+  return run_slot_application(seed, /*has_reservations=*/false);
+}
+
+RunResult run_reservation_workload(std::uint64_t seed) {
+  InjectionScope::get_current().enable_bug("reserve_every_result");
+  return run_slot_application(seed, /*has_reservations=*/true);
 }
 
 TEST(SlotFaults, KeysOfASlotAreLinearizableTogetherAndEveryRequestIsAnswered) {
@@ -28,6 +38,16 @@ TEST(SlotFaults, CompressingEveryValueChangesNoReply) {
   const SeedRange range = get_seed_range({.first = 100, .count = 6});
   for (std::uint64_t seed = range.first; seed < range.first + range.count; ++seed) {
     EXPECT_EQ(run_slot_workload(seed).violation, "") << "seed " << seed;
+  }
+}
+
+TEST(SlotFaults, RefusedReservationChangesNothingAndNoReservationLeaks) {
+  expect_seeds_pass({.first = 1, .count = 6}, run_reservation_workload);
+}
+
+TEST(ReservationBugs, AreFound) {
+  for (const char* bug : {"bug_ignore_refused_reservation", "bug_keep_closed_reservation"}) {
+    expect_bug_is_found(bug, 100, run_reservation_workload);
   }
 }
 

@@ -12,7 +12,7 @@ namespace keelkv::simulation {
 
 class StatusCluster {
  public:
-  // What one node has sent and received, including pings.
+  // Holds what one node has sent and received, including pings.
   struct Traffic {
     std::uint64_t message_count = 0;
     std::uint64_t byte_count = 0;

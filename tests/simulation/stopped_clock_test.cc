@@ -1,4 +1,4 @@
-// A log node's elapsed-time clock stops, and the primary's site then goes dark.
+// A log node's elapsed-time clock stops, and the primary's site then becomes unreachable.
 #include "simulation/log_scenario.h"
 
 namespace keelkv::simulation {

@@ -1,5 +1,6 @@
-// One tolerated fault at a time, usually in the middle of a member move. Every shard has to commit
-// while the fault lasts, whereas the other random tests require that only after their faults.
+// This file tests one tolerated fault at a time, usually in the middle of a member move. Every
+// shard has to commit while the fault lasts, whereas the other random tests require that only after
+// their faults.
 #include <gtest/gtest.h>
 
 #include "simulation/record_application.h"
@@ -10,7 +11,8 @@ namespace {
 
 constexpr int kFaultCount = 6;
 constexpr Duration kControllerInterval = 50ms;
-// The suspicion after a reconnection, the detection of a silent connection, and an election.
+// This allows for the suspicion after a reconnection, the detection of a silent connection, and an
+// election.
 constexpr Duration kMaxOutage = 3s;
 
 class ToleratedFaults {

@@ -40,7 +40,7 @@ class FakeEnvironment : public Environment {
 
   // Each is "event key".
   std::vector<std::string> events;
-  // From the last blocking request.
+  // The last blocking request named these keys.
   std::vector<std::string> blocked_keys;
   std::int64_t blocking_timeout_ms = 0;
   std::vector<std::string> replacement_arguments;
@@ -60,7 +60,7 @@ class CheckedExecutor {
   };
 
   struct Outcome {
-    // RESP. Empty if the command blocked.
+    // This is RESP. It is empty if the command blocked.
     std::string reply;
     std::size_t effects_bytes = 0;
   };

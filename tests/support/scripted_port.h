@@ -12,15 +12,19 @@ struct ScriptedLink final : Link {
   using Link::Link;
   using Link::set_queued_bytes;
 
-  void schedule_flush() override {}
+  void schedule_flush() override { ++flush_request_count; }
+  void schedule_deferred_flush() override { ++deferred_flush_request_count; }
   std::string take_frame() {
     std::string result;
     flush_items([&result](std::string_view frame) { result = frame; });
     return result;
   }
+
+  int flush_request_count = 0;
+  int deferred_flush_request_count = 0;
 };
 
-// The executor of a primary whose log, clock and offload thread the test controls.
+// Represents the executor of a primary whose log, clock and offload thread the test controls.
 class ScriptedPort final : private TestWorker {
  public:
   ScriptedPort() : port(*this, copy.shard) { copy.session->become_leader(); }

@@ -1,4 +1,5 @@
-// An in-memory disk and executor for the log storage. Both are deterministic and single-threaded.
+// This file provides an in-memory disk and executor for the log storage. Both are deterministic and
+// single-threaded.
 #pragma once
 
 #include <array>
@@ -48,7 +49,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   static constexpr std::uint64_t kNever = std::numeric_limits<std::uint64_t>::max();
 
-  // A write of `bytes` at `offset`, or a truncation to `offset`.
+  // Represents a write of `bytes` at `offset`, or a truncation to `offset`.
   struct Change {
     std::uint64_t offset = 0;
     std::string bytes;
@@ -82,7 +83,8 @@ class SimulatedDiskExecutor final : public DiskExecutor {
  public:
   void submit(DiskQueue queue, Job job) override;
 
-  // Called after each submit(), so that a simulator can schedule one run_job() for it.
+  // The observer is called after each submit(), so that a simulator can schedule one run_job() for
+  // it.
   void set_submit_observer(std::function<void(DiskQueue)> observer) {
     submit_observer_ = std::move(observer);
   }

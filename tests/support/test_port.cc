@@ -37,9 +37,9 @@ const commands::CommandTable& get_command_table() {
   return table;
 }
 
-std::shared_ptr<const control::Topology> make_topology() {
+std::shared_ptr<const control::Topology> make_topology(ClusterVersion version) {
   auto topology = std::make_shared<control::Topology>();
-  topology->cluster_version = kNewestClusterVersion;
+  topology->cluster_version = version;
   return topology;
 }
 
@@ -57,7 +57,7 @@ TestContext::TestContext(TestWorker& test_worker)
       settings{.slow_log_threshold = Duration::max(),
                .max_memory_bytes = 64 * kGiB,
                .max_request_bytes = kGiB},
-      state{.topology = make_topology(), .users = get_user_table()},
+      state{.topology = make_topology(kNewestClusterVersion), .users = get_user_table()},
       users(state.users, 48h),
       offload_thread(
           [this] { worker.schedule_offload_step([this] { offload_thread.run_step(); }); }) {
@@ -81,6 +81,10 @@ TestPort::TestPort(TestWorker& test_worker, shard::Shard& shard, std::string_vie
 std::unique_ptr<ClientExecutor> TestPort::make_forwarded_executor() {
   forwarded_ids_.push_back(next_forwarded_id_++);
   return std::make_unique<TestConnection>(*this, forwarded_ids_.back(), nullptr);
+}
+
+void TestPort::set_cluster_version(ClusterVersion version) {
+  state.topology = make_topology(version);
 }
 
 std::size_t TestPort::count_forwarded_clients() {

@@ -1,4 +1,4 @@
-// The production command executor with neither sockets nor an event loop.
+// This file provides the production command executor with neither sockets nor an event loop.
 #pragma once
 
 #include <deque>
@@ -23,11 +23,15 @@ class TestWorker {
   virtual void schedule_offload_step(std::function<void()> action) = 0;
   virtual void handle_message(const Message& message) = 0;
   virtual Link* find_link(const std::string& /*node_name*/) { return nullptr; }
+  virtual std::unique_ptr<RemoteReservation> open_memory_reservation(bool /*is_removal*/) {
+    return nullptr;
+  }
+  virtual std::unique_ptr<RemoteReservation> open_log_reservation() { return nullptr; }
   // Decides for each new connection.
   virtual bool should_use_gateway() { return false; }
 };
 
-// The objects to which an ExecutorContext refers.
+// Represents the objects to which an ExecutorContext refers.
 struct TestContext {
   explicit TestContext(TestWorker& test_worker);
 
@@ -50,6 +54,13 @@ class TestPort final : public TestContext, public PortExecutor {
   Link* find_link(const std::string& node_name) override { return worker.find_link(node_name); }
   std::unique_ptr<ClientExecutor> make_forwarded_executor() override;
   std::size_t count_forwarded_clients();
+  void set_cluster_version(ClusterVersion version);
+  std::unique_ptr<RemoteReservation> open_memory_reservation(bool is_removal) override {
+    return worker.open_memory_reservation(is_removal);
+  }
+  std::unique_ptr<RemoteReservation> open_log_reservation() override {
+    return worker.open_log_reservation();
+  }
 
  private:
   void schedule_deferred_work() override { schedule_deferred_work_at(read_clock()); }
@@ -74,7 +85,7 @@ class TestConnection final : public ClientExecutor {
   void send_command(Command command);
   void wake() override;
   bool is_leaving() const override {
-    return find_forwarded_client() != nullptr && find_forwarded_client()->is_cancelled();
+    return find_forwarded_client() != nullptr && find_forwarded_client()->is_leaving();
   }
   void append_input(std::string_view bytes) override;
   void abort() override {}

@@ -37,7 +37,7 @@ class AdminClient {
  private:
   void learn_endpoints(const Json& status);
 
-  std::vector<io::Endpoint> endpoints_;  // Never empty. The first is tried first.
+  std::vector<io::Endpoint> endpoints_;  // The list is never empty, and is tried in order.
   io::Credentials credentials_;
 };
 

@@ -1,6 +1,6 @@
-// The operations of `keelkv cluster`. Each starts a change, prints its progress to standard output
-// and returns once the cluster's status shows it complete. The cluster continues a change that
-// times out or is interrupted.
+// This file defines the operations of `keelkv cluster`. Each starts a change, prints its progress
+// to standard output and returns once the cluster's status shows it complete. The cluster continues
+// a change that times out or is interrupted.
 #pragma once
 
 #include <filesystem>

@@ -11,7 +11,7 @@
 namespace keelkv::cli {
 namespace {
 
-// The cluster, node and service name in the handshake of the control endpoint.
+// This is the cluster, node and service name in the handshake of the control endpoint.
 constexpr const char* kRelayName = "relay";
 constexpr Duration kCommandTimeout = 10s;
 // A network needs no wake-up, so a busy relay does not sleep.
@@ -19,7 +19,7 @@ constexpr Duration kPinnedPollDuration = 2ms;
 
 }  // namespace
 
-// One thread and the connections that it forwards.
+// Represents one thread and the connections that it forwards.
 class DelayRelay::Forwarder {
  public:
   explicit Forwarder(const RelayTiming& timing)

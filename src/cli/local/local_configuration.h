@@ -17,10 +17,10 @@ namespace keelkv::cli {
 inline constexpr std::uint16_t kLocalPortCount = 1000;
 inline constexpr std::uint16_t kRelayPortOffset = 990;
 inline constexpr std::uint16_t kRelayControlPortOffset = 991;
-inline constexpr unsigned kMaxLocalNodesPerSite = 5;  // Of each role.
+inline constexpr unsigned kMaxLocalNodesPerSite = 5;  // The limit applies to each role.
 inline constexpr const char* kLocalHost = "127.0.0.1";
 
-// What is fixed when a local cluster is created.
+// Holds what is fixed when a local cluster is created.
 struct LocalLayout {
   std::uint16_t base_port = 7000;
   std::uint32_t shard_count = 3;

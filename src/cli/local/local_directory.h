@@ -16,7 +16,7 @@
 
 namespace keelkv::cli {
 
-// The options of `local up`. An absent one keeps its default or previous value.
+// Represents the options of `local up`. An absent one keeps its default or previous value.
 struct LocalOptions {
   std::optional<std::uint16_t> base_port;
   std::optional<std::uint32_t> shard_count;

@@ -1,4 +1,4 @@
-// The output of `keelkv local status`.
+// This file defines the output of `keelkv local status`.
 #pragma once
 
 #include <sys/types.h>

@@ -12,8 +12,9 @@
 
 namespace keelkv::cli {
 
-// A background `keelkv` process that outlives the command that started it. Later commands find it
-// through a pid file, which also holds its start time, so that a reused pid is never signalled.
+// Represents a background `keelkv` process that outlives the command that started it. Later
+// commands find it through a pid file, which also holds its start time, so that a reused pid is
+// never signalled.
 class ManagedProcess {
  public:
   // Uses `directory`/run/`name`.pid and `directory`/output/`name`.log.

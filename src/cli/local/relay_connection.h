@@ -1,4 +1,4 @@
-// One connection through the delay relay.
+// This file defines one connection through the delay relay.
 #pragma once
 
 #include <array>
@@ -51,16 +51,16 @@ class RelayConnection {
     bool should_spin = false;
   };
 
-  // One peer's socket, and the bytes received from it that are not forwarded yet.
+  // Represents one peer's socket, and the bytes received from it that are not forwarded yet.
   struct Side {
     std::string site;
     std::string node;
     io::FileDescriptor socket;
     std::optional<io::Watcher> watcher;
     std::string buffer;
-    std::size_t forwarded_bytes = 0;  // Leading bytes of `buffer` that were sent.
-    std::size_t due_bytes = 0;        // The following bytes, whose delay has passed.
-    std::deque<Chunk> chunks;         // The rest, then an empty chunk if has_ended.
+    std::size_t forwarded_bytes = 0;  // These are the leading bytes of `buffer` that were sent.
+    std::size_t due_bytes = 0;        // These are the following bytes, whose delay has passed.
+    std::deque<Chunk> chunks;         // This is the rest, then an empty chunk if has_ended.
     MonotonicTime last_receive_time;
     bool has_ended = false;
     bool is_blocked = false;
@@ -86,7 +86,7 @@ class RelayConnection {
   Duration delay_ = timing_.delay;
   std::function<void()> handle_finish_;
   std::optional<io::SocketAddress> destination_;
-  std::array<Side, 2> sides_;  // The connecting side, then the destination.
+  std::array<Side, 2> sides_;  // This is the connecting side, then the destination.
   io::Timer timer_;
   io::IterationHook spin_hook_;
 };

@@ -34,7 +34,7 @@ class CapturedState {
   // objects as keys, so that no new object can get the address of a recorded one.
   int objects_reference_ = LUA_NOREF;
   int container_count_ = 0;
-  // The contents of the containers, in order.
+  // These are the contents of the containers, in order.
   std::vector<Value> values_;
   // The state of a coroutine cannot be compared.
   bool has_coroutine_ = false;

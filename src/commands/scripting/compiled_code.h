@@ -1,4 +1,5 @@
-// Code that is loaded into a Sandbox. References are indexes of the Lua registry.
+// This file implements code that is loaded into a Sandbox. References are indexes of the Lua
+// registry.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,7 +15,7 @@ namespace keelkv::commands::scripting {
 struct CompiledScript {
   std::string source;
   std::string sha;
-  // A mask of ScriptFlag.
+  // This is a mask of ScriptFlag.
   std::uint32_t flags = 0;
   int reference = 0;
   // It was sent where it cannot be stored, as on a replica, so EVALSHA accepts the cached copy.
@@ -24,20 +25,20 @@ struct CompiledScript {
 struct CompiledFunction {
   std::string name;
   std::optional<std::string> description;
-  // A mask of ScriptFlag.
+  // This is a mask of ScriptFlag.
   std::uint32_t flags = 0;
   int reference = 0;
   CapturedState captured_state = {};
 };
 
 struct FunctionLibrary {
-  // The SHA-1 of the source.
+  // This is the SHA-1 of the source.
   std::string sha;
-  // The top-level code, which registers the functions.
+  // This is the top-level code, which registers the functions.
   int reference = 0;
   // No call has changed a variable of the library since its top-level code ran.
   bool has_initial_state = false;
-  // By lowercase name.
+  // The keys are lowercase function names.
   absl::btree_map<std::string, CompiledFunction> functions;
 };
 

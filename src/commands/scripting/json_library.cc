@@ -14,7 +14,8 @@ namespace {
 constexpr std::size_t kBytesPerStringByte = 6;
 constexpr std::size_t kBytesPerHole = 5;
 constexpr std::size_t kBytesPerValue = 32;
-// The largest `ratio` and `safe` of encode_sparse_array(). It bounds the holes for each element.
+// This is the largest `ratio` and `safe` of encode_sparse_array(). It bounds the holes for each
+// element.
 constexpr int kMaxSparseness = 1000;
 
 // Adds an upper bound of the encoded size of the value on top of the stack to `byte_count`.

@@ -1,4 +1,4 @@
-// The libraries that scripts see.
+// This file defines the libraries that scripts see.
 #pragma once
 
 #include "commands/scripting/sandbox.h"

@@ -1,4 +1,4 @@
-// cmsgpack: MessagePack for nil, booleans, numbers, strings and tables.
+// This file implements cmsgpack: MessagePack for nil, booleans, numbers, strings and tables.
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -14,7 +14,8 @@ constexpr std::size_t kStepsPerValue = 8;
 // Deeper tables are packed as nil, as in Valkey, which also ends cycles.
 constexpr int kMaxPackedDepth = 16;
 
-// The first byte of a value. Those with a size in their name are followed by the next sizes up.
+// Represents the first byte of a value. Those with a size in their name are followed by the next
+// sizes up.
 enum Tag : std::uint8_t {
   kFixedMap = 0x80,
   kFixedArray = 0x90,

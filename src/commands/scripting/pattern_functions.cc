@@ -1,4 +1,5 @@
-// string.find, string.match, string.gmatch and string.gsub, on top of PatternMatcher.
+// This file implements string.find, string.match, string.gmatch and string.gsub, on top of
+// PatternMatcher.
 #include <algorithm>
 #include <cstring>
 #include <limits>

@@ -37,7 +37,7 @@ class PatternMatcher {
 
   struct Capture {
     std::size_t begin;
-    // kNoMatch while the capture is open.
+    // This is kNoMatch while the capture is open.
     std::size_t end;
     // "()" captures a position instead of text.
     bool is_position;

@@ -23,7 +23,7 @@ constexpr std::size_t kStepsPerWorkUnit = 8;
 constexpr std::size_t kInlineTraversedBytes = std::size_t{16} << 20;
 constexpr std::size_t kOffloadedTraversedBytes = std::size_t{256} << 20;
 // A script that is not inline collects more garbage than this itself.
-constexpr std::size_t kMaxLeftoverBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxResidualBytes = std::size_t{1} << 20;
 
 // The main thread's stack holds these two values between runs.
 constexpr int kErrorHandlerIndex = 1;
@@ -161,7 +161,7 @@ int Sandbox::run_operation(lua_State* lua) {
   } catch (const std::exception&) {
     sandbox.operation_exception_ = std::current_exception();
   }
-  if (sandbox.heap_bytes_ > sandbox.min_heap_bytes_ + kMaxLeftoverBytes &&
+  if (sandbox.heap_bytes_ > sandbox.min_heap_bytes_ + kMaxResidualBytes &&
       !sandbox.environment_->is_inline()) {
     // No limit applies any longer, because the reply has been written.
     sandbox.operation_ = nullptr;

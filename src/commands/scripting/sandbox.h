@@ -18,11 +18,12 @@
 
 namespace keelkv::commands::scripting {
 
-// Also keeps every string below the sizes at which Lua 5.1 and cjson overflow an int.
+// This limit also keeps every string below the sizes at which Lua 5.1 and cjson overflow an int.
 inline constexpr std::size_t kMaxHeapBytes = std::size_t{512} << 20;
-// For the source of a script or of loadstring().
+// This limits the source of a script and the argument of loadstring().
 inline constexpr std::size_t kMaxSourceBytes = std::size_t{16} << 20;
-// For the result of one cjson, cmsgpack or struct call, which is built outside the Lua heap.
+// The limit is for the result of one cjson, cmsgpack or struct call, which is built outside the Lua
+// heap.
 inline constexpr std::size_t kMaxEncodedBytes = std::size_t{256} << 20;
 // For tables converted to or from replies, JSON and MessagePack.
 inline constexpr int kMaxNestingDepth = 1000;
@@ -30,9 +31,9 @@ inline constexpr int kMaxNestingDepth = 1000;
 class ScriptCall;
 struct FunctionLibrary;
 
-// One Lua 5.1 state with read-only globals, a memory limit and a time limit. Scripts reach no file,
-// process, native library or bytecode loader. Lua is built as C++, so its errors unwind the stack;
-// but no other exception may leave a function that Lua calls.
+// Represents one Lua 5.1 state with read-only globals, a memory limit and a time limit. Scripts
+// reach no file, process, native library or bytecode loader. Lua is built as C++, so its errors
+// unwind the stack; but no other exception may leave a function that Lua calls.
 class Sandbox {
  public:
   Sandbox();
@@ -50,7 +51,7 @@ class Sandbox {
   struct ScriptError {
     // Starts with an error code.
     std::string message;
-    // "chunk name:line", if Lua code was running.
+    // This is "chunk name:line", if Lua code was running.
     std::string location;
   };
 
@@ -93,13 +94,13 @@ class Sandbox {
     return heap_bytes_ - min_heap_bytes_;
   }
 
-  // The state of math.random(). It is empty at the start of each run.
+  // This is the state of math.random(). It is empty at the start of each run.
   std::optional<std::array<unsigned short, 3>> random_state;
   // The present or the last run has changed a setting of cjson. The next run restores them.
   bool has_changed_json_settings = false;
-  // Null unless a script or function is running.
+  // It is null unless a script or function is running.
   ScriptCall* current_call = nullptr;
-  // Null unless a library is registering its functions.
+  // It is null unless a library is registering its functions.
   FunctionLibrary* loading_library = nullptr;
 
  private:
@@ -120,12 +121,12 @@ class Sandbox {
   std::size_t step_count_ = 0;
   // One instruction or library call can traverse the largest string or table without allocating.
   LargeBlockCounter large_blocks_;
-  std::size_t traversed_bytes_ = 0;  // An upper bound, since the last clock read.
+  std::size_t traversed_bytes_ = 0;  // This is an upper bound, since the last clock read.
   std::size_t max_traversed_bytes_ = 0;
   Environment* environment_ = nullptr;
   std::exception_ptr interruption_;
   std::chrono::milliseconds timeout_{0};
-  // Set by the first clock read of a run, so that a short script reads no clock.
+  // It is set by the first clock read of a run, so that a short script reads no clock.
   std::optional<MonotonicTime> start_time_;
   std::string abort_cause_;
   const absl::FunctionRef<void(lua_State*)>* operation_ = nullptr;

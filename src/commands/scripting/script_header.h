@@ -33,7 +33,7 @@ std::string_view parse_library_name(std::string_view source);
 // Returns the Lua code. It keeps the header's line feed, so that line numbers are correct.
 std::string_view remove_header(std::string_view source);
 
-// For libraries and functions: letters, digits and underscores.
+// The names of libraries and functions consist of letters, digits and underscores.
 bool is_valid_name(std::string_view name);
 
 // Returns 40 lowercase hexadecimal digits.

@@ -1,4 +1,5 @@
-// The `server` table, also named `redis`: the interface between scripts and the database.
+// This file implements the `server` table, also named `redis`: the interface between scripts and
+// the database.
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>

@@ -77,7 +77,7 @@ void wrap_message_handler(lua_State* lua) {
   lua_pushcclosure(lua, call_message_handler, 1);
 }
 
-// Like pcall(), but returns the message of an error table.
+// Works like pcall(), but returns the message of an error table.
 int call_protected(lua_State* lua) {
   luaL_checkany(lua, 1);
   const bool has_succeeded = lua_pcall(lua, lua_gettop(lua) - 1, LUA_MULTRET, 0) == 0;

@@ -21,9 +21,9 @@ using store::Transaction;
 constexpr std::string_view kScriptPrefix = "script:";
 constexpr std::string_view kLibraryPrefix = "library:";
 constexpr std::string_view kFunctionPrefix = "function:";
-// A sorted set of SHAs, in the order of their first EVAL.
+// This is a sorted set of SHAs, in the order of their first EVAL.
 constexpr std::string_view kEvaluatedScriptsName = "evaluated-scripts";
-// A set of the SHAs that came from another shard while this one had no slots.
+// This is a set of the SHAs that came from another shard while this one had no slots.
 constexpr std::string_view kInheritedScriptsName = "inherited-scripts";
 constexpr std::string_view kVersionPrefix = "library-version:";
 
@@ -78,10 +78,11 @@ void delete_with_prefix(Transaction& transaction, std::string_view prefix) {
   }
 }
 
-// The last load or deletion of a library.
+// Represents the last load or deletion of a library.
 struct LibraryVersion {
   UnixMilliseconds change_time_ms = 0;
-  // When and from where a slot move brought the change. 0 if a client made it on this shard.
+  // These say when and from where a slot move brought the change, or are 0 if a client made it
+  // here.
   UnixMilliseconds merge_time_ms = 0;
   ShardId origin_shard = 0;
 };

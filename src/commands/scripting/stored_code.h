@@ -47,7 +47,7 @@ std::size_t count_stored_functions(store::Transaction& transaction);
 // Returns the source.
 std::optional<std::string_view> find_stored_library(store::Transaction& transaction,
                                                     std::string_view name);
-// Sorted.
+// The result is sorted.
 std::vector<std::string> list_stored_libraries(store::Transaction& transaction);
 // Precondition: neither the library nor one of its functions is stored.
 void store_library(store::Transaction& transaction, std::string_view name, std::string_view source,
@@ -77,8 +77,8 @@ struct ExportedScript {
 
 struct ExportedCode {
   ShardId shard_id = 0;
-  std::map<std::string, ExportedLibrary> libraries;  // By name.
-  std::map<std::string, ExportedScript> scripts;     // By SHA.
+  std::map<std::string, ExportedLibrary> libraries;  // The keys are library names.
+  std::map<std::string, ExportedScript> scripts;     // The keys are SHA-1 digests.
 
   std::size_t count_source_bytes() const;
 };

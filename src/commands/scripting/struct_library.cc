@@ -1,4 +1,5 @@
-// struct.pack, struct.unpack and struct.size: binary records described by a format string.
+// This file implements struct.pack, struct.unpack and struct.size: binary records described by a
+// format string.
 //
 //   > <  big or little endian     ![n]  align to at most n bytes    x  a zero byte
 //   b h l i[n]  signed integers   B H L T I[n]  unsigned integers   f d  float and double
@@ -21,7 +22,7 @@ constexpr std::size_t kDefaultMaxAlignment = 8;
 
 struct Item {
   char code = 0;
-  // 0 for 's' and "c0".
+  // It is 0 for 's' and "c0".
   std::size_t byte_count = 0;
   std::size_t padding_bytes = 0;
   bool is_big_endian = false;

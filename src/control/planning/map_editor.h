@@ -1,4 +1,5 @@
-// The working state of one planning step. Planning performs no I/O and reads no clock.
+// This file defines the working state of one planning step. Planning performs no I/O and reads no
+// clock.
 #pragma once
 
 #include <string>

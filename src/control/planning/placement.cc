@@ -7,6 +7,9 @@ namespace {
 
 using config::NodeRole;
 
+// A bulk load grows a shard for about this long, and faster than snapshots trim its log.
+constexpr std::uint64_t kLogGrowthSeconds = 600;
+
 // Returns the node of `site` that passes `is_candidate` and has the lowest `get_cost`, or nullptr.
 const NodeRecord* find_cheapest_node(const ClusterMap& map, const std::string& site,
                                      const auto& is_candidate, const auto& get_cost) {
@@ -27,22 +30,35 @@ std::uint64_t get_largest_size(const ClusterView& view, ShardId shard_id,
   return largest;
 }
 
+std::uint64_t estimate_copy_bytes(const ClusterView& view, ShardId shard_id) {
+  std::uint64_t largest = 0;
+  for (const LocatedCopy& copy : view.list_copies(shard_id)) {
+    largest = std::max(largest, view.estimate_copy_bytes(*copy.status));
+  }
+  return largest;
+}
+
 }  // namespace
 
 Placement::Placement(MapEditor& editor, const ClusterView& view)
     : editor_(editor), map_(editor.get_map()), view_(view) {
-  for (const auto& [name, node] : map_.nodes) {
-    totals_[name].size_bytes = view.get_node(name).disk_used_bytes;
-  }
   for (const auto& [id, shard] : map_.shards) {
     for (const CopyRecord& copy : shard.copies) count_copy(shard, copy);
   }
   for (const auto& [id, log] : map_.logs) {
     // The system log is small, and would skew the counts.
-    for (const std::string& node : log.nodes) totals_[node].item_count += id != kSystemShardId;
+    if (id != kSystemShardId) {
+      for (const std::string& node : log.nodes) count_log_member(id, node);
+    }
     if (log.incoming_node.empty()) continue;
-    ++totals_[log.incoming_node].item_count;
+    count_log_member(id, log.incoming_node);
     ++totals_[log.incoming_node].incoming_count;
+  }
+  // A disk does not yet show the members that are arriving or being refilled.
+  for (const auto& [name, node] : map_.nodes) {
+    const NodeView& status = view.get_node(name);
+    std::uint64_t& size_bytes = totals_[name].size_bytes;
+    size_bytes = status.disk_used_bytes + size_bytes - std::min(size_bytes, status.stored_bytes);
   }
 }
 
@@ -69,12 +85,19 @@ Status Placement::add_shard(const ShardLayout& layout,
 
 bool Placement::can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const {
   return shard.find_copy(node.name) == nullptr && has_free_port(node) &&
-         can_receive(node, NodeRole::kData, get_memory_bytes(shard.id));
+         can_receive(node, NodeRole::kData, estimate_copy_bytes(view_, shard.id));
 }
 
 bool Placement::can_receive_log(const NodeRecord& node, ShardId shard_id) const {
   return std::ranges::count(map_.logs.at(shard_id).nodes, node.name) == 0 &&
-         can_receive(node, NodeRole::kLog, get_log_bytes(shard_id));
+         can_receive(node, NodeRole::kLog, estimate_required_bytes(node, shard_id));
+}
+
+bool Placement::can_sustain_log(const NodeRecord& node, ShardId shard_id) const {
+  const std::uint64_t growth_bytes =
+      kLogGrowthSeconds *
+      (totals_.at(node.name).log_bytes_per_second + get_log_bytes_per_second(shard_id));
+  return can_receive(node, NodeRole::kLog, estimate_required_bytes(node, shard_id) + growth_bytes);
 }
 
 const NodeRecord* Placement::find_copy_destination(const std::string& site,
@@ -103,10 +126,8 @@ void Placement::move_copy(ShardId shard_id, const std::string& source_node,
 void Placement::move_log_member(ShardId shard_id, const NodeRecord& destination) {
   LogRecord log = map_.logs.at(shard_id);
   log.incoming_node = destination.name;
-  NodeTotals& totals = totals_[destination.name];
-  ++totals.item_count;
-  ++totals.incoming_count;
-  totals.size_bytes += get_log_bytes(shard_id);
+  count_log_member(shard_id, destination.name);
+  ++totals_[destination.name].incoming_count;
   editor_.apply_change(log);
 }
 
@@ -114,14 +135,32 @@ std::uint64_t Placement::get_memory_bytes(ShardId shard_id) const {
   return get_largest_size(view_, shard_id, &CopyStatus::memory_bytes);
 }
 
-std::uint64_t Placement::get_log_bytes(ShardId shard_id) const {
-  return get_largest_size(view_, shard_id, &CopyStatus::log_bytes);
+std::uint64_t Placement::estimate_member_bytes(ShardId shard_id) const {
+  return get_largest_size(view_, shard_id, &CopyStatus::log_bytes) + get_memory_bytes(shard_id);
+}
+
+std::uint64_t Placement::estimate_required_bytes(const NodeRecord& node, ShardId shard_id) const {
+  return estimate_member_bytes(shard_id) +
+         std::max(totals_.at(node.name).max_snapshot_bytes, get_memory_bytes(shard_id));
+}
+
+std::uint64_t Placement::get_log_bytes_per_second(ShardId shard_id) const {
+  const auto rate = view_.log_bytes_per_second.find(shard_id);
+  return rate == view_.log_bytes_per_second.end() ? 0 : rate->second;
+}
+
+void Placement::count_log_member(ShardId shard_id, const std::string& node) {
+  NodeTotals& totals = totals_[node];
+  ++totals.item_count;
+  totals.size_bytes += estimate_member_bytes(shard_id);
+  totals.max_snapshot_bytes = std::max(totals.max_snapshot_bytes, get_memory_bytes(shard_id));
+  totals.log_bytes_per_second += get_log_bytes_per_second(shard_id);
 }
 
 void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
   NodeTotals& totals = totals_[copy.node];
   totals.port_indexes.insert(copy.port_index);
-  totals.size_bytes += get_memory_bytes(shard.id);
+  totals.size_bytes += estimate_copy_bytes(view_, shard.id);
   if (copy.is_leaving) return;
   ++totals.item_count;
   const CopyStatus* status = view_.find_copy(copy.node, shard.id);

@@ -22,9 +22,11 @@ class Placement {
   // nothing, if a site has no reachable log node.
   Status add_shard(const ShardLayout& layout, const std::vector<SlotRange>& initial_slots);
 
-  // Whether `node` is reachable and staying, and has room for the copy or log member now.
+  // Returns whether `node` is reachable and staying, and has room for the copy or log member now.
   bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
   bool can_receive_log(const NodeRecord& node, ShardId shard_id) const;
+  // Returns whether `node` also has room for what that log and its own will soon append.
+  bool can_sustain_log(const NodeRecord& node, ShardId shard_id) const;
 
   // Each returns the least loaded such node of `site`, or nullptr. A log node that does not keep up
   // with its members comes last.
@@ -35,9 +37,8 @@ class Placement {
   void move_copy(ShardId shard_id, const std::string& source_node, const NodeRecord& destination);
   void move_log_member(ShardId shard_id, const NodeRecord& destination);
 
-  // The largest size that any reachable copy reports.
+  // Returns the largest size that any reachable copy reports.
   std::uint64_t get_memory_bytes(ShardId shard_id) const;
-  std::uint64_t get_log_bytes(ShardId shard_id) const;
 
  private:
   struct NodeTotals {
@@ -45,9 +46,18 @@ class Placement {
     std::size_t item_count = 0;  // Copies or log members.
     std::size_t incoming_count = 0;
     std::uint64_t size_bytes = 0;
+    // These two are for log nodes. A new snapshot is written before the old one is deleted.
+    std::uint64_t max_snapshot_bytes = 0;
+    std::uint64_t log_bytes_per_second = 0;
   };
 
   void count_copy(const ShardRecord& shard, const CopyRecord& copy);
+  void count_log_member(ShardId shard_id, const std::string& node);
+  // Returns the disk space of the log and its snapshot, which is at most as large as the data.
+  std::uint64_t estimate_member_bytes(ShardId shard_id) const;
+  // Adds the room that `node` needs for its next snapshot.
+  std::uint64_t estimate_required_bytes(const NodeRecord& node, ShardId shard_id) const;
+  std::uint64_t get_log_bytes_per_second(ShardId shard_id) const;
   bool can_receive(const NodeRecord& node, config::NodeRole role, std::uint64_t size_bytes) const;
   std::pair<bool, std::size_t> get_log_node_cost(const NodeRecord& node) const;
   bool has_free_port(const NodeRecord& node) const;

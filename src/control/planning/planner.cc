@@ -16,7 +16,7 @@ bool should_return_to_preferred_node(const ShardRecord& shard, const CopyStatus&
   const NodeView& node = input.view.get_node(shard.preferred_node);
   const bool is_stable =
       !node.has_failed || input.now - node.change_time >= input.settings.spread_primaries_after;
-  return input.settings.spread_primaries && is_stable &&
+  return input.settings.spread_primaries && is_stable && !node.has_paused &&
          !input.view.is_copy_slow(shard.preferred_node, shard.id) &&
          input.view.can_take_over(shard.preferred_node, primary);
 }
@@ -60,7 +60,7 @@ void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
       if (!primary || primary->node != name || !map.shards.contains(id)) continue;
       const CopyRecord* successor =
           choose_successor(map.shards.at(id), *primary->status, view, primary_counts);
-      if (successor == nullptr || view.is_copy_slow(successor->node, id)) continue;
+      if (successor == nullptr || !view.is_copy_faster(successor->node, id)) continue;
       ++primary_counts[successor->node];
       commands.push_back({name, id, HandOver{primary->status->epoch, successor->node}});
     }
@@ -115,7 +115,8 @@ const CopyRecord* choose_successor(const ShardRecord& shard, const CopyStatus& p
                                    const std::map<std::string, std::size_t>& primary_counts) {
   const auto get_cost = [&](const CopyRecord& copy) {
     const auto count = primary_counts.find(copy.node);
-    return std::tuple(view.is_copy_slow(copy.node, shard.id), copy.node != shard.preferred_node,
+    return std::tuple(!view.is_copy_faster(copy.node, shard.id),
+                      view.is_copy_slow(copy.node, shard.id), copy.node != shard.preferred_node,
                       count == primary_counts.end() ? 0 : count->second);
   };
   const CopyRecord* successor = nullptr;

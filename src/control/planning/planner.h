@@ -1,5 +1,6 @@
-// The controller's decisions, as functions of the committed map and the current view. They keep no
-// state of their own, so a new controller continues wherever the previous one stopped.
+// This file defines the controller's decisions, as functions of the committed map and the current
+// view. They keep no state of their own, so a new controller continues wherever the previous one
+// stopped.
 #pragma once
 
 #include "control/messages.h"

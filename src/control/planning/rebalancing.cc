@@ -10,7 +10,7 @@ namespace {
 
 using config::NodeRole;
 
-// Added to every weight, so that small or idle shards are balanced by count.
+// It is added to every weight, so that small or idle shards are balanced by count.
 constexpr double kBaseWeightBytes = 256 * kMiB;
 constexpr double kBaseCommandsPerSecond = 10'000;
 // Smaller relative differences between two nodes are not worth a move.

@@ -43,6 +43,8 @@ class RepairPlanner {
     if (!input_.view.get_node(copy.node).is_reachable) return must_evacuate(copy.node);
     const std::optional<LocatedCopy> primary = input_.view.find_primary(shard.id);
     if (!primary || primary->node == copy.node) return false;
+    const CopyStatus* const status = input_.view.find_copy(copy.node, shard.id);
+    if (status != nullptr && status->is_forwarding) return false;
     return std::ranges::any_of(shard.copies, [&](const CopyRecord& other) {
       return !other.is_leaving && get_site(other.node) == get_site(copy.node) &&
              (other.node == primary->node ||
@@ -139,7 +141,8 @@ class RepairPlanner {
     for (const std::string& member : log.nodes) {
       if (!input_.view.get_node(member).lagging_logs.contains(log.id)) continue;
       const NodeRecord* node = get_placement().find_log_destination(get_site(member), log.id);
-      if (node != nullptr && input_.view.get_node(node->name).keeps_up()) {
+      if (node != nullptr && input_.view.get_node(node->name).keeps_up() &&
+          get_placement().can_sustain_log(*node, log.id)) {
         return get_placement().move_log_member(log.id, *node);
       }
     }

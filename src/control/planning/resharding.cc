@@ -106,7 +106,7 @@ class MoveSelection {
     const auto size_limit = std::max<std::int64_t>(1, kMaxBytesPerMove / bytes_per_slot);
     const std::int64_t count =
         std::min({source.slot_count, target.slot_count, kMaxSlotsPerMove, size_limit});
-    bool has_room = true;
+    bool has_space = true;
     for (const CopyRecord& copy : map_.shards.at(target.shard_id).copies) {
       const NodeView& node = view_.get_node(copy.node);
       // A node that also holds the source gets the memory back.
@@ -115,9 +115,9 @@ class MoveSelection {
         continue;
       }
       full_nodes_.insert(copy.node);
-      has_room = false;
+      has_space = false;
     }
-    if (!has_room) return;
+    if (!has_space) return;
     moves_.push_back({0, shard.id, target.shard_id, select_last_slots(shard.slots, count)});
     reserve_nodes(target.shard_id);
   }
@@ -174,6 +174,15 @@ std::size_t count_misplaced_slots(const ClusterMap& map) {
 bool is_resharding(const ClusterMap& map) {
   return !map.slot_moves.empty() || map.shards.size() != map.cluster.target_shard_count ||
          count_misplaced_slots(map) > 0;
+}
+
+std::set<ShardId> list_growing_shards(const ClusterMap& map) {
+  std::set<ShardId> shards;
+  for (const auto& [id, surplus] : compute_surpluses(map)) {
+    if (surplus < 0) shards.insert(id);
+  }
+  for (const auto& [id, move] : map.slot_moves) shards.insert(move.target);
+  return shards;
 }
 
 std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const ClusterView& view) {

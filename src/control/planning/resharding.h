@@ -16,6 +16,9 @@ std::size_t count_misplaced_slots(const ClusterMap& map);
 
 bool is_resharding(const ClusterMap& map);
 
+// Returns the shards that have yet to gain slots.
+std::set<ShardId> list_growing_shards(const ClusterMap& map);
+
 // Returns the data nodes that lack the memory for the next slot moves.
 std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const ClusterView& view);
 

@@ -93,7 +93,7 @@ class Candidacy {
   Election election_;
   const MonotonicTime start_time_;
   MonotonicTime renewal_time_ = start_time_;
-  std::map<std::size_t, ConnectionHandle> connections_;  // By participant index.
+  std::map<std::size_t, ConnectionHandle> connections_;  // The keys are participant indexes.
   std::vector<ConnectionHandle> witness_connections_;
 };
 

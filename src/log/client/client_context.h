@@ -1,4 +1,4 @@
-// What the sessions of one LogClient share.
+// Describes what the sessions of one LogClient share.
 #pragma once
 
 #include <algorithm>

@@ -8,7 +8,7 @@
 
 namespace keelkv::log {
 
-// How far the wall clock of `node` is ahead of a shard's time.
+// Describes how far the wall clock of `node` is ahead of a shard's time.
 struct ClockOffset {
   std::string node;
   std::int64_t offset_ms = 0;

@@ -10,7 +10,7 @@ namespace keelkv::log {
 
 class ConfirmationChannel {
  public:
-  // The newest answer on the open connection. Its round is 0 if there is none.
+  // Returns the newest answer on the open connection. Its round is 0 if there is none.
   const ConfirmationResult& get_result() const { return result_; }
 
   // Asks for an answer that covers `round`, and for `shard_id` to be told when it has arrived.

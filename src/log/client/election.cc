@@ -28,10 +28,9 @@ std::size_t count_members(const Membership& membership, const MemberReports& rep
   return std::ranges::count(healths, health);
 }
 
-bool depends_on_damaged_member(const Electorate& electorate) {
+bool depends_on_non_voting_member(const Electorate& electorate) {
   const auto& [membership, reports] = electorate;
-  return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize &&
-         count_members(membership, reports, MemberHealth::kDamaged) > 0;
+  return count_members(membership, reports, MemberHealth::kVoting) < kQuorumSize;
 }
 
 // Returns the predecessor that `proposed` names as the member at `index`.
@@ -202,10 +201,10 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   prepare.lease_evidence = input.lease_evidence;
   election.own_commit_ = input.own_commit;
   election.is_by_leader_ = input.is_by_leader;
-  election.may_count_damaged_member_ =
-      !prepare.exclusion && depends_on_damaged_member(select_electorate(
+  election.may_count_non_voting_member_ =
+      !prepare.exclusion && depends_on_non_voting_member(select_electorate(
                                 prepare.proposed_membership, reports, predecessor_reports));
-  if (election.may_count_damaged_member_ && !input.may_force) {
+  if (election.may_count_non_voting_member_ && !input.may_force) {
     election.select_witnesses(input.log_nodes, reports);
   }
   return election;
@@ -233,19 +232,19 @@ void Election::record_witness_result(std::size_t witness_index, const PrepareRes
   if (state.followed_epoch > followed_epoch_ &&
       has_newer_member(state.membership, prepare_.known_membership)) {
     reach_injection_point("log_witness_objected");
-    objecting_witness_ = witness.node;
+    conflicting_witness_ = witness.node;
   }
 }
 
 Election::Outcome Election::get_outcome() const {
-  if (objecting_witness_) return Outcome::kLost;
+  if (conflicting_witness_) return Outcome::kLost;
   const Electorate promisers = get_promisers();
   if (!is_forced_ && has_quorum(promisers) && has_required_promises() && !find_missing_commit()) {
     // A sole source needs no witnesses, because a move would have ended its exclusion.
-    if (prepare_.exclusion || !depends_on_damaged_member(promisers)) return Outcome::kWon;
-    // All members have promised, but a predecessor may still make up for the damaged one.
+    if (prepare_.exclusion || !depends_on_non_voting_member(promisers)) return Outcome::kWon;
+    // All members have promised, but a predecessor may still make up for one that does not vote.
     if (is_awaiting_result()) return Outcome::kPending;
-    if (!may_count_damaged_member_) return Outcome::kLost;
+    if (!may_count_non_voting_member_) return Outcome::kLost;
     return has_witness_quorum() ? Outcome::kWon : Outcome::kPending;
   }
   if (is_awaiting_result()) return Outcome::kPending;
@@ -345,7 +344,8 @@ bool Election::has_required_promises() const {
 void Election::select_witnesses(std::span<const NodeAddress> log_nodes,
                                 const MemberReports& reports) {
   for (const LogStatus* status : reports) {
-    followed_epoch_ = std::max(followed_epoch_, status->state.followed_epoch);
+    if (status != nullptr)
+      followed_epoch_ = std::max(followed_epoch_, status->state.followed_epoch);
   }
   for (const NodeAddress& node : log_nodes) {
     if (!find_member_index(prepare_.proposed_membership, node.name)) witnesses_.push_back({node});

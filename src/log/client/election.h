@@ -1,4 +1,4 @@
-// The quorum rules, and the promises of one election. No I/O, no timers.
+// The quorum rules, and the promises of one election. It has no I/O and no timers.
 #pragma once
 
 #include <array>
@@ -14,7 +14,7 @@ namespace keelkv::log {
 // An election that cannot know the epochs of a missing member skips at least this many.
 inline constexpr std::uint64_t kMinEpochGap = 1000;
 
-// By member index. Null for a member that has not answered.
+// The array is indexed by member. An element is null if its member has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
 
 // The nodes that vote for the three sites.
@@ -31,7 +31,7 @@ const NodeAddress* find_participant(const Membership& membership, std::size_t in
 
 struct NodeReport {
   std::string_view node_name;
-  const LogStatus* status = nullptr;  // Of an existing log.
+  const LogStatus* status = nullptr;  // This is null unless the node has the log.
 };
 
 // Returns the newest members that `reports` name, or nothing if it is empty. A former member's view
@@ -42,7 +42,7 @@ std::optional<Membership> merge_reported_memberships(std::span<const NodeReport>
 
 MemberHealth get_member_health(const Member& member, const LogStatus* status);
 
-// True if `status` describes data that a forced recovery has made obsolete.
+// Returns true if `status` describes data that a forced recovery has made obsolete.
 bool has_obsolete_data(const Member& member, const LogStatus& status);
 
 // Two voting members, or all three with at most one damaged.
@@ -58,12 +58,12 @@ struct ElectionInput {
   Epoch elected_epoch = 0;               // See Prepare::elected_epoch.
   MemberReports reports{};
   MemberReports predecessor_reports{};
-  // For a member move: the node that takes over in its site, and its status.
+  // In a member move, these are the node that takes over in its site, and its status.
   const NodeAddress* replacement_node = nullptr;
   const LogStatus* replacement_status = nullptr;
-  bool names_predecessor = false;  // False while a node may be too old to store it.
+  bool names_predecessor = false;  // It is false while a node may be too old to store it.
   bool may_force = false;
-  std::span<const NodeAddress> log_nodes;  // Of the whole cluster.
+  std::span<const NodeAddress> log_nodes;  // These are all log nodes of the cluster.
   LeaseEvidence lease_evidence;
   // The adopted log must reach this committed position, and those that the promisers know of.
   Position own_commit;
@@ -72,10 +72,10 @@ struct ElectionInput {
   Position missing_commit;  // An earlier election was lost for lack of it.
   // These members have to promise even if the others form a quorum.
   std::array<bool, kMemberCount> is_required{};
-  std::uint64_t epoch_gap = 0;         // The number of epochs to skip.
-  std::optional<Exclusion> exclusion;  // Of the new epoch.
-  std::string_view node_name;          // The proposer's data node.
-  Epoch last_bypass_epoch = 0;         // The last one that the proposer has won with is_bypass().
+  std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
+  std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
+  std::string_view node_name;          // This is the proposer's data node.
+  Epoch last_bypass_epoch = 0;  // This is the last one that the proposer has won with is_bypass().
 };
 
 class Election {
@@ -93,8 +93,8 @@ class Election {
   void record_result(std::size_t index, const PrepareResult& result);
   Outcome get_outcome() const;
 
-  // A damaged member may be a former one that has lost its tombstone. If the quorum depends on it,
-  // the other log nodes are witnesses: those of two sites have to deny that the log has moved.
+  // A non-voting member may be a former one that has lost its tombstone. If the quorum depends on
+  // it, the other log nodes are witnesses: those of two sites have to deny that the log has moved.
   struct Witness {
     NodeAddress node;
     bool has_answered = false;
@@ -102,7 +102,7 @@ class Election {
   const std::vector<Witness>& get_witnesses() const { return witnesses_; }
   void record_witness_result(std::size_t witness_index, const PrepareResult& result);
   // The witness that knows later members, if the election was lost to one.
-  const std::optional<NodeAddress>& get_objecting_witness() const { return objecting_witness_; }
+  const std::optional<NodeAddress>& get_conflicting_witness() const { return conflicting_witness_; }
 
   // Returns a committed position that no promiser has, if that alone keeps a quorum from winning.
   std::optional<Position> find_missing_commit() const;
@@ -112,7 +112,7 @@ class Election {
   // Returns true if a member that has not promised may still count itself as a sole source.
   bool is_bypass() const;
   bool depends_on_sole_source() const;
-  // The promiser with the most recent log, which the winner adopts, and that log's end.
+  // Returns the promiser with the most recent log, which the winner adopts, and that log's end.
   std::size_t get_source_index() const;
   Position get_adopted_end() const;
   // The adopted end is a snapshot, and the entries before it cannot be read.
@@ -142,10 +142,10 @@ class Election {
   bool is_by_leader_ = false;
   std::string node_name_;
   Epoch last_bypass_epoch_ = 0;
-  bool may_count_damaged_member_ = false;
+  bool may_count_non_voting_member_ = false;
   std::vector<Witness> witnesses_;
   Epoch followed_epoch_ = 0;  // The highest among the members.
-  std::optional<NodeAddress> objecting_witness_;
+  std::optional<NodeAddress> conflicting_witness_;
 };
 
 }  // namespace keelkv::log

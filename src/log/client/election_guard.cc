@@ -56,7 +56,9 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
   if (now < suspicion_end_ && !reach_injection_point("bug_trust_reconnected_member")) {
     input.is_required = is_connected;
   }
-  if (!knows_latest_epoch_ && std::ranges::count(is_connected, false) > 0 &&
+  const bool is_member_missing =
+      std::ranges::count(is_connected, false) > 0 || std::ranges::count(input.reports, nullptr) > 0;
+  if (!knows_latest_epoch_ && is_member_missing &&
       !reach_injection_point("bug_reuse_forgotten_epoch")) {
     input.epoch_gap = kMinEpochGap + (input.proposer + input.last_used_epoch) % kRandomEpochRange;
   }

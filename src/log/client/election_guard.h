@@ -1,6 +1,6 @@
-// What one copy knows that the quorum rules do not: which members may have been reverted together
-// with their memory, which committed records the members lack, and what it has decided as a
-// tie-breaker.
+// Describes what one copy knows that the quorum rules do not: which members may have been reverted
+// together with their memory, which committed records the members lack, and what it has decided as
+// a tie-breaker.
 #pragma once
 
 #include "log/client/client_context.h"

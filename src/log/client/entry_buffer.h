@@ -13,13 +13,13 @@ class EntryBuffer {
  public:
   explicit EntryBuffer(Position base) { boundaries_.push_back({base, 0}); }
 
-  // The position before the first entry.
+  // Returns the position before the first entry.
   Position get_base() const { return boundaries_.front().position; }
   Position get_sealed_end() const { return boundaries_.back().position; }
   Lsn get_last_lsn() const { return get_sealed_end().lsn + open_record_count_; }
   Position get_position(Lsn lsn) const { return find_boundary(lsn)->position; }
 
-  // Whether `position`, which may be any value, is the base or the end of a sealed entry.
+  // Returns whether `position`, which may be any value, is the base or the end of a sealed entry.
   bool contains(Position position) const;
 
   std::size_t get_open_entry_bytes() const { return get_end_offset() - boundaries_.back().offset; }
@@ -38,7 +38,7 @@ class EntryBuffer {
   struct Range {
     Position previous;
     Lsn last_lsn = 0;
-    std::string_view bytes;  // Valid until the buffer changes.
+    std::string_view bytes;  // The view is valid until the buffer changes.
   };
   // Returns the sealed entries after `lsn`, and no further one once `max_bytes` is reached.
   Range read_after(Lsn lsn, std::size_t max_bytes) const;
@@ -61,7 +61,7 @@ class EntryBuffer {
 
   std::deque<Boundary> boundaries_;
   std::string bytes_;
-  std::uint64_t start_offset_ = 0;  // Of bytes_[0].
+  std::uint64_t start_offset_ = 0;  // This is the offset of bytes_[0].
   std::size_t peak_bytes_ = 0;
   std::uint32_t open_record_count_ = 0;
 };

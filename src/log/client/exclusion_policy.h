@@ -20,7 +20,7 @@ class ExclusionPolicy {
   }
 
  private:
-  // When the only unreachable member will have been so for long enough.
+  // At this time, the only unreachable member will have been so for long enough.
   MonotonicTime exclusion_time_ = MonotonicTime::max();
 };
 

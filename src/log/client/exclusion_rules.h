@@ -1,6 +1,7 @@
-// How an exclusion changes the quorum of an election. With A excluded, two elections have no voting
-// member in common: one by A and B, which bypasses C, and one by C and a new incarnation of B, in
-// which C is the sole source. Only the tie-breaker of B may win either, so it knows of both.
+// Describes how an exclusion changes the quorum of an election. With A excluded, two elections have
+// no voting member in common: one by A and B, which bypasses C, and one by C and a new incarnation
+// of B, in which C is the sole source. Only the tie-breaker of B may win either, so it knows of
+// both.
 #pragma once
 
 #include <optional>

@@ -17,7 +17,7 @@ bool has_shard_id(const MessageBody& body) {
 }  // namespace
 
 FeedDeferrer::FeedDeferrer(io::BackgroundScheduler& scheduler, Environment& environment,
-                           Endpoint& client)
+                           ProtocolHandler& client)
     : environment_(environment), client_(client), job_(scheduler, [this] { run_step(); }) {}
 
 void FeedDeferrer::handle_disconnected(ConnectionId connection) {

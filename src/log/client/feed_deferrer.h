@@ -14,10 +14,11 @@
 
 namespace keelkv::log {
 
-class FeedDeferrer final : public Endpoint {
+class FeedDeferrer final : public ProtocolHandler {
  public:
   // All arguments must outlive this object.
-  FeedDeferrer(io::BackgroundScheduler& scheduler, Environment& environment, Endpoint& client);
+  FeedDeferrer(io::BackgroundScheduler& scheduler, Environment& environment,
+               ProtocolHandler& client);
 
   void handle_connected(ConnectionId connection) override { client_.handle_connected(connection); }
   void handle_disconnected(ConnectionId connection) override;
@@ -39,7 +40,7 @@ class FeedDeferrer final : public Endpoint {
   void drain_queue(Queue& queue);
 
   Environment& environment_;
-  Endpoint& client_;
+  ProtocolHandler& client_;
   std::map<ShardId, Queue> queues_;
   std::deque<Queue*> nonempty_queues_;  // These take turns.
   io::BackgroundJob job_;

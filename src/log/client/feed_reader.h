@@ -27,7 +27,7 @@ class FeedReader {
   Watch make_watch(ConnectionId connection, Position applied) const;
   bool is_source(ConnectionId connection) const { return source_ == connection; }
   bool has_source_committed_after(Lsn lsn) const;
-  // When the feed last started or delivered entries.
+  // Returns when the feed last started or delivered entries.
   MonotonicTime get_progress_time() const { return progress_time_; }
 
  private:
@@ -44,11 +44,11 @@ class FeedReader {
   std::uint64_t byte_limit_ = 0;
   bool is_lagging_ = false;
   MonotonicTime progress_time_;
-  // Since when a member has been known to have later entries, while the feed delivered none.
+  // Since this time, a member has been known to have later entries, while the feed delivered none.
   MonotonicTime stall_time_ = MonotonicTime::max();
-  // Since when only one member has been reachable.
+  // Since this time, only one member has been reachable.
   MonotonicTime single_report_time_ = MonotonicTime::max();
-  int stall_count_ = 0;  // Since the feed was last current.
+  int stall_count_ = 0;  // The count is reset whenever the feed is current.
   ConnectionId avoided_source_ = 0;
   MonotonicTime avoidance_end_;
 };

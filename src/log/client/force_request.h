@@ -1,5 +1,6 @@
-// An operator's permission for one forced recovery. It covers only the members that are
-// unreachable, because a forced election discards the log of each member that it leaves out.
+// This file defines an operator's permission for one forced recovery. It covers only the members
+// that are unreachable, because a forced election discards the log of each member that it leaves
+// out.
 #pragma once
 
 #include <set>

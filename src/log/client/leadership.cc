@@ -74,7 +74,7 @@ void Leadership::handle_prepare_result(ConnectionId connection, const PrepareRes
   const Election::Outcome outcome = reconfiguration_->get_election().get_outcome();
   if (outcome == Election::Outcome::kPending) return;
   if (outcome == Election::Outcome::kWon) finish_reconfiguration(now);
-  if (reconfiguration_->get_election().get_objecting_witness()) failure_ = "its log has moved";
+  if (reconfiguration_->get_election().get_conflicting_witness()) failure_ = "its log has moved";
   if (outcome == Election::Outcome::kLost &&
       reconfiguration_->get_election().find_missing_commit()) {
     failure_ = "the log nodes have lost committed records";

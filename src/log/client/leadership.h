@@ -1,5 +1,6 @@
-// The state of a proposer from a won election until it steps down: its lease, its replication, and
-// the reconfigurations, which raise its epoch to install new incarnations and move members.
+// This file defines the state of a proposer from a won election until it steps down: its lease, its
+// replication, and the reconfigurations, which raise its epoch to install new incarnations and move
+// members.
 #pragma once
 
 #include <memory>
@@ -25,7 +26,7 @@ class Leadership {
 
   // `replicator` holds the adopted entries that are not known to be committed.
   void start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now);
-  // Null before start_epoch.
+  // Returns null before start_epoch.
   Replicator* get_replicator() const { return replicator_.get(); }
 
   ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
@@ -40,7 +41,7 @@ class Leadership {
   // `is_serving`: the first epoch record has committed, so the epoch may be raised.
   MonotonicTime poll(MonotonicTime now, bool is_serving);
 
-  // Not empty once the leadership has to end.
+  // Returns why the leadership has to end, or an empty string.
   std::string_view get_failure() const { return failure_; }
 
   // Gives the lease up for good. Only destruction may follow.
@@ -66,21 +67,22 @@ class Leadership {
   ReadConfirmer read_confirmer_;
   Membership membership_;
   std::optional<Exclusion> exclusion_;
-  std::vector<ConnectionHandle> connections_;  // By member index.
+  std::vector<ConnectionHandle> connections_;  // The vector is indexed by member.
   Epoch last_used_epoch_;
   std::unique_ptr<Replicator> replicator_;
   std::string_view failure_;
   MonotonicTime next_check_time_ = MonotonicTime::min();
-  MonotonicTime connected_time_;  // When a majority of the connections was last seen open.
-  MonotonicTime full_disk_time_;  // When the space level was last critical or worse.
+  MonotonicTime connected_time_;  // At this time, a majority of the connections was last seen open.
+  MonotonicTime full_disk_time_;  // At this time, the space level was last critical or worse.
 
   ExclusionPolicy exclusion_policy_;
-  std::optional<Exclusion> next_exclusion_;  // For the next reconfiguration.
+  std::optional<Exclusion> next_exclusion_;  // The next reconfiguration applies this exclusion.
   std::optional<Candidacy> reconfiguration_;
   MonotonicTime next_reconfiguration_time_;
   int reconfiguration_timeout_count_ = 0;
-  std::optional<NodeAddress> incoming_node_;  // Of a member move, before the switch.
-  std::set<NodeAddress> former_nodes_;        // Until their copies are deleted.
+  // This is the target of a member move, until the switch.
+  std::optional<NodeAddress> incoming_node_;
+  std::set<NodeAddress> former_nodes_;  // Former members stay here until their copies are deleted.
 };
 
 }  // namespace keelkv::log

@@ -20,6 +20,14 @@ Duration LeaseDurationPolicy::get_renewal_interval() const {
 
 void LeaseDurationPolicy::record_delay(Duration delay, MonotonicTime now) {
   while (!bounds_.empty() && bounds_.front().expiry <= now) bounds_.pop_front();
+  // No lease outlasts this delay, so a longer one would only make the next such outage longer.
+  if (delay >= range_.max) {
+    const MonotonicTime outage_start_time = now - delay;
+    while (!bounds_.empty() && bounds_.back().expiry >= outage_start_time + kDelayRetention) {
+      bounds_.pop_back();
+    }
+    return;
+  }
   // Whole intervals keep changes rare, because each one discards the grants.
   const Duration interval = get_renewal_interval();
   const Duration duration = std::min(kSafetyFactor * delay / interval * interval, range_.max);

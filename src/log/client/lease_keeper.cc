@@ -49,6 +49,7 @@ void LeaseKeeper::send_renewals(MonotonicTime now) {
     delay = std::max(delay, now - lease->get_majority_contact_time() - interval);
   }
   duration_policy_.record_delay(delay, now);
+  lease_table_.record_renewals(now, duration_policy_.get_duration());
 
   std::map<ConnectionId, std::vector<LeaseClaim>> claims_by_connection;
   for (const NodeAddress& node : lease_table_.list_probed_nodes()) {

@@ -12,7 +12,7 @@
 
 namespace keelkv::log {
 
-class LeaseKeeper final : public Endpoint {
+class LeaseKeeper final : public ProtocolHandler {
  public:
   LeaseKeeper(LeaseDurationRange durations, Environment& environment, LeaseTable& lease_table);
 

@@ -15,10 +15,10 @@ class LeaseObserver {
  public:
   struct Report {
     ConnectionId connection = 0;
-    const LeaseStatus* lease = nullptr;  // Null while the member is unreachable.
-    std::uint64_t sequence = 0;          // The LogStatus::sequence of `lease`.
+    const LeaseStatus* lease = nullptr;  // It is null while the member is unreachable.
+    std::uint64_t sequence = 0;          // This is the LogStatus::sequence of `lease`.
   };
-  using Reports = std::array<Report, kParticipantCount>;  // By participant index.
+  using Reports = std::array<Report, kParticipantCount>;  // The array is indexed by participant.
 
   LeaseObserver(ClientContext& context, ShardId shard_id)
       : context_(context), shard_id_(shard_id) {}
@@ -38,7 +38,7 @@ class LeaseObserver {
     bool has_lapsed = false;
   };
 
-  // A renewal that its grantor keeps reporting as unexpired.
+  // Represents a renewal that its grantor keeps reporting as unexpired.
   struct Stall {
     RenewalId renewal_id = 0;
     std::uint64_t sequence = 0;

@@ -67,9 +67,9 @@ void Lease::set_duration(Duration duration) {
 std::optional<LeaseClaim> Lease::make_claim(MonotonicTime now) const {
   if (now - worker_progress_time_.load() > options_.worker_stall_timeout) return std::nullopt;
   // A leader that can send but not receive must let its lease expire, or it would block failover.
-  const bool hears_majority = now - get_majority_contact_time() < options_.lease_duration;
+  const bool is_majority_responsive = now - get_majority_contact_time() < options_.lease_duration;
   const std::lock_guard lock(mutex_);
-  return LeaseClaim{options_.shard_id, epoch_, options_.proposer, hears_majority, binding_};
+  return LeaseClaim{options_.shard_id, epoch_, options_.proposer, is_majority_responsive, binding_};
 }
 
 void Lease::record_grant(const LeaseResult& result, const LeaseClaim& claim) {
@@ -163,6 +163,16 @@ void LeaseTable::set_path_delays(std::vector<PathDelay> delays) {
 std::vector<PathDelay> LeaseTable::list_path_delays() const {
   const std::lock_guard lock(mutex_);
   return path_delays_;
+}
+
+void LeaseTable::record_renewals(MonotonicTime now, Duration lease_duration) {
+  const std::lock_guard lock(mutex_);
+  if (now >= std::exchange(renewal_deadline_, now + lease_duration)) last_pause_time_ = now;
+}
+
+MonotonicTime LeaseTable::get_last_pause_time(MonotonicTime now) const {
+  const std::lock_guard lock(mutex_);
+  return now >= renewal_deadline_ ? now : last_pause_time_;
 }
 
 }  // namespace keelkv::log

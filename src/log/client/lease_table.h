@@ -14,7 +14,7 @@
 
 namespace keelkv::log {
 
-// The lease of one leadership. Thread-safe.
+// Represents the lease of one leadership. Thread-safe.
 class Lease {
  public:
   struct Options {
@@ -75,7 +75,7 @@ class Lease {
   Membership membership_;
   ConfirmerBinding binding_;
   MemberTimes local_expiries_{};
-  MemberTimes confirmer_expiries_{};  // On the confirmer's clock.
+  MemberTimes confirmer_expiries_{};  // These times are on the confirmer's clock.
   MonotonicTime confirmer_expiry_ = MonotonicTime::min();
   std::array<ReadRound, kMemberCount> granted_rounds_{};
   MemberTimes contact_times_{};
@@ -97,11 +97,18 @@ class LeaseTable {
   void set_path_delays(std::vector<PathDelay> delays);
   std::vector<PathDelay> list_path_delays() const;
 
+  // A pause is a time in which the LeaseKeeper has sent no renewals for `lease_duration`.
+  void record_renewals(MonotonicTime now, Duration lease_duration);
+  // Returns `now` until the LeaseKeeper has resumed, because other threads can resume before it.
+  MonotonicTime get_last_pause_time(MonotonicTime now) const;
+
  private:
   mutable std::mutex mutex_;
   std::map<ProposerId, std::shared_ptr<Lease>> leases_;
   std::vector<NodeAddress> probed_nodes_;
   std::vector<PathDelay> path_delays_;
+  MonotonicTime renewal_deadline_ = MonotonicTime::max();
+  MonotonicTime last_pause_time_ = MonotonicTime::min();
 };
 
 }  // namespace keelkv::log

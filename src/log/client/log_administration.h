@@ -26,7 +26,7 @@ class AdministrationTask {
   struct Target {
     NodeAddress node;
     ConnectionHandle connection;
-    std::optional<LogStatus> status;  // Of the current round.
+    std::optional<LogStatus> status;  // The node reported this in the current round.
   };
 
   void continue_creation();

@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "log/client/log_administration.h"
 #include "log/client/log_end_query.h"
-#include "log/client/session.h"
+#include "log/client/quorum_session.h"
 
 namespace keelkv::log {
 namespace {
@@ -21,10 +21,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   std::unique_ptr<LogSession> open_session(SessionOptions options,
                                            SessionListener& listener) override {
     const ShardId shard_id = options.shard_id;
-    KEELKV_CHECK(!slots_.contains(shard_id), "shard {} already has a session", shard_id);
-    auto session = std::make_unique<Session>(context_, static_cast<SessionOwner&>(*this),
-                                             std::move(options), listener);
-    slots_[shard_id].session = session.get();
+    KEELKV_CHECK(!sessions_.contains(shard_id), "shard {} already has a session", shard_id);
+    auto session = std::make_unique<QuorumSession>(context_, static_cast<SessionOwner&>(*this),
+                                                   std::move(options), listener);
+    sessions_[shard_id].session = session.get();
     session->request_poll();
     return session;
   }
@@ -71,7 +71,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
       handle_confirmation(connection, *confirmation);
     } else if (const auto* report = std::get_if<AcknowledgementReport>(&message->body)) {
       for (const Acknowledgement& acknowledgement : report->acknowledgements) {
-        if (Session* session = find_session(acknowledgement.shard_id)) {
+        if (QuorumSession* session = find_session(acknowledgement.shard_id)) {
           session->handle_acknowledgement(acknowledgement);
         }
       }
@@ -80,7 +80,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {
       for (AdministrationTask& task : tasks_) task.handle_status_result(connection, *result);
       for (LogEndQuery& query : queries_) query.handle_status_result(connection, *result);
-    } else if (Session* session = find_session(message->shard_id)) {
+    } else if (QuorumSession* session = find_session(message->shard_id)) {
       session->handle_message(connection, *message);
     }
   }
@@ -99,21 +99,21 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   }
 
  private:
-  struct Slot {
-    Session* session = nullptr;
+  struct SessionEntry {
+    QuorumSession* session = nullptr;
     MonotonicTime deadline = MonotonicTime::max();
   };
 
-  void schedule_poll(Session& session) override {
+  void schedule_poll(QuorumSession& session) override {
     scheduled_shards_.push_back(session.get_shard_id());
     if (!is_polling_) context_.get_environment().request_poll();
   }
 
-  void remove_session(Session& session) override { slots_.erase(session.get_shard_id()); }
+  void remove_session(QuorumSession& session) override { sessions_.erase(session.get_shard_id()); }
 
-  Session* find_session(ShardId shard_id) const {
-    const auto slot = slots_.find(shard_id);
-    return slot == slots_.end() ? nullptr : slot->second.session;
+  QuorumSession* find_session(ShardId shard_id) const {
+    const auto entry = sessions_.find(shard_id);
+    return entry == sessions_.end() ? nullptr : entry->second.session;
   }
 
   void handle_confirmation(ConnectionId connection, const ConfirmationResult& result) {
@@ -121,13 +121,14 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     const MonotonicTime now = context_.get_environment().get_time();
     context_.get_confirmation_channel(connection).record_result(result, now, confirmed_shards_);
     for (const ShardId shard_id : confirmed_shards_) {
-      if (Session* session = find_session(shard_id)) session->handle_confirmation_result(now);
+      if (QuorumSession* session = find_session(shard_id)) session->handle_confirmation_result(now);
     }
   }
 
   void update_connection(ConnectionId connection, bool is_connected) {
     context_.set_connected(connection, is_connected);
-    for (const auto& [shard_id, slot] : slots_) slot.session->handle_connection_change(connection);
+    for (const auto& [shard_id, entry] : sessions_)
+      entry.session->handle_connection_change(connection);
   }
 
   // A renewal is a clock sample too, so a leader's time is never further behind than its lease.
@@ -138,14 +139,14 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     }
     context_.get_lease_table().record_grants(result);
     for (const LeaseClaim& claim : result.claims) {
-      if (Session* session = find_session(claim.shard_id)) {
+      if (QuorumSession* session = find_session(claim.shard_id)) {
         session->handle_clock_sample(connection, sample);
         session->request_poll();
       }
     }
     if (!result.claims.empty()) return;
-    for (const auto& [shard_id, slot] : slots_) {
-      slot.session->handle_clock_sample(connection, sample);
+    for (const auto& [shard_id, entry] : sessions_) {
+      entry.session->handle_clock_sample(connection, sample);
     }
   }
 
@@ -160,21 +161,21 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   // A session that is scheduled meanwhile is polled in the same call.
   void poll_scheduled_sessions(MonotonicTime now) {
     for (std::size_t index = 0; index < scheduled_shards_.size(); ++index) {
-      const auto slot = slots_.find(scheduled_shards_[index]);
-      if (slot == slots_.end()) continue;
-      slot->second.deadline = slot->second.session->poll(now);
-      next_deadline_ = std::min(next_deadline_, slot->second.deadline);
+      const auto entry = sessions_.find(scheduled_shards_[index]);
+      if (entry == sessions_.end()) continue;
+      entry->second.deadline = entry->second.session->poll(now);
+      next_deadline_ = std::min(next_deadline_, entry->second.deadline);
     }
     scheduled_shards_.clear();
   }
 
   void schedule_due_sessions(MonotonicTime now) {
     next_deadline_ = MonotonicTime::max();
-    for (const auto& [shard_id, slot] : slots_) {
-      if (slot.deadline <= now) {
-        slot.session->request_poll();
+    for (const auto& [shard_id, entry] : sessions_) {
+      if (entry.deadline <= now) {
+        entry.session->request_poll();
       } else {
-        next_deadline_ = std::min(next_deadline_, slot.deadline);
+        next_deadline_ = std::min(next_deadline_, entry.deadline);
       }
     }
   }
@@ -196,9 +197,9 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
   }
 
   ClientContext context_;
-  std::map<ShardId, Slot> slots_;
+  std::map<ShardId, SessionEntry> sessions_;
   std::vector<ShardId> scheduled_shards_;
-  std::vector<ShardId> confirmed_shards_;  // A buffer that handle_confirmation() reuses.
+  std::vector<ShardId> confirmed_shards_;  // This is a buffer that handle_confirmation() reuses.
   std::list<AdministrationTask> tasks_;
   std::list<LogEndQuery> queries_;
   MonotonicTime next_deadline_ = MonotonicTime::max();  // No later than that of any session.

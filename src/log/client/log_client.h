@@ -17,7 +17,7 @@
 namespace keelkv::log {
 
 struct LogClientOptions {
-  std::string node_name;  // Of this data node.
+  std::string node_name;  // This is the name of the local data node.
   std::string site;       // Followers prefer the member in this site.
   MachineId machine_id = 0;
   ReadMode read_mode = ReadMode::kConfirmed;
@@ -25,22 +25,22 @@ struct LogClientOptions {
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.
   Duration worker_stall_timeout = 5s;
   // The client sends appends at most this often, for all its sessions at once. At the peak, 300 us
-  // saves about 5% of the log nodes' CPU time. Off because it adds up to as much latency; turn it
-  // on where CPU time matters more. See journal/commit-path.md.
+  // saves about 5% of the log nodes' CPU time. It is off because it adds up to as much latency;
+  // turn it on where CPU time matters more. See journal/commit-path.md.
   Duration min_append_interval{};
-  std::uint64_t max_backlog_bytes = 64 * kMiB;  // Per session.
+  std::uint64_t max_backlog_bytes = 64 * kMiB;  // The limit applies to each session.
   // Committed entries that a leader keeps for a member that lags.
   std::uint64_t max_retained_bytes = 8 * kMiB;
 };
 
-// The outcome of LogClient::query_log_end.
+// Represents the outcome of LogClient::query_log_end.
 struct LogEnd {
   Result<Position> position;
-  // The elapsed-time clock of each log node that answered, also if they were no quorum.
+  // This is the elapsed-time clock of each log node that answered, also if they were no quorum.
   std::map<std::string, MonotonicTime> node_times;
 };
 
-class LogClient : public Endpoint {
+class LogClient : public ProtocolHandler {
  public:
   using StatusCallback = std::function<void(Status status)>;
   using PositionCallback = std::function<void(const LogEnd& end)>;

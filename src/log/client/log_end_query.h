@@ -1,4 +1,4 @@
-// A quorum read of a log's end. It needs no leader and no clock.
+// This file defines a quorum read of a log's end. It needs no leader and no clock.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,6 @@
-// One shard copy's view of its log. It follows the committed entries, campaigns when the
-// lease is vacant, and as leader replicates the copy's records. Performs no I/O. Not thread-safe.
+// This file defines one shard copy's view of its log. It follows the committed entries, campaigns
+// when the lease is vacant, and as leader replicates the copy's records. Performs no I/O. Not
+// thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -27,9 +28,9 @@ struct Offer {
   bool operator==(const Offer&) const = default;
 };
 
-// Called only from the LogClient's handle_message() and poll(), never from a LogSession method.
-// The callback rule of docs/contributors/architecture.md applies. Every LogSession method satisfies
-// it.
+// These methods are called only from the LogClient's handle_message() and poll(), never from a
+// LogSession method. The callback rule of docs/contributors/architecture.md applies. Every
+// LogSession method satisfies it.
 class SessionListener {
  public:
   virtual ~SessionListener() = default;
@@ -37,7 +38,7 @@ class SessionListener {
   // Precedes apply_entry() with that entry and those received behind it, which are unverified.
   virtual void prefetch_entries(std::string_view /*entries*/) {}
 
-  // Applies the next committed entry, completely. Not called while this copy is the leader.
+  // Applies the next committed entry, completely. It is not called while this copy is the leader.
   //
   // `is_own` tells a deposed leader the outcome of its uncommitted records: those in an entry with
   // `is_own` have committed, and at the first entry without it all remaining ones are lost.
@@ -78,22 +79,23 @@ class SessionListener {
 
 enum class MemberHealth : std::uint8_t {
   kUnreachable,
-  kDamaged,     // Empty, corrupt or rolled back, and not caught up yet.
-  kRecovering,  // Not caught up since it could not prove its disk current, or not yet readmitted.
+  kDamaged,  // Its disk was empty, corrupt or rolled back, and it has not caught up yet.
+  // It could not prove its disk current, and has not yet caught up or been readmitted.
+  kRecovering,
   kVoting,
 };
 
 struct MemberStatus {
   NodeAddress node;
   MemberHealth health = MemberHealth::kUnreachable;
-  Position end;  // As last reported, up to a second ago. On the leader, only the synced part.
+  Position end;  // The report is up to a second old. On the leader, it covers only the synced part.
   Lsn snapshot_lsn = 0;
   bool is_excluded = false;  // Each of the other two members knows that it has every commit.
 
   bool operator==(const MemberStatus&) const = default;
 };
 
-// Committed positions that the members have lost. Each is {0, 0} if there is none.
+// Represents committed positions that the members have lost. Each is {0, 0} if there is none.
 struct CommitLoss {
   Position missing;    // No reachable member has it, so no copy can be elected.
   Position discarded;  // The copy had applied it, and then found that the log continued without it.
@@ -101,17 +103,17 @@ struct CommitLoss {
   bool operator==(const CommitLoss&) const = default;
 };
 
-// For routing, scheduling and monitoring. Sizes and positions are up to a second old.
+// Routing, scheduling and monitoring use this status. Sizes and positions are up to a second old.
 struct SessionStatus {
   Epoch leader_epoch = 0;   // The highest epoch known to have been won.
-  std::string leader_name;  // The data node that won it.
+  std::string leader_name;  // This is the data node that won it.
   bool has_live_leader = false;
   // The copy has reached a member's commit LSN since it was opened or restarted.
   bool is_caught_up = false;
-  std::vector<MemberStatus> members;  // Empty until a log node has reported the membership.
-  Position snapshot;                  // The newest on any reachable member.
+  std::vector<MemberStatus> members;  // It is empty until a log node has reported the membership.
+  Position snapshot;                  // This is the newest on any reachable member.
   Lsn trim_lsn = 0;                   // The lowest among the reachable voting members.
-  Lsn known_commit_lsn = 0;           // The highest that a member has reported.
+  Lsn known_commit_lsn = 0;           // This is the highest that a member has reported.
   std::uint64_t log_bytes = 0;        // The largest among the reachable members.
   CommitLoss commit_loss;
   // The level of the two members with the most space. The leader must refuse writes accordingly.
@@ -129,26 +131,27 @@ struct SessionOptions {
   std::uint32_t election_rank = 0;
 };
 
-// Created by LogClient::open_session, as a follower at LSN 0. Destroying a leader releases its
-// lease and calls no listener.
+// LogClient::open_session creates a session as a follower at LSN 0. Destroying a leader releases
+// its lease and calls no listener.
 class LogSession {
  public:
   virtual ~LogSession() = default;
 
-  // True from handle_leadership_started until handle_leadership_ended.
+  // Returns true from handle_leadership_started until handle_leadership_ended.
   virtual bool is_leader() const = 0;
 
-  // The last committed record that this copy has applied or, as leader, written. Always the end of
-  // an entry, so it is a valid snapshot position.
+  // Returns the last committed record that this copy has applied or, as leader, written. It is
+  // always the end of an entry, so it is a valid snapshot position.
   virtual Position get_commit_position() const = 0;
   Lsn get_commit_lsn() const { return get_commit_position().lsn; }
 
-  // The leader's last appended record; get_commit_lsn() on a follower. It also advances without an
-  // append when the leader raises its own epoch, so do not cache it across event loop callbacks.
+  // Returns the leader's last appended record; get_commit_lsn() on a follower. It also advances
+  // without an append when the leader raises its own epoch, so do not cache it across event loop
+  // callbacks.
   virtual Lsn get_last_lsn() const = 0;
 
-  // The leader's current epoch, which can rise during one leadership. On a follower, the highest
-  // epoch known to have been won.
+  // Returns the leader's current epoch, which can rise during one leadership. On a follower, the
+  // highest epoch known to have been won.
   virtual Epoch get_epoch() const = 0;
 
   virtual const SessionStatus& get_status() const = 0;

@@ -15,9 +15,9 @@ class MemberTracker {
   struct Peer {
     NodeAddress node;
     ConnectionHandle connection;
-    std::optional<LogStatus> status;  // Empty while the node is unreachable.
+    std::optional<LogStatus> status;  // It is empty while the node is unreachable.
     bool is_watch_due = true;
-    SyncMark sync_mark;  // From the latest status. It outlasts the connection.
+    SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -60,7 +60,7 @@ class MemberTracker {
     }
   }
 
-  // Empty until a node has reported it.
+  // The result is empty until a node has reported the membership.
   const std::optional<Membership>& get_membership() const { return membership_; }
   MemberReports get_reports() const;
   // Returns the Prepare::elected_epoch that belongs to get_membership().

@@ -12,7 +12,7 @@ LeaseThread::LeaseThread(io::PeerContext context, LeaseDurationRange durations)
         pthread_setname_np(pthread_self(), "lease-keeper");
         PeerEnvironment environment(loop_, context);
         LeaseKeeper keeper(durations, environment, lease_table_);
-        environment.set_endpoint(keeper);
+        environment.set_handler(keeper);
         loop_.run();
       }) {}
 
@@ -24,7 +24,7 @@ NetworkLogClient::NetworkLogClient(io::EventLoop& loop, io::PeerContext context,
       client_(LogClient::create(std::move(options), environment_, lease_table,
                                 generate_random_integer())),
       feed_deferrer_(loop.get_background_scheduler(), environment_, *client_) {
-  environment_.set_endpoint(feed_deferrer_);
+  environment_.set_handler(feed_deferrer_);
 }
 
 }  // namespace keelkv::log

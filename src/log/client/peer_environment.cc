@@ -8,17 +8,19 @@ namespace {
 // The senders of entries stop far below this. It bounds the small messages to a peer that has
 // stopped reading, which the protocol repeats if they are lost.
 constexpr std::size_t kMaxQueuedBytes = 256 * kMiB;
+// A larger payload is copied only once, although it goes to several peers.
+constexpr std::size_t kMaxUnsharedBytes = 2 * kMiB;
 
 }  // namespace
 
 PeerEnvironment::PeerEnvironment(io::EventLoop& loop, io::PeerContext context)
     : loop_(loop),
       context_(std::move(context)),
-      poll_hook_(loop, [this] { poll_endpoint(); }),
+      poll_hook_(loop, [this] { poll_handler(); }),
       poll_timer_(loop, [this] { request_poll(); }) {}
 
-void PeerEnvironment::set_endpoint(Endpoint& endpoint) {
-  endpoint_ = &endpoint;
+void PeerEnvironment::set_handler(ProtocolHandler& handler) {
+  handler_ = &handler;
   request_poll();
 }
 
@@ -36,7 +38,7 @@ ConnectionId PeerEnvironment::connect(const NodeAddress& node) {
   io::PeerChannel::Callbacks callbacks = make_callbacks(connection);
   callbacks.handle_open = [this, connection] {
     request_poll();
-    endpoint_->handle_connected(connection);
+    handler_->handle_connected(connection);
   };
   connections_[connection].outgoing_link = std::make_unique<io::PeerLink>(
       loop_, context_, io::PeerAddress{node.name, node.site, {node.host, node.port}},
@@ -54,7 +56,13 @@ void PeerEnvironment::send(ConnectionId connection, std::string_view head,
                            std::string_view payload) {
   io::PeerChannel* channel = find_channel(connection);
   if (channel == nullptr || channel->get_queued_bytes() > kMaxQueuedBytes) return;
-  channel->send_frame(head, payload);
+  if (payload.size() <= kMaxUnsharedBytes) [[likely]] {
+    return channel->send_frame(head, payload);
+  }
+  std::shared_ptr<const std::string> copy = last_shared_payload_.lock();
+  if (!copy || *copy != payload)
+    last_shared_payload_ = copy = std::make_shared<std::string>(payload);
+  channel->send_shared_frame(head, std::move(copy));
 }
 
 std::size_t PeerEnvironment::get_queued_bytes(ConnectionId connection) const {
@@ -65,7 +73,7 @@ std::size_t PeerEnvironment::get_queued_bytes(ConnectionId connection) const {
 io::PeerChannel::Callbacks PeerEnvironment::make_callbacks(ConnectionId connection) {
   return {.handle_frame =
               [this, connection](std::string_view frame) {
-                endpoint_->handle_message(connection, frame);
+                handler_->handle_message(connection, frame);
                 request_poll();
               },
           .handle_close = [this, connection](const Error&) { handle_close(connection); }};
@@ -81,11 +89,11 @@ io::PeerChannel* PeerEnvironment::find_channel(ConnectionId connection) const {
 void PeerEnvironment::handle_close(ConnectionId connection) {
   if (connections_.at(connection).incoming_channel) connections_.erase(connection);
   request_poll();
-  endpoint_->handle_disconnected(connection);
+  handler_->handle_disconnected(connection);
 }
 
-void PeerEnvironment::poll_endpoint() {
-  const MonotonicTime deadline = endpoint_->poll();
+void PeerEnvironment::poll_handler() {
+  const MonotonicTime deadline = handler_->poll();
   // An earlier timer stays: a spare poll costs less than moving the timer in every iteration.
   if (!poll_timer_.is_running() || deadline < poll_timer_.get_deadline()) {
     poll_timer_.start_at(deadline);

@@ -1,4 +1,4 @@
-// Runs a log protocol Endpoint on an event loop, over peer channels and the real clocks.
+// Runs a log protocol ProtocolHandler on an event loop, over peer channels and the real clocks.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,8 +16,8 @@ class PeerEnvironment final : public Environment {
  public:
   PeerEnvironment(io::EventLoop& loop, io::PeerContext context);
 
-  // Must be called before the loop runs again. `endpoint` is not called during destruction.
-  void set_endpoint(Endpoint& endpoint);
+  // Must be called before the loop runs again. `handler` is not called during destruction.
+  void set_handler(ProtocolHandler& handler);
 
   // Takes over an incoming channel of the service kLogServiceName.
   void accept_channel(std::unique_ptr<io::PeerChannel> channel);
@@ -40,13 +40,14 @@ class PeerEnvironment final : public Environment {
   io::PeerChannel::Callbacks make_callbacks(ConnectionId connection);
   io::PeerChannel* find_channel(ConnectionId connection) const;
   void handle_close(ConnectionId connection);
-  void poll_endpoint();
+  void poll_handler();
 
   io::EventLoop& loop_;
   const io::PeerContext context_;
-  Endpoint* endpoint_ = nullptr;
+  ProtocolHandler* handler_ = nullptr;
   absl::flat_hash_map<ConnectionId, Connection> connections_;
   std::map<NodeAddress, ConnectionId> outgoing_ids_;
+  std::weak_ptr<const std::string> last_shared_payload_;
   ConnectionId next_id_ = 1;
   io::IterationHook poll_hook_;
   io::Timer poll_timer_;

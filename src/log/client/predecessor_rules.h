@@ -1,6 +1,6 @@
-// How a member move changes the quorum of an election. Until the new member has voted, its
-// predecessor votes for the site. "Moving a member" in docs/contributors/log-protocol.md has the
-// rules, and spec/member_moves.pml checks them.
+// Describes how a member move changes the quorum of an election. Until the new member has voted,
+// its predecessor votes for the site. "Moving a member" in docs/contributors/log-protocol.md has
+// the rules, and spec/member_moves.pml checks them.
 #pragma once
 
 #include "log/client/election.h"

@@ -40,8 +40,9 @@ class ReadConfirmer {
   const ShardId shard_id_;
   const ReadMode mode_;
   Lease& lease_;
-  std::vector<ConnectionHandle> connections_;  // To the members.
-  ConfirmationChannel* channel_ = nullptr;     // To the confirmer. Null with ReadMode::kLease.
+  std::vector<ConnectionHandle> connections_;  // These connect to the members.
+  // This connects to the confirmer. It is null with ReadMode::kLease.
+  ConfirmationChannel* channel_ = nullptr;
   ConfirmerId bound_id_;
   bool can_use_confirmer_ = false;
 

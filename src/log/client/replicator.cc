@@ -16,9 +16,16 @@ constexpr Duration kCongestionRetryDelay = 1ms;
 constexpr Duration kAcknowledgementTimeout = 250ms;
 constexpr Duration kLeadInterval = 100ms;
 constexpr Duration kMinRestartDelay = 2ms;
-constexpr int kMaxRestartDelayDoublings = 7;
 // A commit position travels with the next append, or alone after at most this long.
 constexpr Duration kAnnouncementInterval = 4ms;
+
+// A full journal frees much at once, which the streams that retry first take. So a stream backs off
+// far only after more than a second, which suggests a full disk. See journal/overload.md.
+Duration compute_restart_delay(int restart_count) {
+  constexpr int kMaxQuickRestartCount = 100;
+  const int doublings = restart_count < kMaxQuickRestartCount ? std::min(restart_count, 3) : 7;
+  return kMinRestartDelay * ((1 << doublings) - 1);
+}
 
 std::optional<std::size_t> find_site_index(const Membership& membership, std::string_view site) {
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -263,6 +270,10 @@ bool Replicator::send_entries(Stream& stream, MonotonicTime now) {
   const ConnectionId connection = stream.connection.get_id();
   while (stream.sent_lsn < buffer_.get_sealed_end().lsn) {
     if (context_.get_environment().get_queued_bytes(connection) > kMaxQueuedBytes) return false;
+    // A member that keeps rejecting gets one append at a time instead of the whole backlog.
+    if (stream.restart_count > 1 && stream.sent_lsn > stream.matched_lsn) [[unlikely]] {
+      break;
+    }
     if (stream.durable_lsn >= stream.sent_lsn) stream.deadline = now + kAcknowledgementTimeout;
     const EntryBuffer::Range range = buffer_.read_after(stream.sent_lsn, kMaxAppendBytes);
     context_.send(connection, shard_id_, Append{epoch_, range.previous, commit_.lsn}, range.bytes);
@@ -304,8 +315,7 @@ void Replicator::update_stream(Stream& stream, const AppendResult& result, Monot
     if (stream.state != StreamState::kStreaming) return;
     reach_injection_point("log_append_rejected");
     stream.state = StreamState::kRestarting;
-    const int doublings = std::min(stream.restart_count++, kMaxRestartDelayDoublings);
-    stream.deadline = now + kMinRestartDelay * ((1 << doublings) - 1);
+    stream.deadline = now + compute_restart_delay(stream.restart_count++);
     return;
   }
   if (result.durable_lsn > stream.durable_lsn) {

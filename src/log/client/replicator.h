@@ -28,7 +28,7 @@ class Replicator {
     return streams_[index].connection.get_id();
   }
 
-  // What the member at `index` has acknowledged in this epoch; 0 if nothing.
+  // Returns what the member at `index` has acknowledged in this epoch, or 0.
   Lsn get_durable_lsn(std::size_t index) const { return streams_[index].durable_lsn; }
 
   // Returns the highest LSN that an offer can cover, or 0 if no offer is possible.
@@ -103,7 +103,8 @@ class Replicator {
     std::optional<ConnectionHandle> predecessor_connection;
     Incarnation incarnation = 0;
     bool is_excluded = false;
-    bool is_connected = false;  // Never true for an excluded member, which receives nothing.
+    // This is never true for an excluded member, which receives nothing.
+    bool is_connected = false;
     std::optional<Lsn> acknowledged_lsn;  // See Lead::acknowledged_lsn.
     StreamState state = StreamState::kRestarting;
     Lsn sent_lsn = 0;
@@ -111,10 +112,10 @@ class Replicator {
     Lsn durable_lsn = 0;
     Lsn offered_lsn = 0;  // It was offered to a gateway in the member's site.
     Lsn announced_commit_lsn = 0;
-    Lsn catch_up_lsn = 0;  // Lead::base as last sent.
+    Lsn catch_up_lsn = 0;  // This is Lead::base as last sent.
     // While streaming, when the unacknowledged entries count as lost. Otherwise, the next Lead.
     MonotonicTime deadline = MonotonicTime::min();
-    int restart_count = 0;  // Since the last progress.
+    int restart_count = 0;  // Any progress resets the count.
   };
 
   bool is_learner(const Stream& stream) const { return &stream == streams_.data() + kMemberCount; }
@@ -135,7 +136,7 @@ class Replicator {
   EntryBuffer buffer_;
   Position commit_;
   Position snapshot_;
-  std::uint64_t retained_bytes_ = 0;  // Of the committed entries in the buffer.
+  std::uint64_t retained_bytes_ = 0;  // This is the size of the committed entries in the buffer.
   Epoch epoch_ = 0;
   Lsn epoch_record_lsn_ = 0;
   Lsn offered_lsn_ = 0;
@@ -145,7 +146,7 @@ class Replicator {
   EpochHistory history_;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;
   bool has_lost_records_ = false;
-  std::vector<Stream> streams_;  // By member index, followed by the learner.
+  std::vector<Stream> streams_;  // The vector is indexed by member, and the learner comes last.
   MonotonicTime announcement_time_ = MonotonicTime::max();
   MonotonicTime progress_time_;
 };

@@ -28,14 +28,14 @@ struct WallClockSample {
 };
 
 struct ShardTime {
-  // The local wall clock if the other machines agree with it, and otherwise their median.
+  // This is the local wall clock if the other machines agree with it, and otherwise their median.
   UnixMilliseconds now_ms = 0;
   // Two machines have reported this time or a later one. It is never extrapolated.
   UnixMilliseconds confirmed_ms = 0;
   // For a request that arrived before this, `now_ms` is not too early even if the local clocks
   // have stopped. It is MonotonicTime::max() if the shard has only this machine.
   MonotonicTime sample_request_time = MonotonicTime::min();
-  // False while the samples are too old, or too few to settle a disagreement.
+  // It is false while the samples are too old, or too few to settle a disagreement.
   bool is_known = false;
   // The local elapsed-time clock has not advanced since a sample was requested, so neither does
   // `now_ms`.
@@ -52,7 +52,7 @@ class ShardClock {
   // Two clocks that disagree wait this long for a third, before the later of them counts.
   static constexpr Duration kThirdClockTimeout = 200ms;
 
-  // How far each clock is ahead of the shard's time, in milliseconds.
+  // Describes how far each clock is ahead of the shard's time, in milliseconds.
   struct Offsets {
     std::int64_t local_ms = 0;
     std::array<std::optional<std::int64_t>, kMemberCount> members_ms;

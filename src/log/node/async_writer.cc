@@ -36,10 +36,11 @@ AsyncWriter::~AsyncWriter() { syscall(SYS_io_destroy, context_); }
 
 void AsyncWriter::submit_write(int descriptor, std::uint64_t offset, std::string_view bytes,
                                Callback callback) {
-  const auto slot = std::ranges::find_if(callbacks_, std::logical_not{});
-  KEELKV_CHECK(slot != callbacks_.end(), "{} writes are already in flight", callbacks_.size());
+  const auto free_callback = std::ranges::find_if(callbacks_, std::logical_not{});
+  KEELKV_CHECK(free_callback != callbacks_.end(), "{} writes are already in flight",
+               callbacks_.size());
   iocb request{};
-  request.aio_data = slot - callbacks_.begin();
+  request.aio_data = free_callback - callbacks_.begin();
   request.aio_lio_opcode = IOCB_CMD_PWRITE;
   request.aio_rw_flags = RWF_DSYNC | RWF_NOWAIT;
   request.aio_fildes = descriptor;
@@ -50,7 +51,7 @@ void AsyncWriter::submit_write(int descriptor, std::uint64_t offset, std::string
   request.aio_resfd = completion_event_.get();
   iocb* requests = &request;
   if (syscall(SYS_io_submit, context_, 1L, &requests) == 1) {
-    *slot = std::move(callback);
+    *free_callback = std::move(callback);
   } else {
     loop_.post([result = -errno, callback = std::move(callback)]() mutable { callback(result); });
   }

@@ -37,7 +37,7 @@ class AsyncWriter {
 
   io::EventLoop& loop_;
   const aio_context_t context_;
-  std::vector<Callback> callbacks_;  // An empty one marks a free slot.
+  std::vector<Callback> callbacks_;  // An empty one is free for the next write.
   std::vector<io_event> events_;
   io::FileDescriptor completion_event_;
   io::IterationHook completion_hook_;

@@ -18,7 +18,7 @@ struct BulkServer::Connection {
   Connection(std::unique_ptr<io::PeerChannel> accepted_channel, NodeResources& resources)
       : channel(std::move(accepted_channel)), session(resources) {}
 
-  std::unique_ptr<io::PeerChannel> channel;  // Null once it has closed during a request.
+  std::unique_ptr<io::PeerChannel> channel;  // It is null once it has closed during a request.
   BulkSession session;
   bool is_busy = false;
   bool has_failed = false;

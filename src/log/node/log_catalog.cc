@@ -6,7 +6,7 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kSyncTimeout = 10s;
-// Long enough to load the largest shard.
+// This is long enough to load the largest shard.
 constexpr Duration kMaxTrimDelay = 2min;
 // Covers the moment between a reader's download and the start of its feed.
 constexpr Duration kReaderGracePeriod = 1500ms;

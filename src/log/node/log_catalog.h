@@ -12,7 +12,7 @@
 
 namespace keelkv::log {
 
-// A copy of one log's metadata.
+// Represents a copy of one log's metadata.
 struct LogDescription {
   LogManifest manifest;
   Lsn last_written_lsn = 0;  // The segment files hold the entries up to here.
@@ -103,7 +103,7 @@ class LogCatalog {
   const std::string site_;
   const std::function<void()> request_poll_;
   std::multimap<std::uint64_t, std::promise<void>> sync_waiters_;
-  std::map<ShardId, TrimDelay> trim_delays_;  // Of the trims that wait for a reader.
+  std::map<ShardId, TrimDelay> trim_delays_;  // These trims wait for a reader.
   TrimHolds trim_holds_;
 };
 

@@ -44,7 +44,7 @@ void start_thread(const char* name, std::function<void()> function) {
 }
 
 // Connects the log service to the network, the disk and the background threads.
-class LogNode final : private Endpoint {
+class LogNode final : private ProtocolHandler {
  public:
   LogNode(const config::Configuration& configuration, const config::NodeConfiguration& node,
           io::PeerContext context)
@@ -75,9 +75,9 @@ class LogNode final : private Endpoint {
     start_thread("snapshot-sync", [this] { synchronizer_->run(); });
     start_thread("repair", [this] { repairer_->run(); });
     start_thread("scrub", [this] { scrubber_->run(); });
-    environment_.set_endpoint(*this);
+    environment_.set_handler(*this);
     tick_timer_.start_periodic(DiskStorage::kTickInterval);
-    loop_.run_until([this] { return is_stopping_; });
+    loop_.run();
 
     // After a reboot, damage to the journal's last frame would look like a torn write.
     storage_->request_checkpoint();
@@ -112,7 +112,7 @@ class LogNode final : private Endpoint {
     deleter_->set_urgent(statistics.is_nearly_full());
     snapshot_rate_.add_sample({.interval = DiskStorage::kTickInterval,
                                .total_appended_bytes = service_->get_counters().appended_bytes,
-                               .snapshot_count = resources_->receiving_shards.copy_values().size(),
+                               .snapshot_count = resources_->incoming_snapshots.count_snapshots(),
                                .is_space_low = statistics.is_space_low()});
     resources_->is_under_load = snapshot_rate_.get_append_rate() >= kLoadBytesPerSecond;
     storage_->tick();
@@ -307,7 +307,7 @@ class LogNode final : private Endpoint {
   void handle_signal(int signal) {
     if (signal != SIGHUP) {
       log_info("log node {:?} stops on signal {}", node_.name, signal);
-      is_stopping_ = true;
+      loop_.stop();
       return;
     }
     if (!context_.tls) return;
@@ -346,7 +346,6 @@ class LogNode final : private Endpoint {
   std::unique_ptr<io::HttpServer> http_server_;
   io::Timer tick_timer_;
   io::SignalWatcher signal_watcher_;
-  bool is_stopping_ = false;
 };
 
 }  // namespace

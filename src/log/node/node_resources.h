@@ -5,6 +5,7 @@
 #include <set>
 
 #include "io/peer_channel.h"
+#include "log/node/incoming_snapshots.h"
 #include "log/node/log_catalog.h"
 
 namespace keelkv::log {
@@ -19,31 +20,19 @@ struct BackgroundCounters {
   std::atomic<std::uint64_t> scrubbed_bytes = 0;
 };
 
-// A thread-safe multiset.
+// Represents a thread-safe set.
 template <typename Value>
-class ConcurrentMultiset {
+class ConcurrentSet {
  public:
-  void insert(const Value& value) {
-    const std::lock_guard lock(mutex_);
-    values_.insert(value);
-  }
-
   // Returns false, and inserts nothing, if `value` is present.
   bool insert_if_absent(const Value& value) {
     const std::lock_guard lock(mutex_);
-    if (values_.contains(value)) return false;
-    values_.insert(value);
-    return true;
+    return values_.insert(value).second;
   }
 
-  void erase_one(const Value& value) {
+  void erase(const Value& value) {
     const std::lock_guard lock(mutex_);
-    values_.extract(value);
-  }
-
-  bool contains(const Value& value) const {
-    const std::lock_guard lock(mutex_);
-    return values_.contains(value);
+    values_.erase(value);
   }
 
   std::vector<Value> copy_values() const {
@@ -53,10 +42,10 @@ class ConcurrentMultiset {
 
  private:
   mutable std::mutex mutex_;
-  std::multiset<Value> values_;
+  std::set<Value> values_;
 };
 
-// What the background threads of a log node share. Every member is thread-safe.
+// Holds what the background threads of a log node share. Every member is thread-safe.
 struct NodeResources {
   const io::PeerContext& context;
   FileSystem& file_system;
@@ -64,8 +53,7 @@ struct NodeResources {
   // Paced views of `file_system`: gently for routine snapshots, faster while a copy is missing.
   std::unique_ptr<FileSystem> snapshot_files;
   std::unique_ptr<FileSystem> rebuild_files;
-  ConcurrentMultiset<ShardId> receiving_shards;  // Those of the existing SnapshotReceivers.
-  ConcurrentMultiset<std::pair<ShardId, MonotonicTime>> receiver_start_times;
+  IncomingSnapshots incoming_snapshots;
   BackgroundCounters counters;
   std::atomic<bool> is_under_load = false;  // Appends arrive often enough to notice other I/O.
 };

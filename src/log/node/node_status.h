@@ -1,5 +1,5 @@
-// The status service on a log node's peer port: each LogNodeStatusRequest frame is answered with a
-// LogNodeStatus frame. It is cheap enough to serve as a liveness check.
+// This file defines the status service on a log node's peer port: each LogNodeStatusRequest frame
+// is answered with a LogNodeStatus frame. It is cheap enough to serve as a liveness check.
 #pragma once
 
 #include <cstdint>
@@ -17,13 +17,13 @@ namespace keelkv::log {
 inline constexpr std::string_view kLogNodeStatusService = "log-status";
 
 struct LogNodeStatusRequest {
-  static constexpr std::string_view kSchema = "keelkv.schema.LogNodeStatusRequest";
+  static constexpr bool kHasSchema = true;
   // The log node stores this version, and from then on refuses peers that lack it.
   ClusterVersion required_version = ClusterVersion::k1;
 };
 
 struct LogNodeStatus {
-  static constexpr std::string_view kSchema = "keelkv.schema.LogNodeStatus";
+  static constexpr bool kHasSchema = true;
   std::uint64_t disk_used_bytes = 0;
   std::uint64_t disk_capacity_bytes = 0;
   // Appends are refused. Snapshots still fit, and free the space of the logs that they trim.
@@ -37,7 +37,7 @@ struct LogNodeStatus {
   std::uint64_t stored_bytes = 0;
   std::string release;
   ClusterVersion supported_version = kNewestClusterVersion;
-  ClusterVersion stored_version = ClusterVersion::k1;  // The durable `required_version`.
+  ClusterVersion stored_version = ClusterVersion::k1;  // This is the durable `required_version`.
   std::set<std::string> outdated_peers;                // See io::PeerVersions.
 };
 

@@ -36,9 +36,9 @@ class RateLimiter {
 };
 
 // std::counting_semaphore of libstdc++ 12 can miss a wake-up.
-class RequestSlots {
+class RequestSemaphore {
  public:
-  explicit RequestSlots(std::size_t count) : free_count_(count) {}
+  explicit RequestSemaphore(std::size_t count) : free_count_(count) {}
 
   void acquire() {
     std::unique_lock lock(mutex_);
@@ -63,21 +63,21 @@ struct Pacer {
       : request_bytes(options.request_bytes),
         read_limiter(options.get_bytes_per_second),
         write_limiter(options.get_bytes_per_second),
-        request_slots(options.max_concurrent_requests) {}
+        request_semaphore(options.max_concurrent_requests) {}
 
   template <typename Request>
   auto run_request(RateLimiter& limiter, std::size_t byte_count, Request request) {
     limiter.acquire(byte_count);
-    request_slots.acquire();
+    request_semaphore.acquire();
     auto result = request();
-    request_slots.release();
+    request_semaphore.release();
     return result;
   }
 
   const std::size_t request_bytes;
   RateLimiter read_limiter;
   RateLimiter write_limiter;
-  RequestSlots request_slots;
+  RequestSemaphore request_semaphore;
 };
 
 class PacedFile final : public ForwardingFile {

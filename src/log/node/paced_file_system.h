@@ -8,9 +8,10 @@
 namespace keelkv::log {
 
 struct PacingOptions {
-  // For reads, and separately for writes. Called before each request, on any thread.
+  // The limit applies to reads, and separately to writes. It is read before each request, on any
+  // thread.
   std::function<std::uint64_t()> get_bytes_per_second;
-  std::size_t request_bytes = 0;  // A multiple of kBlockBytes.
+  std::size_t request_bytes = 0;  // This is a multiple of kBlockBytes.
   std::size_t max_concurrent_requests = 1;
 };
 

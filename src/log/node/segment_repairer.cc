@@ -94,7 +94,7 @@ void SegmentRepairer::run() {
     std::this_thread::sleep_for(kRetryInterval);
     for (const auto& [shard, file_id] : damaged_segments_.copy_values()) {
       if (const Status status = repair_segment(shard, file_id)) {
-        damaged_segments_.erase_one({shard, file_id});
+        damaged_segments_.erase({shard, file_id});
       } else {
         log_warning("cannot repair {} yet: {}", get_segment_file_name(shard, file_id),
                     status.error().message);

@@ -24,7 +24,7 @@ class SegmentRepairer {
   Status repair_segment(ShardId shard, std::uint64_t file_id);
 
   NodeResources& resources_;
-  ConcurrentMultiset<std::pair<ShardId, std::uint64_t>> damaged_segments_;
+  ConcurrentSet<std::pair<ShardId, std::uint64_t>> damaged_segments_;
 };
 
 }  // namespace keelkv::log

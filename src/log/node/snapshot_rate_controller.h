@@ -14,9 +14,9 @@ namespace keelkv::log {
 class SnapshotRateController {
  public:
   struct Sample {
-    Duration interval;  // Since the previous sample.
+    Duration interval;  // This is the time since the previous sample.
     std::uint64_t total_appended_bytes = 0;
-    std::size_t snapshot_count = 0;  // Those that are being received.
+    std::size_t snapshot_count = 0;  // These are those that are being received.
     bool is_space_low = false;
   };
 
@@ -42,7 +42,7 @@ class SnapshotRateController {
   }
 
  private:
-  // In bytes per second. An uploader's timeout assumes half of kMinRatePerSnapshot.
+  // Rates are in bytes per second. An uploader's timeout assumes half of kMinRatePerSnapshot.
   static constexpr std::uint64_t kMinRate = 96 * kMiB;
   static constexpr std::uint64_t kMinRatePerSnapshot = 20 * kMiB;
   static constexpr double kAppendRateFactor = 2;

@@ -13,37 +13,32 @@ SnapshotReceiver::SnapshotReceiver(NodeResources& resources, ShardId shard, Snap
       file_system_(origin == SnapshotOrigin::kInstall ? *resources.rebuild_files
                                                       : *resources.snapshot_files),
       file_id_(generate_random_integer() | 1) {
-  resources_.receiving_shards.insert(shard_);
-  resources_.receiver_start_times.insert({shard_, start_time_});
+  resources_.incoming_snapshots.add_snapshot(file_id_, shard_, MonotonicClock::now());
 }
 
 SnapshotReceiver::~SnapshotReceiver() {
   if (!is_adopted_) resources_.catalog.discard_file(get_snapshot_file_name(shard_, file_id_));
-  resources_.receiving_shards.erase_one(shard_);
-  resources_.receiver_start_times.erase_one({shard_, start_time_});
-}
-
-bool SnapshotReceiver::has_newer_receiver() const {
-  return std::ranges::any_of(resources_.receiver_start_times.copy_values(), [this](auto other) {
-    return other.first == shard_ && other.second > start_time_;
-  });
+  resources_.incoming_snapshots.remove_snapshot(file_id_);
 }
 
 Status SnapshotReceiver::add_section(std::uint64_t tag, std::uint64_t checksum,
                                      std::string_view bytes) {
-  // The newer one continues, because the older one may belong to a peer that has vanished.
-  if (has_newer_receiver() && resources_.catalog.is_space_low()) {
-    return make_error(ErrorCode::kNoSpace, "the disk has no room for two new snapshots of shard {}",
-                      shard_);
+  // Only a finished snapshot frees space, so the one that is nearest to its end continues.
+  if (resources_.incoming_snapshots.is_outpaced(file_id_, MonotonicClock::now()) &&
+      resources_.catalog.is_space_low()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the disk has no room for two new snapshots of shard {}", shard_);
   }
   KEELKV_RETURN_IF_ERROR(create_writer());
   KEELKV_RETURN_IF_ERROR(writer_->add_section(tag, checksum, bytes));
+  resources_.incoming_snapshots.record_progress(file_id_, bytes.size(), MonotonicClock::now());
   resources_.counters.snapshot_written_bytes += bytes.size();
   reach_injection_point("snapshot_section_written");
   return {};
 }
 
 Status SnapshotReceiver::store(const SnapshotDescription& description) {
+  resources_.incoming_snapshots.mark_complete(file_id_);
   KEELKV_RETURN_IF_ERROR(create_writer());
   KEELKV_ASSIGN_OR_RETURN(const SnapshotDescriptor descriptor, writer_->finish(description));
   // The peer has verified the snapshot, and an install deletes no entry that was of use.

@@ -8,9 +8,9 @@
 namespace keelkv::log {
 
 enum class SnapshotOrigin {
-  kUpload,   // From a data node.
-  kCopy,     // From a peer, for a log that must contain its position.
-  kInstall,  // From a peer, for a log that cannot catch up without it.
+  kUpload,   // A data node sends the snapshot.
+  kCopy,     // A peer sends it, and the log must contain its position.
+  kInstall,  // A peer sends it to a log that cannot catch up without it.
 };
 
 // Writes an incoming snapshot, verifies it and hands it to its log.
@@ -28,7 +28,6 @@ class SnapshotReceiver {
   Status store(const SnapshotDescription& description);
 
  private:
-  bool has_newer_receiver() const;
   Status create_writer();
   Status verify_file(const SnapshotDescriptor& descriptor);
 
@@ -38,7 +37,6 @@ class SnapshotReceiver {
   FileSystem& file_system_;
   const std::uint64_t file_id_;
   std::optional<SnapshotFileWriter> writer_;
-  const MonotonicTime start_time_ = MonotonicClock::now();
   bool is_adopted_ = false;
 };
 

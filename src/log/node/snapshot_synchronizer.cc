@@ -106,7 +106,7 @@ void SnapshotSynchronizer::synchronize_log(const LogExtent& log, const io::PeerA
   const bool can_trim = log.trim_lsn < log.snapshot.lsn && snapshot.lsn >= log.snapshot.lsn &&
                         peer_log.is_snapshot_intact;
   const bool can_copy =
-      is_improvement(log, snapshot.lsn) && !resources_.receiving_shards.contains(log.shard);
+      is_improvement(log, snapshot.lsn) && !resources_.incoming_snapshots.has_snapshot(log.shard);
   // A peer that missed a forced recovery can hold a snapshot of a discarded history.
   if ((!can_trim && !can_copy) || !resources_.catalog.contains(log.shard, snapshot)) return;
   if (can_trim) std::ignore = resources_.catalog.trim_log(log.shard, snapshot.lsn);
@@ -136,7 +136,7 @@ void SnapshotSynchronizer::start_copy(ShardId shard, const io::PeerAddress& peer
                   status.error().message);
       std::this_thread::sleep_for(std::max(kMinRetryDelay, MonotonicClock::now() - start_time));
     }
-    copying_shards_.erase_one(shard);
+    copying_shards_.erase(shard);
   });
 }
 

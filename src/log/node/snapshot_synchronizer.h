@@ -36,7 +36,7 @@ class SnapshotSynchronizer {
   NodeResources& resources_;
   std::map<io::PeerAddress, std::unique_ptr<BulkClient>> clients_;
   std::uint64_t round_count_ = 0;
-  ConcurrentMultiset<ShardId> copying_shards_;
+  ConcurrentSet<ShardId> copying_shards_;
   io::ThreadPool copy_threads_;
 };
 

@@ -1,6 +1,11 @@
 #include "log/node/thread_disk_executor.h"
 
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
 #include <ctime>
+#include <filesystem>
+#include <fstream>
 
 #include "base/logging.h"
 
@@ -15,6 +20,18 @@ Duration read_file_time() {
   timespec time{};
   clock_gettime(CLOCK_REALTIME_COARSE, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Returns whether the file is on an ext4 file system that has no journal of its own.
+bool is_on_unjournaled_ext4(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0) return false;
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), error);
+  std::string journal_task;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> journal_task;
+  return journal_task == "<none>";
 }
 
 }  // namespace
@@ -32,14 +49,20 @@ ThreadDiskExecutor::ThreadDiskExecutor(io::EventLoop& loop, const Options& optio
   }
 }
 
+// A write that changes the modification time may wait for the file system's own journal. XFS
+// refuses such a write under RWF_NOWAIT, but ext4 would block.
+bool ThreadDiskExecutor::may_write_block(int descriptor) {
+  if (!is_file_system_unjournaled_)
+    is_file_system_unjournaled_ = is_on_unjournaled_ext4(descriptor);
+  if (*is_file_system_unjournaled_) return false;
+  const Duration file_time = read_file_time();
+  return std::exchange(journal_modification_time_, file_time) != file_time;
+}
+
 void ThreadDiskExecutor::submit_journal_write(File& file, std::uint64_t offset,
                                               std::string_view bytes, WriteCallback callback) {
   const std::optional<int> descriptor = file.get_descriptor();
-  // A write that changes the modification time may wait for the file system's own journal. XFS
-  // refuses such a write under RWF_NOWAIT, but ext4 would block.
-  const Duration file_time = read_file_time();
-  const bool changes_file_time = std::exchange(journal_modification_time_, file_time) != file_time;
-  if (!async_writer_ || !descriptor || changes_file_time || !should_use_async_io_()) {
+  if (!async_writer_ || !descriptor || may_write_block(*descriptor) || !should_use_async_io_()) {
     return DiskExecutor::submit_journal_write(file, offset, bytes, std::move(callback));
   }
   async_writer_->submit_write(

@@ -23,15 +23,18 @@ class ThreadDiskExecutor final : public DiskExecutor {
   void submit_journal_write(File& file, std::uint64_t offset, std::string_view bytes,
                             WriteCallback callback) override;
 
-  // Nanoseconds from the submission of each journal write to its completion.
+  // Returns the nanoseconds from the submission of each journal write to its completion.
   const Histogram& get_sync_latency() const { return sync_latency_; }
 
  private:
+  bool may_write_block(int descriptor);
+
   io::EventLoop& loop_;
   Histogram sync_latency_;
   std::unique_ptr<AsyncWriter> async_writer_;
   const std::function<bool()> should_use_async_io_;
   Duration journal_modification_time_{};
+  std::optional<bool> is_file_system_unjournaled_;  // The first journal write sets it.
   std::array<io::ThreadPool, kDiskQueueCount> pools_;
 };
 

@@ -13,15 +13,14 @@ namespace {
 
 constexpr char kCompactStateFormatVersion = 2;
 constexpr char kStateFormatVersion = 3;
-constexpr std::string_view kStateSchema = "keelkv.schema.AcceptorState";
 
 std::string encode_state(const AcceptorState& state) {
-  return kStateFormatVersion + encode_protobuf(state, kStateSchema);
+  return kStateFormatVersion + ProtobufCodec<AcceptorState>::encode(state);
 }
 
 Result<AcceptorState> decode_state(ShardId shard_id, std::string_view bytes) {
   if (bytes.starts_with(kStateFormatVersion)) {
-    return decode_protobuf<AcceptorState>(bytes.substr(1), kStateSchema);
+    return ProtobufCodec<AcceptorState>::decode(bytes.substr(1));
   }
   if (bytes.starts_with(kCompactStateFormatVersion)) return decode<AcceptorState>(bytes.substr(1));
   return make_error(ErrorCode::kUnsupportedVersion,
@@ -202,13 +201,13 @@ bool Acceptor::append(const Append& request, std::string_view entries) {
   bool is_accepted = request.previous.lsn <= matched_lsn_;
   if (is_accepted && !entries.empty()) {
     // An election must succeed on a full disk, or the shard could never snapshot and trim.
-    const bool has_room = storage_.can_append(entries.size()) ||
-                          log_->get_epoch_at(matched_lsn_) < request.epoch ||
-                          (storage_.get_space_level() <= leader_space_level_ &&
-                           storage_.can_append_despite_low_space());
+    const bool has_space = storage_.can_append(entries.size()) ||
+                           log_->get_epoch_at(matched_lsn_) < request.epoch ||
+                           (storage_.get_space_level() <= leader_space_level_ &&
+                            storage_.can_append_despite_low_space());
     // A full disk can neither append up to a snapshot that is ahead, nor trim before it has.
-    if (!has_room) skip_to_snapshot();
-    is_accepted = has_room && store_entries(entries, std::numeric_limits<Lsn>::max());
+    if (!has_space) skip_to_snapshot();
+    is_accepted = has_space && store_entries(entries, std::numeric_limits<Lsn>::max());
   }
   apply_match_progress();
   return is_accepted;

@@ -97,12 +97,12 @@ class Acceptor {
   Lsn leader_commit_lsn_ = 0;
   Lsn matched_lsn_ = 0;
   Lsn catch_up_lsn_ = 0;
-  std::optional<Lsn> acknowledged_lsn_;  // From the Lead of leader_epoch_.
+  std::optional<Lsn> acknowledged_lsn_;  // The Lead message of leader_epoch_ carried this LSN.
 
   LeaseGrant lease_;
   // Every promise from this epoch on went to state_.promised_proposer.
   Epoch term_start_epoch_ = 0;
-  Epoch released_epoch_ = 0;  // By state_.promised_proposer.
+  Epoch released_epoch_ = 0;  // state_.promised_proposer has released this epoch.
   std::string successor_name_;
 };
 

@@ -8,8 +8,9 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReads = 8;
-constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;  // By all concurrent reads together.
-constexpr Duration kReadTimeout = 1s;                   // For each result.
+// This limits all concurrent reads together.
+constexpr std::uint64_t kMaxRequestedBytes = 8 * kMiB;
+constexpr Duration kReadTimeout = 1s;  // The timeout applies to each result.
 // A failover can wait for a member that lacks the last few records, while the peer that it asks
 // first is in the silent site. These timeouts apply to the first rounds over the peers. A later
 // result still counts. See journal/silent-catch-up-peer.md.
@@ -61,7 +62,8 @@ void CatchUp::handle_read_result(ShardId shard_id, const ReadResult& result,
   if (iterator == tasks_.end() || !iterator->second.is_reading) return;
   Task& task = iterator->second;
   Acceptor& acceptor = task.log->get_acceptor();
-  if (result.previous_lsn > acceptor.get_matched_lsn()) return;  // The rest of an abandoned read.
+  // The message is the rest of an abandoned read.
+  if (result.previous_lsn > acceptor.get_matched_lsn()) return;
   const MonotonicTime now = context_.environment.get_time();
   const bool is_needed = result.epoch == acceptor.get_accepted_epoch() && task.log->is_behind();
   const bool is_stored =

@@ -36,8 +36,8 @@ class CatchUp {
     std::size_t peer_index = 0;
     bool is_reading = false;
     bool has_stored_entries = false;
-    bool is_far_behind = false;  // As of the last read, which the current peer has served.
-    MonotonicTime deadline;      // Of the read, or of the delay before the next one.
+    bool is_far_behind = false;  // The last read, which the current peer served, determined this.
+    MonotonicTime deadline;      // The read, or the delay before the next one, ends at this time.
     std::size_t failure_count = 0;
     int lead_count = 0;  // It counts from the start of a read, or from its last result.
   };

@@ -15,8 +15,8 @@
 
 namespace keelkv::log {
 
-// The end of a log prefix: its last record and that record's epoch. Two logs that contain the same
-// position are identical up to it. The greater position is the more recent log.
+// Represents the end of a log prefix: its last record and that record's epoch. Two logs that
+// contain the same position are identical up to it. The greater position is the more recent log.
 struct Position {
   Epoch epoch = 0;
   Lsn lsn = 0;
@@ -25,12 +25,12 @@ struct Position {
 };
 
 struct EntryHeader {
-  std::uint64_t checksum = 0;  // XXH3 of all following bytes of the entry.
-  std::uint32_t size = 0;      // Of the whole entry, including this header.
+  std::uint64_t checksum = 0;  // This is the XXH3 of all following bytes of the entry.
+  std::uint32_t size = 0;      // The size covers the whole entry, including this header.
   std::uint32_t record_count = 0;
   Epoch epoch = 0;
   Lsn first_lsn = 0;
-  UnixMilliseconds timestamp = 0;  // The shard's time when the primary sealed the entry.
+  UnixMilliseconds timestamp = 0;  // This is the shard's time when the primary sealed the entry.
 };
 
 inline constexpr std::size_t kEntryHeaderBytes = sizeof(EntryHeader);
@@ -42,10 +42,10 @@ inline constexpr std::size_t kMaxRecordBytes = 132 * kMiB;
 inline constexpr std::size_t kTargetEntryBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxEntryBytes = kTargetEntryBytes + kMaxVarintBytes + kMaxRecordBytes;
 
-// An encoded entry in memory that the caller owns.
+// Represents an encoded entry in memory that the caller owns.
 struct EntryView {
   EntryHeader header;
-  std::string_view bytes;  // Header and payload.
+  std::string_view bytes;  // This is the header and payload.
 
   Lsn get_last_lsn() const { return header.first_lsn + header.record_count - 1; }
   Position get_end() const { return {header.epoch, get_last_lsn()}; }

@@ -1,5 +1,6 @@
-// The boundary between the protocol's state machines and the outside. PeerEnvironment implements it
-// with sockets and real clocks, and the simulator with a seeded model of both.
+// This file defines the boundary between the protocol's state machines and the outside.
+// PeerEnvironment implements it with sockets and real clocks, and the simulator with a seeded model
+// of both.
 #pragma once
 
 #include <cstdint>
@@ -10,10 +11,10 @@
 
 namespace keelkv::log {
 
-// Never 0, and never reused within one Environment.
+// An ID is never 0, and is never reused within one Environment.
 using ConnectionId = std::uint64_t;
 
-// No method calls back into the Endpoint before it returns.
+// No method calls back into the ProtocolHandler before it returns.
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -32,22 +33,23 @@ class Environment {
   virtual void send(ConnectionId connection, std::string_view head, std::string_view payload) = 0;
   virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
 
-  // Calls Endpoint::poll() at the end of this event loop iteration.
+  // Calls ProtocolHandler::poll() at the end of this event loop iteration.
   virtual void request_poll() = 0;
 };
 
-// A state machine that an Environment drives on one thread.
-class Endpoint {
+// Represents a state machine that an Environment drives on one thread.
+class ProtocolHandler {
  public:
-  virtual ~Endpoint() = default;
+  virtual ~ProtocolHandler() = default;
 
   // An outgoing connection was established, for the first time or again.
   virtual void handle_connected(ConnectionId connection) = 0;
   virtual void handle_disconnected(ConnectionId connection) = 0;
   virtual void handle_message(ConnectionId connection, std::string_view bytes) = 0;
 
-  // Runs expired timers and sends accumulated output. Called at the end of each iteration in which
-  // one of the methods above or request_poll() was called, and at the time that it last returned.
+  // Runs expired timers and sends accumulated output. It is called at the end of each iteration in
+  // which one of the methods above or request_poll() was called, and at the time that it last
+  // returned.
   virtual MonotonicTime poll() = 0;
 };
 

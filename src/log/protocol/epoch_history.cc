@@ -22,7 +22,10 @@ Lsn EpochHistory::find_common_lsn(const EpochHistory& other, Lsn other_end_lsn) 
   Lsn last_lsn = other_end_lsn;
   for (const EpochStart& start : std::views::reverse(other.starts)) {
     const auto shared = std::ranges::find(starts, start.epoch, &EpochStart::epoch);
-    if (shared != starts.end()) {
+    // After a machine was reverted, two leaders can have used one epoch. Only the oldest entry of a
+    // history may begin later than its epoch did.
+    if (shared != starts.end() && (shared->first_lsn == start.first_lsn ||
+                                   shared == starts.begin() || &start == &other.starts.front())) {
       return shared + 1 == starts.end() ? last_lsn : std::min(last_lsn, shared[1].first_lsn - 1);
     }
     last_lsn = start.first_lsn - 1;

@@ -1,5 +1,6 @@
-// The epochs of a log. Two logs agree up to the last position that both histories contain, so
-// comparing the histories shows where they diverge even after the entries have been trimmed.
+// This file defines the epochs of a log. Two logs agree up to the last position that both histories
+// contain, so comparing the histories shows where they diverge even after the entries have been
+// trimmed.
 #pragma once
 
 #include <vector>
@@ -19,8 +20,8 @@ struct EpochStart {
 };
 
 struct EpochHistory {
-  // In ascending order. The first epoch may have started before its `first_lsn`, and the last one
-  // counts as unbounded.
+  // The epochs are in ascending order. The first epoch may have started before its `first_lsn`, and
+  // the last one counts as unbounded.
   std::vector<EpochStart> starts;
 
   // Both return false for a position of an epoch that precedes the history.

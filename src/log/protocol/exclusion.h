@@ -9,10 +9,10 @@
 
 namespace keelkv::log {
 
-// A shard copy in a member's site, on another machine than the member.
+// Represents a shard copy in a member's site, on another machine than the member.
 struct TieBreaker {
   std::string node_name;
-  ProposerId proposer = 0;  // 0 if the member has no tie-breaker.
+  ProposerId proposer = 0;  // It is 0 if the member has no tie-breaker.
 
   bool operator==(const TieBreaker&) const = default;
 };
@@ -27,7 +27,7 @@ struct RemainingMember {
 struct Exclusion {
   using Members = std::array<RemainingMember, kMemberCount>;
 
-  // By member index. The element of the excluded member is empty.
+  // The array is indexed by member. The element of the excluded member is empty.
   Members members = Members();
 
   bool excludes(std::size_t index) const { return members[index].node_name.empty(); }

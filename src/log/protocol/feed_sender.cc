@@ -1,12 +1,14 @@
 #include "log/protocol/feed_sender.h"
 
+#include "base/check.h"
 #include "base/injection.h"
 
 namespace keelkv::log {
 namespace {
 
-// A follower applies one message without interruption, while its worker runs other shards too.
-constexpr std::size_t kMaxPayloadBytes = 64 * kKiB;
+// A follower applies one message without interruption, while its worker runs other shards too. This
+// many bytes of deletions take about 250 microseconds.
+constexpr std::size_t kMaxPayloadBytes = 8 * kKiB;
 constexpr std::size_t kMaxDiskReadBytes = 512 * kKiB;
 // Acknowledgements for the worker's primaries wait behind this much feed data.
 constexpr std::size_t kMaxQueuedBytes = 2 * kMiB;
@@ -98,6 +100,9 @@ void FeedSender::send_payload(std::string_view entries) {
     while (size < entries.size() && size < kMaxPayloadBytes) {
       const std::optional<EntryView> entry = parse_entry(entries.substr(size));
       if (!entry) return end_feed(FeedState::kUnreadable);
+      KEELKV_CHECK(entry->header.first_lsn <= acceptor_.get_commit_lsn(),
+                   "shard {} would feed lsn {} with commit lsn {}", shard_id_,
+                   entry->header.first_lsn, acceptor_.get_commit_lsn());
       position_ = entry->get_end();
       size += entry->bytes.size();
     }

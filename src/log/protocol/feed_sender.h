@@ -8,7 +8,7 @@
 
 namespace keelkv::log {
 
-// Owned by a shared_ptr, so that a disk read notices when its feed has ended.
+// It is owned by a shared_ptr, so that a disk read notices when its feed has ended.
 class FeedSender : public std::enable_shared_from_this<FeedSender> {
  public:
   FeedSender(ServiceContext& context, const Acceptor& acceptor, ShardId shard_id,
@@ -35,7 +35,7 @@ class FeedSender : public std::enable_shared_from_this<FeedSender> {
   const ConnectionId connection_;
   const std::uint64_t feed_id_;
   const std::uint64_t deletion_count_;
-  Position position_;  // Of the last entry that the follower has or was sent.
+  Position position_;  // This identifies the last entry that the follower has or was sent.
   std::uint64_t byte_limit_;
   std::uint64_t sent_bytes_ = 0;
   bool is_verified_ = false;

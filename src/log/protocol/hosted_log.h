@@ -1,4 +1,5 @@
-// One log on a log node: its acceptor, and the connections of its leader and its watchers.
+// This file defines one log on a log node: its acceptor, and the connections of its leader and its
+// watchers.
 #pragma once
 
 #include <deque>
@@ -12,8 +13,8 @@
 
 namespace keelkv::log {
 
-// Owned by a shared_ptr. Handlers only record what is due; the service then calls the send_ methods
-// once per iteration, so that one acknowledgement covers all appends of a sync.
+// It is owned by a shared_ptr. Handlers only record what is due; the service then calls the send_
+// methods once per iteration, so that one acknowledgement covers all appends of a sync.
 class HostedLog : public std::enable_shared_from_this<HostedLog> {
  public:
   HostedLog(ServiceContext& context, ShardId shard_id);

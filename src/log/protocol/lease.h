@@ -1,4 +1,4 @@
-// What the holder of a lease, its grantors and a candidate tell each other about it.
+// Describes what the holder of a lease, its grantors and a candidate tell each other about it.
 // docs/contributors/log-protocol.md has the rules, and spec/leases.pml checks them.
 #pragma once
 
@@ -29,7 +29,8 @@ struct ConfirmerId {
   bool operator==(const ConfirmerId&) const = default;
 };
 
-// A reading of a log node's elapsed-time clock. Readings with the same run_id are comparable.
+// Represents a reading of a log node's elapsed-time clock. Readings with the same run_id are
+// comparable.
 struct ConfirmerReading {
   ConfirmerId id;
   MonotonicTime time;
@@ -38,7 +39,7 @@ struct ConfirmerReading {
 // The holder's undertaking to rely on a grant only together with answers under `reading.id`.
 struct ConfirmerBinding {
   std::uint64_t version = 0;  // Rises whenever the holder changes its confirmer or `duration`.
-  ConfirmerReading reading;   // The last one that it received before it sent the renewal.
+  ConfirmerReading reading;   // This is the last one that it received before it sent the renewal.
   // The holder relies on no longer lease than this, so a grantor may shorten its own to it.
   Duration duration = Duration::max();
 };
@@ -46,18 +47,18 @@ struct ConfirmerBinding {
 // Identifies one extension of a lease among those of all log nodes and their runs.
 using RenewalId = std::uint64_t;
 
-// By the grantor's own clock.
+// The grantor's own clock determines the phase.
 enum class LeasePhase : std::uint8_t { kReleased, kCurrent, kOverdue, kExpired };
 
-// One member's lease for the proposer that it has promised.
+// Represents one member's lease for the proposer that it has promised.
 struct LeaseStatus {
   LeasePhase phase = LeasePhase::kReleased;
-  RenewalId renewal_id = 0;  // The last one. 0 unless the lease is overdue or expired.
+  RenewalId renewal_id = 0;  // This is the last one. 0 unless the lease is overdue or expired.
   Duration duration{};
-  MachineId machine_id = 0;  // Of the grantor.
-  ConfirmerId confirmer_id;  // Of the holder's newest binding.
+  MachineId machine_id = 0;  // This is the grantor's machine.
+  ConfirmerId confirmer_id;  // The holder's newest binding names this confirmer.
   bool is_revoked = false;   // The grantor is that confirmer, and the connection has closed.
-  // Like renewal_id, in any phase. It is 0 in a status that nobody has asked for.
+  // Works like renewal_id, in any phase. It is 0 in a status that nobody has asked for.
   RenewalId last_renewal_id = 0;
 
   bool is_unexpired() const {
@@ -66,7 +67,7 @@ struct LeaseStatus {
   bool operator==(const LeaseStatus&) const = default;
 };
 
-// What a candidate knows about leases from other machines than their grantors.
+// Holds what a candidate knows about leases from other machines than their grantors.
 struct LeaseEvidence {
   // A second machine has timed get_observed_duration() since each of these was reported.
   std::vector<RenewalId> lapsed_renewal_ids;

@@ -6,15 +6,15 @@
 
 namespace keelkv::log {
 
-// What the leases of all logs of one log node share.
+// Holds what the leases of all logs of one log node share.
 struct LeaseGrantor {
   Duration lease_duration{};  // A holder may request a shorter one.
   MachineId machine_id = 0;
   RenewalId last_renewal_id = 0;  // Starts at a random value in each run.
 };
 
-// The lease that a member has granted for one log. None of this is stored: after a restart the
-// member grants a whole new lease, which is bound to no confirmer.
+// Represents the lease that a member has granted for one log. None of this is stored: after a
+// restart the member grants a whole new lease, which is bound to no confirmer.
 class LeaseGrant {
  public:
   // `grantor` must outlive the grant.
@@ -38,7 +38,7 @@ class LeaseGrant {
 
  private:
   LeaseGrantor& grantor_;
-  MonotonicTime expiry_ = MonotonicTime::min();  // min() while the lease is released.
+  MonotonicTime expiry_ = MonotonicTime::min();  // This is min() while the lease is released.
   RenewalId renewal_id_ = 0;
   Duration duration_ = grantor_.lease_duration;  // The last renewal had this duration.
   Duration requested_duration_ = Duration::max();

@@ -34,11 +34,13 @@ class LogServiceImplementation final : public LogService {
   void handle_disconnected(ConnectionId connection) override {
     catch_up_.handle_disconnected(connection);
     context_.acknowledgement_reporter.remove_connection(connection);
-    for (auto& [shard_id, slot] : slots_) {
-      slot.log->remove_watcher(connection);
-      const bool is_revoked = slot.log->get_acceptor().revoke_lease(get_confirmer_id(connection));
+    for (auto& [shard_id, registration] : registrations_) {
+      registration.log->remove_watcher(connection);
+      const bool is_revoked =
+          registration.log->get_acceptor().revoke_lease(get_confirmer_id(connection));
       context_.counters.revoked_lease_count += is_revoked ? 1 : 0;
-      if (is_revoked || slot.log->is_status_due() || slot.log->is_unused()) activate_slot(slot);
+      if (is_revoked || registration.log->is_status_due() || registration.log->is_unused())
+        activate_registration(registration);
     }
   }
 
@@ -74,8 +76,8 @@ class LogServiceImplementation final : public LogService {
     const bool is_feed_due = now >= next_feed_time_;
     bool has_fed = false;
     bool has_unsent_commits = false;
-    std::erase_if(active_slots_, [&](Slot* slot) {
-      HostedLog& log = *slot->log;
+    std::erase_if(active_registrations_, [&](Registration* registration) {
+      HostedLog& log = *registration->log;
       log.send_synced_replies();
       log.send_status_if_changed(now);
       lease_check_time_ = std::min(lease_check_time_, log.get_lease_check_time());
@@ -85,8 +87,8 @@ class LogServiceImplementation final : public LogService {
       }
       has_unsent_commits |= log.has_unsent_commits();
       if (log.is_waiting_for_sync() || log.has_unsent_commits()) return false;
-      slot->is_active = false;
-      if (log.is_unused()) slots_.erase(log.get_shard_id());
+      registration->is_active = false;
+      if (log.is_unused()) registrations_.erase(log.get_shard_id());
       return true;
     });
     context_.acknowledgement_reporter.send_reports(context_.sender);
@@ -102,7 +104,7 @@ class LogServiceImplementation final : public LogService {
 
   std::optional<ReadRequest> make_catch_up_request(ShardId shard_id) const override {
     if (!has_log(shard_id)) return std::nullopt;
-    const HostedLog& log = *slots_.at(shard_id).log;
+    const HostedLog& log = *registrations_.at(shard_id).log;
     const ReadRequest request = log.make_catch_up_request();
     if (!log.is_behind() || request.previous != log.get_acceptor().get_log()->get_end()) return {};
     return request;
@@ -110,7 +112,7 @@ class LogServiceImplementation final : public LogService {
 
   std::optional<Lsn> admit_catch_up_read(ShardId shard_id, const ReadRequest& request) override {
     if (!has_log(shard_id) || !request.is_catch_up) return std::nullopt;
-    return slots_.at(shard_id).log->admit_read(request);
+    return registrations_.at(shard_id).log->admit_read(request);
   }
 
   void handle_segment_appended(ShardId shard_id, std::uint64_t size_bytes) override {
@@ -127,9 +129,9 @@ class LogServiceImplementation final : public LogService {
   }
 
   bool has_log(ShardId shard_id) const override {
-    const auto slot = slots_.find(shard_id);
-    if (slot == slots_.end()) return false;
-    const Acceptor& acceptor = slot->second.log->get_acceptor();
+    const auto registration = registrations_.find(shard_id);
+    if (registration == registrations_.end()) return false;
+    const Acceptor& acceptor = registration->second.log->get_acceptor();
     return acceptor.get_log() != nullptr && !acceptor.get_state().is_tombstone();
   }
 
@@ -140,40 +142,45 @@ class LogServiceImplementation final : public LogService {
   }
 
   std::optional<LogStatus> get_status(ShardId shard_id) const override {
-    const auto slot = slots_.find(shard_id);
-    if (slot == slots_.end() || slot->second.log->get_acceptor().get_log() == nullptr) return {};
-    return slot->second.log->get_acceptor().get_status(context_.environment.get_time());
+    const auto registration = registrations_.find(shard_id);
+    if (registration == registrations_.end() ||
+        registration->second.log->get_acceptor().get_log() == nullptr)
+      return {};
+    return registration->second.log->get_acceptor().get_status(context_.environment.get_time());
   }
 
   bool is_voting(ShardId shard_id) const override {
-    const auto slot = slots_.find(shard_id);
-    return slot != slots_.end() && slot->second.log->get_acceptor().is_voting();
+    const auto registration = registrations_.find(shard_id);
+    return registration != registrations_.end() &&
+           registration->second.log->get_acceptor().is_voting();
   }
 
   std::size_t count_missing_logs() const override {
-    return std::ranges::count_if(slots_,
-                                 [](const auto& slot) { return slot.second.log->is_missing(); });
+    return std::ranges::count_if(registrations_, [](const auto& registration) {
+      return registration.second.log->is_missing();
+    });
   }
 
   bool has_reader_before(ShardId shard_id, Lsn lsn) const override {
-    const auto slot = slots_.find(shard_id);
-    return slot != slots_.end() && slot->second.log->has_reader_before(lsn);
+    const auto registration = registrations_.find(shard_id);
+    return registration != registrations_.end() && registration->second.log->has_reader_before(lsn);
   }
 
   const LogServiceCounters& get_counters() const override { return context_.counters; }
 
  private:
-  struct Slot {
+  struct Registration {
     std::shared_ptr<HostedLog> log;
     bool is_active = false;
   };
 
-  // Returns the log's slot, and has poll() visit it. An absent log has one while it is watched.
-  Slot& activate_log(ShardId shard_id) {
-    Slot& slot = slots_[shard_id];
-    if (!slot.log) slot.log = std::make_shared<HostedLog>(context_, shard_id);
-    activate_slot(slot);
-    return slot;
+  // Returns the log's registration, and has poll() visit it. An absent log has one while it is
+  // watched.
+  Registration& activate_log(ShardId shard_id) {
+    Registration& registration = registrations_[shard_id];
+    if (!registration.log) registration.log = std::make_shared<HostedLog>(context_, shard_id);
+    activate_registration(registration);
+    return registration;
   }
 
   void check_sync_mark(const SyncMark& mark) {
@@ -197,8 +204,9 @@ class LogServiceImplementation final : public LogService {
     storage.replace_incarnation(mark.nonce);
   }
 
-  void activate_slot(Slot& slot) {
-    if (!std::exchange(slot.is_active, true)) active_slots_.push_back(&slot);
+  void activate_registration(Registration& registration) {
+    if (!std::exchange(registration.is_active, true))
+      active_registrations_.push_back(&registration);
   }
 
   ConfirmerId get_confirmer_id(ConnectionId connection) const {
@@ -224,13 +232,13 @@ class LogServiceImplementation final : public LogService {
                        .reading = {get_confirmer_id(connection), now}};
     context_.counters.quorum_round_count += request.round == 0 ? 0 : 1;
     for (const LeaseClaim& claim : request.claims) {
-      const auto slot = slots_.find(claim.shard_id);
-      if (slot == slots_.end()) continue;
-      HostedLog& log = *slot->second.log;
+      const auto registration = registrations_.find(claim.shard_id);
+      if (registration == registrations_.end()) continue;
+      HostedLog& log = *registration->second.log;
       const std::optional<LeaseClaim> grant = log.get_acceptor().renew_lease(claim, now);
       if (!grant) continue;
       result.claims.push_back(*grant);
-      if (log.has_lease_changed(now)) activate_slot(slot->second);
+      if (log.has_lease_changed(now)) activate_registration(registration->second);
     }
     context_.sender.send(connection, 0, std::move(result));
   }
@@ -238,18 +246,18 @@ class LogServiceImplementation final : public LogService {
   void report_space_level() {
     const SpaceLevel level = context_.storage.get_space_level();
     if (std::exchange(reported_space_level_, level) == level) return;
-    for (auto& [shard_id, slot] : slots_) {
-      slot.log->schedule_status();
-      activate_slot(slot);
+    for (auto& [shard_id, registration] : registrations_) {
+      registration.log->schedule_status();
+      activate_registration(registration);
     }
   }
 
   void find_changed_leases(MonotonicTime now) {
     lease_check_time_ = MonotonicTime::max();
-    for (auto& [shard_id, slot] : slots_) {
-      const MonotonicTime check_time = slot.log->get_lease_check_time();
+    for (auto& [shard_id, registration] : registrations_) {
+      const MonotonicTime check_time = registration.log->get_lease_check_time();
       if (check_time <= now) {
-        activate_slot(slot);
+        activate_registration(registration);
       } else {
         lease_check_time_ = std::min(lease_check_time_, check_time);
       }
@@ -257,8 +265,8 @@ class LogServiceImplementation final : public LogService {
   }
 
   ServiceContext context_;
-  std::map<ShardId, Slot> slots_;
-  std::vector<Slot*> active_slots_;
+  std::map<ShardId, Registration> registrations_;
+  std::vector<Registration*> active_registrations_;
   CatchUp catch_up_;
   MonotonicTime lease_check_time_ = MonotonicTime::max();
   MonotonicTime next_feed_time_;

@@ -18,16 +18,16 @@ inline constexpr std::size_t kMaxConcurrentSegmentCopies = 2;
 struct LogServiceOptions {
   std::string node_name;
   MachineId machine_id = 0;
-  std::uint64_t run_id = 0;  // Random, different in each run of the node, and never 0.
+  std::uint64_t run_id = 0;  // It is random, different in each run of the node, and never 0.
   Duration lease_duration = 300ms;
   // Followers receive new commits at most this often, for all logs at once.
   Duration feed_interval = 2ms;
   // Limits what this node reads from its peers to catch up, over all logs.
   std::uint64_t max_catch_up_bytes_per_second = 800 * kMiB;
-  // Called repeatedly while a log cannot catch up because `peer` has trimmed the entries. The log
-  // resumes by itself once StoredLog::get_snapshot_position() is ahead of it.
+  // It is called repeatedly while a log cannot catch up because `peer` has trimmed the entries. The
+  // log resumes by itself once StoredLog::get_snapshot_position() is ahead of it.
   std::function<void(ShardId shard_id, const NodeAddress& peer)> request_snapshot;
-  // Called for a log that is about min_segment_copy_bytes or more behind. The log then reads
+  // It is called for a log that is about min_segment_copy_bytes or more behind. The log then reads
   // nothing itself until LogService::finish_segment_copy(), which must not be called from inside
   // this.
   std::function<void(ShardId shard_id, const NodeAddress& peer)> start_segment_copy;
@@ -50,7 +50,7 @@ struct LogServiceCounters {
 
 // poll() notices that the storage's synced sequence has advanced, so it must also run after a sync
 // completes. It can mutate the storage, so the storage is flushed after it.
-class LogService : public Endpoint {
+class LogService : public ProtocolHandler {
  public:
   // Fails if a stored state is unreadable. `storage` and `environment` must outlive the result.
   static Result<std::unique_ptr<LogService>> create(LogServiceOptions options, LogStorage& storage,
@@ -75,7 +75,7 @@ class LogService : public Endpoint {
 
   // Returns nothing if the log does not exist on this node.
   virtual std::optional<LogStatus> get_status(ShardId shard_id) const = 0;
-  // False while this node's copy of the log is recovering or absent.
+  // Returns false while this node's copy of the log is recovering or absent.
   virtual bool is_voting(ShardId shard_id) const = 0;
   // Returns the number of absent logs of which a shard copy considers this node a member.
   virtual std::size_t count_missing_logs() const = 0;

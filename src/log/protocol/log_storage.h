@@ -1,5 +1,4 @@
-// What the log protocol needs from a log node's disk. All calls are made on one thread.
-//
+// Describes what the log protocol needs from a log node's disk. All calls are made on one thread.
 // A mutation changes memory at once, never blocks or fails, and raises the write sequence. It is
 // durable once the synced sequence has reached that value. A crash keeps a prefix of all mutations.
 // The exception is that a log's last appends may get their sequence numbers later: see
@@ -22,21 +21,23 @@
 
 namespace keelkv::log {
 
-// One shard's log: the entries in (get_start().lsn, get_end().lsn], and the acceptor's state. All
-// LSN arguments except that of get_epoch_at are at entry boundaries.
+// Represents one shard's log: the entries in (get_start().lsn, get_end().lsn], and the acceptor's
+// state. All LSN arguments except that of get_epoch_at are at entry boundaries.
 class StoredLog {
  public:
   using ReadCallback = std::function<void(Result<std::string> entries)>;
 
   virtual ~StoredLog() = default;
 
-  // The position before the first stored entry. Trimming raises it, at most to the commit hint.
+  // Returns the position before the first stored entry. Trimming raises it, at most to the commit
+  // hint.
   virtual Position get_start() const = 0;
-  // The position of the last record, or get_start() if no entry is stored.
+  // Returns the position of the last record, or get_start() if no entry is stored.
   virtual Position get_end() const = 0;
   // Precondition: get_start().lsn <= `lsn` <= get_end().lsn.
   virtual Epoch get_epoch_at(Lsn lsn) const = 0;
-  // Of the newest verified snapshot on this node, or {0, 0}. It can be ahead of get_end().
+  // Returns the position of the newest verified snapshot on this node, or {0, 0}. It can be ahead
+  // of get_end().
   virtual Position get_snapshot_position() const = 0;
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual std::string_view get_state() const = 0;
@@ -60,7 +61,7 @@ class StoredLog {
   virtual void truncate_after(Lsn lsn) = 0;
   // Discards all entries, and continues the log at `start`, the position of a stored snapshot.
   virtual void reset(Position start) = 0;
-  // Records that entries up to `lsn` are committed. Persisted with the next append or tick.
+  // Records that entries up to `lsn` are committed. It is persisted with the next append or tick.
   virtual void set_commit_hint(Lsn lsn) = 0;
 
   // Both return consecutive encoded entries from `first_lsn`, none beyond `last_lsn`: at least one
@@ -77,9 +78,9 @@ class LogStorage {
  public:
   virtual ~LogStorage() = default;
 
-  // The same as before the restart if the disk is proven current, and new otherwise.
+  // The result is the same as before the restart if the disk is proven current, and new otherwise.
   virtual Incarnation get_incarnation() const = 0;
-  // True if the disk is known to have lost synced data. Persists until clear_damaged().
+  // Returns true if the disk is known to have lost synced data. Persists until clear_damaged().
   virtual bool is_damaged() const = 0;
   virtual void clear_damaged() = 0;
   // Continues as a new incarnation, because the current one has lost synced data. A reverted
@@ -93,13 +94,13 @@ class LogStorage {
   virtual StoredLog& create_log(ShardId shard_id, std::string_view state) = 0;
   // Deletes the log's entries, state and snapshots.
   virtual void delete_log(ShardId shard_id) = 0;
-  // Like delete_log, but keeps all data after `common_lsn` until an operator discards it.
+  // Works like delete_log, but keeps all data after `common_lsn` until an operator discards it.
   virtual void quarantine_log(ShardId shard_id, Lsn common_lsn) = 0;
 
-  // False while the journal is full or the space is critical. Advisory: an election ignores it for
-  // the previous primary's uncommitted entries and the epoch record.
+  // Returns false while the journal is full or the space is critical. It is advisory: an election
+  // ignores it for the previous primary's uncommitted entries and the epoch record.
   virtual bool can_append(std::size_t byte_count) const = 0;
-  // False only while the journal is full.
+  // Returns false only while the journal is full.
   virtual bool can_append_despite_low_space() const = 0;
   virtual SpaceLevel get_space_level() const = 0;
 

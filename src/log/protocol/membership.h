@@ -1,5 +1,5 @@
-// Which log nodes store a log. docs/contributors/log-protocol.md explains incarnations and
-// generations.
+// Describes which log nodes store a log. docs/contributors/log-protocol.md explains incarnations
+// and generations.
 #pragma once
 
 #include <array>
@@ -16,22 +16,23 @@ namespace keelkv::log {
 inline constexpr std::size_t kMemberCount = 3;
 inline constexpr std::size_t kQuorumSize = 2;
 
-// Identifies a log node for as long as it can prove that its disk is current. Random, and never 0.
+// Identifies a log node for as long as it can prove that its disk is current. It is random, and
+// never 0.
 using Incarnation = std::uint64_t;
 
-// Identifies one LogSession. Random, and never 0.
+// Identifies one LogSession. It is random, and never 0.
 using ProposerId = std::uint64_t;
 
 struct NodeAddress {
   std::string name;
   std::string site;
   std::string host;
-  std::uint16_t port = 0;  // The peer port.
+  std::uint16_t port = 0;  // This is the peer port.
 
   auto operator<=>(const NodeAddress&) const = default;
 };
 
-// The voting member that a move replaces.
+// Represents the voting member that a move replaces.
 struct Predecessor {
   NodeAddress node;
   Incarnation incarnation = 0;
@@ -44,11 +45,14 @@ struct Member {
   static constexpr std::size_t kReleasedFieldCount = 5;
   NodeAddress node;
   Incarnation incarnation = 0;
-  // Epoch of the election that installed `incarnation`. 0 for a member named at creation.
+  // This is the epoch of the election that installed `incarnation`. 0 for a member named at
+  // creation.
   Epoch generation = 0;
-  // Epoch of the election in which `node` took over from another node of its site, or was forced.
+  // This is the epoch of the election in which `node` took over from another node of its site, or
+  // was forced.
   Epoch move_epoch = 0;
-  // Epoch of the last forced recovery that the member missed. It discards all older data.
+  // This is the epoch of the last forced recovery that the member missed. It discards all older
+  // data.
   Epoch discard_epoch = 0;
   // It votes in elections instead of this incarnation, until that has voted.
   std::optional<Predecessor> predecessor;

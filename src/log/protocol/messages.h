@@ -1,6 +1,6 @@
-// The messages of the log protocol. Those with a kSchema are encoded as messages.proto defines, and
-// the frequent ones compactly, by base/codec.h. Append, FeedData and ReadResult are followed by a
-// payload of encoded entries. docs/contributors/log-protocol.md describes the exchanges.
+// The messages of the log protocol. Those with kHasSchema are encoded as messages.proto defines,
+// and the frequent ones compactly, by base/codec.h. Append, FeedData and ReadResult are followed by
+// a payload of encoded entries. docs/contributors/log-protocol.md describes the exchanges.
 #pragma once
 
 #include <cstdint>
@@ -22,29 +22,30 @@
 
 namespace keelkv::log {
 
-// The service name in the peer handshake.
+// This is the service name in the peer handshake.
 inline constexpr std::string_view kLogServiceName = "log";
 
-// What an acceptor persists about a log, besides its entries.
+// Holds what an acceptor persists about a log, besides its entries.
 struct AcceptorState {
   static constexpr std::size_t kReleasedFieldCount = 7;
   Epoch promised_epoch = 0;
   ProposerId promised_proposer = 0;
   Membership membership = Membership();  // g++ 12 crashes in Boost.PFR without this initializer.
-  // Under which incarnation and generation this node last caught up. It votes while both match.
+  // This node last caught up under this incarnation and generation. It votes while both match.
   Incarnation voting_incarnation = 0;
   Epoch voting_generation = 0;
-  Epoch followed_epoch = 0;  // Of the last leader that this node has accepted.
+  Epoch followed_epoch = 0;  // This is the epoch of the last leader that this node has accepted.
   bool is_damaged = false;   // It has lost data, or never had it, and has not caught up since.
 
   // A former member keeps an empty log with the epoch and the members that replaced it. If it
   // forgot them, it could form a quorum of an old membership with another former member.
   bool is_tombstone() const { return promised_epoch > 0 && promised_proposer == 0; }
-  // The latest position beyond its own log that a leader or a copy has reported as committed.
+  // This is the latest position beyond its own log that a leader or a copy has reported as
+  // committed.
   Position reported_commit;
-  std::optional<Exclusion> exclusion;  // Of the leader of followed_epoch.
-  // The last epoch with that exclusion whose epoch record is known to have committed. It is 0 once
-  // the node has promised an epoch with any other exclusion, or with none.
+  std::optional<Exclusion> exclusion;  // The leader of followed_epoch has this exclusion.
+  // This is the last epoch with that exclusion whose epoch record is known to have committed. It is
+  // 0 once the node has promised an epoch with any other exclusion, or with none.
   Epoch exclusion_commit_epoch = 0;
 
   bool operator==(const AcceptorState&) const = default;
@@ -56,7 +57,7 @@ bool can_vote_for(const AcceptorState& state, Incarnation incarnation, const Mem
 
 // One log as one log node sees it.
 struct LogStatus {
-  static constexpr std::string_view kSchema = "keelkv.schema.LogStatus";
+  static constexpr bool kHasSchema = true;
   Incarnation incarnation = 0;
   std::uint64_t sequence = 0;  // Orders the statuses of one incarnation.
   bool exists = false;
@@ -67,49 +68,50 @@ struct LogStatus {
   Lsn commit_lsn = 0;
   std::uint64_t size_bytes = 0;
   LeaseStatus lease;  // Until it ends, the node promises no proposer but state.promised_proposer.
-  Epoch leader_epoch = 0;  // Of the last elected leader that it heard from since it started.
+  // This is the last elected leader that the node has heard from since it started.
+  Epoch leader_epoch = 0;
   std::string leader_name;
-  std::string successor_name;  // Named by the leader when it released its lease.
-  Position latest_commit;      // The latest committed position that it has stored or heard of.
+  std::string successor_name;  // The leader named this node when it released its lease.
+  Position latest_commit;  // This is the latest committed position that it has stored or heard of.
   std::uint64_t synced_sequence = 0;
-  TieBreaker tie_breaker;  // One of the watchers that have offered to be one.
+  TieBreaker tie_breaker;  // This is one of the watchers that have offered to be one.
   SpaceLevel space_level = SpaceLevel::kAvailable;
-  Epoch watcher_epoch = 0;  // The highest Watch::leader_epoch among its watchers.
+  Epoch watcher_epoch = 0;  // This is the highest Watch::leader_epoch among its watchers.
 };
 
 // Asks for the status once.
 struct StatusRequest {
-  static constexpr std::string_view kSchema = "keelkv.schema.StatusRequest";
+  static constexpr bool kHasSchema = true;
   std::uint64_t request_id = 0;
 };
 
 struct StatusResult {
-  static constexpr std::string_view kSchema = "keelkv.schema.StatusResult";
+  static constexpr bool kHasSchema = true;
   std::uint64_t request_id = 0;
   LogStatus status;
-  MonotonicTime node_time = {};  // The log node's elapsed-time clock when it answered.
+  MonotonicTime node_time = {};  // This is the log node's elapsed-time clock when it answered.
 };
 
-// The last journal record that a log node has reported as synced.
+// Represents the last journal record that a log node has reported as synced.
 struct SyncMark {
   Incarnation incarnation = 0;
   std::uint64_t synced_sequence = 0;
-  std::uint64_t nonce = 0;  // Random. It seeds the next incarnation of a reverted node.
+  std::uint64_t nonce = 0;  // It is random. It seeds the next incarnation of a reverted node.
 };
 
-// Asks for a LogStatus now and after every important change. Repeated periodically.
+// Asks for a LogStatus now and after every important change. It is repeated periodically.
 struct Watch {
-  static constexpr std::string_view kSchema = "keelkv.schema.Watch";
+  static constexpr bool kHasSchema = true;
   // Identifies a feed of the committed entries after `position`. 0 ends the feed.
   std::uint64_t feed_id = 0;
   Position position;
   // The node stops sending once the feed's payloads add up to this.
   std::uint64_t byte_limit = 0;
-  Position commit;  // The last position that the copy has applied.
+  Position commit;  // This is the last position that the copy has applied.
   // A node that is behind this mark has been reverted together with its restart proof.
   SyncMark sync_mark;
   bool is_member = false;    // The copy counts the node among the members.
-  TieBreaker tie_breaker;    // The copy itself, if it is eligible and in the node's site.
+  TieBreaker tie_breaker;    // This is the copy itself, if it is eligible and in the node's site.
   MachineId machine_id = 0;  // The copy runs on this machine.
   bool needs_acknowledgements = false;  // The copy asks for an AcknowledgementReport per sync.
   // The highest epoch that the copy knows to have been won. It recognizes no leader of a lower one.
@@ -117,7 +119,7 @@ struct Watch {
 };
 
 struct Unwatch {
-  static constexpr std::string_view kSchema = "keelkv.schema.Unwatch";
+  static constexpr bool kHasSchema = true;
 };
 
 struct FeedCredit {
@@ -139,12 +141,13 @@ struct FeedData {
   FeedState state = FeedState::kBehind;
 };
 
-// Asks for a promise. Answered with PrepareResult.
+// Asks for a promise. It is answered with PrepareResult.
 struct Prepare {
-  static constexpr std::string_view kSchema = "keelkv.schema.Prepare";
+  static constexpr bool kHasSchema = true;
   Epoch epoch = 0;
   ProposerId proposer = 0;
-  Membership known_membership = Membership();  // Refused by an acceptor that knows a newer member.
+  // An acceptor that knows a newer member refuses the request.
+  Membership known_membership = Membership();
   Membership proposed_membership = Membership();
   LeaseEvidence lease_evidence;
   std::optional<Exclusion> exclusion;
@@ -154,16 +157,16 @@ struct Prepare {
 };
 
 struct PrepareResult {
-  static constexpr std::string_view kSchema = "keelkv.schema.PrepareResult";
+  static constexpr bool kHasSchema = true;
   Epoch epoch = 0;
   bool is_promised = false;
   LogStatus status;      // A promise and the log that it describes are durable.
-  EpochHistory history;  // Of that log. Empty in a refusal.
+  EpochHistory history;  // This is the history of that log. It is empty in a refusal.
 };
 
 // Announces an elected leader, and starts or restarts its stream of appends.
 struct Lead {
-  static constexpr std::string_view kSchema = "keelkv.schema.Lead";
+  static constexpr bool kHasSchema = true;
   Epoch epoch = 0;
   ProposerId proposer = 0;
   std::string leader_name;
@@ -180,7 +183,7 @@ struct Lead {
   SpaceLevel space_level = SpaceLevel::kAvailable;
 };
 
-// The conditional append. Without a payload it only announces `commit_lsn`.
+// Represents the conditional append. Without a payload it only announces `commit_lsn`.
 struct Append {
   Epoch epoch = 0;
   Position previous;
@@ -199,7 +202,7 @@ struct AppendResult {
   Incarnation incarnation = 0;
   AppendOutcome outcome = AppendOutcome::kAcknowledged;
   Lsn matched_lsn = 0;  // The log is known to equal the leader's up to here.
-  Lsn durable_lsn = 0;  // The synced part of that.
+  Lsn durable_lsn = 0;  // This is the synced part of that.
 };
 
 // An AppendResult as a gateway receives it.
@@ -216,16 +219,16 @@ struct AcknowledgementReport {
 
 // Gives up the lease of all of the proposer's epochs up to `epoch`.
 struct Release {
-  static constexpr std::string_view kSchema = "keelkv.schema.Release";
+  static constexpr bool kHasSchema = true;
   Epoch epoch = 0;
   ProposerId proposer = 0;
   std::string successor_name;
 };
 
 // Reads entries. An election's winner reads the log that it adopts, and a member that lags reads
-// committed entries from a peer. Answered only while `epoch` is the promised one.
+// committed entries from a peer. It is answered only while `epoch` is the promised one.
 struct ReadRequest {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReadRequest";
+  static constexpr bool kHasSchema = true;
   Epoch epoch = 0;
   Position previous;
   Lsn last_lsn = 0;
@@ -240,7 +243,7 @@ struct ReadResult {
   Epoch epoch = 0;
   Lsn previous_lsn = 0;
   ReadOutcome outcome = ReadOutcome::kUnavailable;
-  bool is_last = true;  // Of the results for one request.
+  bool is_last = true;  // No further result follows for this request.
 };
 
 struct LeaseClaim {
@@ -257,16 +260,16 @@ struct LeaseClaim {
 struct LeaseRequest {
   MonotonicTime send_time;
   std::vector<LeaseClaim> claims;
-  ReadRound round = 0;  // The reads that a quorum of grants confirms. 0 if there are none.
+  ReadRound round = 0;  // The reads that a quorum of grants confirms. It is 0 if there are none.
 };
 
 struct LeaseResult {
   MonotonicTime send_time;
   Incarnation incarnation = 0;
   Duration lease_duration{};
-  std::vector<LeaseClaim> claims;  // Those whose proposer still holds the node's promise.
+  std::vector<LeaseClaim> claims;  // These are those whose proposer still holds the node's promise.
   MachineId machine_id = 0;
-  UnixMilliseconds unix_time = 0;  // The node's wall clock when it answered.
+  UnixMilliseconds unix_time = 0;  // This is the node's wall clock when it answered.
   ReadRound round = 0;
   ConfirmerReading reading;
 };
@@ -287,17 +290,17 @@ struct ConfirmationResult {
 
 // Creates a log. The incarnations that `membership` names vote at once.
 struct CreateLog {
-  static constexpr std::string_view kSchema = "keelkv.schema.CreateLog";
+  static constexpr bool kHasSchema = true;
   Membership membership = Membership();
 };
 
 struct DeleteLog {
-  static constexpr std::string_view kSchema = "keelkv.schema.DeleteLog";
-  // Not 0 if sent by a leader whose `membership` does not include the node. Unless the node knows a
-  // later epoch, it then replaces the log with a tombstone.
+  static constexpr bool kHasSchema = true;
+  // This is not 0 if the sender is a leader whose `membership` does not include the node. Unless
+  // the node knows a later epoch, it then replaces the log with a tombstone.
   Epoch leader_epoch = 0;
   Membership membership = Membership();
-  EpochHistory history;  // Of the leader's log.
+  EpochHistory history;  // This is the history of the leader's log.
 };
 
 // New alternatives go at the end.

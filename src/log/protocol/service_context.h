@@ -9,7 +9,7 @@
 
 namespace keelkv::log {
 
-// What the parts of one LogService share.
+// Holds what the parts of one LogService share.
 struct ServiceContext {
   LogServiceOptions options;
   LogStorage& storage;
@@ -20,7 +20,8 @@ struct ServiceContext {
   LogServiceCounters counters;
   std::uint64_t last_status_sequence = 0;
 
-  // Based on the clock, so that it keeps rising across a restart within one incarnation.
+  // The sequence is based on the clock, so that it keeps rising across a restart within one
+  // incarnation.
   std::uint64_t make_status_sequence(MonotonicTime now) {
     last_status_sequence =
         std::max<std::uint64_t>(last_status_sequence + 1, now.time_since_epoch().count());

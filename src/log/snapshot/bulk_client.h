@@ -5,7 +5,7 @@
 
 namespace keelkv::log {
 
-// A blocking connection to a log node's bulk service. After an error, every call fails.
+// Represents a blocking connection to a log node's bulk service. After an error, every call fails.
 class BulkClient {
  public:
   static constexpr Duration kControlTimeout = 2s;

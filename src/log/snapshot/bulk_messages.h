@@ -36,7 +36,7 @@ inline io::PeerAddress get_bulk_address(io::PeerAddress peer) {
 
 // Starts the connection's upload. Like UploadSection, it has a response only if it fails.
 struct BeginUpload {
-  static constexpr std::string_view kSchema = "keelkv.schema.BeginUpload";
+  static constexpr bool kHasSchema = true;
   ShardId shard = 0;
 };
 
@@ -48,14 +48,14 @@ struct UploadSection {
 
 // Syncs and verifies the upload, and makes it the log's snapshot unless that is newer.
 struct StoreUpload {
-  static constexpr std::string_view kSchema = "keelkv.schema.StoreUpload";
+  static constexpr bool kHasSchema = true;
   using Response = std::monostate;
   SnapshotDescription description;
 };
 
 // The sender attests that two sites have stored a snapshot at or above `lsn`.
 struct TrimLog {
-  static constexpr std::string_view kSchema = "keelkv.schema.TrimLog";
+  static constexpr bool kHasSchema = true;
   using Response = std::monostate;
   ShardId shard = 0;
   Lsn lsn = 0;
@@ -63,7 +63,7 @@ struct TrimLog {
 
 // Selects the log's snapshot for ReadSections, and keeps its file until the connection closes.
 struct OpenSnapshot {
-  static constexpr std::string_view kSchema = "keelkv.schema.OpenSnapshot";
+  static constexpr bool kHasSchema = true;
   using Response = SnapshotIndex;
   ShardId shard = 0;
   // If set, selects the snapshot with this index, also a superseded one that is still open.
@@ -72,17 +72,17 @@ struct OpenSnapshot {
 
 // Returns the sections' concatenation.
 struct ReadSections {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReadSections";
+  static constexpr bool kHasSchema = true;
   using Response = std::string;
   std::uint64_t first_index = 0;
   std::uint64_t count = 0;
 };
 
 struct LogExtent {
-  static constexpr std::string_view kSchema = "keelkv.schema.LogExtent";
+  static constexpr bool kHasSchema = true;
   ShardId shard = 0;
   Lsn trim_lsn = 0;
-  Position snapshot;  // {0, 0} if the node has none.
+  Position snapshot;  // This is {0, 0} if the node has none.
   bool is_snapshot_intact = false;
   Lsn commit_lsn = 0;
   Lsn last_lsn = 0;
@@ -91,7 +91,7 @@ struct LogExtent {
 };
 
 struct ListLogs {
-  static constexpr std::string_view kSchema = "keelkv.schema.ListLogs";
+  static constexpr bool kHasSchema = true;
   using Response = std::vector<LogExtent>;
 };
 
@@ -99,7 +99,7 @@ struct ListLogs {
 // commit LSN may be uncommitted. Fails with kNotFound if the log does not hold the next entry, and
 // with kInvalidArgument if it has another epoch at previous.lsn.
 struct ReadEntries {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReadEntries";
+  static constexpr bool kHasSchema = true;
   using Response = std::string;
   ShardId shard = 0;
   Position previous;
@@ -109,7 +109,7 @@ struct ReadEntries {
 // Asks the node not to trim entries that a backup has yet to read. The node obeys for
 // kTrimHoldDuration, and only while its disk has room for two more snapshots.
 struct HoldTrimming {
-  static constexpr std::string_view kSchema = "keelkv.schema.HoldTrimming";
+  static constexpr bool kHasSchema = true;
   using Response = std::monostate;
   // The log of a removed shard is not deleted until its archived LSN has this value.
   static constexpr Lsn kWholeLog = ~Lsn{0};
@@ -123,13 +123,13 @@ struct HoldTrimming {
 inline constexpr Duration kTrimHoldDuration = 60s;
 
 struct ReadWallClock {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReadWallClock";
+  static constexpr bool kHasSchema = true;
   using Response = UnixMilliseconds;
 };
 
 // The entries in (previous.lsn, end.lsn] of the log of the leader of `leader_epoch`.
 struct SegmentRange {
-  static constexpr std::string_view kSchema = "keelkv.schema.SegmentRange";
+  static constexpr bool kHasSchema = true;
   Epoch leader_epoch = 0;
   Position previous;
   Position end;
@@ -137,45 +137,45 @@ struct SegmentRange {
 
 // See list_segment_ranges().
 struct ListSegments {
-  static constexpr std::string_view kSchema = "keelkv.schema.ListSegments";
+  static constexpr bool kHasSchema = true;
   using Response = std::vector<SegmentRange>;
   ShardId shard = 0;
   ReadRequest read;
   std::uint64_t max_count = 0;
 };
 
-// What a node has kept of a log that continued without these records.
+// Holds what a node has kept of a log that continued without these records.
 struct QuarantineExtent {
-  static constexpr std::string_view kSchema = "keelkv.schema.QuarantineExtent";
+  static constexpr bool kHasSchema = true;
   std::uint64_t id = 0;
   ShardId shard = 0;
-  Lsn snapshot_lsn = 0;  // 0 unless a snapshot holds lost records that the entries do not.
+  Lsn snapshot_lsn = 0;  // It is 0 unless a snapshot holds lost records that the entries do not.
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
   Lsn commit_lsn = 0;  // Later records may have been acknowledged too.
 };
 
 struct ListQuarantinedLogs {
-  static constexpr std::string_view kSchema = "keelkv.schema.ListQuarantinedLogs";
+  static constexpr bool kHasSchema = true;
   using Response = std::vector<QuarantineExtent>;
 };
 
 // Selects a quarantined log for ReadQuarantinedEntries, and its snapshot for ReadSections. The
 // index has no section if there is no snapshot.
 struct OpenQuarantinedLog {
-  static constexpr std::string_view kSchema = "keelkv.schema.OpenQuarantinedLog";
+  static constexpr bool kHasSchema = true;
   using Response = SnapshotIndex;
   std::uint64_t id = 0;
 };
 
 // Returns the next encoded entries of the selected log.
 struct ReadQuarantinedEntries {
-  static constexpr std::string_view kSchema = "keelkv.schema.ReadQuarantinedEntries";
+  static constexpr bool kHasSchema = true;
   using Response = std::string;
 };
 
 struct DiscardQuarantinedLog {
-  static constexpr std::string_view kSchema = "keelkv.schema.DiscardQuarantinedLog";
+  static constexpr bool kHasSchema = true;
   using Response = std::monostate;
   std::uint64_t id = 0;
 };

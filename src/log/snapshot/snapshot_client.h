@@ -48,11 +48,11 @@ class SnapshotDownload {
 
   virtual const SnapshotIndex& get_index() const = 0;
 
-  // Returns a section whose checksum was verified, from another member if one fails. Thread-safe:
-  // concurrent calls use separate connections.
+  // Returns a section whose checksum was verified, from another member if one fails. It is
+  // thread-safe: concurrent calls use separate connections.
   virtual Result<std::string> read_section(std::size_t section_index) = 0;
 
-  // Like read_section(), for the concatenation of `count` sections, with fewer round trips.
+  // Works like read_section(), for the concatenation of `count` sections, with fewer round trips.
   virtual Result<std::string> read_sections(std::size_t first_index, std::size_t count);
 };
 

@@ -22,19 +22,22 @@ class MemberDownload final : public SnapshotDownload {
         shard_(shard),
         index_(std::move(index)),
         index_checksum_(compute_checksum(encode(index_))),
+        first_member_index_(member_index),
         preferred_member_index_(member_index) {
     idle_connections_.push_back({member_index, std::move(client)});
   }
 
   const SnapshotIndex& get_index() const override { return index_; }
 
-  // Spreads later connections over the first two members, if the second has the same snapshot.
+  // Spreads later connections over the source and the next member, if that has the same snapshot.
   void try_add_second_source() {
     std::uint64_t size_bytes = 0;
     for (const SnapshotSection& section : index_.sections) size_bytes += section.size_bytes;
-    if (members_.size() < 2 || size_bytes < kMinStripedBytes) return;
-    is_striped_ =
-        BulkClient(context_, members_[1]).call(OpenSnapshot{shard_, index_checksum_}).has_value();
+    const std::size_t second_index = first_member_index_ + 1;
+    if (second_index == members_.size() || size_bytes < kMinStripedBytes) return;
+    is_striped_ = BulkClient(context_, members_[second_index])
+                      .call(OpenSnapshot{shard_, index_checksum_})
+                      .has_value();
   }
 
   Result<std::string> read_section(std::size_t section_index) override {
@@ -71,14 +74,15 @@ class MemberDownload final : public SnapshotDownload {
  private:
   struct Connection {
     std::size_t member_index = 0;
-    std::unique_ptr<BulkClient> client;  // Null until connected.
+    std::unique_ptr<BulkClient> client;  // It is null until connected.
   };
 
   Connection take_connection() {
     const std::lock_guard lock(mutex_);
     if (idle_connections_.empty()) {
       const bool should_alternate = is_striped_ && !has_batch_failed_;
-      return {.member_index = should_alternate ? ++connection_count_ % 2 : preferred_member_index_};
+      return {.member_index = should_alternate ? first_member_index_ + (++connection_count_ % 2)
+                                               : preferred_member_index_};
     }
     Connection connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
@@ -111,6 +115,7 @@ class MemberDownload final : public SnapshotDownload {
   const ShardId shard_;
   const SnapshotIndex index_;
   const std::uint64_t index_checksum_;
+  const std::size_t first_member_index_;
 
   std::atomic<bool> has_batch_failed_ = false;
   bool is_striped_ = false;
@@ -142,8 +147,12 @@ Result<std::unique_ptr<SnapshotDownload>> SnapshotDownload::open(
     auto client = std::make_unique<BulkClient>(context, members[member_index]);
     Result<SnapshotIndex> index = client->call(OpenSnapshot{shard});
     if (index && index->description.lsn >= min_lsn) {
-      return std::make_unique<MemberDownload>(context, std::move(members), shard, *std::move(index),
-                                              member_index, std::move(client));
+      // A source in this site spares the links between the sites.
+      const bool is_remote = members[member_index].site != context.site;
+      auto download = std::make_unique<MemberDownload>(
+          context, std::move(members), shard, *std::move(index), member_index, std::move(client));
+      if (is_remote) download->try_add_second_source();
+      return download;
     }
     if (!index && index.error().code != ErrorCode::kNotFound) {
       code = ErrorCode::kUnavailable;

@@ -17,9 +17,9 @@ inline constexpr std::uint64_t kMaxSnapshotSectionBytes = kGiB;
 inline constexpr std::uint64_t kMaxSnapshotSectionCount = std::uint64_t{1} << 22;
 
 struct SnapshotDescription {
-  Lsn lsn = 0;                     // Committed, and the last record of a log entry.
-  Epoch epoch = 0;                 // Of the record at `lsn`.
-  UnixMilliseconds timestamp = 0;  // Wall-clock time of the cut.
+  Lsn lsn = 0;                     // The record is committed, and is the last one of a log entry.
+  Epoch epoch = 0;                 // This is the epoch of the record at `lsn`.
+  UnixMilliseconds timestamp = 0;  // This is the wall-clock time of the cut.
   std::string metadata;            // Opaque to log nodes, for example the state digest.
 };
 
@@ -43,7 +43,7 @@ inline bool has_valid_checksums(std::string_view bytes, std::span<const Snapshot
 
 struct SnapshotIndex {
   SnapshotDescription description;
-  std::vector<SnapshotSection> sections;  // In upload order.
+  std::vector<SnapshotSection> sections;  // The sections are in upload order.
 };
 
 }  // namespace keelkv::log

@@ -12,11 +12,11 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::size_t kRequiredSiteCount = 2;
-// Per member. The kernel's socket buffer covers the round trip.
+// The limit applies to each member. The kernel's socket buffer covers the round trip.
 constexpr std::size_t kMaxQueuedBytes = 256 * kKiB;
 constexpr Duration kQuorumTimeout = 60s;
 
-// How long the upload waits for the last member once two sites are ready.
+// This is how long the upload waits for the last member once two sites are ready.
 constexpr Duration kStragglerTimeout = 3s;
 
 // A member reads the whole snapshot back before it answers StoreUpload.
@@ -54,7 +54,7 @@ class SnapshotUpload::Implementation {
  private:
   struct Member {
     io::PeerAddress address;
-    std::unique_ptr<io::PeerChannel> channel;  // Null once the member is left out.
+    std::unique_ptr<io::PeerChannel> channel;  // It is null once the member is left out.
     bool has_connected = false;
     int response_count = 0;
   };
@@ -76,6 +76,7 @@ class SnapshotUpload::Implementation {
     if (const auto response = decode_response<std::monostate>(frame)) {
       ++member.response_count;
     } else {
+      has_competitor_ |= response.error().code == ErrorCode::kAlreadyExists;
       remove_member(member, response.error());
     }
   }
@@ -109,6 +110,7 @@ class SnapshotUpload::Implementation {
 
   // Waits until two sites are ready, then briefly for the rest. Leaves out those that are not.
   // The upload continues with a single site, because a forced recovery can adopt that snapshot.
+  // Beside a competitor it does not, because the members would then stay on different snapshots.
   Status wait_for_members(Duration timeout, const Predicate& is_ready) {
     const auto has_enough_sites = [&] {
       return count_sites(is_ready) >= std::min(count_sites(), kRequiredSiteCount);
@@ -126,7 +128,7 @@ class SnapshotUpload::Implementation {
         remove_member(member, {ErrorCode::kTimeout, "no progress"});
       }
     }
-    return require_sites(1);
+    return require_sites(has_competitor_ ? kRequiredSiteCount : 1);
   }
 
   Status wait_for_responses(int count, Duration timeout) {
@@ -137,6 +139,7 @@ class SnapshotUpload::Implementation {
 
   ShardId shard_;
   std::uint64_t uploaded_bytes_ = 0;
+  bool has_competitor_ = false;  // A member has refused, because it is receiving another snapshot.
   std::string failures_;
   io::EventLoop loop_;
   std::list<Member> members_;

@@ -12,7 +12,7 @@
 
 namespace keelkv::log {
 
-// A growable byte buffer whose address is aligned for direct I/O.
+// Represents a growable byte buffer whose address is aligned for direct I/O.
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;

@@ -8,7 +8,7 @@ namespace keelkv::log {
 
 class DiskStorage;
 
-// One log of a DiskStorage, which owns it.
+// Represents one log of a DiskStorage, which owns it.
 class DiskLog final : public StoredLog {
  public:
   DiskLog(DiskStorage& storage, LogContents& contents) : storage_(storage), contents_(contents) {}
@@ -72,8 +72,8 @@ class DiskLog final : public StoredLog {
   LogContents& contents_;
   std::uint64_t corrupt_snapshot_file_id_ = 0;
   Lsn written_commit_hint_ = contents_.get_manifest().commit_hint;
-  bool has_appended_ = false;  // Since the last tick.
-  // Replaced when entries are discarded, which cancels the reads that are in progress.
+  bool has_appended_ = false;  // Each tick resets this.
+  // It is replaced when entries are discarded, which cancels the reads that are in progress.
   std::shared_ptr<std::monostate> history_token_ = std::make_shared<std::monostate>();
 };
 

@@ -109,7 +109,7 @@ bool DiskStorage::can_append(std::size_t /*byte_count*/) const {
   return get_space_level() < SpaceLevel::kCritical && can_append_despite_low_space();
 }
 
-bool DiskStorage::has_journal_room(std::size_t byte_count) const {
+bool DiskStorage::has_journal_space(std::size_t byte_count) const {
   // The rest of the journal is for promises.
   return writeback_.get_replay_bytes() + byte_count < options_->journal_bytes / 8 * 7;
 }
@@ -142,13 +142,22 @@ void DiskStorage::write_mutation(const Mutation& mutation, std::string_view body
   state_->apply_mutation(mutation, body);
 }
 
+// Bypassing halves an entry's disk traffic but takes two syncs in sequence. A smaller entry
+// therefore does so only from the time that the journal is busy until the large writes pause.
+bool DiskStorage::should_bypass_journal(std::size_t entry_bytes) const {
+  const bool is_disk_busy =
+      journal_.get_unsynced_bytes() >= options_->busy_journal_bytes || !large_entries_.is_idle();
+  return (entry_bytes >= options_->large_entry_bytes || is_disk_busy) &&
+         has_journal_space(entry_bytes) && !writeback_.is_checkpoint_waiting() &&
+         !writeback_.is_disk_full();
+}
+
 void DiskStorage::append_entry(LogContents& log, const EntryView& entry) {
   const ShardId shard = log.get_manifest().shard;
   const Lsn commit_hint = log.get_manifest().commit_hint;
   const std::size_t size = entry.bytes.size();
   log.append(entry);
-  const bool bypasses_journal = size >= options_->large_entry_bytes && has_journal_room(size) &&
-                                !writeback_.is_checkpoint_waiting() && !writeback_.is_disk_full();
+  const bool bypasses_journal = log.is_large_entry(entry) && should_bypass_journal(size);
   if (!bypasses_journal && !large_entries_.find_first_deferred_lsn(shard)) [[likely]] {
     return journal_.append_mutation({shard, AppendEntry{commit_hint}}, entry.bytes);
   }

@@ -1,6 +1,6 @@
-// The LogStorage of a log node. Every mutation is appended to one journal, so one sync serves all
-// logs. Entries are copied to per-log segment files behind it, and a checkpoint frees the journal.
-// Large entries go straight to their segments.
+// This file defines the LogStorage of a log node. Every mutation is appended to one journal, so one
+// sync serves all logs. Entries are copied to per-log segment files behind it, and a checkpoint
+// frees the journal. Large entries go straight to their segments.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,8 +29,8 @@ struct StorageStatistics {
   bool is_nearly_full() const { return is_disk_full || space.free_bytes < headroom_bytes / 4 * 5; }
 };
 
-// Not thread-safe, and never blocks after open(). Destroying it is a crash; the executor must not
-// run its completions afterwards.
+// This class is not thread-safe, and never blocks after open(). Destroying it is a crash; the
+// executor must not run its completions afterwards.
 class DiskStorage final : public LogStorage {
  public:
   static constexpr Duration kTickInterval = 100ms;
@@ -65,13 +65,13 @@ class DiskStorage final : public LogStorage {
 
   bool can_append(std::size_t byte_count) const override;
   // An entry that overflows the journal waits for a checkpoint, so its size does not matter.
-  bool can_append_despite_low_space() const override { return has_journal_room(0); }
+  bool can_append_despite_low_space() const override { return has_journal_space(0); }
   SpaceLevel get_space_level() const override { return writeback_.get_space_level(); }
 
   std::uint64_t get_write_sequence() const override { return journal_.get_last_sequence(); }
   std::uint64_t get_synced_sequence() const override { return synced_sequence_; }
 
-  // True if every mutation so far is durable.
+  // Returns true if every mutation so far is durable.
   bool is_synced() const {
     return large_entries_.is_idle() && get_synced_sequence() == get_write_sequence();
   }
@@ -101,8 +101,9 @@ class DiskStorage final : public LogStorage {
               std::unique_ptr<StorageOptions> options, RecoveredStorage recovered);
 
   void write_mutation(const Mutation& mutation, std::string_view body = {});
+  bool should_bypass_journal(std::size_t entry_bytes) const;
   void append_entry(LogContents& log, const EntryView& entry);
-  bool has_journal_room(std::size_t byte_count) const;
+  bool has_journal_space(std::size_t byte_count) const;
   void handle_disk_result(const Status& status);
 
   FileSystem& file_system_;

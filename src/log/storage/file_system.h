@@ -1,5 +1,5 @@
-// Blocking file operations on one flat directory. The storage code uses only this interface, so
-// that tests run it on a simulated disk.
+// This file implements blocking file operations on one flat directory. The storage code uses only
+// this interface, so that tests run it on a simulated disk.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,7 @@ class File {
   // Makes the contents and the size durable, but not the directory entry.
   virtual Status sync() = 0;
 
-  // Like write() followed by sync(), but only `bytes` become durable.
+  // Works like write() followed by sync(), but only `bytes` become durable.
   virtual Status write_durably(std::uint64_t offset, std::string_view bytes) {
     KEELKV_RETURN_IF_ERROR(write(offset, bytes));
     return sync();
@@ -58,7 +58,7 @@ struct OpenOptions {
 struct DiskSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t free_bytes = 0;
-  std::uint64_t directory_bytes = 0;  // The size of all its files, or 0 if that is unknown.
+  std::uint64_t directory_bytes = 0;  // This is the size of all its files, or 0 if that is unknown.
 };
 
 // Thread-safe.
@@ -79,7 +79,7 @@ class FileSystem {
   virtual Result<DiskSpace> get_space() = 0;
 };
 
-// For a file that the manifest lists.
+// Converts the error of opening a file that the manifest lists.
 inline Error report_missing_file_as_corruption(Error error) {
   if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kCorruption;
   return error;

@@ -1,4 +1,4 @@
-// Base classes for file systems that change a few operations of another.
+// This file provides base classes for file systems that change a few operations of another.
 #pragma once
 
 #include "log/storage/file_system.h"

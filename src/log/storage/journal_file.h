@@ -1,5 +1,5 @@
-// The journal's file format: checksummed, block-aligned frames in a pre-zeroed ring. See
-// docs/contributors/formats/log-node.md. All calls block.
+// This file defines the journal's file format: checksummed, block-aligned frames in a pre-zeroed
+// ring. See docs/contributors/formats/log-node.md. All calls block.
 #pragma once
 
 #include <cstdint>

@@ -31,8 +31,8 @@ class JournalWriter {
   // The records that a checkpoint covers.
   struct Position {
     std::uint64_t sequence = 0;
-    std::uint64_t offset = 0;         // Of the first frame that can hold a later record.
-    std::uint64_t pending_bytes = 0;  // Covered prefix of that frame.
+    std::uint64_t offset = 0;         // This locates the first frame that can hold a later record.
+    std::uint64_t pending_bytes = 0;  // This is the covered prefix of that frame.
   };
 
   // Receives the result of each frame write. After an error, no later record becomes durable.
@@ -54,6 +54,9 @@ class JournalWriter {
   std::uint64_t get_last_sequence() const { return last_sequence_; }
   std::uint64_t get_synced_sequence() const { return synced_sequence_; }
   std::uint64_t get_pending_bytes() const { return pending_.get_size() - sizeof(FrameHeader); }
+  std::uint64_t get_unsynced_bytes() const {
+    return next_offset_ - synced_offset_ + get_pending_bytes();
+  }
   std::uint64_t get_written_bytes() const { return synced_offset_; }
 
   // Returns the bytes of the ring in use, plus those of the pending frame.

@@ -20,7 +20,7 @@ class LargeEntryWriter {
   // Receives the result of each job, after which records may have entered the journal.
   using JobCallback = std::function<void(Status)>;
 
-  // An entry that the log's contents already include.
+  // Represents an entry that the log's contents already include.
   struct DeferredAppend {
     Lsn commit_hint = 0;
     Lsn first_lsn = 0;
@@ -46,7 +46,7 @@ class LargeEntryWriter {
 
   std::optional<Lsn> find_first_deferred_lsn(ShardId shard) const;
 
-  // True if no write is in progress and no append is deferred, which a checkpoint requires.
+  // Returns true if no write is in progress and no append is deferred, which a checkpoint requires.
   bool is_idle() const { return queues_.empty(); }
 
   // Returns the total disk space of the entries that were passed to write_entry().

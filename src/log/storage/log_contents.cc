@@ -62,6 +62,13 @@ void LogContents::raise_commit_hint(Lsn lsn) {
   manifest_.commit_hint = std::max(manifest_.commit_hint, lsn);
 }
 
+// A batch of small records can be larger than one large record, but many clients wait for it.
+bool LogContents::is_large_entry(const EntryView& entry) const {
+  const StorageOptions& options = context_.options;
+  return entry.bytes.size() >= std::min(options.large_entry_bytes,
+                                        options.large_record_bytes * entry.header.record_count);
+}
+
 void LogContents::append(const EntryView& entry) {
   const EntryHeader& header = entry.header;
   KEELKV_CHECK(header.first_lsn == manifest_.end.lsn + 1, "entry at lsn {} follows lsn {}",
@@ -74,8 +81,8 @@ void LogContents::append(const EntryView& entry) {
   }
   SegmentDescriptor& segment = manifest_.segments.back();
   // A large entry has blocks of its own, so that it can be written before its predecessors.
-  const bool is_large = entry.bytes.size() >= context_.options.large_entry_bytes;
-  if (is_large || !tail_.has_room(entry.bytes.size())) [[unlikely]] {
+  const bool is_large = is_large_entry(entry);
+  if (is_large || !tail_.has_space(entry.bytes.size())) [[unlikely]] {
     pad_last_segment();
     tail_.open_chunk(entry.bytes.size(), segment.file_id, segment.size_bytes);
     segment.last_lsn = entry.get_last_lsn();

@@ -16,30 +16,31 @@ namespace keelkv::log {
 // The snapshot's file is not deleted while a handle exists.
 using SnapshotHandle = std::shared_ptr<const SnapshotDescriptor>;
 
-// A file that no log refers to any more. The last checkpoint may still do so.
+// Represents a file that no log refers to any more. The last checkpoint may still do so.
 struct ObsoleteFile {
   std::string name;
   std::weak_ptr<const SnapshotDescriptor> snapshot;
 };
 
-// What the logs of one node share.
+// Holds what the logs of one node share.
 struct LogContext {
   const StorageOptions& options;
   std::mt19937_64 random;
-  std::vector<ObsoleteFile> obsolete_files;  // Since the last checkpoint began.
+  // These files became obsolete after the last checkpoint began.
+  std::vector<ObsoleteFile> obsolete_files;
   // The writeback thread frees these: a full tail cache would take the event loop 30 ms.
   std::vector<std::shared_ptr<Chunk>> obsolete_chunks;
 };
 
-// Where to start reading the segment that holds an LSN.
+// Describes where to start reading the segment that holds an LSN.
 struct SegmentLocation {
   std::uint64_t file_id = 0;
   SegmentCursor cursor;
-  Lsn last_lsn = 0;  // The segment's last entry that is not cached.
+  Lsn last_lsn = 0;  // This is the segment's last entry that is not cached.
 };
 
-// The in-memory state of one log. Live mutations and journal replay both go through it. Performs
-// no I/O.
+// Represents the in-memory state of one log. Live mutations and journal replay both go through it.
+// Performs no I/O.
 //
 // A block that a checkpoint refers to is never written again, because a power loss could tear it:
 // after a checkpoint, appends go to a new block, and after a truncation, to a new segment.
@@ -64,6 +65,7 @@ class LogContents {
 
   void set_state(std::string_view state) { manifest_.state = state; }
   void raise_commit_hint(Lsn lsn);
+  bool is_large_entry(const EntryView& entry) const;
   void append(const EntryView& entry);
   void append_segment(const AppendSegment& change);
   void truncate_after(Lsn lsn);
@@ -94,7 +96,7 @@ class LogContents {
   LogManifest manifest_;
   SnapshotHandle snapshot_;
   TailCache tail_;
-  // A sparse index for each segment's file_id. It is not stored: appends and reads fill it.
+  // This is a sparse index for each segment's file_id. It is not stored: appends and reads fill it.
   std::map<std::uint64_t, std::vector<SegmentCursor>> cursors_;
   std::uint64_t size_bytes_ = 0;
   bool is_last_segment_sealed_ = false;

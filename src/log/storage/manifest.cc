@@ -13,7 +13,6 @@ namespace keelkv::log {
 namespace {
 
 constexpr std::string_view kMagic = "KEELMNFT";
-constexpr std::string_view kSchema = "keelkv.schema.Manifest";
 constexpr std::uint32_t kFirstProtobufVersion = 3;
 constexpr std::array kCopyNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kSegmentPrefix = "segment-";
@@ -21,7 +20,7 @@ constexpr std::string_view kSnapshotPrefix = "snapshot-";
 
 // The framing is the same in every format version.
 std::string encode_copy(const Manifest& manifest) {
-  const std::string payload = encode_protobuf(manifest, kSchema);
+  const std::string payload = ProtobufCodec<Manifest>::encode(manifest);
   std::string bytes(kMagic);
   ByteWriter writer(bytes);
   const std::uint32_t version = get_storage_format_version(manifest.cluster_version);
@@ -47,7 +46,7 @@ Result<Manifest> decode_copy(std::string_view name, std::string_view bytes) {
                       version, kOldestStorageFormatVersion, kStorageFormatVersion);
   }
   return version < kFirstProtobufVersion ? decode<Manifest>(payload)
-                                         : decode_protobuf<Manifest>(payload, kSchema);
+                                         : ProtobufCodec<Manifest>::decode(payload);
 }
 
 Result<Manifest> load_copy(std::string_view name, File& file) {

@@ -34,7 +34,7 @@ struct SegmentDescriptor {
   std::uint64_t size_bytes = 0;
 };
 
-// A file of sections, followed by the encoded SnapshotIndex.
+// Represents a file of sections, followed by the encoded SnapshotIndex.
 struct SnapshotDescriptor {
   std::uint64_t file_id = 0;
   Position position;
@@ -59,11 +59,11 @@ struct LogManifest {
 };
 
 struct NodeIdentity {
-  std::string owner;  // The cluster's and the node's name.
+  std::string owner;  // This is the cluster's and the node's name.
   std::uint64_t incarnation = 0;
   std::uint64_t run_number = 0;
-  // What the restart proof held at the start of this run. It still does after a crash during
-  // recovery, which is no sign of a rolled-back disk.
+  // This is what the restart proof held at the start of this run. It still does after a crash
+  // during recovery, which is no sign of a rolled-back disk.
   std::uint64_t proof_incarnation = 0;
   bool is_damaged = false;
 };
@@ -74,10 +74,10 @@ using QuarantineId = std::uint64_t;
 struct Manifest {
   static constexpr std::size_t kReleasedFieldCount = 6;
   NodeIdentity identity;
-  std::uint64_t checkpoint_number = 0;  // Within the run.
-  std::uint64_t sequence = 0;           // Of the last journal record that it reflects.
+  std::uint64_t checkpoint_number = 0;  // The number counts checkpoints within the run.
+  std::uint64_t sequence = 0;           // The manifest reflects the journal up to this record.
   JournalLayout journal_layout;
-  std::uint64_t journal_offset = 0;  // Where replay starts.
+  std::uint64_t journal_offset = 0;  // This is where replay starts.
   std::vector<LogManifest> logs;
   std::map<QuarantineId, LogManifest> quarantined_logs;
   ClusterVersion cluster_version = ClusterVersion::k1;

@@ -20,8 +20,8 @@ namespace {
 
 using io::FileDescriptor;
 
-constexpr std::uint64_t kSlowDiskBytesPerSecond = 256 * kKiB;   // In tests.
-constexpr std::uint64_t kLimitedDiskBytesPerSecond = 8 * kMiB;  // In tests.
+constexpr std::uint64_t kSlowDiskBytesPerSecond = 256 * kKiB;   // Only tests use this rate.
+constexpr std::uint64_t kLimitedDiskBytesPerSecond = 8 * kMiB;  // Only tests use this rate.
 
 std::unexpected<Error> make_path_error(std::string_view operation,
                                        const std::filesystem::path& path) {

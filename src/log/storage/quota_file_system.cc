@@ -99,7 +99,7 @@ class QuotaFileSystem final : public ForwardingFileSystem {
                             ForwardingFileSystem::list_files());
     for (const std::string& name : names) {
       const auto file = ForwardingFileSystem::open_file(name, {});
-      if (!file) continue;  // Not one of the node's files, for example lost+found.
+      if (!file) continue;  // The entry is not one of the node's files, for example lost+found.
       KEELKV_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->get_size());
       quota_.add_file(name, size);
     }

@@ -1,4 +1,5 @@
-// Startup of the log storage: crash recovery, and the decision whether the disk is current.
+// This file implements startup of the log storage: crash recovery, and the decision whether the
+// disk is current.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,5 @@
-// Evidence that a log node's disk holds everything that the node has acknowledged.
+// This file defines evidence that a log node's disk holds everything that the node has
+// acknowledged.
 #pragma once
 
 #include <atomic>
@@ -16,7 +17,7 @@ namespace keelkv::log {
 struct RestartProof {
   std::atomic<std::uint64_t> incarnation = 0;
   std::atomic<std::uint64_t> run_number = 0;       // Counts the starts of the process.
-  std::atomic<std::uint64_t> synced_sequence = 0;  // Raised before each acknowledgement.
+  std::atomic<std::uint64_t> synced_sequence = 0;  // It is raised before each acknowledgement.
 };
 
 // Selects a shared memory object. Containers that mount one /dev/shm can have equal paths.

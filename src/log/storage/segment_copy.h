@@ -14,8 +14,8 @@ struct CopiedSegment {
   AppendSegment contents;
 };
 
-// On the peer: divides the start of what `request` asks for into up to `max_count` ranges that end
-// with its segments. Leaves out the last segment, which may still grow.
+// Runs on the peer, and divides the start of what `request` asks for into up to `max_count` ranges
+// that end with its segments. Leaves out the last segment, which may still grow.
 Result<std::vector<SegmentRange>> list_segment_ranges(LogService& service, DiskStorage& storage,
                                                       ShardId shard, const ReadRequest& request,
                                                       std::size_t max_count);

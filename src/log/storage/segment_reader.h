@@ -7,7 +7,7 @@
 
 namespace keelkv::log {
 
-// Where an entry, or the padding before it, starts in a segment file.
+// Describes where an entry, or the padding before it, starts in a segment file.
 struct SegmentCursor {
   Lsn lsn = 0;
   std::uint64_t offset = 0;

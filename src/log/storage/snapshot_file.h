@@ -1,4 +1,4 @@
-// Snapshot files. All calls block and use direct I/O.
+// This file implements snapshot files. All calls block and use direct I/O.
 #pragma once
 
 #include <memory>

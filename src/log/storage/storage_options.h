@@ -10,19 +10,23 @@
 namespace keelkv::log {
 
 struct StorageOptions {
-  // Stored in the manifest. A directory that has another owner is refused.
+  // It is stored in the manifest. A directory that has another owner is refused.
   std::string owner;
 
-  // For incarnations, salts and file names. Must differ on every start.
+  // Incarnations, salts and file names derive from the seed, so it must differ on every start.
   std::uint64_t seed = 0;
 
-  // A multiple of kBlockBytes. Also bounds the entries that are not in segment files yet.
+  // This is a multiple of kBlockBytes. Also bounds the entries that are not in segment files yet.
   std::uint64_t journal_bytes = 256 * kMiB;
   std::uint64_t tail_cache_bytes = 256 * kMiB;
   std::uint64_t segment_bytes = 16 * kMiB;
   std::size_t chunk_bytes = 128 * kKiB;
   // An entry of this size or more bypasses the journal. See LargeEntryWriter.
   std::size_t large_entry_bytes = 128 * kKiB;
+  // So does an entry whose mean record has `large_record_bytes`, but only once the journal has
+  // `busy_journal_bytes` to sync.
+  std::size_t large_record_bytes = 48 * kKiB;
+  std::size_t busy_journal_bytes = 512 * kKiB;
   std::size_t max_concurrent_syncs = 1;
   // Writeback uses this many threads for a large backlog. More than one need a real file system.
   std::size_t max_writeback_thread_count = 1;
@@ -31,14 +35,15 @@ struct StorageOptions {
   // default blocks, which suits only a simulated disk.
   std::function<void(std::string name)> delete_file;
 
-  // Called after the synced sequence or a log's sequenced LSN has advanced.
+  // It is called after the synced sequence or a log's sequenced LSN has advanced.
   std::function<void()> handle_sync = [] {};
 
-  // Called when a read finds a damaged segment.
+  // It is called when a read finds a damaged segment.
   std::function<void(ShardId, std::uint64_t file_id, const Error&)> handle_corruption =
       [](ShardId, std::uint64_t, const Error&) {};
 
-  // Called after a failed write or sync. Nothing becomes durable afterwards, so the node must stop.
+  // It is called after a failed write or sync. Nothing becomes durable afterwards, so the node must
+  // stop.
   std::function<void(const Error&)> handle_failure = [](const Error&) {};
 };
 

@@ -51,7 +51,7 @@ class TailCache {
   explicit TailCache(std::size_t chunk_bytes) : chunk_bytes_(round_up_to_block(chunk_bytes)) {}
 
   // Returns true if the last chunk is open and has room for `byte_count` more bytes.
-  bool has_room(std::size_t byte_count) const {
+  bool has_space(std::size_t byte_count) const {
     return open_chunk_ != nullptr && open_chunk_->size + byte_count <= open_chunk_->capacity;
   }
 
@@ -59,7 +59,7 @@ class TailCache {
   // Preconditions: no chunk is open, and `file_offset` is a multiple of kBlockBytes.
   void open_chunk(std::size_t min_bytes, std::uint64_t file_id, std::uint64_t file_offset);
 
-  // Precondition: has_room(entry.bytes.size()).
+  // Precondition: has_space(entry.bytes.size()).
   void append(const EntryView& entry);
 
   // Does nothing if no chunk is open.
@@ -68,7 +68,7 @@ class TailCache {
   // Precondition: the cache is not empty.
   const std::shared_ptr<Chunk>& get_last_chunk() const { return chunks_.back(); }
 
-  // Also seals the last chunk.
+  // Truncation also seals the last chunk.
   void truncate_after(Lsn lsn);
 
   // Removes the chunks that end at or below `lsn`, written or not, and appends them to
@@ -93,7 +93,8 @@ class TailCache {
   std::size_t chunk_bytes_;
   std::deque<std::shared_ptr<Chunk>> chunks_;
   Chunk* open_chunk_ = nullptr;
-  // The unused end of an allocation. Without it, a quiet log would allocate at every checkpoint.
+  // This is the unused end of an allocation. Without it, a quiet log would allocate at every
+  // checkpoint.
   std::shared_ptr<char[]> spare_data_;
   std::size_t spare_bytes_ = 0;
   mutable std::size_t written_chunk_count_ = 0;  // At least this many leading chunks are written.

@@ -39,7 +39,8 @@ class WritebackScheduler {
   // Returns how much a restart would replay: the journal, and the entries that it refers to.
   std::uint64_t get_replay_bytes() const;
 
-  // True while a checkpoint waits for the LargeEntryWriter, which then must get no further entry.
+  // Returns true while a checkpoint waits for the LargeEntryWriter, which then must get no further
+  // entry.
   bool is_checkpoint_waiting() const { return is_checkpoint_waiting_; }
 
   DiskSpace get_space() const { return space_; }
@@ -70,7 +71,8 @@ class WritebackScheduler {
 
   bool is_job_running_ = false;
   bool is_checkpoint_waiting_ = false;
-  // LargeEntryWriter::get_written_bytes() as of the last durable and the last started checkpoint.
+  // This is LargeEntryWriter::get_written_bytes() as of the last durable and the last started
+  // checkpoint.
   std::uint64_t checkpointed_large_entry_bytes_ = 0;
   std::uint64_t covered_large_entry_bytes_ = 0;
   bool is_tick_pending_ = false;
@@ -80,7 +82,7 @@ class WritebackScheduler {
   std::uint64_t checkpointed_sequence_;
   ClusterVersion checkpointed_version_ = state_.get_cluster_version();
   std::uint64_t requested_sequence_ = 0;
-  std::uint64_t last_job_offset_ = 0;  // get_write_offset() when the last job began.
+  std::uint64_t last_job_offset_ = 0;  // This is get_write_offset() when the last job began.
   // This prefix of the state's obsolete files is in neither manifest copy.
   std::size_t deletable_file_count_ = 0;
   std::size_t checkpointed_file_count_ = 0;  // The same, once the running checkpoint is durable.

@@ -22,17 +22,18 @@ SegmentWrite make_segment_write(ShardId shard, const std::shared_ptr<Chunk>& chu
 
 struct WritebackJob {
   std::vector<SegmentWrite> writes;
-  std::optional<Manifest> manifest;  // Set for a checkpoint.
-  std::uint64_t headroom_bytes = 0;  // Free space that the reserve file must leave.
+  std::optional<Manifest> manifest;  // It is set for a checkpoint.
+  std::uint64_t headroom_bytes = 0;  // This is the free space that the reserve file must leave.
 };
 
 struct WritebackOutcome {
-  bool is_written = false;  // False if the disk is full: the writes and manifest must be retried.
+  // It is false if the disk is full: the writes and manifest must be retried.
+  bool is_written = false;
   bool has_reserve = false;
   DiskSpace space;
 };
 
-// The blocking half of writeback: segment writes and checkpoints.
+// Represents the blocking half of writeback: segment writes and checkpoints.
 //
 // A reserve file holds as much space as the journal can make it write. It is deleted when the disk
 // fills, so that the journal can still be recycled for promises and trimmed files can be deleted.

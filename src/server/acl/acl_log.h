@@ -28,7 +28,7 @@ class AclLog {
                   std::string_view client_address);
   void add_authentication_failure(std::string_view user_name, std::string_view client_address);
 
-  // Newest first. Repetitions share an entry.
+  // They are ordered newest first. Repetitions share an entry.
   const std::deque<Entry>& get_entries() const { return entries_; }
   void clear() { entries_.clear(); }
 

@@ -1,5 +1,5 @@
-// Who one client is, and whether this node's users are recent enough to decide its next request.
-// Performs no I/O and reads no clock, so the simulator runs it.
+// Describes who one client is, and whether this node's users are recent enough to decide its next
+// request. Performs no I/O and reads no clock, so the simulator runs it.
 #pragma once
 
 #include <optional>
@@ -9,7 +9,7 @@
 
 namespace keelkv::server {
 
-// Bits of CommandSpec::flags.
+// These are bits of CommandSpec::flags.
 //
 // The command waits until this node has every change of users, settings and placement that was
 // acknowledged before it arrived.
@@ -28,7 +28,7 @@ class ClientAuthorization {
   // `directory` must outlive this object. The client is unauthenticated until reset().
   explicit ClientAuthorization(const UserDirectory& directory) : directory_(directory) {}
 
-  // Null until the client has authenticated.
+  // Returns null until the client has authenticated.
   const User* get_user() const { return user_; }
   const std::string& get_user_name() const { return user_name_; }
 
@@ -71,7 +71,7 @@ class ClientAuthorization {
   Duration confirmation_timeout_{};
   // The waiting request needs the outcome of its own confirmation, and not only a lease.
   bool needs_outcome_ = false;
-  bool was_confirmed_ = false;  // The outcome of the last confirmation.
+  bool was_confirmed_ = false;  // This is the outcome of the last confirmation.
   MonotonicTime next_renewal_time_ = MonotonicTime::min();
 };
 

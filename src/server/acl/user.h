@@ -11,12 +11,12 @@
 
 namespace keelkv::server {
 
-// The cause of a refused request.
+// Represents the cause of a refused request.
 struct Denial {
   enum class Reason { kCommand, kKey, kChannel };
 
   Reason reason = Reason::kCommand;
-  std::string object;  // The name of the command, key or channel.
+  std::string object;  // This is the name of the command, key or channel.
 };
 
 // An ACL user: credentials, and the commands, keys and channels that it may use. A new user is
@@ -89,11 +89,11 @@ class User {
   bool is_enabled_ = false;
   bool accepts_any_password_ = false;
   bool is_unrestricted_ = false;
-  std::set<std::string> password_hashes_;  // SHA-256, in lowercase hexadecimal.
+  std::set<std::string> password_hashes_;  // This is SHA-256, in lowercase hexadecimal.
   std::vector<KeyPattern> key_patterns_;
   std::set<std::string, std::less<>> channel_patterns_;
   std::vector<std::string> command_rules_;  // The first is "+@all" or "-@all".
-  std::vector<bool> allowed_commands_;      // Indexed by CommandSpec::index.
+  std::vector<bool> allowed_commands_;      // It is indexed by CommandSpec::index.
 };
 
 // Returns the SHA-256 hash in lowercase hexadecimal.

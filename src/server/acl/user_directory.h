@@ -8,7 +8,8 @@
 
 namespace keelkv::server {
 
-// One worker's copy of the users, with the lease during which it may authorize access to data.
+// Represents one worker's copy of the users, with the lease during which it may authorize access to
+// data.
 class UserDirectory {
  public:
   UserDirectory(std::shared_ptr<const UserTable> users, Duration lease_duration)

@@ -1,5 +1,5 @@
-// The users of the cluster map. docs/contributors/formats/cluster-map.md describes their stored
-// form.
+// This file defines the users of the cluster map. docs/contributors/formats/cluster-map.md
+// describes their stored form.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ namespace keelkv::server {
 
 inline constexpr std::string_view kDefaultUserName = "default";
 
-// Always contains the default user.
+// The table always contains the default user.
 using UserTable = std::map<std::string, User, std::less<>>;
 
 class UserCodec {

@@ -1,4 +1,4 @@
-// CONFIG, HOTKEYS and KEELKV.
+// This file implements CONFIG, HOTKEYS and KEELKV.
 #include "base/glob.h"
 #include "server/commands/control_requests.h"
 #include "server/commands/session_commands.h"

@@ -1,4 +1,4 @@
-// The CLIENT command. As on a Redis node, it sees the connections of one port.
+// This file implements the CLIENT command. As on a Redis node, it sees the connections of one port.
 #include <functional>
 
 #include "server/commands/session_commands.h"
@@ -9,17 +9,31 @@ namespace {
 using namespace commands;
 
 constexpr std::size_t kMaxAttributeBytes = 1024;
+constexpr std::size_t kMaxFilterCount = 32;
 
-using SessionFilter = std::function<bool(Session&)>;
+// Formats the session's line of CLIENT LIST at most once, however many filters read it.
+struct Candidate {
+  // The line has spaces only between its fields.
+  std::string_view read_field(std::string_view name) {
+    if (line.empty()) line = session.describe(MonotonicClock::now());
+    const std::size_t begin = line.find(fmt::format(" {}=", name)) + name.size() + 2;
+    return std::string_view(line).substr(begin, line.find(' ', begin) - begin);
+  }
+
+  const Session& session;
+  std::string line = {};
+};
+
+using SessionFilter = std::function<bool(Candidate&)>;
 
 SessionFilter parse_type_filter(std::string_view type) {
   if (is_keyword(type, "normal") || is_keyword(type, "pubsub")) {
-    return [is_subscriber = is_keyword(type, "pubsub")](Session& session) {
-      return session.has_subscriptions() == is_subscriber;
+    return [is_subscriber = is_keyword(type, "pubsub")](Candidate& candidate) {
+      return candidate.session.has_subscriptions() == is_subscriber;
     };
   }
   for (const std::string_view replication_type : {"master", "primary", "slave", "replica"}) {
-    if (is_keyword(type, replication_type)) return [](Session&) { return false; };
+    if (is_keyword(type, replication_type)) return [](Candidate&) { return false; };
   }
   throw_error("ERR Unknown client type '{:.128}'", type);
 }
@@ -29,14 +43,7 @@ SessionFilter parse_id_filter(ArgumentReader& reader) {
   while (reader.has_next() && resp::parse_int64(reader.get_remaining().front())) {
     ids.insert(reader.read_integer());
   }
-  return [ids](Session& session) { return ids.contains(session.get_id()); };
-}
-
-// Returns the value of a field in the session's line of CLIENT LIST, which has no other spaces.
-std::string read_field(const Session& session, std::string_view name) {
-  const std::string line = session.describe(MonotonicClock::now());
-  const std::size_t begin = line.find(fmt::format(" {}=", name)) + name.size() + 2;
-  return line.substr(begin, line.find(' ', begin) - begin);
+  return [ids](Candidate& candidate) { return ids.contains(candidate.session.get_id()); };
 }
 
 SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
@@ -46,31 +53,33 @@ SessionFilter parse_filter(std::string_view name, ArgumentReader& reader) {
   const std::string_view value = reader.read_next();
   if (is_keyword(name, "type")) return parse_type_filter(value);
   if (is_keyword(name, "user")) {
-    return [value](Session& session) {
-      return session.get_user() != nullptr && session.get_user()->get_name() == value;
+    return [value](Candidate& candidate) {
+      return candidate.session.get_user() != nullptr &&
+             candidate.session.get_user()->get_name() == value;
     };
   }
   if (is_keyword(name, "maxage") || is_keyword(name, "idle")) {
     return [field = is_keyword(name, "idle") ? "idle" : "age",
-            seconds = parse_integer(value)](Session& session) {
-      return resp::parse_int64(read_field(session, field)) >= seconds;
+            seconds = parse_integer(value)](Candidate& candidate) {
+      return resp::parse_int64(candidate.read_field(field)) >= seconds;
     };
   }
   if (is_keyword(name, "ip")) {
-    return [value](Session& session) {
-      const Result<io::Endpoint> endpoint = io::parse_endpoint(session.get_info().address);
+    return [value](Candidate& candidate) {
+      const Result<io::Endpoint> endpoint =
+          io::parse_endpoint(candidate.session.get_info().address);
       return endpoint && endpoint->host == value;
     };
   }
   for (const std::string_view field : {"flags", "capa"}) {
     if (!is_keyword(name, field)) continue;
-    return [field, value](Session& session) {
-      return value.find_first_not_of(read_field(session, field)) == std::string_view::npos;
+    return [field, value](Candidate& candidate) {
+      return value.find_first_not_of(candidate.read_field(field)) == std::string_view::npos;
     };
   }
   for (const std::string_view field : {"addr", "laddr", "name", "lib-name", "lib-ver", "db"}) {
     if (is_keyword(name, field))
-      return [field, value](Session& session) { return read_field(session, field) == value; };
+      return [field, value](Candidate& candidate) { return candidate.read_field(field) == value; };
   }
   throw_syntax_error();
 }
@@ -86,10 +95,13 @@ std::vector<Session*> select_sessions(Session& caller, ArgumentReader reader, bo
       filters.push_back(parse_filter(reader.read_next(), reader));
     }
   }
+  if (filters.size() > kMaxFilterCount)
+    throw_error("ERR {} filters exceed the limit of {}", filters.size(), kMaxFilterCount);
   std::vector<Session*> sessions;
   for (const auto& entry : caller.get_port().get_sessions()) {
     Session& session = *entry.second;
-    const auto accepts = [&session](const SessionFilter& filter) { return filter(session); };
+    Candidate candidate{session};
+    const auto accepts = [&](const SessionFilter& filter) { return filter(candidate); };
     if ((!skips_caller || &session != &caller) && std::ranges::all_of(filters, accepts)) {
       sessions.push_back(&session);
     }

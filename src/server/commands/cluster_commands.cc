@@ -12,7 +12,7 @@ TopologyView make_view(const Session& session) {
   const shard::Shard* const shard = port.find_shard();
   const control::SiteView* const site_view = port.get_topology().find_site_view(session.get_view());
   return {site_view == nullptr ? port.get_topology().shards : site_view->shards,
-          session.get_endpoint(), shard == nullptr ? Lsn() : shard->get_commit_lsn()};
+          session.get_copy_address(), shard == nullptr ? Lsn() : shard->get_commit_lsn()};
 }
 
 // An error makes a client ask another node, whereas it would accept an empty map.
@@ -61,7 +61,7 @@ void execute_replicas(Session& session, Arguments arguments, ReplyWriter& reply)
   for (const control::ShardRoute& shard : view.shards) {
     if (shard.get_primary().cluster_node_id != arguments[2]) continue;
     reply.write_array_header(shard.copies.size() - 1);
-    for (const control::Endpoint& copy : shard.copies) {
+    for (const control::CopyAddress& copy : shard.copies) {
       if (&copy != &shard.get_primary()) reply.write_bulk_string(view.describe_node(copy, &shard));
     }
     return;

@@ -41,7 +41,7 @@ void write_hello_reply(const Session& session, ReplyWriter& reply) {
   const ClientPort& port = session.get_port();
   reply.write_map_header(8);
   write_field(reply, "server", "redis");
-  write_field(reply, "version", kRedisVersion);
+  write_field(reply, "version", kHelloVersion);
   write_field(reply, "proto", std::to_underlying(reply.get_protocol()));
   write_field(reply, "id", session.get_id());
   write_field(reply, "mode", "cluster");
@@ -105,11 +105,11 @@ void execute_select(Session& /*session*/, Arguments arguments, ReplyWriter& repl
 
 void execute_time(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   auto elapsed = std::chrono::system_clock::now().time_since_epoch();
-  if (const shard::Shard* shard = session.get_port().find_shard()) {
+  if (shard::Shard* shard = session.get_port().find_shard()) {
     const bool is_busy_for_other_client =
         shard->is_offloaded() && session.get_request_state() != RequestState::kRunning;
     elapsed += is_busy_for_other_client ? (shard->read_unix_time() - get_unix_milliseconds()) * 1ms
-                                        : shard->get_clock_correction();
+                                        : shard->get_command_runner().get_clock_correction();
   }
   reply.write_array_header(2);
   reply.write_bulk_integer(elapsed / 1s);
@@ -170,12 +170,12 @@ void execute_wait(CommandContext& context) {
     const ClientPort& port = session.get_port();
     control::ReplicaWait wait{
         .shard_id = port.find_shard()->get_id(),
-        .lsn = port.find_shard()->get_applied_lsn(),
+        .lsn = port.find_shard()->get_last_write_lsn(),
         .replica_count = static_cast<std::size_t>(std::max<std::int64_t>(replica_count, 0)),
         .deadline =
             MonotonicClock::now() +
             (timeout_ms == 0 || timeout_ms > kMaxTimeoutMs ? kMaxTimeoutMs : timeout_ms) * 1ms};
-    for (const control::Endpoint* replica : list_replicas(port))
+    for (const control::CopyAddress* replica : list_replicas(port))
       wait.nodes.push_back(replica->node_name);
     wait.callback = [resume = session.suspend(), write_counts](std::size_t applied_count) {
       resume([=](Session&, ReplyWriter& reply) { write_counts(reply, applied_count); });

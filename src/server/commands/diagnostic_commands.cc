@@ -1,4 +1,5 @@
-// SLOWLOG, COMMANDLOG, LATENCY and MONITOR. As on a Valkey node, they see the requests of one port.
+// This file implements SLOWLOG, COMMANDLOG, LATENCY and MONITOR. As on a Valkey node, they see the
+// requests of one port.
 #include "server/commands/session_commands.h"
 
 namespace keelkv::server {
@@ -134,8 +135,7 @@ void execute_latency_histogram(Session& session, Arguments arguments, ReplyWrite
 
 void execute_monitor(Session& session, Arguments /*arguments*/, ReplyWriter& reply) {
   get_recorder(session).add_monitor(session.get_id(), [&session](std::string_view line) {
-    session.get_reply().write_simple_string(line);
-    session.wake();
+    session.push_output([&] { session.get_reply().write_simple_string(line); });
   });
   reply.write_ok();
 }

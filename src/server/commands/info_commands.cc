@@ -1,5 +1,5 @@
-// INFO, ROLE, LASTSAVE and MEMORY STATS. They show only committed state, so they need no gate and
-// work during an outage.
+// This file implements INFO, ROLE, LASTSAVE and MEMORY STATS. They show only committed state, so
+// they need no gate and work during an outage.
 #include "server/commands/info_commands.h"
 
 #include <sys/resource.h>
@@ -36,15 +36,16 @@ Lsn get_commit_lsn(const ClientPort& port) {
 }
 
 // Returns the last known primary if there is none now.
-const control::Endpoint& get_primary(const ClientPort& port) {
+const control::CopyAddress& get_primary(const ClientPort& port) {
   const control::ShardRoute* const route = find_own_route(port);
   if (route == nullptr) return port.get_self();
-  const control::Endpoint* const primary = route->find_copy(port.find_shard()->get_primary_node());
+  const control::CopyAddress* const primary =
+      route->find_copy(port.find_shard()->get_primary_node());
   return primary == nullptr ? route->get_primary() : *primary;
 }
 
 // A site's view has no replicas.
-std::vector<const control::Endpoint*> list_shown_replicas(const Session& session) {
+std::vector<const control::CopyAddress*> list_shown_replicas(const Session& session) {
   if (session.get_view() != control::kDirectView) return {};
   return list_replicas(session.get_port());
 }
@@ -72,7 +73,7 @@ void add_server_fields(const Session& session, InfoText& info) {
   info.add_field("multiplexing_api", "epoll");
   info.add_field("process_id", getpid());
   info.add_field("run_id", node.run_id);
-  info.add_field("tcp_port", session.get_endpoint().port);
+  info.add_field("tcp_port", session.get_copy_address().port);
   info.add_field("server_time_usec", std::chrono::system_clock::now().time_since_epoch() / 1us);
   info.add_field("uptime_in_seconds", uptime / 1s);
   info.add_field("uptime_in_days", uptime / 24h);
@@ -99,7 +100,7 @@ void add_client_fields(const Session& session, InfoText& info) {
   info.add_field("total_blocking_keys_on_nokey",
                  port.get_blocked_commands().count_keys(BlockingRegistry::Kind::kStreamGroup));
   info.add_field("total_watched_keys", port.get_watches().count_keys());
-  info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_offloaded_count());
+  info.add_field("worker_lent_connections", port.get_worker().get_exchange().get_lent_count());
   info.add_field("tracking_clients", port.get_tracking().get_tracker_count());
   info.add_field("pubsub_clients", port.get_subscriptions().get_subscriber_count());
 }
@@ -300,9 +301,9 @@ void execute_role(Session& session, Arguments /*arguments*/, ReplyWriter& reply)
   reply.write_array_header(3);
   reply.write_bulk_string("master");
   reply.write_integer(get_commit_lsn(port));
-  const std::vector<const control::Endpoint*> replicas = list_shown_replicas(session);
+  const std::vector<const control::CopyAddress*> replicas = list_shown_replicas(session);
   reply.write_array_header(replicas.size());
-  for (const control::Endpoint* replica : replicas) {
+  for (const control::CopyAddress* replica : replicas) {
     reply.write_bulk_string_array(
         std::array<std::string, 3>{replica->host, fmt::to_string(replica->port), "0"});
   }
@@ -345,10 +346,10 @@ bool is_shown_as_replica(const Session& session) {
          port.get_role() != shard::Role::kPrimary;
 }
 
-std::vector<const control::Endpoint*> list_replicas(const ClientPort& port) {
-  std::vector<const control::Endpoint*> replicas;
+std::vector<const control::CopyAddress*> list_replicas(const ClientPort& port) {
+  std::vector<const control::CopyAddress*> replicas;
   if (const control::ShardRoute* route = find_own_route(port)) {
-    for (const control::Endpoint& copy : route->copies) {
+    for (const control::CopyAddress& copy : route->copies) {
       if (copy.is_serving && copy.node_name != port.get_node().self.name) replicas.push_back(&copy);
     }
   }

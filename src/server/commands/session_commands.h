@@ -1,4 +1,5 @@
-// The rows of the command table that concern a session, a port or the cluster instead of keys.
+// This file defines the rows of the command table that concern a session, a port or the cluster
+// instead of keys.
 #pragma once
 
 #include <span>

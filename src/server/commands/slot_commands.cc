@@ -1,4 +1,4 @@
-// CLUSTERSCAN and CLUSTER SLOT-STATS.
+// This file implements CLUSTERSCAN and CLUSTER SLOT-STATS.
 #include <absl/strings/str_split.h>
 
 #include "base/checksum.h"

@@ -1,4 +1,4 @@
-// The subcommands of CLIENT for client-side caching.
+// This file implements the subcommands of CLIENT for client-side caching.
 #include "server/commands/session_commands.h"
 #include "server/executor/client_tracker.h"
 
@@ -86,6 +86,7 @@ void execute_tracking(Session& session, Arguments arguments, ReplyWriter& reply)
   } else {
     session.set_tracker(std::make_unique<ClientTracker>(session, std::move(options)));
   }
+  if (session.is_in_nested_command()) session.find_tracker()->invalidate_all_after_request();
   reply.write_ok();
 }
 

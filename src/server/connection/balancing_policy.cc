@@ -5,7 +5,7 @@
 namespace keelkv::server {
 namespace {
 
-// A worker offloads only above the first delay, and reclaims below the second.
+// A worker lends only above the first delay, and reclaims below the second.
 constexpr double kBusyDelaySeconds = 150e-6;
 constexpr double kQuietDelaySeconds = 50e-6;
 // Another worker gets sockets while its delay is below this multiple of the owner's, and loses them
@@ -24,12 +24,12 @@ constexpr double kSmallStepScale = 0.15;
 
 BalancingStep plan_balancing_step(const WorkerLoad& load) {
   const LoopLoad& own = load.loops[load.worker_index];
-  const std::size_t connection_count = load.active_local_count + load.offloaded_count;
+  const std::size_t connection_count = load.active_local_count + load.lent_count;
   const auto get_step_count = [connection_count](double scale) {
     return 1 + static_cast<std::size_t>(connection_count * kStepFraction *
                                         std::max(scale, kSmallStepScale));
   };
-  const bool may_offload =
+  const bool may_lend =
       own.delay_seconds >= kBusyDelaySeconds && connection_count >= kMinConnectionCount;
   BalancingStep step{.reclaim_counts = std::vector<std::size_t>(load.loops.size())};
   for (std::size_t index = 0; index < load.loops.size(); ++index) {
@@ -44,11 +44,11 @@ BalancingStep plan_balancing_step(const WorkerLoad& load) {
       step.reclaim_counts[index] = get_step_count(1 - (own.utilization_percent / 50.0));
     } else if (other.delay_seconds > std::max(2 * max_delay_seconds, kBusyDelaySeconds)) {
       step.reclaim_counts[index] = get_step_count(-utilization_difference);
-    } else if (may_offload && other.delay_seconds < max_delay_seconds &&
-               (step.offload_count == 0 ||
-                other.delay_seconds < load.loops[step.offload_to_index].delay_seconds)) {
-      step.offload_count = get_step_count(utilization_difference);
-      step.offload_to_index = index;
+    } else if (may_lend && other.delay_seconds < max_delay_seconds &&
+               (step.lend_count == 0 ||
+                other.delay_seconds < load.loops[step.lend_to_index].delay_seconds)) {
+      step.lend_count = get_step_count(utilization_difference);
+      step.lend_to_index = index;
     }
   }
   return step;

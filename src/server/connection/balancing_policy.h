@@ -1,4 +1,4 @@
-// Decides when a worker offloads sockets to another, and when it takes them back.
+// Decides when a worker lends sockets to another, and when it takes them back.
 // journal/saturated-shard.md has the measurements.
 #pragma once
 
@@ -19,15 +19,16 @@ struct alignas(8) LoopLoad {
 
 struct WorkerLoad {
   std::size_t worker_index = 0;
-  std::span<const LoopLoad> loops;     // Indexed by worker.
-  std::size_t active_local_count = 0;  // Connections with recent output that are not offloaded.
-  std::size_t offloaded_count = 0;
+  std::span<const LoopLoad> loops;  // It is indexed by worker.
+  // These are connections with recent output that are not lent.
+  std::size_t active_local_count = 0;
+  std::size_t lent_count = 0;
 };
 
 struct BalancingStep {
-  std::size_t offload_count = 0;
-  std::size_t offload_to_index = 0;
-  std::vector<std::size_t> reclaim_counts;  // Indexed by the worker that serves the sockets.
+  std::size_t lend_count = 0;
+  std::size_t lend_to_index = 0;
+  std::vector<std::size_t> reclaim_counts;  // It is indexed by the worker that serves the sockets.
 };
 
 BalancingStep plan_balancing_step(const WorkerLoad& load);

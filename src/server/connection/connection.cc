@@ -12,7 +12,7 @@ Connection::Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileD
 
 Connection::~Connection() {
   if (stream_) return;
-  exchange_.offloaded_connections_.erase(id_);
+  exchange_.lent_connections_.erase(id_);
   exchange_.send_event(io_worker_index_, {.type = EventType::kDestroy, .connection_id = id_});
 }
 
@@ -28,7 +28,7 @@ void Connection::close_after_flush() {
 
 // While the socket is in transit, adopt_socket() applies the requests later.
 void Connection::apply_requests() {
-  if (state_ == State::kOffloaded) reclaim_socket();
+  if (state_ == State::kLent) reclaim_socket();
   if (state_ != State::kLocal) return;
   is_input_paused_ ? stream_->pause_input() : stream_->resume_input();
   if (std::exchange(needs_drain_, false)) stream_->request_drain_notification();
@@ -37,8 +37,7 @@ void Connection::apply_requests() {
 
 void Connection::report_activity() {
   activity_period_ = exchange_.get_activity_period();
-  if (state_ != State::kLocal || needs_local_socket() ||
-      get_queued_bytes() > kMaxOffloadedOutputBytes) {
+  if (state_ != State::kLocal || needs_local_socket() || get_queued_bytes() > kMaxLentOutputBytes) {
     return;
   }
   const std::optional<std::size_t> io_worker_index = exchange_.count_active_connection();
@@ -47,23 +46,23 @@ void Connection::report_activity() {
   state_ = State::kReleasing;
   stream_->release([this](io::ReleasedStream released) {
     stream_.reset();
-    needs_local_socket() ? adopt_socket(std::move(released)) : offload_socket(std::move(released));
+    needs_local_socket() ? adopt_socket(std::move(released)) : lend_socket(std::move(released));
   });
 }
 
-void Connection::offload_socket(io::ReleasedStream released) {
-  state_ = State::kOffloaded;
+void Connection::lend_socket(io::ReleasedStream released) {
+  state_ = State::kLent;
   output_bytes_since_input_ = 0;
-  exchange_.offloaded_connections_.emplace(id_, this);
+  exchange_.lent_connections_.emplace(id_, this);
   exchange_.send_event(io_worker_index_,
-                       {.type = EventType::kOffload,
+                       {.type = EventType::kLend,
                         .connection_id = id_,
                         .stream = std::make_unique<io::ReleasedStream>(std::move(released))});
 }
 
 std::string& Connection::get_remote_output() {
-  return state_ == State::kOffloaded ? exchange_.get_outgoing_bytes(io_worker_index_)
-                                     : returning_output_;
+  return state_ == State::kLent ? exchange_.get_outgoing_bytes(io_worker_index_)
+                                : returning_output_;
 }
 
 void Connection::forward_output(std::size_t byte_count) {
@@ -72,7 +71,7 @@ void Connection::forward_output(std::size_t byte_count) {
       io_worker_index_,
       {.type = EventType::kOutput, .connection_id = id_, .byte_count = byte_count});
   output_bytes_since_input_ += byte_count;
-  if (output_bytes_since_input_ > kMaxOffloadedOutputBytes) reclaim_socket();
+  if (output_bytes_since_input_ > kMaxLentOutputBytes) reclaim_socket();
 }
 
 void Connection::handle_forwarded_input(std::string_view input) {
@@ -81,13 +80,13 @@ void Connection::handle_forwarded_input(std::string_view input) {
 }
 
 void Connection::reclaim_socket() {
-  if (state_ != State::kOffloaded) return;
+  if (state_ != State::kLent) return;
   state_ = State::kReturning;
   exchange_.send_event(io_worker_index_, {.type = EventType::kReclaim, .connection_id = id_});
 }
 
 void Connection::adopt_socket(io::ReleasedStream released) {
-  exchange_.offloaded_connections_.erase(id_);
+  exchange_.lent_connections_.erase(id_);
   released.unsent_output += std::exchange(returning_output_, {});
   state_ = State::kLocal;
   stream_.emplace(exchange_.loop_, std::move(released), handler_);

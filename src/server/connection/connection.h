@@ -9,13 +9,13 @@
 
 namespace keelkv::server {
 
-// The socket of a session. A busy worker offloads it to another, which makes the system calls and
-// forwards the bytes. Only small requests and replies take that path: flow control, closing and
-// large transfers first bring the socket back. The handler notices none of this.
+// Represents the socket of a session. A busy worker lends it to another, which makes the system
+// calls and forwards the bytes. Only small requests and replies take that path: flow control,
+// closing and large transfers first bring the socket back. The handler notices none of this.
 class Connection {
  public:
-  // An offloaded socket is brought back after this much output without input.
-  static constexpr std::size_t kMaxOffloadedOutputBytes = 128 * kKiB;
+  // A lent socket is brought back after this much output without input.
+  static constexpr std::size_t kMaxLentOutputBytes = 128 * kKiB;
 
   // `id` is unique in the process. `handler` must consume all the input that it is given.
   Connection(ConnectionExchange& exchange, std::uint64_t id, io::FileDescriptor socket,
@@ -32,7 +32,7 @@ class Connection {
     write(output);
     const std::size_t byte_count = output.size() - previous_size;
     total_output_bytes_ += byte_count;
-    if (state_ == State::kOffloaded) {
+    if (state_ == State::kLent) {
       forward_output(byte_count);
     } else if (activity_period_ != exchange_.get_activity_period()) [[unlikely]] {
       report_activity();
@@ -55,16 +55,19 @@ class Connection {
     if (std::exchange(is_input_paused_, is_paused) != is_paused) apply_requests();
   }
   void close_after_flush();
+  void free_empty_buffers() {
+    if (stream_) stream_->free_empty_buffers();
+  }
 
  private:
   friend class ConnectionExchange;
 
-  enum class State : std::uint8_t { kLocal, kReleasing, kOffloaded, kReturning };
+  enum class State : std::uint8_t { kLocal, kReleasing, kLent, kReturning };
 
   bool needs_local_socket() const { return is_input_paused_ || needs_drain_ || needs_close_; }
   void apply_requests();
   void report_activity();
-  void offload_socket(io::ReleasedStream released);
+  void lend_socket(io::ReleasedStream released);
   std::string& get_remote_output();
   void forward_output(std::size_t byte_count);
   void reclaim_socket();
@@ -74,7 +77,7 @@ class Connection {
   ConnectionExchange& exchange_;
   const std::uint64_t id_;
   io::StreamHandler& handler_;
-  std::optional<io::Stream> stream_;  // Present in kLocal and kReleasing.
+  std::optional<io::Stream> stream_;  // It is present in kLocal and kReleasing.
   State state_ = State::kLocal;
   bool is_input_paused_ = false;
   bool needs_drain_ = false;

@@ -6,10 +6,10 @@ namespace keelkv::server {
 
 // Serves another worker's socket. It never returns the socket by itself, because output may be on
 // its way here: it stops reading and asks the owner to reclaim it.
-class ConnectionExchange::OffloadedSocket final : public io::StreamHandler {
+class ConnectionExchange::LentSocket final : public io::StreamHandler {
  public:
-  OffloadedSocket(ConnectionExchange& exchange, std::size_t owner_index, std::uint64_t id,
-                  io::ReleasedStream released)
+  LentSocket(ConnectionExchange& exchange, std::size_t owner_index, std::uint64_t id,
+             io::ReleasedStream released)
       : exchange_(exchange),
         owner_index_(owner_index),
         id_(id),
@@ -18,7 +18,7 @@ class ConnectionExchange::OffloadedSocket final : public io::StreamHandler {
   void write_output(std::string_view bytes) {
     input_bytes_since_output_ = 0;
     stream_.write(bytes);
-    if (stream_.get_queued_bytes() > Connection::kMaxOffloadedOutputBytes) request_reclaim();
+    if (stream_.get_queued_bytes() > Connection::kMaxLentOutputBytes) request_reclaim();
   }
 
   void return_socket() {
@@ -59,7 +59,7 @@ class ConnectionExchange::OffloadedSocket final : public io::StreamHandler {
     const std::uint64_t id = id_;
     exchange_.send_event(owner_index_,
                          {.type = type, .connection_id = id, .stream = std::move(released)});
-    exchange_.offloaded_sockets_.erase(id);
+    exchange_.lent_sockets_.erase(id);
   }
 
   ConnectionExchange& exchange_;
@@ -81,26 +81,25 @@ ConnectionExchange::~ConnectionExchange() = default;
 
 std::size_t ConnectionExchange::start_activity_period() {
   ++activity_period_;
-  remaining_offload_count_ = 0;
+  remaining_lend_count_ = 0;
   return std::exchange(active_connection_count_, 0);
 }
 
-void ConnectionExchange::offload_active_connections(std::size_t io_worker_index,
-                                                    std::size_t count) {
+void ConnectionExchange::lend_active_connections(std::size_t io_worker_index, std::size_t count) {
   next_io_worker_index_ = io_worker_index;
-  remaining_offload_count_ = count;
+  remaining_lend_count_ = count;
 }
 
 std::optional<std::size_t> ConnectionExchange::count_active_connection() {
   ++active_connection_count_;
-  if (remaining_offload_count_ == 0) return std::nullopt;
-  --remaining_offload_count_;
+  if (remaining_lend_count_ == 0) return std::nullopt;
+  --remaining_lend_count_;
   return next_io_worker_index_;
 }
 
 void ConnectionExchange::reclaim_connections(std::optional<std::size_t> io_worker_index,
                                              std::size_t count) {
-  for (const auto& [id, connection] : offloaded_connections_) {
+  for (const auto& [id, connection] : lent_connections_) {
     if (io_worker_index && connection->io_worker_index_ != *io_worker_index) continue;
     if (count-- == 0) return;
     connection->reclaim_socket();
@@ -136,25 +135,25 @@ void ConnectionExchange::handle_batch(std::size_t sender_index, Batch batch) {
 void ConnectionExchange::handle_owner_event(std::size_t owner_index, Event& event,
                                             std::string_view bytes) {
   const std::uint64_t id = event.connection_id;
-  if (event.type == EventType::kOffload) {
-    offloaded_sockets_[id] =
-        std::make_unique<OffloadedSocket>(*this, owner_index, id, std::move(*event.stream));
+  if (event.type == EventType::kLend) {
+    lent_sockets_[id] =
+        std::make_unique<LentSocket>(*this, owner_index, id, std::move(*event.stream));
     return;
   }
-  const auto entry = offloaded_sockets_.find(id);
-  if (entry == offloaded_sockets_.end()) return;
+  const auto entry = lent_sockets_.find(id);
+  if (entry == lent_sockets_.end()) return;
   if (event.type == EventType::kOutput) {
     entry->second->write_output(bytes);
   } else if (event.type == EventType::kReclaim) {
     entry->second->return_socket();
   } else {
-    offloaded_sockets_.erase(entry);
+    lent_sockets_.erase(entry);
   }
 }
 
 void ConnectionExchange::handle_io_worker_event(Event& event, std::string_view bytes) {
-  const auto entry = offloaded_connections_.find(event.connection_id);
-  if (entry == offloaded_connections_.end()) return;
+  const auto entry = lent_connections_.find(event.connection_id);
+  if (entry == lent_connections_.end()) return;
   Connection& connection = *entry->second;
   if (event.type == EventType::kInput) {
     connection.handle_forwarded_input(bytes);

@@ -13,18 +13,18 @@ namespace keelkv::server {
 
 class Connection;
 
-// One worker's part in offloading sockets: it owns some connections whose sockets other workers
-// serve, and serves some sockets of other workers. All events for one peer are posted as one batch
-// per iteration, and arrive in order.
+// Represents one worker's part in lending sockets: it owns some connections whose sockets other
+// workers serve, and serves some sockets of other workers. All events for one peer are posted as
+// one batch per iteration, and arrive in order.
 class ConnectionExchange {
  public:
   enum class EventType : std::uint8_t {
-    // From the owner to the I/O worker.
-    kOffload,
+    // The owner sends these events to the I/O worker.
+    kLend,
     kOutput,
     kReclaim,  // No kOutput follows it.
     kDestroy,
-    // From the I/O worker to the owner.
+    // The I/O worker sends these events to the owner.
     kInput,
     kRequestReclaim,
     kReturn,
@@ -40,16 +40,16 @@ class ConnectionExchange {
   std::size_t start_activity_period();
   std::uint32_t get_activity_period() const { return activity_period_; }
 
-  // Offloads the first `count` local connections that have output in this period.
-  void offload_active_connections(std::size_t io_worker_index, std::size_t count);
-  // Brings back at most `count` of the sockets offloaded to `io_worker_index`, or to any worker.
+  // Lends the first `count` local connections that have output in this period.
+  void lend_active_connections(std::size_t io_worker_index, std::size_t count);
+  // Brings back at most `count` of the sockets lent to `io_worker_index`, or to any worker.
   void reclaim_connections(std::optional<std::size_t> io_worker_index, std::size_t count);
 
-  std::size_t get_offloaded_count() const { return offloaded_connections_.size(); }
+  std::size_t get_lent_count() const { return lent_connections_.size(); }
 
  private:
   friend class Connection;
-  class OffloadedSocket;
+  class LentSocket;
 
   struct Event {
     EventType type = EventType::kInput;
@@ -63,7 +63,7 @@ class ConnectionExchange {
     std::string bytes;
   };
 
-  // Returns the worker to offload the calling connection to, if any.
+  // Returns the worker to lend the calling connection to, if any.
   std::optional<std::size_t> count_active_connection();
   // Append an event's bytes here, then call send_event().
   std::string& get_outgoing_bytes(std::size_t peer_index) { return outgoing_[peer_index].bytes; }
@@ -77,13 +77,13 @@ class ConnectionExchange {
   const std::size_t index_;
   const std::vector<ConnectionExchange*>& peers_;
   io::IterationHook post_hook_;
-  std::vector<Batch> outgoing_;  // By worker index.
-  absl::flat_hash_map<std::uint64_t, Connection*> offloaded_connections_;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<OffloadedSocket>> offloaded_sockets_;
+  std::vector<Batch> outgoing_;  // The vector is indexed by worker.
+  absl::flat_hash_map<std::uint64_t, Connection*> lent_connections_;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<LentSocket>> lent_sockets_;
   std::uint32_t activity_period_ = 1;
   std::size_t active_connection_count_ = 0;
   std::size_t next_io_worker_index_ = 0;
-  std::size_t remaining_offload_count_ = 0;
+  std::size_t remaining_lend_count_ = 0;
 };
 
 }  // namespace keelkv::server

@@ -139,12 +139,14 @@ std::string describe_command(const commands::CommandSpec& spec, commands::Argume
 
 }  // namespace
 
+bool is_connection_command(const commands::CommandSpec& spec) {
+  return spec.handler == nullptr && spec.has_flag(commands::kNoScript) &&
+         (spec.categories & commands::kTransactionCategory) == 0;
+}
+
 bool AtomicRequest::is_repeatable() const {
-  return std::ranges::none_of(block, [](const QueuedCommand& command) {
-    const commands::CommandSpec& queued = *command.spec;
-    return queued.handler == nullptr && queued.has_flag(commands::kNoScript) &&
-           (queued.categories & commands::kTransactionCategory) == 0;
-  });
+  return std::ranges::none_of(
+      block, [](const QueuedCommand& command) { return is_connection_command(*command.spec); });
 }
 
 std::string describe_request(const AtomicRequest& request) {
@@ -157,6 +159,15 @@ std::string describe_request(const AtomicRequest& request) {
   }
   return fmt::format("EXEC with {} commands ({}{})", request.block.size(), fmt::join(names, ", "),
                      request.block.size() > kMaxNamedCount ? ", ..." : "");
+}
+
+std::optional<std::string> check_block_permissions(commands::Environment& environment,
+                                                   std::span<const QueuedCommand> block) {
+  for (const QueuedCommand& command : block) {
+    const auto error = environment.check_permissions(*command.spec, command.arguments.get());
+    if (error) return describe_discarded_block(*error);
+  }
+  return std::nullopt;
 }
 
 void run_atomic_request(const AtomicRequest& request, store::Transaction& transaction,

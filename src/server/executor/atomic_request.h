@@ -13,6 +13,10 @@ namespace keelkv::server {
 inline constexpr std::string_view kOutOfMemoryError =
     "OOM command not allowed when used memory > 'maxmemory'.";
 
+// Returns whether the command, such as CLIENT SETNAME, concerns its connection or the node that has
+// the connection. No rollback undoes it.
+bool is_connection_command(const commands::CommandSpec& spec);
+
 struct AtomicRequest {
   bool is_block() const { return spec == nullptr; }
   bool is_single_command() const { return !is_block() && token == nullptr; }
@@ -20,10 +24,10 @@ struct AtomicRequest {
   bool has_time_limit() const {
     return is_block() || (spec->categories & commands::kScriptingCategory) != 0;
   }
-  // Returns false for a block with a command such as CLIENT SETNAME, which no rollback undoes.
+  // Returns false for a block with a connection command.
   bool is_repeatable() const;
 
-  // The single command, or null for a MULTI block.
+  // This is the single command, or null for a MULTI block.
   const commands::CommandSpec* spec = nullptr;
   commands::Arguments arguments = {};
   // The commands of a MULTI block, without its IDEMPOTENT.
@@ -33,7 +37,7 @@ struct AtomicRequest {
   const CommandQueue* queue = nullptr;
 };
 
-// The services that an AtomicRequest needs beyond those of its handlers.
+// Represents the services that an AtomicRequest needs beyond those of its handlers.
 class RequestEnvironment : public commands::Environment {
  public:
   using Environment::Environment;
@@ -54,6 +58,10 @@ class RequestEnvironment : public commands::Environment {
     return transaction.get_lifetime_start(lifetime_ms) + lifetime_ms;
   }
 };
+
+// Returns the error of EXEC if the user has lost a permission since the commands were queued.
+std::optional<std::string> check_block_permissions(commands::Environment& environment,
+                                                   std::span<const QueuedCommand> block);
 
 // Writes exactly one reply to `reply`, which is the writer that `environment` gives to commands.
 // Permissions and admission have been checked.

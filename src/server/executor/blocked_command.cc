@@ -1,6 +1,6 @@
 #include "server/executor/blocked_command.h"
 
-#include "server/executor/client_executor.h"
+#include "server/executor/request_runner.h"
 
 namespace keelkv::server {
 namespace {
@@ -17,7 +17,7 @@ BlockingRegistry::Kind get_blocking_kind(const commands::CommandSpec& spec) {
 
 }  // namespace
 
-BlockedCommand::BlockedCommand(ClientExecutor& client, const commands::CommandSpec& spec,
+BlockedCommand::BlockedCommand(RequestRunner& client, const commands::CommandSpec& spec,
                                commands::Arguments arguments, std::optional<Slot> slot,
                                const commands::BlockingRequest& request)
     : client_(client),

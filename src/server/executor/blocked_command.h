@@ -10,15 +10,15 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class RequestRunner;
 
-// A command such as BLPOP that waits for a key. It is in its port's BlockingRegistry for as long as
-// it exists.
+// Represents a command such as BLPOP that waits for a key. It is in its port's BlockingRegistry for
+// as long as it exists.
 class BlockedCommand {
  public:
   enum class RetryResult : std::uint8_t { kFinished, kStillBlocked, kNotAttempted };
 
-  BlockedCommand(ClientExecutor& client, const commands::CommandSpec& spec,
+  BlockedCommand(RequestRunner& client, const commands::CommandSpec& spec,
                  commands::Arguments arguments, std::optional<Slot> slot,
                  const commands::BlockingRequest& request);
   BlockedCommand(const BlockedCommand&) = delete;
@@ -43,7 +43,7 @@ class BlockedCommand {
   bool has_timed_out() const { return has_timed_out_; }
 
  private:
-  ClientExecutor& client_;
+  RequestRunner& client_;
   const commands::CommandSpec& spec_;
   const OwnedArguments arguments_;
   const OwnedArguments keys_;

@@ -11,7 +11,7 @@
 
 namespace keelkv::server {
 
-// What CLIENT LIST and SLOWLOG show beyond a client's execution state.
+// Holds what CLIENT LIST and SLOWLOG show beyond a client's execution state.
 struct ClientInfo {
   std::string address;
   std::string name = {};

@@ -39,7 +39,8 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
   }
   const auto is_admitted = [&](std::optional<Slot> slot) {
     const auto access = spec.has_flag(kWriteFlags) ? shard::Access::kWrite : shard::Access::kRead;
-    return get_shard().admit_script_command({access, slot}) == shard::Admission::kExecute;
+    return get_shard().get_command_runner().admit_script_command({access, slot}) ==
+           shard::Admission::kExecute;
   };
   const auto is_key_admitted = [&](std::uint32_t index) {
     return is_admitted(get_key_slot(arguments[index]));
@@ -58,7 +59,13 @@ void ClientEnvironment::execute_nested_command(const CommandSpec& spec, Argument
   const std::size_t reply_begin = get_reply().get_position();
   is_in_nested_command_ = true;
   if (spec.handler != nullptr) {
+    std::size_t byte_count = 0;
+    for (const std::string_view argument : arguments) byte_count += argument.size();
+    add_byte_work(byte_count);
     run_handler(spec, arguments, *transaction);
+  } else if (const auto error = check_permissions(spec, arguments)) {
+    // The user can change while the block's data commands run on another thread or node.
+    get_reply().write_error(*error);
   } else {
     commands::execute_session_command(spec, *this, arguments, get_reply());
   }
@@ -67,16 +74,14 @@ void ClientEnvironment::execute_nested_command(const CommandSpec& spec, Argument
   if (transaction == nullptr)
     return get_port_executor().get_statistics().record_call(spec.index, reply, {});
   get_port_executor().get_recorder().add_nested_call(spec, reply);
-  std::size_t byte_count = kReplyCostFactor * reply.size();
-  for (const std::string_view argument : arguments) byte_count += argument.size();
-  add_work(1 + (byte_count / commands::kBytesPerWorkUnit));
+  add_work(1 + (kReplyCostFactor * reply.size() / commands::kBytesPerWorkUnit));
 }
 
 bool ClientEnvironment::check_watches(store::Transaction& transaction) {
   // Opening a key deletes it if it has expired, and makes the reply depend on its last write.
   for (const std::string& key : get_watches().get_keys()) {
     if (!get_shard().get_slot_ownership().is_served(get_key_slot(key)) ||
-        transaction.open(key).has_hidden_data()) {
+        transaction.open_without_value(key).has_hidden_data()) {
       get_watches().invalidate();
     }
   }

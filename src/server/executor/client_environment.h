@@ -10,7 +10,7 @@
 
 namespace keelkv::server {
 
-// The services that command handlers use while a client's request runs on its worker.
+// Represents the services that command handlers use while a client's request runs on its worker.
 class ClientEnvironment : public RequestEnvironment, public ClientState {
  public:
   ClientEnvironment(PortExecutor& port, std::uint64_t id);

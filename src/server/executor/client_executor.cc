@@ -1,9 +1,7 @@
 #include "server/executor/client_executor.h"
 
 #include "commands/command_error.h"
-#include "commands/interruption.h"
 #include "commands/log_space.h"
-#include "server/executor/client_tracker.h"
 
 namespace keelkv::server {
 
@@ -30,26 +28,33 @@ std::size_t get_max_argument_count(const CommandSpec& session_command) {
 }  // namespace
 
 bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional<Slot>& slot) {
-  const auto merge_slot = [&](std::uint32_t index) {
-    const Slot key_slot = get_key_slot(arguments[index]);
+  const auto merge_slot = [&](Slot key_slot) {
     return std::exchange(slot, key_slot).value_or(key_slot) == key_slot;
   };
-  if (has_single_key(spec)) return merge_slot(1);
-  return !spec.has_keys() ||
-         std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_slot);
+  const auto merge_key = [&](std::uint32_t index) {
+    return merge_slot(get_key_slot(arguments[index]));
+  };
+  if (has_single_key(spec)) return merge_key(1);
+  if (!spec.has_keys()) return true;
+  if (const LargeRequest* owner = LargeRequest::find_owner(arguments)) [[unlikely]] {
+    if (const LargeRequest::KeySlots* keys = owner->find_key_slots(arguments.size())) {
+      return !keys->slot || (merge_slot(*keys->slot) && !keys->has_several_slots);
+    }
+  }
+  return std::ranges::all_of(commands::get_key_indexes(spec, arguments), merge_key);
 }
 
-ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : ClientEnvironment(port, id) {
+ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : RequestRunner(port, id) {
   port.clients_.emplace_hint(port.clients_.end(), id, this);
 }
 
 ClientExecutor::~ClientExecutor() {
   get_port_executor().get_offloader().detach_client(*this);
   get_port_executor().clients_.erase(get_id());
-}
-
-void ClientExecutor::set_tracker(std::unique_ptr<ClientTracker> tracker) {
-  tracker_ = std::move(tracker);
+  // These members of a base class refer to the whole object.
+  blocked_command_.reset();
+  tracker_.reset();
+  gateway_client_.reset();
 }
 
 void ClientExecutor::use_gateway() {
@@ -84,12 +89,6 @@ void ClientExecutor::handle_confirmation(bool is_confirmed) {
   get_authorization().record_confirmation(is_confirmed, read_clock());
   state_.enter_state(kWaiting);
   wake();
-}
-
-std::string ClientExecutor::describe_unconfirmed_users(std::optional<Slot> slot) const {
-  std::string redirection = get_router().describe_refusal(slot, get_view());
-  if (forwarded_client_ == nullptr && redirection.starts_with("MOVED")) return redirection;
-  return "CLUSTERDOWN This node cannot confirm that its users are current; nothing was executed";
 }
 
 bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments arguments,
@@ -139,7 +138,9 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     std::string_view request_bytes) {
   if (forwarded_client_ != nullptr && forwarded_client_->take_framing(spec, arguments))
     return false;
-  if (gateway_client_ && gateway_client_->must_wait(spec)) {
+  if (gateway_client_ && (gateway_client_->must_wait(spec) ||
+                          gateway_client_->must_wait_for_link(request_bytes.size()))) {
+    has_used_key_ |= spec.has_keys();
     // The forwarded requests have their own timeouts.
     state_.enter_state(kWaiting);
     return false;
@@ -173,7 +174,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   has_used_key_ |= slot.has_value();
   if (spec.has_flag(commands::kChannelKeys) && slot && !get_port_executor().owns_slot(*slot))
       [[unlikely]] {
-    return reject_request(&spec, get_router().describe_refusal(slot, get_view()));
+    return reject_request(&spec, describe_redirection(slot));
   }
   if (spec.handler == nullptr && arguments.size() > get_max_argument_count(spec)) [[unlikely]] {
     return reject_request(&spec,
@@ -194,6 +195,35 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
     get_output().add_message_bytes(
         get_port_executor().publish_messages(get_output().get_last_dependency()));
   }
+  return true;
+}
+
+bool ClientExecutor::try_shed_request(const CommandSpec* spec, Arguments arguments) {
+  // An overdue request may have arrived after the wait of an earlier one began.
+  if (!is_waiting()) get_output().get_gate().get_time_wait().forget_arrival_time();
+  if (spec == nullptr || get_user() == nullptr || has_finished_slow_request()) return false;
+  const bool is_in_block = find_command_queue() != nullptr;
+  if (is_in_block ? !spec->has_flag(kExecutesQueue)
+                  : !spec->has_keys() || (spec->categories & commands::kTransactionCategory) != 0) {
+    return false;
+  }
+  // A gateway holds a refusal until the earlier requests have their replies.
+  if (gateway_client_ && gateway_client_->get_buffered_bytes() > 2 * kMaxForwardedRequestBytes) {
+    return false;
+  }
+  if (tracker_) tracker_->begin_request(*spec, arguments);
+  if (is_in_block) {
+    set_command_queue(nullptr);
+    get_watches().clear();
+  }
+  constexpr std::string_view kError = "CLUSTERDOWN The node is overloaded; nothing was executed";
+  state_.enter_state(kExecuting);
+  last_command_ = spec;
+  get_output().get_gate().end_backlog_wait();
+  const std::size_t reply_begin = get_reply().get_position();
+  get_reply().write_error(kError);
+  get_port_executor().get_recorder().record_rejection(spec, kError);
+  finish_request(reply_begin);
   return true;
 }
 
@@ -236,7 +266,7 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
   // Clients expect the redirection in the reply to the first command with a key.
   if (gateway_client_) {
     if (slot && !get_router().may_forward(slot, get_view())) {
-      return reject_request(&spec, get_router().describe_refusal(slot, get_view()));
+      return reject_request(&spec, describe_redirection(slot));
     }
   } else if (slot && !spec.has_flag(commands::kChannelKeys) &&
              !admit(make_shard_request(spec.flags, slot))) {
@@ -280,272 +310,10 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
   return true;
 }
 
-void ClientExecutor::execute_atomically(const shard::Request& shard_request,
-                                        const AtomicRequest& request) {
-  if (is_request_slow_ || (request.is_block() && is_inline() && !request.is_repeatable()))
-      [[unlikely]] {
-    return run_slow_request(shard_request, request);
-  }
-  bool is_too_slow = false;
-  const auto run_request = [&](store::Transaction& transaction) {
-    const std::size_t reply_begin = get_reply().get_position();
-    is_too_slow = false;
-    set_remaining_work(get_settings().max_inline_work);
-    try {
-      if (request.is_single_command()) [[likely]] {
-        run_handler(*request.spec, request.arguments, transaction);
-      } else {
-        run_atomic_request(request, transaction, get_reply(), *this);
-      }
-    } catch (const commands::WorkLimitExceeded&) {
-      transaction.roll_back();
-      get_reply().truncate(reply_begin);
-      discard_attempt();
-      is_too_slow = true;
-    }
-    if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
-      discard_muted_reply(reply_begin);
-    }
-  };
-  shard::Dependency dependency;
-  get_shard().execute(get_output().get_gate(), shard_request, run_request, dependency);
-  if (finish_transaction(dependency) && is_too_slow) [[unlikely]] {
-    run_slow_request(shard_request, request);
-  }
-}
-
 // On the primary, the requests of a gateway's client arrive again through a forwarded client.
 void ClientExecutor::report_to_monitors(const CommandSpec& spec, Arguments arguments) {
   if (gateway_client_ && get_port_executor().get_role() == shard::Role::kPrimary) return;
   get_port_executor().get_recorder().report_to_monitors(spec, arguments, get_info());
-}
-
-void ClientExecutor::discard_attempt() {
-  discard_side_effects();
-  blocking_request_.reset();
-}
-
-void ClientExecutor::run_slow_request(const shard::Request& shard_request,
-                                      const AtomicRequest& request) {
-  // This check also ends a request that is interrupted again and again.
-  if (!check_wait_limit()) return;
-  const SlowStart start = start_slow_request(*this, shard_request, request);
-  if (!finish_transaction(start.dependency)) return;
-  is_request_slow_ = !start.is_running;
-  state_.enter_state(start.is_running ? kRunning : kWaiting);
-}
-
-void ClientExecutor::finish_slow_request(const SlowResult& result) {
-  return_from_slow_request();
-  shard::ReplyGate& gate = get_output().get_gate();
-  std::string& buffer = gate.get_buffer();
-  const std::size_t reply_begin = buffer.size();
-  buffer.empty() ? buffer.swap(result.reply) : void(buffer += result.reply);
-  if (get_output().get_mode() != ReplyMode::kOn) discard_muted_reply(reply_begin);
-  if (result.fork_dependency) {
-    get_shard().hold_forked_reply(gate, result.shard_request, reply_begin, *result.fork_dependency);
-    finish_transaction(*result.fork_dependency);
-  } else {
-    finish_transaction(get_shard().finish_offload(gate, result.shard_request, reply_begin));
-    is_request_slow_ = state_.is_in(kWaiting);
-  }
-  if (blocked_command_) {
-    conclude_retry(reply_begin);
-  } else if (state_.is_in(kExecuting)) {
-    slow_request_cost_ = {.duration = result.duration,
-                          .reply_bytes = get_reply().get_position() - reply_begin};
-    get_port_executor().get_statistics().record_call(
-        last_command_->index, get_reply().get_bytes_since(reply_begin), result.duration);
-    if (result.request.is_block()) {
-      set_command_queue(nullptr);
-      get_watches().clear();
-    }
-    if (blocking_request_) start_blocking(result.request, result.shard_request.slot);
-    finish_request(reply_begin);
-  }
-}
-
-void ClientExecutor::repeat_slow_request() {
-  return_from_slow_request();
-  discard_attempt();
-  state_.enter_state(blocked_command_ ? kBlocked : kWaiting);
-}
-
-void ClientExecutor::return_from_slow_request() {
-  state_.enter_state(kExecuting);
-  get_watches().set_ignores_writes(false);
-  wake();
-}
-
-void ClientExecutor::wait_or_refuse(shard::Admission admission, std::optional<Slot> slot) {
-  if (gateway_client_) {
-    gateway_client_->forbid_local_read();
-    state_.enter_state(kWaiting);
-    wake();
-  } else if (admission == shard::Admission::kOverloaded) {
-    get_reply().write_error(
-        "CLUSTERDOWN The shard gets more writes than its log can commit; nothing was executed");
-  } else if (admission != shard::Admission::kWait) {
-    if (admission == shard::Admission::kUnavailable && forwarded_client_ != nullptr &&
-        forwarded_client_->try_close_for_failover()) {
-      return state_.enter_state(kWaiting);
-    }
-    get_reply().write_error(describe_refusal(slot));
-  } else if (check_wait_limit()) {
-    state_.enter_state(kWaiting);
-  }
-}
-
-bool ClientExecutor::check_wait_limit() {
-  const Duration timeout = WaitLimit::kWriteTimeoutFactor * get_shard().get_options().reply_timeout;
-  if (wait_limit_.try_wait(read_clock(), timeout)) return true;
-  get_reply().write_error(fmt::format(
-      "CLUSTERDOWN The request has waited {} ms for large commands of shard {}; nothing was "
-      "executed",
-      timeout / 1ms, get_shard().get_id()));
-  return false;
-}
-
-[[gnu::always_inline]] inline bool ClientExecutor::finish_transaction(
-    const shard::Dependency& dependency) {
-  if (get_shard().has_postponed_request()) [[unlikely]] {
-    discard_attempt();
-    admit(*get_shard().take_postponed_request());
-    return false;
-  }
-  if (dependency.wrote_record) get_port_executor().handle_write();
-  get_output().add_dependency(dependency);
-  get_port_executor().get_recorder().count_nested_calls();
-  if (!get_port_executor().get_outbox().is_empty()) [[unlikely]] {
-    if (forwarded_client_ != nullptr) forwarded_client_->take_messages(dependency);
-    get_output().add_message_bytes(get_port_executor().publish_messages(dependency));
-  }
-  return true;
-}
-
-// The request has its reply, unless it has blocked or was delegated.
-inline void ClientExecutor::finish_request(std::size_t reply_begin) {
-  is_request_slow_ = false;
-  wait_limit_.finish_request();
-  if (state_.is_in(kExecuting)) [[likely]] {
-    state_.enter_state(blocked_command_ ? kBlocked : kIdle);
-  }
-  if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
-    discard_muted_reply(reply_begin);
-    if (state_.is_in(kIdle)) get_output().advance_mode();
-  }
-  if (forwarded_client_ != nullptr) {
-    if (reply_begin == get_reply().get_position()) return;
-    forwarded_client_->finish_request(last_command_, get_reply().get_bytes_since(reply_begin));
-  } else if (gateway_client_) {
-    gateway_client_->hold_local_reply(reply_begin);
-  }
-  if (tracker_ && state_.is_in(kIdle)) [[unlikely]] {
-    tracker_->finish_request();
-  }
-}
-
-void ClientExecutor::discard_muted_reply(std::size_t reply_begin) {
-  if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
-    get_reply().truncate(reply_begin);
-  }
-}
-
-bool ClientExecutor::request_blocking(commands::BlockingRequest request) {
-  if (is_in_nested_command()) return false;
-  if (blocked_command_ && blocked_command_->has_timed_out()) {
-    get_reply().write_null_array();
-  } else {
-    blocking_request_ = std::make_unique<commands::BlockingRequest>(std::move(request));
-  }
-  return true;
-}
-
-void ClientExecutor::start_blocking(const AtomicRequest& request, std::optional<Slot> slot) {
-  wait_limit_.reset();
-  blocked_command_ = std::make_unique<BlockedCommand>(*this, *request.spec, request.arguments, slot,
-                                                      *std::exchange(blocking_request_, nullptr));
-}
-
-BlockedCommand::RetryResult ClientExecutor::retry_blocked_command() {
-  state_.enter_state(kExecuting);
-  const std::size_t reply_begin = get_reply().get_position();
-  get_port_executor().refresh_shard_time();
-  const AtomicRequest request = blocked_command_->get_request();
-  const shard::Request shard_request =
-      make_shard_request(request.spec->flags, blocked_command_->get_slot());
-  if (const auto error = check_permissions(*request.spec, request.arguments)) {
-    get_reply().write_error(*error);
-  } else if (!get_port_executor().get_context().users.has_lease(read_clock())) {
-    get_reply().write_error(describe_unconfirmed_users(shard_request.slot));
-  } else if (admit(shard_request)) {
-    execute_atomically(shard_request, request);
-  }
-  return conclude_retry(reply_begin);
-}
-
-BlockedCommand::RetryResult ClientExecutor::conclude_retry(std::size_t reply_begin) {
-  using enum BlockedCommand::RetryResult;
-  const bool is_complete = state_.is_in(kExecuting);
-  blocked_command_->record_retry(is_complete);
-  if (!is_complete) {
-    if (state_.is_in(kWaiting)) state_.enter_state(kBlocked);
-    return kNotAttempted;
-  }
-  wake();
-  if (std::exchange(blocking_request_, nullptr)) {
-    wait_limit_.reset();
-    state_.enter_state(kBlocked);
-    return kStillBlocked;
-  }
-  if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);
-      reply.starts_with('-')) {
-    get_port_executor().get_statistics().record_failure(blocked_command_->get_request().spec->index,
-                                                        reply);
-  }
-  blocked_command_.reset();
-  finish_request(reply_begin);
-  return kFinished;
-}
-
-void ClientExecutor::stop_blocking() {
-  if (!is_blocked()) return;
-  blocked_command_.reset();
-  state_.enter_state(kIdle);
-}
-
-void ClientExecutor::continue_blocked_command() {
-  if (!has_due_retry()) return;
-  blocked_command_->retry();
-  get_port_executor().serve_blocked_clients();
-}
-
-void ClientExecutor::unblock(std::string_view error) {
-  if (gateway_client_) return gateway_client_->unblock(error);
-  if (error.empty()) return blocked_command_->time_out();
-  const std::size_t reply_begin = get_reply().get_position();
-  get_reply().write_error(error);
-  get_port_executor().get_statistics().record_error(error);
-  stop_blocking();
-  finish_request(reply_begin);
-  wake();
-}
-
-void ClientExecutor::delegate_request() {
-  if (is_in_nested_command()) commands::throw_error("ERR Command not allowed inside a transaction");
-  state_.enter_state(kDelegated);
-}
-
-void ClientExecutor::finish_delegated_request(absl::FunctionRef<void()> write_reply) {
-  state_.enter_state(kExecuting);
-  const std::size_t reply_begin = get_reply().get_position();
-  try {
-    write_reply();
-  } catch (const commands::CommandError& error) {
-    get_reply().write_error(error.what());
-  }
-  finish_request(reply_begin);
-  wake();
 }
 
 }  // namespace keelkv::server

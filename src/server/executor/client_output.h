@@ -5,7 +5,7 @@
 
 namespace keelkv::server {
 
-// The state of CLIENT REPLY.
+// Represents the state of CLIENT REPLY.
 enum class ReplyMode : std::uint8_t { kOn, kOff, kSkipNext, kSkipCurrent };
 
 // The replies of one client that have not been released yet.
@@ -32,7 +32,10 @@ class ClientOutput {
   void add_dependency(const shard::Dependency& dependency) {
     if (dependency.lsn != 0 &&
         (dependency.term_id != last_dependency_.term_id || dependency.lsn > last_dependency_.lsn)) {
-      last_dependency_ = {dependency.lsn, dependency.term_id, dependency.wrote_record};
+      // Copying a temporary would stall on its narrower stores.
+      last_dependency_.lsn = dependency.lsn;
+      last_dependency_.term_id = dependency.term_id;
+      last_dependency_.wrote_record = dependency.wrote_record;
     }
   }
 

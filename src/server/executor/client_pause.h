@@ -7,7 +7,7 @@
 
 namespace keelkv::server {
 
-// The state of CLIENT PAUSE on one port.
+// Represents the state of CLIENT PAUSE on one port.
 class ClientPause {
  public:
   // A new pause can only extend and widen the present one.

@@ -43,9 +43,16 @@ bool ClientState::apply_users() {
 // A site's client has come through the gateway of this shard, so only another shard's slot moves
 // it.
 std::string ClientState::describe_refusal(std::optional<Slot> slot) {
-  if (view_ == control::kDirectView) return access_policy_.describe_refusal(slot);
-  return get_router().may_serve_slot(slot) ? get_router().describe_unavailability(slot)
-                                           : get_router().describe_refusal(slot, view_);
+  if (view_ == control::kDirectView && !slot) return access_policy_.describe_refusal(slot);
+  return view_ != control::kDirectView && get_router().may_serve_slot(slot)
+             ? get_router().describe_unavailability(slot)
+             : describe_redirection(slot);
+}
+
+std::string ClientState::describe_redirection(std::optional<Slot> slot) {
+  std::string error = get_router().describe_refusal(slot, view_);
+  if (slot && error.starts_with("MOVED")) handle_redirection(*slot);
+  return error;
 }
 
 void ClientState::write_refusal(std::string& output, std::optional<Slot> slot) {

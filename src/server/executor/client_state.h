@@ -11,8 +11,8 @@
 
 namespace keelkv::server {
 
-// What one client keeps between its requests: its user, its transaction and its unreleased replies.
-// Not thread-safe.
+// Describes what one client keeps between its requests: its user, its transaction and its
+// unreleased replies. Not thread-safe.
 class ClientState : public Subscriber, private shard::ReplyGate::Owner {
  public:
   ClientState(PortExecutor& port, std::uint64_t id);
@@ -33,12 +33,14 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
   bool is_read_only() const { return access_policy_.is_read_only(); }
   void set_read_only(bool is_read_only) { access_policy_.set_read_only(is_read_only); }
 
-  // The view of the cluster through which the client came. It is 0 on a direct port, and has the
-  // same meaning on every node.
+  // Returns the view of the cluster through which the client came. It is 0 on a direct port, and
+  // has the same meaning on every node.
   std::uint32_t get_view() const { return view_; }
   void set_view(std::uint32_t view) { view_ = view; }
   const Router& get_router() const { return port_.get_router(); }
-  control::Endpoint get_endpoint() const { return get_router().get_self(view_); }
+  // Returns the error for a request that belongs to another port in the client's view.
+  std::string describe_redirection(std::optional<Slot> slot);
+  control::CopyAddress get_copy_address() const { return get_router().get_self(view_); }
 
   // The queue is null outside MULTI.
   const CommandQueue* find_command_queue() const { return command_queue_.get(); }
@@ -76,6 +78,7 @@ class ClientState : public Subscriber, private shard::ReplyGate::Owner {
 
  private:
   virtual void handle_user_change() {}
+  virtual void handle_redirection(Slot /*slot*/) {}
 
   // shard::ReplyGate::Owner
   void handle_gate_wakeup() final { wake(); }

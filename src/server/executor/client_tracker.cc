@@ -1,6 +1,7 @@
 #include "server/executor/client_tracker.h"
 
 #include "base/injection.h"
+#include "commands/command_error.h"
 #include "server/executor/client_executor.h"
 
 namespace keelkv::server {
@@ -17,6 +18,18 @@ constexpr std::size_t kMaxDelayedBytes = 1 * kMiB;
 
 bool is_script(const CommandSpec& spec) {
   return (spec.categories & commands::kScriptingCategory) != 0;
+}
+
+// Returns the command within IDEMPOTENT, which is null if it is invalid, or else the request
+// itself.
+std::pair<const CommandSpec*, Arguments> unwrap_command(const commands::CommandTable& table,
+                                                        const CommandSpec& spec,
+                                                        Arguments arguments) try {
+  if (!spec.has_flag(kHasToken)) return {&spec, arguments};
+  const Arguments command = parse_token_request(arguments, kNewestClusterVersion).command;
+  return {command.empty() ? nullptr : table.resolve_command(command), command};
+} catch (const commands::CommandError&) {
+  return {};
 }
 
 }  // namespace
@@ -40,17 +53,19 @@ bool ClientTracker::may_run(const CommandSpec& spec, Arguments arguments) const 
 }
 
 void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) {
-  registry_.set_last_requester(id_);
+  attribute_changes(client_.get_id());
   if (options_.is_broadcast) return;
-  const bool is_cached = options_.is_opt_in == is_default_inverted();
+  bool is_cached = options_.is_opt_in == is_default_inverted();
   std::vector<std::string_view> read_keys;
-  std::vector<std::string> written_keys;
+  std::vector<std::string_view> written_keys;
+  bool deletes_all_keys = false;
   std::size_t key_bytes = 0;
   const auto add_command = [&](const CommandSpec& command, Arguments words) {
     const bool reads = is_cached && (command.has_flag(commands::kReadOnly) || is_script(command));
     const bool writes = command.may_write() && !options_.ignores_own_writes;
     if ((!reads && !writes) || command.has_flag(commands::kChannelKeys) || !may_run(command, words))
       return;
+    deletes_all_keys |= command.name == "flushall" || command.name == "flushdb";
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(command, words)) {
       key_bytes += kKeyOverheadBytes + words[index].size();
       if (key_bytes > kMaxRequestKeyBytes) return;
@@ -60,14 +75,18 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
     }
   };
   if (const CommandQueue* const queue = client_.find_command_queue(); queue == nullptr) {
-    add_command(spec, arguments);
+    const auto [command, words] = unwrap_command(client_.get_command_table(), spec, arguments);
+    if (command != nullptr) add_command(*command, words);
   } else if (spec.has_flag(kExecutesQueue)) {
-    for (const QueuedCommand& command : queue->commands)
+    for (const QueuedCommand& command : queue->commands) {
+      is_cached |= options_.is_opt_in && command.spec->name == "client|caching";
       add_command(*command.spec, command.arguments.get());
+    }
   }
   // A client must not find its own write's old value in its cache after the reply. This message
   // reveals nothing but the client's own request, so it need not wait for the commit.
   if (!written_keys.empty()) send_invalidation(written_keys);
+  if (deletes_all_keys) send_invalidation(std::nullopt);
   for (const std::string_view key : read_keys) registry_.add_key(key, id_);
   must_invalidate_all_ |= key_bytes > kMaxRequestKeyBytes;
 }
@@ -79,8 +98,8 @@ void ClientTracker::finish_request() {
   if (std::exchange(must_invalidate_all_, false)) send_invalidation(std::nullopt);
 }
 
-bool ClientTracker::ignores_current_change() const {
-  return options_.ignores_own_writes && client_.get_request_state() == RequestState::kExecuting;
+void ClientTracker::attribute_changes(std::uint64_t executor_id) {
+  if (options_.ignores_own_writes) registry_.set_writer(id_, executor_id);
 }
 
 bool ClientTracker::is_subscribed_to(std::string_view key) const {
@@ -89,7 +108,7 @@ bool ClientTracker::is_subscribed_to(std::string_view key) const {
   return client_.get_user() != nullptr && client_.get_user()->may_read_key(key);
 }
 
-void ClientTracker::send_invalidation(std::optional<std::span<const std::string>> keys) {
+void ClientTracker::send_invalidation(std::optional<std::span<const std::string_view>> keys) {
   ClientExecutor* const receiver =
       options_.redirect_id == 0 ? &client_
                                 : client_.get_port_executor().find_client(options_.redirect_id);

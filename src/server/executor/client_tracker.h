@@ -1,4 +1,4 @@
-// The state of one client after CLIENT TRACKING ON.
+// This file defines the state of one client after CLIENT TRACKING ON.
 #pragma once
 
 #include <optional>
@@ -38,6 +38,8 @@ class ClientTracker {
   // CLIENT CACHING inverts the default of OPTIN or OPTOUT for the next command or transaction.
   void invert_next_default() { inverted_request_count_ = 2; }
   bool is_default_inverted() const { return inverted_request_count_ > 0; }
+  // The current request has reads that were not registered.
+  void invalidate_all_after_request() { must_invalidate_all_ = true; }
 
   // --- For the executor ---
 
@@ -46,12 +48,14 @@ class ClientTracker {
   // Call this once the request's reply has its position in the output.
   void finish_request();
 
+  // Makes further changes count as this client's own; see TrackingRegistry::set_writer().
+  void attribute_changes(std::uint64_t executor_id);
+
   // --- For the registry ---
 
-  bool ignores_current_change() const;
   bool is_subscribed_to(std::string_view key) const;
   // Without `keys`, it invalidates everything.
-  void send_invalidation(std::optional<std::span<const std::string>> keys);
+  void send_invalidation(std::optional<std::span<const std::string_view>> keys);
 
  private:
   bool may_run(const commands::CommandSpec& spec, commands::Arguments arguments) const;
@@ -64,7 +68,6 @@ class ClientTracker {
   // This counts CLIENT CACHING itself.
   int inverted_request_count_ = 0;
   bool is_redirect_broken_ = false;
-  // The current request has too many keys to register.
   bool must_invalidate_all_ = false;
   std::string delayed_messages_;
 };

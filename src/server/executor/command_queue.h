@@ -30,7 +30,7 @@ struct CommandQueue : std::enable_shared_from_this<CommandQueue> {
   }
 
   std::vector<QueuedCommand> commands;
-  std::uint32_t flags = 0;  // The union of the commands' flags.
+  std::uint32_t flags = 0;  // This is the union of the commands' flags.
   std::optional<Slot> slot;
   std::size_t memory_bytes = 0;
   bool has_rejected_command = false;

@@ -1,6 +1,6 @@
 #include "server/executor/detached_environment.h"
 
-#include "server/executor/client_executor.h"
+#include "server/executor/request_runner.h"
 
 namespace keelkv::server {
 
@@ -17,7 +17,7 @@ constexpr Duration kMinWorkUnitDuration = 5ns;
 
 }  // namespace
 
-DetachedEnvironment::DetachedEnvironment(ClientExecutor& client, OffloadThread& thread,
+DetachedEnvironment::DetachedEnvironment(RequestRunner& client, OffloadThread& thread,
                                          RequestResources& resources)
     : RequestEnvironment(settings_),
       settings_(client.get_settings()),
@@ -40,7 +40,7 @@ void DetachedEnvironment::detach_client() {
 }
 
 std::vector<Message> DetachedEnvironment::take_messages() {
-  if (client_ != nullptr) run_on_client([](ClientExecutor&) {});
+  if (client_ != nullptr) run_on_client([](RequestRunner&) {});
   return std::exchange(messages_, {});
 }
 
@@ -49,7 +49,7 @@ void DetachedEnvironment::run_request(const AtomicRequest& request,
   check_limits();
   has_time_limit_ = request.has_time_limit();
   if (request.is_single_command()) {
-    notify_client([](ClientExecutor& client) { client.begin_command_messages(); });
+    notify_client([](RequestRunner& client) { client.begin_command_messages(); });
     run_handler(*request.spec, request.arguments, transaction);
   } else {
     run_atomic_request(request, transaction, reply_, *this);
@@ -66,7 +66,7 @@ void DetachedEnvironment::run_handler(const CommandSpec& spec, Arguments argumen
 void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Arguments arguments,
                                                  store::Transaction* transaction) {
   if (spec.handler == nullptr) {
-    call_client([&](ClientExecutor& client) {
+    call_client([&](RequestRunner& client) {
       client.execute_nested_command(spec, arguments, nullptr);
       reply_.set_protocol(client.get_reply().get_protocol());
       if (spec.has_flag(commands::kNoAuth) && client.get_user() != nullptr) {
@@ -75,13 +75,13 @@ void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Argume
     });
     return check_limits();
   }
-  notify_client([](ClientExecutor& client) { client.begin_command_messages(); });
+  notify_client([](RequestRunner& client) { client.begin_command_messages(); });
   const std::size_t reply_begin = reply_.get_position();
   is_in_nested_command_ = true;
   run_handler(spec, arguments, *transaction);
   const std::string_view reply = reply_.get_bytes_since(reply_begin);
   notify_client([&spec,
-                 error = std::string(reply.starts_with('-') ? reply : "")](ClientExecutor& client) {
+                 error = std::string(reply.starts_with('-') ? reply : "")](RequestRunner& client) {
     client.get_port_executor().get_statistics().record_call(spec.index, error, Duration::zero());
   });
 }
@@ -93,9 +93,16 @@ void DetachedEnvironment::handle_work_limit(std::size_t unit_count) {
 }
 
 void DetachedEnvironment::check_limits(Duration expected_duration) {
-  if (is_cancelled_) throw RequestStopped();
   announce_allocation(0);
-  if (!has_time_limit_) return;
+  if (expected_duration > Duration::zero()) check_time_limit(expected_duration);
+}
+
+void DetachedEnvironment::check_time_limit(Duration expected_duration) {
+  if (is_cancelled_) throw RequestStopped();
+  if (!has_time_limit_) {
+    resources_.check_timeout();
+    return;
+  }
   const MonotonicTime now = port_.read_clock();
   if (!deadline_) deadline_ = now + settings_.script_timeout;
   if (now + expected_duration <= *deadline_) return;
@@ -122,7 +129,7 @@ commands::ScriptEngine& DetachedEnvironment::get_script_engine() {
 
 bool DetachedEnvironment::request_blocking(commands::BlockingRequest request) {
   if (is_in_nested_command_) return false;
-  call_client([&](ClientExecutor& client) { client.request_blocking(std::move(request)); });
+  call_client([&](RequestRunner& client) { client.request_blocking(std::move(request)); });
   return true;
 }
 
@@ -130,7 +137,7 @@ std::optional<std::string> DetachedEnvironment::check_permissions(const CommandS
                                                                   Arguments arguments) {
   std::optional<std::string> error;
   if (user_->check_request(spec, arguments)) {
-    call_client([&](ClientExecutor& client) { error = client.check_permissions(spec, arguments); });
+    call_client([&](RequestRunner& client) { error = client.check_permissions(spec, arguments); });
   }
   return error;
 }
@@ -145,40 +152,40 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
   if (!user_->check_request(spec, arguments) &&
       (spec.has_keys() || slots_.is_admitted(std::nullopt, spec.may_write())) &&
       std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
-    notify_client([&spec](ClientExecutor& client) {
+    notify_client([&spec](RequestRunner& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
     });
   } else {
     call_client(
-        [&](ClientExecutor& client) { error = client.check_script_command(spec, arguments); });
+        [&](RequestRunner& client) { error = client.check_script_command(spec, arguments); });
   }
   return error;
 }
 
 void DetachedEnvironment::use_session(absl::FunctionRef<void(Environment&)> action) {
-  call_client([&](ClientExecutor& client) { action(client); });
+  call_client([&](RequestRunner& client) { action(client); });
 }
 
 bool DetachedEnvironment::check_watches(store::Transaction& transaction) {
   bool are_valid = false;
-  call_client([&](ClientExecutor& client) { are_valid = client.check_watches(transaction); });
+  call_client([&](RequestRunner& client) { are_valid = client.check_watches(transaction); });
   return are_valid;
 }
 
 void DetachedEnvironment::publish_keyspace_event(commands::EventClass event_class,
                                                  std::string_view event, std::string_view key) {
   notify_client(
-      [event_class, event = std::string(event), key = std::string(key)](ClientExecutor& client) {
+      [event_class, event = std::string(event), key = std::string(key)](RequestRunner& client) {
         client.publish_keyspace_event(event_class, event, key);
       });
 }
 
 void DetachedEnvironment::discard_command_messages() {
-  notify_client([](ClientExecutor& client) { client.discard_command_messages(); });
+  notify_client([](RequestRunner& client) { client.discard_command_messages(); });
 }
 
 void DetachedEnvironment::record_token_replay() {
-  notify_client([](ClientExecutor& client) { client.record_token_replay(); });
+  notify_client([](RequestRunner& client) { client.record_token_replay(); });
 }
 
 UnixMilliseconds DetachedEnvironment::compute_token_deadline(store::Transaction& transaction,
@@ -188,29 +195,29 @@ UnixMilliseconds DetachedEnvironment::compute_token_deadline(store::Transaction&
 }
 
 void DetachedEnvironment::on_key_changed(std::string_view name) {
-  notify_client([this, name = std::string(name)](ClientExecutor&) {
+  notify_client([this, name = std::string(name)](RequestRunner&) {
     port_.get_key_observer().on_key_changed(name);
   });
 }
 
 void DetachedEnvironment::on_all_keys_changed() {
-  notify_client([this](ClientExecutor&) { port_.get_key_observer().on_all_keys_changed(); });
+  notify_client([this](RequestRunner&) { port_.get_key_observer().on_all_keys_changed(); });
 }
 
 void DetachedEnvironment::on_key_created(std::string_view name) {
-  notify_client([this, name = std::string(name)](ClientExecutor&) {
+  notify_client([this, name = std::string(name)](RequestRunner&) {
     port_.get_key_observer().on_key_created(name);
   });
 }
 
 void DetachedEnvironment::on_key_expired(std::string_view name) {
-  notify_client([this, name = std::string(name)](ClientExecutor&) {
+  notify_client([this, name = std::string(name)](RequestRunner&) {
     port_.get_key_observer().on_key_expired(name);
   });
 }
 
 void DetachedEnvironment::on_hash_fields_expired(std::string_view name, bool is_key_deleted) {
-  notify_client([this, name = std::string(name), is_key_deleted](ClientExecutor&) {
+  notify_client([this, name = std::string(name), is_key_deleted](RequestRunner&) {
     port_.get_key_observer().on_hash_fields_expired(name, is_key_deleted);
   });
 }
@@ -220,11 +227,11 @@ void DetachedEnvironment::notify_client(Notification notification) {
   if (is_in_client_call_) return notification(*client_);
   notifications_.push_back(std::move(notification));
   if (notifications_.size() >= kMaxPendingNotificationCount) {
-    try_call_client([](ClientExecutor&) {});
+    try_call_client([](RequestRunner&) {});
   }
 }
 
-bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(RequestRunner&)> action) {
   const WorkMonitor::Scope unmonitored_scope(nullptr);
   bool has_client = false;
   thread_.run_exclusively([&] {
@@ -234,14 +241,14 @@ bool DetachedEnvironment::try_call_client(absl::FunctionRef<void(ClientExecutor&
   return has_client;
 }
 
-void DetachedEnvironment::call_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+void DetachedEnvironment::call_client(absl::FunctionRef<void(RequestRunner&)> action) {
   if (!try_call_client(action)) throw RequestStopped();
   check_limits();
 }
 
 // Other clients use the port's outbox between these calls, and the client's earlier replies leave.
 // So the request's messages and reply bytes are there only during a call.
-void DetachedEnvironment::run_on_client(absl::FunctionRef<void(ClientExecutor&)> action) {
+void DetachedEnvironment::run_on_client(absl::FunctionRef<void(RequestRunner&)> action) {
   resp::ReplyWriter& client_reply = client_->get_reply();
   const std::size_t reply_begin = client_reply.get_position();
   port_.get_outbox().set_messages(std::move(messages_));

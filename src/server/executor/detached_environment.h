@@ -17,30 +17,30 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class RequestRunner;
 class PortExecutor;
 
 // Ends a request that has exceeded a limit or was cancelled.
 struct RequestStopped : commands::RequestInterruption {
   explicit RequestStopped(std::string stop_cause = {}) : cause(std::move(stop_cause)) {}
 
-  std::string cause;  // Empty after a cancellation.
+  std::string cause;  // It is empty after a cancellation.
 };
 
-// Stands in for a ClientExecutor while its request runs on another thread. It answers frequent
+// Stands in for a RequestRunner while its request runs on another thread. It answers frequent
 // questions from copies, passes notifications to the client in batches, and calls the worker for
 // everything else.
 class DetachedEnvironment final : public RequestEnvironment, public store::KeyObserver {
  public:
   // --- On the worker ---
 
-  DetachedEnvironment(ClientExecutor& client, OffloadThread& thread, RequestResources& resources);
+  DetachedEnvironment(RequestRunner& client, OffloadThread& thread, RequestResources& resources);
 
   // Stops the request at its next check.
   void cancel() { is_cancelled_ = true; }
   // Call this before the client is destroyed. It cancels the request.
   void detach_client();
-  ClientExecutor* find_client() const { return client_; }
+  RequestRunner* find_client() const { return client_; }
   // Delivers the pending notifications, and returns the messages that the request has published.
   std::vector<Message> take_messages();
 
@@ -48,6 +48,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
 
   // Executes `request`. Throws RequestStopped, after which the caller undoes the transaction.
   void run_request(const AtomicRequest& request, store::Transaction& transaction);
+  // Stops the request if it is cancelled, or its time limit passes within `expected_duration`.
+  void check_time_limit(Duration expected_duration = {});
   resp::ReplyWriter& get_reply() { return reply_; }
   std::string& get_reply_buffer() { return reply_buffer_; }
 
@@ -79,7 +81,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
                                           std::int64_t lifetime_ms) override;
 
  private:
-  using Notification = std::move_only_function<void(ClientExecutor&)>;
+  using Notification = std::move_only_function<void(RequestRunner&)>;
 
   void handle_work_limit(std::size_t unit_count) override;
 
@@ -92,13 +94,13 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
 
   void run_handler(const commands::CommandSpec& spec, commands::Arguments arguments,
                    store::Transaction& transaction);
-  // Throws RequestStopped if the time limit has passed, or will within `expected_duration`.
+  // Checks the memory and the time.
   void check_limits(Duration expected_duration = {});
   void notify_client(Notification notification);
   // Runs `action` while the worker does nothing else. Returns false if the client no longer exists.
-  bool try_call_client(absl::FunctionRef<void(ClientExecutor&)> action);
-  void call_client(absl::FunctionRef<void(ClientExecutor&)> action);
-  void run_on_client(absl::FunctionRef<void(ClientExecutor&)> action);
+  bool try_call_client(absl::FunctionRef<void(RequestRunner&)> action);
+  void call_client(absl::FunctionRef<void(RequestRunner&)> action);
+  void run_on_client(absl::FunctionRef<void(RequestRunner&)> action);
 
   const commands::CommandSettings settings_;
   PortExecutor& port_;
@@ -112,7 +114,7 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::atomic<bool> is_cancelled_ = false;
 
   // The other thread uses these only while the worker waits for it.
-  ClientExecutor* client_;
+  RequestRunner* client_;
   std::vector<Message> messages_;
 
   // The worker uses these only while the other thread waits for it.

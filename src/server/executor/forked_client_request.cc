@@ -74,7 +74,13 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
   for (const QueuedCommand& command : request.block) {
     if (!add_command(*command.spec, command.arguments.get())) return std::nullopt;
   }
-  if (shared.empty() ||
+  // A few large values pause the shard only to be copied. As a record group, they would wait for
+  // other large writes and for slot moves.
+  const bool has_large_values = may_be_batch && !request.is_block() && !replicated_commands &&
+                                argument_count < kMinBatchArgumentCount &&
+                                argument_bytes > LargeRequest::kMinBytes &&
+                                argument_bytes <= store::kMaxEffectsBytes;
+  if (shared.empty() || has_large_values ||
       (may_be_batch && argument_bytes <= kMaxBatchBytes &&
        argument_count >= kMinBatchArgumentCount && argument_count <= kMaxBatchArgumentCount)) {
     return std::nullopt;
@@ -88,10 +94,9 @@ std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request) {
   return shard::ForkKeys{{shared.begin(), shared.end()}, {locked.begin(), locked.end()}};
 }
 
-ForkedClientRequest::ForkedClientRequest(ClientExecutor& client,
-                                         const shard::Request& shard_request,
+ForkedClientRequest::ForkedClientRequest(RequestRunner& client, const shard::Request& shard_request,
                                          const AtomicRequest& request)
-    : RequestEnvironment(settings_),
+    : UncheckedEnvironment(settings_),
       resources_(client.get_port_executor(), request),
       port_(client.get_port_executor()),
       client_id_(client.get_id()),
@@ -142,10 +147,10 @@ void ForkedClientRequest::publish_keyspace_event(commands::EventClass /*event_cl
 // A client that has closed its connection looks like one that has only finished sending, and may
 // still expect replies. So it gets some time, and then an error.
 bool ForkedClientRequest::is_abandoned() {
-  const ClientExecutor* const client = port_.find_client(client_id_);
+  const RequestRunner* const client = port_.find_client(client_id_);
   is_abandoned_ = client == nullptr || (client->is_leaving() &&
                                         port_.read_clock() - start_time_ >= kClosedClientTimeout);
-  return is_abandoned_;
+  return is_abandoned_ || resources_.check_timeout();
 }
 
 void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
@@ -164,7 +169,7 @@ bool ForkedClientRequest::is_cancelled() const {
 }
 
 void ForkedClientRequest::write_receipt(std::string& output) {
-  const ClientExecutor* const client = port_.find_client(client_id_);
+  const RequestRunner* const client = port_.find_client(client_id_);
   if (is_forwarded_ && client != nullptr) {
     client->find_forwarded_client()->write_receipt(reply_buffer_, output);
   }
@@ -181,7 +186,7 @@ void ForkedClientRequest::report_execution() {
 
 void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Dependency& dependency) {
   using enum shard::ForkOutcome;
-  ClientExecutor* const client = port_.find_client(client_id_);
+  RequestRunner* const client = port_.find_client(client_id_);
   std::string error(resources_.get_error());
   if (outcome == kElementTooLarge) {
     error = fmt::format(
@@ -193,7 +198,7 @@ void ForkedClientRequest::finish(shard::ForkOutcome outcome, const shard::Depend
   const bool has_succeeded = outcome == kExecuted && error.empty();
   has_succeeded ? resources_.mark_committed() : resources_.interrupt_request();
   resources_.finish_request(has_succeeded ? reply_buffer_.capacity() : 0);
-  if (outcome == kInterrupted && !is_abandoned_) {
+  if (outcome == kInterrupted && !is_abandoned_ && !resources_.has_timed_out()) {
     if (client != nullptr) client->repeat_slow_request();
     return;
   }

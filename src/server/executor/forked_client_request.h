@@ -4,23 +4,25 @@
 #include <string>
 #include <vector>
 
+#include "commands/unchecked_environment.h"
 #include "server/executor/owned_request.h"
 #include "server/executor/request_resources.h"
 #include "shard/shard.h"
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class RequestRunner;
 class PortExecutor;
 
 // Returns the keys for a fork of `request`, or nothing if it needs the shard's own database.
 std::optional<shard::ForkKeys> find_fork_keys(const AtomicRequest& request);
 
-// A client's slow request while it executes on a fork. Its permissions and watches have been
-// checked. A write completes even if the client disconnects, unless it was forwarded.
-class ForkedClientRequest final : public shard::ForkedRequest, private RequestEnvironment {
+// Represents a client's slow request while it executes on a fork. Its permissions and watches have
+// been checked. A write completes even if the client disconnects, unless it was forwarded.
+class ForkedClientRequest final : public shard::ForkedRequest,
+                                  private commands::UncheckedEnvironment<RequestEnvironment> {
  public:
-  ForkedClientRequest(ClientExecutor& client, const shard::Request& shard_request,
+  ForkedClientRequest(RequestRunner& client, const shard::Request& shard_request,
                       const AtomicRequest& request);
 
  private:
@@ -50,17 +52,6 @@ class ForkedClientRequest final : public shard::ForkedRequest, private RequestEn
   commands::ScriptEngine& get_script_engine() override;
   void publish_keyspace_event(commands::EventClass event_class, std::string_view event,
                               std::string_view key) override;
-  bool request_blocking(commands::BlockingRequest /*request*/) override { return false; }
-  bool is_blocking_retry() const override { return false; }
-  std::optional<std::string> check_script_command(const commands::CommandSpec& /*spec*/,
-                                                  commands::Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
-  std::optional<std::string> check_permissions(const commands::CommandSpec& /*spec*/,
-                                               commands::Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
-  bool is_memory_limit_reached() const override { return false; }
   void reserve_result_memory(std::size_t byte_count) override {
     resources_.reserve_result_memory(byte_count);
   }

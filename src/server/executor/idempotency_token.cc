@@ -21,7 +21,6 @@ namespace {
 
 constexpr std::int64_t kMaxTokenSeconds = 30 * 24 * 3600;
 constexpr std::size_t kMaxTokenBytes = 1024;
-constexpr std::size_t kTokenHashBytes = 16;
 
 void visit_commands(const AtomicRequest& request, auto visit) {
   if (!request.is_block()) visit(*request.spec, request.arguments);
@@ -79,6 +78,11 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
   return request;
 }
 
+std::uint8_t get_token_version(ClusterVersion cluster_version) {
+  return cluster_version >= ClusterVersion::k2 ? TokenValue::kScopedVersion
+                                               : TokenValue::kUnscopedVersion;
+}
+
 // The hash is cryptographic, so that no user can construct a collision with another's token.
 store::KeyName make_token_key(std::string_view token) {
   // Fetching the algorithm for each call would take longer than the hash.
@@ -108,7 +112,8 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
   const TokenValue value = TokenValue::decode(key.get_string());
   if (value.protocol == TokenValue::kInvalidatedProtocol) {
     throw_error(
-        "ERR a repair has undone this token's write to some of its keys; nothing was executed");
+        "ERR a repair has undone this token's write to some of its keys, or dropped its large "
+        "reply; nothing was executed");
   }
   if (value.protocol != protocol_ ||
       (value.fingerprint != compute_fingerprint(request_, TokenValue::kScopedVersion) &&
@@ -122,9 +127,7 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
 void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {
   if (reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
-  const std::uint8_t version = request_.token->cluster_version >= ClusterVersion::k2
-                                   ? TokenValue::kScopedVersion
-                                   : TokenValue::kUnscopedVersion;
+  const std::uint8_t version = get_token_version(request_.token->cluster_version);
   const std::string scope = compute_scope(request_).encode();
   const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
   transaction_.set_string(key, value.encode(), deadline);

@@ -14,7 +14,9 @@ namespace keelkv::server {
 
 struct AtomicRequest;
 
-// The arguments of IDEMPOTENT.
+inline constexpr std::size_t kTokenHashBytes = 16;
+
+// Represents the arguments of IDEMPOTENT.
 struct TokenRequest {
   static constexpr std::int64_t kDefaultLifetimeSeconds = 600;
 
@@ -27,10 +29,13 @@ struct TokenRequest {
 // Throws CommandError.
 TokenRequest parse_token_request(commands::Arguments arguments, ClusterVersion cluster_version);
 
+// Returns the newest format of a token that every node reads.
+std::uint8_t get_token_version(ClusterVersion cluster_version);
+
 // Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
 store::KeyName make_token_key(std::string_view token);
 
-// The token of `request` within one transaction.
+// Represents the token of `request` within one transaction.
 class IdempotencyToken {
  public:
   IdempotencyToken(store::Transaction& transaction, const AtomicRequest& request,

@@ -40,7 +40,7 @@ std::string_view parse_opaque_value(std::string_view argument) {
               kMaxOpaqueBytes);
 }
 
-// The migration entry of the slot that a request names.
+// Represents the migration entry of the slot that a request names.
 class SlotEntry {
  public:
   // The order of the members is the stored one.

@@ -1,5 +1,6 @@
-// MIGRATION, with which `keelkv import --follow` applies the writes of a Redis or Valkey.
-// docs/contributors/formats/migration.md describes the subcommands and their stored state.
+// This file implements MIGRATION, with which `keelkv import --follow` applies the writes of a Redis
+// or Valkey. docs/contributors/formats/migration.md describes the subcommands and their stored
+// state.
 #pragma once
 
 #include <optional>

@@ -6,7 +6,7 @@
 
 namespace keelkv::server {
 
-// A thread that runs one slow request at a time for a worker.
+// Represents a thread that runs one slow request at a time for a worker.
 class OffloadThread {
  public:
   virtual ~OffloadThread() = default;

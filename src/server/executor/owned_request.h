@@ -8,7 +8,7 @@
 
 namespace keelkv::server {
 
-// A copy of an AtomicRequest that outlives its client's input.
+// Represents a copy of an AtomicRequest that outlives its client's input.
 class OwnedRequest {
  public:
   explicit OwnedRequest(const AtomicRequest& request)

@@ -12,7 +12,7 @@ constexpr Duration kMaxServingDuration = 5ms;
 
 }  // namespace
 
-PortExecutor::PortExecutor(const ExecutorContext& context, control::Endpoint self,
+PortExecutor::PortExecutor(const ExecutorContext& context, control::CopyAddress self,
                            MonotonicTime now)
     : context_(context),
       router_(context.state, context.node_name, std::move(self)),

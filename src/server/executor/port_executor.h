@@ -1,6 +1,6 @@
-// What the clients of one port share while they execute requests: routing, watches, blocked
-// commands, messages and statistics. It performs no I/O: a subclass supplies the clock and the
-// scheduling. Not thread-safe.
+// Describes what the clients of one port share while they execute requests: routing, watches,
+// blocked commands, messages and statistics. It performs no I/O: a subclass supplies the clock and
+// the scheduling. Not thread-safe.
 #pragma once
 
 #include <atomic>
@@ -48,7 +48,7 @@ struct ExecutorContext {
 
 class PortExecutor : private store::KeyObserver {
  public:
-  PortExecutor(const ExecutorContext& context, control::Endpoint self, MonotonicTime now);
+  PortExecutor(const ExecutorContext& context, control::CopyAddress self, MonotonicTime now);
   PortExecutor(const PortExecutor&) = delete;
   PortExecutor& operator=(const PortExecutor&) = delete;
   ~PortExecutor() override = default;
@@ -85,7 +85,7 @@ class PortExecutor : private store::KeyObserver {
   // --- The shard copy ---
 
   Router& get_router() { return router_; }
-  const control::Endpoint& get_self() const { return router_.get_self(); }
+  const control::CopyAddress& get_self() const { return router_.get_self(); }
   bool owns_slot(Slot slot) const { return router_.owns_slot(slot); }
   shard::Shard* find_shard() const { return router_.find_shard(); }
   // Call this with null before the shard is destroyed.
@@ -108,6 +108,8 @@ class PortExecutor : private store::KeyObserver {
   // --- Clients ---
 
   ClientExecutor* find_client(std::uint64_t id) const;
+  // These include the forwarded clients.
+  const std::map<std::uint64_t, ClientExecutor*>& get_clients() const { return clients_; }
 
   const ClientPause& get_pause() const { return pause_; }
   void pause_clients(Duration duration, bool pauses_reads);
@@ -165,6 +167,7 @@ class PortExecutor : private store::KeyObserver {
 
  private:
   friend class ClientExecutor;
+  friend class RequestRunner;
 
   // Asks for a call of run_deferred_work() at `time`, which replaces that of the previous call.
   virtual void schedule_deferred_work_at(MonotonicTime time) = 0;
@@ -199,7 +202,7 @@ class PortExecutor : private store::KeyObserver {
   HotKeys hot_keys_;
   BlockingRegistry blocked_commands_;
   WatchRegistry watches_;
-  TrackingRegistry tracking_{*this};
+  TrackingRegistry tracking_{*this, get_context().memory_budget};
   commands::ScriptEngine script_engine_;
   ScriptStatistics script_statistics_;
   RequestOffloader offloader_{*this};

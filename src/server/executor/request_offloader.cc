@@ -23,8 +23,8 @@ constexpr Duration kReservationPollInterval = 250us;
 
 class RequestOffloader::Execution {
  public:
-  Execution(RequestOffloader& offloader, ClientExecutor& client,
-            const shard::Request& shard_request, const AtomicRequest& request)
+  Execution(RequestOffloader& offloader, RequestRunner& client, const shard::Request& shard_request,
+            const AtomicRequest& request)
       : offloader_(offloader),
         port_(offloader.port_),
         thread_(*port_.get_context().offload_thread),
@@ -35,8 +35,8 @@ class RequestOffloader::Execution {
         environment_(client, thread_, resources_),
         client_description_(client.describe_for_log()),
         start_time_(port_.read_clock()),
-        transaction_(
-            shard_.begin_offload(client.get_output().get_gate(), shard_request_, environment_)) {}
+        transaction_(shard_.get_slow_command_runner().begin_offload(
+            client.get_output().get_gate(), shard_request_, environment_)) {}
 
   DetachedEnvironment& get_environment() { return environment_; }
 
@@ -44,7 +44,15 @@ class RequestOffloader::Execution {
   // because that can take as long as the request.
   void run() {
     try {
-      resources_.run_monitored([&] { environment_.run_request(request_.get(), transaction_); });
+      resources_.run_monitored(
+          [&] {
+            environment_.run_request(request_.get(), transaction_);
+            // The worker will copy the effects into the log's buffer, and once more for the
+            // sockets.
+            if (!shard::exceeds_record(transaction_))
+              announce_allocation(2 * transaction_.get_effects_bytes());
+          },
+          [this] { environment_.check_time_limit(); });
       if (transaction_.must_wait()) transaction_.roll_back();
       is_oversized_ = shard::exceeds_record(transaction_);
       if (is_oversized_)
@@ -77,9 +85,11 @@ class RequestOffloader::Execution {
   }
 
   bool try_finish() {
-    ClientExecutor* const client = environment_.find_client();
+    RequestRunner* const client = environment_.find_client();
     const bool was_cancelled = stop_cause_ && stop_cause_->empty();
-    if (client == nullptr || was_cancelled || !shard_.may_finish_offload()) return false;
+    if (client == nullptr || was_cancelled ||
+        !shard_.get_slow_command_runner().may_finish_offload())
+      return false;
     const Duration duration = port_.read_clock() - start_time_;
     std::vector<Message> messages = environment_.take_messages();
     if (stop_cause_) {
@@ -121,9 +131,9 @@ class RequestOffloader::Execution {
   void abandon() {
     reach_injection_point("offload_abandoned");
     offloader_.finish_execution(port_.read_clock() - start_time_);
-    shard_.abandon_offload();
+    shard_.get_slow_command_runner().abandon_offload();
     shard_.resume_after_offload();
-    if (ClientExecutor* client = environment_.find_client()) client->repeat_slow_request();
+    if (RequestRunner* client = environment_.find_client()) client->repeat_slow_request();
     port_.schedule_retry_of_blocked_commands();
   }
 
@@ -142,7 +152,7 @@ class RequestOffloader::Execution {
   bool is_oversized_ = false;
 };
 
-bool RequestOffloader::try_start(ClientExecutor& client, const shard::Request& shard_request,
+bool RequestOffloader::try_start(RequestRunner& client, const shard::Request& shard_request,
                                  const AtomicRequest& request) {
   // A new request must not overtake those that have not been woken yet.
   if (port_.read_clock() < next_start_time_ || !waiting_client_ids_.empty()) {
@@ -162,14 +172,15 @@ bool RequestOffloader::try_start(ClientExecutor& client, const shard::Request& s
   return true;
 }
 
-void RequestOffloader::detach_client(const ClientExecutor& client) {
+void RequestOffloader::detach_client(const RequestRunner& client) {
   if (execution_ != nullptr && execution_->get_environment().find_client() == &client) {
     execution_->get_environment().detach_client();
   }
 }
 
 void RequestOffloader::cancel_if_outdated() {
-  if (execution_ != nullptr && !port_.find_shard()->may_finish_offload()) {
+  if (execution_ != nullptr &&
+      !port_.find_shard()->get_slow_command_runner().may_finish_offload()) {
     execution_->get_environment().cancel();
   }
 }
@@ -181,7 +192,7 @@ void RequestOffloader::cancel_and_wait() {
 
 void RequestOffloader::wake_waiting_clients() {
   for (const std::uint64_t id : std::exchange(waiting_client_ids_, {})) {
-    if (ClientExecutor* client = port_.find_client(id)) client->wake();
+    if (RequestRunner* client = port_.find_client(id)) client->wake();
   }
 }
 

@@ -23,6 +23,8 @@ constexpr std::uint64_t kStepBytes = 256 * kKiB;
 constexpr std::uint64_t kPurgeDivisor = 128;
 // A write's argument is copied into the request, the value and the effects.
 constexpr std::uint64_t kCopiesPerArgument = 3;
+// A fragment holds a whole argument, so the largest is also in the log's buffer and in the sockets.
+constexpr std::uint64_t kLogCopyCount = 2;
 constexpr std::uint64_t kOverheadBytesPerArgument = 48;
 // A write waits this long for reads and stalled clients to release memory.
 constexpr int kMaxPreemptionMilliseconds = 1000;
@@ -30,6 +32,11 @@ constexpr int kMaxPreemptionMilliseconds = 1000;
 constexpr std::uint64_t kMaxAllowanceBytes = 4 * kMiB;
 // The margin of a log node covers this much of every shard's group.
 constexpr std::uint64_t kUnreservedLogBytes = 512 * kKiB;
+
+// Returns whether `byte_count` is small enough to need no reservation on other nodes.
+bool is_exempt(std::uint64_t byte_count, std::uint64_t max_bytes) {
+  return byte_count <= max_bytes && !reach_injection_point("reserve_every_result");
+}
 
 std::uint32_t merge_flags(const AtomicRequest& request) {
   std::uint32_t flags = request.is_block() ? 0 : request.spec->flags;
@@ -44,18 +51,6 @@ bool is_removal(std::uint32_t flags) {
   return (flags & (kWriteFlags | commands::kDenyOom)) == commands::kWrite;
 }
 
-std::uint64_t count_argument_bytes(const AtomicRequest& request) {
-  std::uint64_t byte_count = 0;
-  const auto add_arguments = [&byte_count](commands::Arguments arguments) {
-    for (const std::string_view word : arguments) {
-      byte_count += word.size() + kOverheadBytesPerArgument;
-    }
-  };
-  if (!request.is_block()) add_arguments(request.arguments);
-  for (const QueuedCommand& command : request.block) add_arguments(command.arguments.get());
-  return byte_count;
-}
-
 SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t needed_bytes,
                            SpaceDecision refusal) {
   if (reservation.is_refused()) return refusal;
@@ -65,13 +60,26 @@ SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t n
 
 }  // namespace
 
+RequestResources::ArgumentSizes::ArgumentSizes(const AtomicRequest& request) {
+  const auto add_arguments = [this](commands::Arguments arguments) {
+    for (const std::string_view word : arguments) {
+      total_bytes += word.size() + kOverheadBytesPerArgument;
+      max_bytes = std::max(max_bytes, word.size());
+    }
+  };
+  if (!request.is_block()) add_arguments(request.arguments);
+  for (const QueuedCommand& command : request.block) add_arguments(command.arguments.get());
+}
+
 RequestResources::RequestResources(PortExecutor& port, const AtomicRequest& request)
     : port_(port),
       budget_(reach_injection_point("bug_skip_memory_reservation")
                   ? nullptr
                   : port.get_context().memory_budget),
       flags_(merge_flags(request)),
-      argument_bytes_(count_argument_bytes(request)),
+      argument_sizes_(request),
+      timeout_(port.get_settings().large_command_timeout),
+      last_check_time_(port.read_clock()),
       max_result_bytes_(is_removal(flags_) ? UINT64_MAX : port.get_available_memory_bytes()),
       local_memory_(budget_, (flags_ & kWriteFlags) != 0 ? MemoryUse::kWrite : MemoryUse::kRead) {}
 
@@ -83,18 +91,24 @@ RequestResources::~RequestResources() {
   }
 }
 
-void RequestResources::run_monitored(absl::FunctionRef<void()> execute) {
-  // The worker has already made the first copy of the arguments.
+void RequestResources::run_monitored(absl::FunctionRef<void()> execute,
+                                     std::function<void()> check_limits) {
+  check_limits_ = std::move(check_limits);
+  const bool is_write = (flags_ & kWriteFlags) != 0;
+  const std::uint64_t argument_bytes = argument_sizes_.total_bytes;
+  // The worker has made the first copy of the arguments, and will make those of the log.
+  const std::uint64_t worker_bytes =
+      argument_bytes + (is_write ? kLogCopyCount * argument_sizes_.max_bytes : 0);
   initial_allocated_bytes_ =
-      store::measure_thread_allocations() - static_cast<std::int64_t>(argument_bytes_);
+      store::measure_thread_allocations() - static_cast<std::int64_t>(worker_bytes);
   const Scope scope(this);
+  check_work(is_write ? (kCopiesPerArgument - 1) * argument_bytes : 0);
   const absl::Cleanup account_final_size = [this] {
     const std::uint64_t allocated_bytes = measure_allocations();
     shrink_reservation(allocated_bytes);
     local_memory_.resize(allocated_bytes);
   };
-  check_work((flags_ & kWriteFlags) != 0 ? (kCopiesPerArgument - 1) * argument_bytes_ : 0);
-  if ((flags_ & commands::kDenyOom) != 0) result_bytes_ = argument_bytes_;
+  if ((flags_ & commands::kDenyOom) != 0) result_bytes_ = argument_bytes;
   execute();
 }
 
@@ -107,6 +121,7 @@ void RequestResources::record_remote_free(std::size_t byte_count) {
 }
 
 void RequestResources::check_work(std::size_t byte_count) {
+  check_limits_();
   if (is_interrupted_) throw commands::RequestInterruption();
   const std::uint64_t needed_bytes = (measure_allocations() + byte_count) / kStepBytes * kStepBytes;
   shrink_reservation(needed_bytes);
@@ -159,7 +174,7 @@ void RequestResources::reserve_result_memory(std::size_t byte_count) {
   check_work(byte_count);
 }
 
-bool RequestResources::has_large_result() const { return result_bytes_ > kStepBytes; }
+bool RequestResources::has_large_result() const { return !is_exempt(result_bytes_, kStepBytes); }
 
 void RequestResources::record_refusal(SpaceDecision refusal) {
   SpaceDecision no_refusal = SpaceDecision::kGranted;
@@ -169,7 +184,24 @@ void RequestResources::record_refusal(SpaceDecision refusal) {
   interrupt_request();
 }
 
-std::string_view RequestResources::get_error() const {
+bool RequestResources::check_timeout() {
+  // A jump of the clock or a suspension of the machine counts only as this much.
+  constexpr Duration kMaxCheckInterval = 1min;
+  const MonotonicTime now = port_.read_clock();
+  run_duration_ +=
+      std::min<Duration>(now - std::exchange(last_check_time_, now), kMaxCheckInterval);
+  if (run_duration_ < timeout_) return false;
+  has_timed_out_ = true;
+  interrupt_request();
+  return true;
+}
+
+std::string RequestResources::get_error() const {
+  if (has_timed_out_) {
+    return fmt::format(
+        "ERR the command has run for large-command-timeout, {} ms; nothing was changed",
+        timeout_ / 1ms);
+  }
   if (refusal_ == SpaceDecision::kGranted) return {};
   if (refusal_ == SpaceDecision::kOutOfLogSpace) {
     return "OOM the disks of the log nodes have no room for the result; nothing was changed";
@@ -181,6 +213,7 @@ std::string_view RequestResources::get_error() const {
 
 SpaceDecision RequestResources::reserve_space(const shard::SpaceUsage& usage) {
   if (refusal_ != SpaceDecision::kGranted) return refusal_;
+  if (check_timeout()) return SpaceDecision::kTimedOut;
   const std::uint64_t result_bytes = std::max<std::uint64_t>(result_bytes_, usage.built_bytes);
   const SpaceDecision decision = std::max(reserve_copy_memory(result_bytes),
                                           reserve_log_space(usage.logged_bytes, result_bytes));
@@ -203,12 +236,12 @@ SpaceDecision RequestResources::reserve_copy_memory(std::uint64_t needed_bytes) 
       (needed_bytes > max_result_bytes_ || port_.get_available_memory_bytes() == 0)) {
     return SpaceDecision::kOutOfMemory;
   }
-  if (!copy_memory_ && needed_bytes <= kMaxAllowanceBytes &&
+  if (!copy_memory_ && is_exempt(needed_bytes, kMaxAllowanceBytes) &&
       port_.try_use_growth_allowance(needed_bytes - allowance_bytes_)) {
     allowance_bytes_ = needed_bytes;
     return SpaceDecision::kGranted;
   }
-  if (needed_bytes <= kStepBytes) return SpaceDecision::kGranted;
+  if (is_exempt(needed_bytes, kStepBytes)) return SpaceDecision::kGranted;
   if (!copy_memory_) copy_memory_ = port_.open_memory_reservation(is_removal(flags_));
   if (!copy_memory_) return SpaceDecision::kGranted;
   // The surplus spares a result that outgrows its estimate a round trip for each step.
@@ -225,11 +258,11 @@ SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
                                                   std::uint64_t result_bytes) {
   const std::uint64_t estimated_bytes =
       std::max(is_removal(flags_) ? 0 : result_bytes, 2 * logged_bytes);
-  if (logged_bytes == 0 || estimated_bytes <= kUnreservedLogBytes ||
+  if (logged_bytes == 0 || is_exempt(estimated_bytes, kUnreservedLogBytes) ||
       reach_injection_point("bug_skip_log_reservation")) {
     return SpaceDecision::kGranted;
   }
-  const bool is_small = logged_bytes <= kUnreservedLogBytes;
+  const bool is_small = is_exempt(logged_bytes, kUnreservedLogBytes);
   if (!is_small &&
       port_.find_shard()->get_log_session().get_status().space_level != SpaceLevel::kAvailable) {
     return SpaceDecision::kOutOfLogSpace;

@@ -1,4 +1,4 @@
-// The memory and the log space of one slow request. See journal/memory-budget.md.
+// This file defines the memory and the log space of one slow request. See journal/memory-budget.md.
 #pragma once
 
 #include <atomic>
@@ -32,12 +32,18 @@ class RequestResources final : private WorkMonitor {
 
   // --- On the request's thread ---
 
-  // Runs `execute`, and lets its RequestInterruption pass.
-  void run_monitored(absl::FunctionRef<void()> execute);
+  // Runs `execute`, and lets its RequestInterruption pass. Each check of the work also calls
+  // `check_limits`, which may throw one.
+  void run_monitored(absl::FunctionRef<void()> execute, std::function<void()> check_limits = [] {});
   // See commands::Environment::reserve_result_memory().
   void reserve_result_memory(std::size_t byte_count);
   // Returns false if reserve_space() would grant an empty SpaceUsage in any case.
   bool has_large_result() const;
+
+  // --- On the worker or the offload thread ---
+
+  // Interrupts the request, and returns true, once it has run for large-command-timeout.
+  bool check_timeout();
 
   // --- On any thread ---
 
@@ -45,10 +51,19 @@ class RequestResources final : private WorkMonitor {
   ~RequestResources();
   // Makes the next check throw a RequestInterruption.
   void interrupt_request() { is_interrupted_ = true; }
-  // Returns the error reply if a reservation has been refused, and an empty string otherwise.
-  std::string_view get_error() const;
+  bool has_timed_out() const { return has_timed_out_; }
+  // Returns the error reply after a refused reservation or a timeout, and an empty string
+  // otherwise.
+  std::string get_error() const;
 
  private:
+  struct ArgumentSizes {
+    explicit ArgumentSizes(const AtomicRequest& request);
+
+    std::uint64_t total_bytes = 0;
+    std::uint64_t max_bytes = 0;
+  };
+
   // WorkMonitor
   void check_work(std::size_t byte_count) override;
   void record_remote_free(std::size_t byte_count) override;
@@ -64,15 +79,20 @@ class RequestResources final : private WorkMonitor {
   PortExecutor& port_;  // Only the worker uses the port.
   MemoryBudget* const budget_;
   const std::uint32_t flags_;  // This is the union of the commands' flags.
-  const std::uint64_t argument_bytes_;
+  const ArgumentSizes argument_sizes_;
+  const Duration timeout_;
+  MonotonicTime last_check_time_;
+  Duration run_duration_{};
   const std::uint64_t max_result_bytes_;
   std::atomic<std::uint64_t> result_bytes_ = 0;
   std::atomic<bool> is_interrupted_ = false;
+  std::atomic<bool> has_timed_out_ = false;
   std::atomic<shard::SpaceDecision> refusal_ = shard::SpaceDecision::kGranted;
 
   // The worker uses these only after run_monitored() has returned.
   MemoryReservation local_memory_;
   std::int64_t initial_allocated_bytes_ = 0;
+  std::function<void()> check_limits_;
 
   // These belong to the worker.
   std::uint64_t built_bytes_ = 0;

@@ -1,5 +1,5 @@
-// The state machine of one client's current request. docs/contributors/architecture.md lists the
-// bound of each state's duration.
+// This file defines the state machine of one client's current request.
+// docs/contributors/architecture.md lists the bound of each state's duration.
 #pragma once
 
 #include <cstdint>
@@ -72,11 +72,23 @@ class WaitLimit {
     if (!has_expired_) start_time_.reset();
   }
 
-  void reset() { *this = {}; }
+  // LoadShedder calls these two. The first returns the number of its calls since reset().
+  int count_queued_tick() { return ++queued_tick_count_; }
+  void mark_overdue() { is_overdue_ = true; }
+  bool is_overdue() const { return is_overdue_; }
+
+  // This runs for every request. Copying a temporary would stall on its narrower stores.
+  void reset() {
+    start_time_.reset();
+    queued_tick_count_ = 0;
+    has_expired_ = is_overdue_ = false;
+  }
 
  private:
   std::optional<MonotonicTime> start_time_;
+  int queued_tick_count_ = 0;
   bool has_expired_ = false;
+  bool is_overdue_ = false;
 };
 
 }  // namespace keelkv::server

@@ -4,9 +4,9 @@ namespace keelkv::server {
 namespace {
 
 // Prefers a reachable copy to a failed primary: it holds the request until the election is over.
-const control::Endpoint* select_reachable_copy(const control::ShardRoute& route) {
+const control::CopyAddress* select_reachable_copy(const control::ShardRoute& route) {
   if (route.get_primary().is_reachable) return &route.get_primary();
-  const auto copy = std::ranges::find_if(route.copies, &control::Endpoint::is_serving);
+  const auto copy = std::ranges::find_if(route.copies, &control::CopyAddress::is_serving);
   return copy == route.copies.end() ? &route.get_primary() : &*copy;
 }
 
@@ -20,15 +20,25 @@ const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
   const std::optional<ShardId> new_owner =
       shard_ == nullptr ? std::nullopt : shard_->get_slot_ownership().find_new_owner(*slot);
   const control::ShardRoute* route = new_owner ? get_topology().find_shard(*new_owner) : nullptr;
-  return route != nullptr ? route : get_topology().find_slot_owner(*slot);
+  if (route != nullptr) return route;
+  route = get_topology().find_slot_owner(*slot);
+  if (route == nullptr || shard_ == nullptr || route->id != shard_->get_id() ||
+      shard_->get_role() != shard::Role::kPrimary) {
+    return route;
+  }
+  // A primary knows its own slots, so this node's map lags by several moves.
+  const std::optional<ShardId> recipient = shard_->get_slot_ownership().find_last_recipient(*slot);
+  const control::ShardRoute* const recipient_route =
+      recipient ? get_topology().find_shard(*recipient) : nullptr;
+  return recipient_route != nullptr ? recipient_route : route;
 }
 
-const control::Endpoint* Router::find_redirection_target(std::optional<Slot> slot) const {
+const control::CopyAddress* Router::find_redirection_target(std::optional<Slot> slot) const {
   const control::ShardRoute* const route = find_route(slot);
   if (route == nullptr) return nullptr;
   const bool is_own_shard = shard_ != nullptr && route->id == shard_->get_id();
   // The log knows this shard's primary sooner than the Topology does.
-  const control::Endpoint* target =
+  const control::CopyAddress* target =
       is_own_shard ? route->find_copy(shard_->get_primary_node()) : nullptr;
   if (target == nullptr && slot && !route->has_reachable_copy_besides(node_name_)) {
     target = &route->get_primary();  // This node may be the isolated one, and the client not.
@@ -38,16 +48,39 @@ const control::Endpoint* Router::find_redirection_target(std::optional<Slot> slo
   return target != nullptr && target->cluster_node_id != self_.cluster_node_id ? target : nullptr;
 }
 
-const control::Endpoint* Router::find_other_gateway(ShardId shard_id, control::ViewId view) const {
+const control::CopyAddress* Router::find_other_gateway(ShardId shard_id,
+                                                       control::ViewId view) const {
   const control::SiteView* const site_view = get_topology().find_site_view(view);
-  const control::Endpoint* const gateway =
+  const control::CopyAddress* const gateway =
       site_view == nullptr ? nullptr : site_view->find_gateway(shard_id);
   return gateway != nullptr && gateway->cluster_node_id != self_.cluster_node_id ? gateway
                                                                                  : nullptr;
 }
 
-control::Endpoint Router::get_self(control::ViewId view) const {
-  control::Endpoint self = self_;
+// node-redis ignores the address in MOVED, so it would return here until it gives up.
+bool Router::is_draining_with(std::optional<Slot> slot, control::ViewId view) const {
+  const control::CopyAddress* const gateway =
+      slot && shard_ != nullptr ? find_other_gateway(shard_->get_id(), view) : nullptr;
+  if (gateway == nullptr || !gateway->is_reachable) return false;
+  const auto lists_slot_here = [&](const control::ShardRoute& entry) {
+    const control::CopyAddress& copy = entry.get_primary();
+    return copy.cluster_node_id == self_.cluster_node_id && copy.is_serving &&
+           entry.slots == std::vector<SlotRange>{{*slot, *slot}};
+  };
+  return std::ranges::any_of(get_topology().find_site_view(view)->shards, lists_slot_here);
+}
+
+bool Router::may_have_gained_slot(Slot slot) const {
+  const control::ShardRoute* const route = find_route(std::nullopt);
+  // Clients send the slot that a new shard lists early long before it moves, and expect the
+  // redirection of a block before its EXEC.
+  return route != nullptr && get_topology().growing_shards.contains(route->id) &&
+         !shard_->get_primary_node().empty() &&
+         route->slots != std::vector<SlotRange>{{slot, slot}};
+}
+
+control::CopyAddress Router::get_self(control::ViewId view) const {
+  control::CopyAddress self = self_;
   if (const auto* site_view = get_topology().find_site_view(view)) {
     self.port += site_view->local_port_offset;
   }
@@ -65,9 +98,9 @@ void Router::update_gateways() {
 
 std::string Router::describe_refusal(std::optional<Slot> slot, control::ViewId view) const {
   const control::ShardRoute* const route = find_route(slot);
-  const control::Endpoint* const target = view == control::kDirectView || route == nullptr
-                                              ? find_redirection_target(slot)
-                                              : find_other_gateway(route->id, view);
+  const control::CopyAddress* const target = view == control::kDirectView || route == nullptr
+                                                 ? find_redirection_target(slot)
+                                                 : find_other_gateway(route->id, view);
   if (target != nullptr) {
     return slot ? fmt::format("MOVED {} {}:{}", *slot, target->host, target->port)
                 : std::string(view == control::kDirectView ? kReadOnlyError : kNotPrimaryError);

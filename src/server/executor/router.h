@@ -22,14 +22,14 @@ inline constexpr std::string_view kUninitializedError =
 class Router {
  public:
   // `state` and the bytes of `node_name` must outlive the router.
-  Router(const SharedState& state, std::string_view node_name, control::Endpoint self)
+  Router(const SharedState& state, std::string_view node_name, control::CopyAddress self)
       : state_(state), node_name_(node_name), self_(std::move(self)) {}
 
   // The shard is null while the port has no copy.
   shard::Shard* find_shard() const { return shard_; }
   void set_shard(shard::Shard* shard) { shard_ = shard; }
-  const control::Endpoint& get_self() const { return self_; }
-  void set_self(const control::Endpoint& self) { self_ = self; }
+  const control::CopyAddress& get_self() const { return self_; }
+  void set_self(const control::CopyAddress& self) { self_ = self; }
 
   bool owns_slot(Slot slot) const {
     return shard_ != nullptr && shard_->get_slot_ownership().is_owned(slot);
@@ -42,10 +42,11 @@ class Router {
   // Returns the shard that owns `slot`, or this port's own shard for no slot. May return null.
   const control::ShardRoute* find_route(std::optional<Slot> slot) const;
   // Returns this port as the clients of `view` know it.
-  control::Endpoint get_self(control::ViewId view) const;
+  control::CopyAddress get_self(control::ViewId view) const;
   // Returns whether this port is the gateway of site view `view` for the request.
   bool may_forward(const std::optional<Slot>& slot, control::ViewId view) const {
-    return is_gateway(view) && may_serve_slot(slot);
+    return (is_gateway(view) || is_draining_with(slot, view)) &&
+           (may_serve_slot(slot) || (slot && may_have_gained_slot(*slot)));
   }
   bool is_gateway(control::ViewId view) const {
     return (redirected_view_mask_ & (1U << view)) == 0;
@@ -60,15 +61,20 @@ class Router {
 
  private:
   const control::Topology& get_topology() const { return *state_.topology; }
-  const control::Endpoint* find_redirection_target(std::optional<Slot> slot) const;
+  const control::CopyAddress* find_redirection_target(std::optional<Slot> slot) const;
+  // Returns whether this port is a former gateway that `view` still lists with `slot`.
+  [[gnu::cold]] bool is_draining_with(std::optional<Slot> slot, control::ViewId view) const;
+  // Returns whether the primary may own `slot` although this copy and the map do not show it yet.
+  // The source redirects here by then, so only the primary can decide.
+  bool may_have_gained_slot(Slot slot) const;
   // Returns null if the gateway is unknown or is this port.
-  const control::Endpoint* find_other_gateway(ShardId shard_id, control::ViewId view) const;
+  const control::CopyAddress* find_other_gateway(ShardId shard_id, control::ViewId view) const;
 
   shard::Shard* shard_ = nullptr;
   std::uint32_t redirected_view_mask_ = 0;  // Bit v is set if view v names another gateway.
   const SharedState& state_;
   const std::string_view node_name_;
-  control::Endpoint self_;
+  control::CopyAddress self_;
 };
 
 }  // namespace keelkv::server

@@ -1,4 +1,5 @@
-// The only way in which a request leaves its worker, and the result with which it returns.
+// This file defines the only way in which a request leaves its worker, and the result with which it
+// returns.
 #pragma once
 
 #include <optional>
@@ -9,7 +10,7 @@
 
 namespace keelkv::server {
 
-class ClientExecutor;
+class RequestRunner;
 
 struct SlowStart {
   // This is false if the shard has undone the request, as in Shard::execute(), or if it is the turn
@@ -22,7 +23,7 @@ struct SlowStart {
 // Starts `request`, which the shard has just admitted, on another thread. It runs on a fork if its
 // keys are known, and otherwise takes the shard's database. If it runs, the client gets one
 // call of finish_slow_request() or repeat_slow_request() if it still exists.
-SlowStart start_slow_request(ClientExecutor& client, const shard::Request& shard_request,
+SlowStart start_slow_request(RequestRunner& client, const shard::Request& shard_request,
                              const AtomicRequest& request);
 
 struct SlowResult {

@@ -1,13 +1,22 @@
 #include "server/executor/tracking_registry.h"
 
 #include "base/injection.h"
+#include "server/executor/client_executor.h"
 #include "server/executor/client_tracker.h"
 #include "server/executor/port_executor.h"
 
 namespace keelkv::server {
 namespace {
 
-constexpr std::size_t kItemOverheadBytes = 64;
+constexpr std::size_t kItemOverheadBytes = 80;
+constexpr std::size_t kMaxTableBytes = 32 * kMiB;
+// The table may exceed its reservation by this much.
+constexpr std::size_t kUnreservedBytes = 64 * kKiB;
+// With this ratio, the tables of 64 ports leave a fifth of the free memory to large reads.
+constexpr std::int64_t kAvailableBytesPerTableByte = 16;
+// This limits the size of one step's batches, multiplied by the number of BCAST clients.
+constexpr std::size_t kMaxBroadcastBytes = 16 * kMiB;
+constexpr Duration kBudgetPollInterval = 100ms;
 // More changes at once invalidate all keys, so that their lookups cannot stall the worker.
 constexpr std::size_t kMaxBatchBytes = 1 * kMiB;
 constexpr Duration kCommitPollInterval = 250us;
@@ -27,6 +36,7 @@ void TrackingRegistry::remove_tracker(std::uint64_t tracker_id) {
   if (has_trackers()) return;
   items_.clear();
   item_bytes_ = 0;
+  table_memory_.resize(0);
   open_batch_ = {};
   uncommitted_batches_.clear();
   next_poll_time_ = MonotonicTime::max();
@@ -36,7 +46,8 @@ void TrackingRegistry::add_key(std::string_view key, std::uint64_t tracker_id) {
   if (items_.contains(ItemView(key, tracker_id))) return;
   items_.emplace(key, tracker_id);
   item_bytes_ += kItemOverheadBytes + key.size();
-  if (item_bytes_ > kMaxTableBytes) port_.schedule_invalidations();
+  if (item_bytes_ > table_memory_.get_size_bytes() + kUnreservedBytes)
+    port_.schedule_invalidations();
 }
 
 bool TrackingRegistry::remove_key(std::string_view key, std::uint64_t tracker_id) {
@@ -51,13 +62,19 @@ TrackingRegistry::ItemSet::iterator TrackingRegistry::erase_item(ItemSet::iterat
   return items_.erase(item);
 }
 
+std::uint64_t TrackingRegistry::get_current_writer() const {
+  if (writer_id_ == 0 || writing_executor_id_ == 0) return writer_id_;
+  const ClientExecutor* const executor = port_.find_client(writing_executor_id_);
+  const bool is_executing =
+      executor != nullptr && executor->get_request_state() == RequestState::kExecuting;
+  return is_executing ? writer_id_ : 0;
+}
+
 // The key is looked up only after the commit, because a read until then may return the old version.
 void TrackingRegistry::add_change(std::string_view key) {
   if (open_batch_.has_all_keys) return;
   port_.schedule_invalidations();
-  const auto requester = trackers_.find(last_requester_id_);
-  const bool is_own = requester != trackers_.end() && requester->second->ignores_current_change();
-  const ItemView change(key, is_own ? last_requester_id_ : 0);
+  const ItemView change(key, get_current_writer());
   if (!open_batch_.changes.empty() && ItemView(open_batch_.changes.back()) == change) return;
   open_batch_.size_bytes += kItemOverheadBytes + key.size();
   if (open_batch_.size_bytes > kMaxBatchBytes) return add_change_of_all_keys();
@@ -86,14 +103,28 @@ void TrackingRegistry::send_invalidations() {
     uncommitted_batches_.push_back(std::exchange(open_batch_, {}));
   }
   const Lsn commit_lsn = shard == nullptr ? Lsn() : shard->get_committed_state_lsn();
+  std::size_t broadcast_bytes = 0;
   while (!uncommitted_batches_.empty() && uncommitted_batches_.front().lsn <= commit_lsn) {
-    send_batch(uncommitted_batches_.front());
+    const Batch& batch = uncommitted_batches_.front();
+    send_batch(batch);
+    broadcast_bytes += batch.size_bytes * broadcast_trackers_.size();
+    if (!batch.has_all_keys) broadcast_batch(batch, broadcast_bytes <= kMaxBroadcastBytes);
     uncommitted_batches_.pop_front();
   }
-  evict_keys();
-  const bool is_waiting =
-      !uncommitted_batches_.empty() || open_batch_.has_all_keys || !open_batch_.changes.empty();
-  next_poll_time_ = is_waiting ? port_.read_clock() + kCommitPollInterval : MonotonicTime::max();
+  // A table whose limit has fallen shrinks in several steps.
+  const std::size_t max_bytes = compute_table_limit();
+  evict_keys(std::max(max_bytes + kMaxBatchBytes, table_memory_.get_size_bytes()) - kMaxBatchBytes);
+  table_memory_.resize(item_bytes_);
+  const bool is_waiting = !uncommitted_batches_.empty() || open_batch_.has_all_keys ||
+                          !open_batch_.changes.empty() || item_bytes_ > max_bytes;
+  next_poll_time_ = port_.read_clock() + (is_waiting ? kCommitPollInterval : kBudgetPollInterval);
+}
+
+std::size_t TrackingRegistry::compute_table_limit() const {
+  if (budget_ == nullptr) return kMaxTableBytes;
+  return std::clamp<std::int64_t>(
+      budget_->get_available_bytes(MemoryUse::kRead) / kAvailableBytesPerTableByte,
+      kUnreservedBytes, kMaxTableBytes);
 }
 
 void TrackingRegistry::send_batch(const Batch& batch) {
@@ -114,25 +145,37 @@ void TrackingRegistry::send_batch(const Batch& batch) {
         item = erase_item(item);
       }
     }
-    for (const auto& [id, tracker] : broadcast_trackers_) {
-      if (id != writer_id && tracker->is_subscribed_to(key)) keys[id].push_back(key);
-    }
   }
   send_keys(keys);
+}
+
+void TrackingRegistry::broadcast_batch(const Batch& batch, bool lists_keys) const {
+  std::vector<std::string_view> keys;
+  for (const auto& [id, tracker] : broadcast_trackers_) {
+    if (!lists_keys) {
+      tracker->send_invalidation(std::nullopt);
+      continue;
+    }
+    keys.clear();
+    for (const auto& [key, writer_id] : batch.changes) {
+      if (id != writer_id && tracker->is_subscribed_to(key)) keys.push_back(key);
+    }
+    if (!keys.empty()) tracker->send_invalidation(keys);
+  }
 }
 
 void TrackingRegistry::send_keys(const KeysByTracker& keys) const {
   for (const auto& [id, names] : keys) {
     if (const auto tracker = trackers_.find(id); tracker != trackers_.end()) {
-      tracker->second->send_invalidation(names);
+      tracker->second->send_invalidation(std::vector<std::string_view>(names.begin(), names.end()));
     }
   }
 }
 
-void TrackingRegistry::evict_keys() {
-  if (item_bytes_ <= kMaxTableBytes) return;
+void TrackingRegistry::evict_keys(std::size_t max_bytes) {
+  if (item_bytes_ <= max_bytes) return;
   KeysByTracker keys;
-  for (auto item = items_.lower_bound(ItemView(eviction_cursor_, 0)); item_bytes_ > kMaxTableBytes;
+  for (auto item = items_.lower_bound(ItemView(eviction_cursor_, 0)); item_bytes_ > max_bytes;
        item = erase_item(item)) {
     if (item == items_.end()) item = items_.begin();
     eviction_cursor_ = keys[item->second].emplace_back(item->first);

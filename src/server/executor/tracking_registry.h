@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/memory_budget.h"
 #include "base/types.h"
 
 namespace keelkv::server {
@@ -20,10 +21,8 @@ class PortExecutor;
 
 class TrackingRegistry {
  public:
-  // Above this size, the registry invalidates keys that have not changed.
-  static constexpr std::size_t kMaxTableBytes = 32 * kMiB;
-
-  explicit TrackingRegistry(PortExecutor& port) : port_(port) {}
+  // `budget` may be null.
+  TrackingRegistry(PortExecutor& port, MemoryBudget* budget) : port_(port), budget_(budget) {}
 
   bool has_trackers() const { return !trackers_.empty(); }
   std::size_t get_tracker_count() const { return trackers_.size(); }
@@ -38,8 +37,13 @@ class TrackingRegistry {
   void add_key(std::string_view key, std::uint64_t tracker_id);
   // Returns whether the tracker had the key.
   bool remove_key(std::string_view key, std::uint64_t tracker_id);
-  // Changes are attributed to this tracker while its client is executing.
-  void set_last_requester(std::uint64_t tracker_id) { last_requester_id_ = tracker_id; }
+  // The tracker gets no invalidation for the changes that are made while the client `executor_id`
+  // is executing, or with an `executor_id` of 0, for those until the next call.
+  void set_writer(std::uint64_t tracker_id, std::uint64_t executor_id) {
+    writer_id_ = tracker_id;
+    writing_executor_id_ = executor_id;
+  }
+  void clear_writer() { writer_id_ = 0; }
 
   // --- For the port. The first three only queue work for send_invalidations(). ---
 
@@ -70,16 +74,23 @@ class TrackingRegistry {
     Lsn lsn = 0;
   };
 
+  std::uint64_t get_current_writer() const;
   void send_batch(const Batch& batch);
+  void broadcast_batch(const Batch& batch, bool lists_keys) const;
   void send_keys(const KeysByTracker& keys) const;
-  void evict_keys();
+  std::size_t compute_table_limit() const;
+  // Invalidates keys that have not changed, until the table has at most `max_bytes`.
+  void evict_keys(std::size_t max_bytes);
   ItemSet::iterator erase_item(ItemSet::iterator item);
 
   PortExecutor& port_;
+  MemoryBudget* const budget_;
+  MemoryReservation table_memory_{budget_, MemoryUse::kRead};
   std::map<std::uint64_t, ClientTracker*> trackers_;
   std::map<std::uint64_t, ClientTracker*> broadcast_trackers_;
   std::uint64_t last_tracker_id_ = 0;
-  std::uint64_t last_requester_id_ = 0;
+  std::uint64_t writer_id_ = 0;
+  std::uint64_t writing_executor_id_ = 0;
   // The items of a removed tracker stay until their keys change or are evicted.
   ItemSet items_;
   std::size_t item_bytes_ = 0;

@@ -1,7 +1,8 @@
 #include "server/executor/transaction_commands.h"
 
-#include "commands/command_error.h"
-#include "server/executor/client_executor.h"
+#include "commands/argument_parsing.h"
+#include "commands/token_value.h"
+#include "server/executor/session_block.h"
 
 namespace keelkv::server {
 namespace {
@@ -67,16 +68,11 @@ void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWrite
   if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
   std::span<const QueuedCommand> block = queue.commands;
   const std::optional<TokenRequest> token = take_token_request(block, get_cluster_version(client));
-  // The user's rules may have changed since the commands were queued.
-  for (const QueuedCommand& command : block) {
-    const auto error = client.check_permissions(*command.spec, command.arguments.get());
-    if (error) throw_error("{}", describe_discarded_block(*error));
-  }
+  if (const auto error = check_block_permissions(client, block)) throw_error("{}", *error);
   if (!client.needs_keyspace(queue)) {
     reply.write_array_header(block.size());
-    for (const QueuedCommand& command : block) {
-      client.execute_nested_command(*command.spec, command.arguments.get(), nullptr);
-    }
+    SessionBlock session_block(client);
+    for (const QueuedCommand& command : block) session_block.execute_command(command);
     return;
   }
   const shard::Request request = client.make_shard_request(queue.flags, queue.slot);
@@ -123,7 +119,7 @@ void execute_watch(CommandContext& context) {
     context.environment.use_session([&](Environment& session) {
       auto& client = static_cast<ClientExecutor&>(session);
       for (const std::string_view key : step_keys) {
-        client.get_watches().add_key(key, context.transaction.open(key).exists());
+        client.get_watches().add_key(key, context.transaction.open_without_value(key).exists());
       }
       client.get_port_executor().update_key_observer();
     });
@@ -137,6 +133,31 @@ void execute_unwatch(ClientExecutor& client, Arguments /*arguments*/, ReplyWrite
   reply.write_ok();
 }
 
+// A restore writes the archived tokens with this. The key only selects a slot.
+void execute_tokenset(CommandContext& context) {
+  ArgumentReader reader(context.arguments, 2);
+  const std::string_view name = reader.read_next();
+  const std::string_view bytes = reader.read_next();
+  const UnixMilliseconds deadline = parse_integer_in_range(reader.read_next(), 1, INT64_MAX);
+  const bool keeps_existing = reader.accept_keyword("nx");
+  reader.expect_end();
+  std::uint8_t max_version = 0;
+  context.environment.use_session([&](Environment& session) {
+    max_version = get_token_version(get_cluster_version(static_cast<ClientExecutor&>(session)));
+  });
+  const TokenValue value = TokenValue::decode(bytes);
+  if (name.size() != kTokenHashBytes || value.version < TokenValue::kUnscopedVersion ||
+      value.version > max_version || value.scope.size() % sizeof(std::uint32_t) != 0) {
+    throw_error("ERR expected a name of {} bytes and a token of format {} to {}", kTokenHashBytes,
+                TokenValue::kUnscopedVersion, max_version);
+  }
+  context.environment.add_byte_work(bytes.size());
+  store::Key key = context.transaction.open_token(get_key_slot(context.arguments[1]), name);
+  if (!keeps_existing || !key.exists())
+    context.transaction.set_string(key, value.encode(), deadline);
+  context.reply.write_ok();
+}
+
 constexpr std::uint32_t kControl = kAnyRole | kNoScript;
 constexpr std::uint32_t kCategory = kTransactionCategory;
 constexpr RowFactory make_row{kTransactionCategory};
@@ -147,6 +168,9 @@ constexpr std::array kCommands{
     make_session_row<execute_discard>("discard", 1, kControl | kFast | kNotQueued, kCategory),
     make_row("watch", -2, kControl | kFast | kNoMulti, kAllKeys, execute_watch, "key [key ...]"),
     make_session_row<execute_unwatch>("unwatch", 1, kControl | kFast, kCategory),
+    RowFactory{kKeyspaceCategory | kDangerousCategory}(
+        "tokenset", -5, kWrite | kDenyOom | kNoScript | kNoMulti | kNoFork, kOneKey,
+        execute_tokenset, "key name value unix-time-milliseconds [NX]"),
     make_session_row<execute_idempotent>("idempotent", -2, kWrite | kNoScript | kHasToken,
                                          kCategory, "token [EX seconds] [command [arg ...]]",
                                          kOneKey),

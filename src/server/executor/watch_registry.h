@@ -24,7 +24,8 @@ class WatchRegistry {
  private:
   friend class WatchSet;
 
-  using WatchId = std::pair<std::string_view, std::uint64_t>;  // The key and the client's ID.
+  // Represents the key and the client's ID.
+  using WatchId = std::pair<std::string_view, std::uint64_t>;
 
   struct Watch {
     WatchSet* owner = nullptr;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 
-#include "base/types.h"
+#include "base/buffer_retention.h"
 
 namespace keelkv::server {
 
-// A queue in one std::string or std::vector, which allocates nothing in its steady state.
+// Represents a queue in one std::string or std::vector, which allocates nothing in its steady
+// state.
 template <typename Container>
 class FifoBuffer {
  public:
@@ -26,16 +28,24 @@ class FifoBuffer {
     elements_.erase(elements_.begin(),
                     elements_.begin() + static_cast<std::ptrdiff_t>(first_index_));
     first_index_ = 0;
-    if (elements_.capacity() > kMaxRetainedCount + (4 * elements_.size())) [[unlikely]] {
+    const std::size_t retained_count =
+        get_retained_buffer_bytes() / sizeof(typename Container::value_type);
+    if (elements_.capacity() > retained_count + (4 * elements_.size())) [[unlikely]] {
       elements_.shrink_to_fit();
     }
   }
   void clear() { remove_prefix(size()); }
+  void free_if_empty() {
+    if (elements_.empty()) elements_.shrink_to_fit();
+  }
+  // Empties the queue, and returns its elements in their own allocation.
+  Container take_elements() {
+    elements_.erase(elements_.begin(), elements_.begin() + static_cast<std::ptrdiff_t>(
+                                                               std::exchange(first_index_, 0)));
+    return std::exchange(elements_, {});
+  }
 
  private:
-  static constexpr std::size_t kMaxRetainedCount =
-      32 * kKiB / sizeof(typename Container::value_type);
-
   Container elements_;
   std::size_t first_index_ = 0;
 };

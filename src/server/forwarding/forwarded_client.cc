@@ -50,6 +50,11 @@ bool ForwardedClient::handle_item(const Item& item) {
       return true;
     case ItemType::kSessionState:
       return apply_state(item);
+    case ItemType::kEndOfInput:
+      has_input_ended_ = true;
+      blocked_sequence_ = 0;
+      wake();
+      return true;
     case ItemType::kUnblock:
       if (item.sequence == executing_sequence_ && executor_->is_blocked()) {
         executor_->unblock(item.payload);
@@ -82,6 +87,11 @@ void ForwardedClient::apply_users() { executor_->adopt_user(user_name_, user_id_
 
 bool ForwardedClient::take_framing(const commands::CommandSpec& spec,
                                    commands::Arguments arguments) {
+  // A gateway that is the primary applies no receipts, from which it could learn who wrote a key.
+  if (PortExecutor& port = stream_.get_port();
+      port.get_tracking().has_trackers() && !stream_.is_remote()) [[unlikely]] {
+    port.get_gateway().attribute_changes(index_, executing_sequence_, executor_->get_id());
+  }
   if (executor_->find_command_queue() != nullptr) {
     if (spec.has_flag(kExecutesQueue)) return false;
     std::optional<Slot> slot;
@@ -111,13 +121,20 @@ void ForwardedClient::take_messages(const shard::Dependency& dependency) {
 
 // --- Receipts ---
 
+// The writes that full disks still admit, such as GETEX or LPOP, must remain small records.
+std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
+  return executor_->get_log_space_level() == SpaceLevel::kAvailable
+             ? kMaxLoggedReplyBytes
+             : kMaxLoggedReplyBytesOnFullDisks;
+}
+
 void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
   const SequenceNumber sequence = executing_sequence_++;
   if (std::exchange(has_logged_request_, false)) return;
   const bool is_repeatable =
       spec != nullptr && is_repeatable_read(*spec) && !reply.starts_with('-');
   if (is_repeatable && reach_injection_point("bug_repeat_read_before_carried_reply")) return;
-  const std::size_t max_bytes = kMaxLoggedReplyBytes / (is_repeatable ? 4 : 2);
+  const std::size_t max_bytes = get_max_logged_reply_bytes() / (is_repeatable ? 4 : 2);
   const bool fits = unlogged_replies_.size() + reply.size() <= max_bytes;
   ByteWriter writer(unlogged_replies_.get_tail());
   writer.write_varint(sequence);
@@ -150,7 +167,7 @@ void ForwardedClient::write_receipt(std::string_view reply, std::string& output)
   ByteWriter writer(receipt_body_);
   writer.write_varint(index_);
   writer.write_varint(executing_sequence_);
-  writer.write_string(carried_bytes_ + reply.size() <= kMaxLoggedReplyBytes ? reply : "");
+  writer.write_string(carried_bytes_ + reply.size() <= get_max_logged_reply_bytes() ? reply : "");
   writer.write_bytes({unlogged_replies_.data(), std::exchange(carried_bytes_, 0)});
   unlogged_replies_.clear();
   shard::append_receipt(output, {stream_.get_fence_lsn(), receipt_body_});
@@ -171,7 +188,7 @@ void ForwardedClient::send_replies() {
   if (backlog_.empty()) executor_->get_output().forget_released_replies();
   if (executor_->is_blocked() &&
       std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
-    send_item({ItemType::kBlocked, index_, executing_sequence_});
+    send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U});
   }
 }
 
@@ -183,7 +200,8 @@ void ForwardedClient::send_final_replies() {
 
 bool ForwardedClient::try_offer(Lsn lsn) { return stream_.try_offer(lsn); }
 
-void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn) {
+void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn,
+                                    std::string* storage) {
   const SequenceNumber sequence = next_reply_sequence_++;
   stream_.report_commit();
   if (!messages_.empty() && messages_.begin()->first == sequence) [[unlikely]] {
@@ -191,7 +209,7 @@ void ForwardedClient::consume_reply(std::string_view reply, Lsn uncommitted_lsn)
     messages_.erase(messages_.begin());
   }
   total_reply_bytes_ += reply.size();
-  send_item({ItemType::kReply, index_, sequence, uncommitted_lsn, reply});
+  send_item({ItemType::kReply, index_, sequence, uncommitted_lsn, reply}, storage);
 }
 
 // These are errors, so their requests publish nothing.
@@ -200,18 +218,22 @@ void ForwardedClient::consume_ungated_replies(std::string_view replies) {
     const resp::ParseResult result = resp::ReplyFramer().find_reply_end(replies);
     KEELKV_CHECK(result.status == resp::ParseStatus::kComplete, "a reply is partly gated");
     messages_.erase(next_reply_sequence_);
-    consume_reply(replies.substr(0, result.byte_count), 0);
+    consume_reply(replies.substr(0, result.byte_count), 0, nullptr);
     replies.remove_prefix(result.byte_count);
   }
 }
 
-void ForwardedClient::send_item(const Item& item) {
+void ForwardedClient::send_item(const Item& item, std::string* storage) {
   if (backlog_.empty() && item.payload.size() <= kMaxChunkBytes &&
-      stream_.has_room(index_, item.payload.size())) [[likely]] {
+      stream_.has_space(index_, item.payload.size())) [[likely]] {
     return stream_.send_item(item);
   }
-  backlog_.push_back({item, std::string(item.payload)});
-  backlog_bytes_ += item.payload.size();
+  std::string payload = storage != nullptr && item.payload.size() > kMaxChunkBytes
+                            ? std::exchange(*storage, {})
+                            : std::string(item.payload);
+  const std::size_t offset = payload.size() - item.payload.size();
+  backlog_bytes_ += payload.size();
+  backlog_.push_back({item, std::move(payload), offset});
 }
 
 void ForwardedClient::send_backlog(bool must_send_all) {
@@ -222,9 +244,10 @@ void ForwardedClient::send_backlog(bool must_send_all) {
     const bool is_part = item.type == ItemType::kReply && item.payload.size() > kMaxChunkBytes;
     if (is_part) {
       item.type = ItemType::kReplyPart;
+      item.value = item.payload.size() - kMaxChunkBytes;
       item.payload = item.payload.substr(0, kMaxChunkBytes);
     }
-    if (!must_send_all && !stream_.has_room(index_, item.payload.size())) return;
+    if (!must_send_all && !stream_.has_space(index_, item.payload.size())) return;
     stream_.send_item(item);
     queued.sent_bytes += item.payload.size();
     if (is_part) continue;

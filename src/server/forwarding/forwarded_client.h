@@ -1,5 +1,5 @@
-// The primary's side of one client of a gateway. It owns an executor without a socket, feeds it the
-// forwarded requests, returns their replies and writes their receipts.
+// This file defines the primary's side of one client of a gateway. It owns an executor without a
+// socket, feeds it the forwarded requests, returns their replies and writes their receipts.
 #pragma once
 
 #include <list>
@@ -40,6 +40,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
 
   // Once this is true, nothing more of this client may enter the log.
   bool is_cancelled() const;
+  // See ClientExecutor::is_leaving().
+  bool is_leaving() const { return has_input_ended_ || is_cancelled(); }
   bool can_execute() const;
   // Returns true after consuming UNWATCH, MULTI or a command of a block. The gateway has checked
   // and answered those, and EXEC checks the permissions again.
@@ -54,6 +56,7 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   void abort();
   // See PrimaryStream::try_close_for_failover().
   bool try_close_for_failover();
+  void free_empty_buffers() { unlogged_replies_.free_if_empty(); }
   std::size_t get_buffered_bytes() const { return backlog_bytes_ + unlogged_replies_.size(); }
 
   // shard::ReceiptSource
@@ -68,19 +71,22 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   };
 
   // shard::ReplyGate::Consumer
-  void consume_reply(std::string_view reply, Lsn uncommitted_lsn) override;
+  void consume_reply(std::string_view reply, Lsn uncommitted_lsn, std::string* storage) override;
   void consume_ungated_replies(std::string_view replies) override;
   bool try_offer(Lsn lsn) override;
 
   bool apply_state(const Item& item);
+  std::size_t get_max_logged_reply_bytes() const;
   void drop_acknowledged_replies(SequenceNumber end_sequence);
-  void send_item(const Item& item);
+  // `storage` is null, or ends with the item's payload and may be moved from.
+  void send_item(const Item& item, std::string* storage = nullptr);
   void send_backlog(bool must_send_all);
 
   PrimaryStream& stream_;
   const SessionIndex index_;
   bool has_logged_request_ = false;
   bool is_aborted_ = false;
+  bool has_input_ended_ = false;
   SequenceNumber executing_sequence_ = 0;
   SequenceNumber next_reply_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;

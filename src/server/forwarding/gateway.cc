@@ -2,6 +2,8 @@
 
 #include "base/codec.h"
 #include "base/injection.h"
+#include "base/threshold.h"
+#include "server/executor/client_tracker.h"
 #include "server/executor/port_executor.h"
 #include "server/forwarding/gateway_client.h"
 
@@ -11,6 +13,14 @@ namespace {
 // While no link leads to the primary, the gateway looks for one at these intervals.
 constexpr Duration kUrgentRetryInterval = 2ms;
 constexpr Duration kIdleRetryInterval = 50ms;
+constexpr std::size_t kMaxOverloadedRequestCount = 128;
+// The buffers of a connection can hold requests for seconds, during which nobody can refuse them.
+// So a stream has at most this much on its way, and leaves a part of that to small requests.
+constexpr Threshold kWindowBytes{"stream_window_bytes", 2 * kMiB, 256, 16 * kKiB};
+
+std::int64_t get_probe_interval_bytes() {
+  return static_cast<std::int64_t>(kWindowBytes.get() / 8);
+}
 
 // A copy that cannot reach the primary's site sees its lease on only one member, so it tries the
 // last elected node too. A node that does not lead logs no fence.
@@ -52,6 +62,18 @@ void Gateway::remove_client(SessionIndex index, SequenceNumber next_sequence) {
   if (!has_clients()) waiting_since_.reset();
 }
 
+bool Gateway::has_unanswered_request() const {
+  return std::ranges::any_of(sessions_, [](const SessionEntry& session) {
+    return session.client != nullptr && session.client->has_unanswered_request();
+  });
+}
+
+void Gateway::wake_blocked_clients() const {
+  visit_clients([](GatewayClient& client) {
+    if (client.is_blocked()) client.wake();
+  });
+}
+
 void Gateway::update_stream() {
   next_update_time_ = MonotonicTime::max();
   if (state_ != State::kClosed && is_stream_outdated()) end_lost_stream();
@@ -68,7 +90,10 @@ void Gateway::update_stream() {
 // This copy does not apply the records that it commits as the primary, so only the stream reports
 // their outcome. Once active, it therefore lasts until the primary's side closes it.
 bool Gateway::is_stream_outdated() const {
-  const std::string& node = port_.find_shard()->get_primary_node();
+  shard::Shard& shard = *port_.find_shard();
+  const std::string_view node = state_ == State::kOpening
+                                    ? get_probable_primary(shard, port_.get_context().node_name)
+                                    : shard.get_primary_node();
   return !node.empty() && node != primary_node_ &&
          (primary_node_ != port_.get_context().node_name ||
           (!is_active() && !reach_injection_point("bug_keep_unopened_local_stream")));
@@ -84,6 +109,8 @@ void Gateway::open_stream() {
   const ExecutorContext& context = port_.get_context();
   stream_number_ = link_->open_stream(
       shard->get_id(), {std::string(context.node_name), std::string(context.site)}, *this);
+  bytes_until_probe_ = get_probe_interval_bytes();
+  probed_bytes_ = 0;
   state_ = State::kOpening;
   shard->get_log_session().set_needs_acknowledgements(context.offers_early_replies &&
                                                       primary_node_ != context.node_name);
@@ -110,7 +137,7 @@ void Gateway::end_stream() {
   state_ = State::kClosed;
   offer_ = {};
   port_.find_shard()->get_log_session().set_needs_acknowledgements(false);
-  room_waiters_.clear();
+  wake_room_waiters();
   durability_waiters_.clear();
   bool has_request = false;
   visit_clients([&](GatewayClient& client) {
@@ -159,16 +186,38 @@ void Gateway::apply_timeout(MonotonicTime now) {
   visit_clients(&GatewayClient::fail_requests);
 }
 
-bool Gateway::has_room(SessionIndex index, std::size_t byte_count) {
-  if (link_->has_room(byte_count)) [[likely]] {
+bool Gateway::has_space(SessionIndex index, std::size_t byte_count) {
+  const std::size_t headroom_bytes = std::min(8 * byte_count, kWindowBytes.get() / 4);
+  if (probed_bytes_ + headroom_bytes < kWindowBytes.get() && link_->has_space(byte_count))
+      [[likely]] {
     return true;
   }
-  if (room_waiters_.empty() || room_waiters_.back() != index) room_waiters_.push_back(index);
+  if (space_waiters_.empty() || space_waiters_.back() != index) space_waiters_.push_back(index);
   return false;
 }
 
-void Gateway::handle_link_room() {
-  for (const SessionIndex index : std::exchange(room_waiters_, {})) {
+void Gateway::set_overloaded(bool is_overloaded) {
+  max_request_count_ = is_overloaded ? kMaxOverloadedRequestCount : kMaxForwardedRequestCount;
+  if (is_overloaded) visit_clients(&GatewayClient::wake);
+}
+
+void Gateway::send_probe() {
+  const std::int64_t interval_bytes = get_probe_interval_bytes();
+  const auto byte_count = static_cast<std::uint64_t>(
+      interval_bytes - std::exchange(bytes_until_probe_, interval_bytes));
+  probed_bytes_ += byte_count;
+  link_->send_item(stream_number_, {.type = ItemType::kProbe, .value = byte_count});
+}
+
+bool Gateway::handle_probe(std::uint64_t byte_count) {
+  if (byte_count > probed_bytes_) return false;
+  probed_bytes_ -= byte_count;
+  wake_room_waiters();
+  return true;
+}
+
+void Gateway::handle_link_space() {
+  for (const SessionIndex index : std::exchange(space_waiters_, {})) {
     if (GatewayClient* client = find_client(index)) client->wake();
   }
 }
@@ -191,11 +240,13 @@ bool Gateway::handle_item(const Item& item) {
       end_stream();
       return true;
     case ItemType::kCommit:
-      commit_lsn_ = item.value;
-      advance_durable_lsn(commit_lsn_);
+      commit_lsn_ = std::max<Lsn>(commit_lsn_, item.value);
+      advance_durable_lsn(item.value);
       return true;
     case ItemType::kOffer:
       return handle_offer(item.payload);
+    case ItemType::kProbe:
+      return handle_probe(item.value);
     case ItemType::kEvent:
       return handle_event(item.payload);
     default:
@@ -247,10 +298,25 @@ void Gateway::advance_durable_lsn(Lsn lsn) {
 void Gateway::handle_receipt(const shard::Receipt& receipt, const Context& context) {
   if (receipt.fence_lsn != active_fence_lsn_) return;
   // All earlier records of the stream's term have committed too.
+  commit_lsn_ = std::max(commit_lsn_, context.lsn);
   advance_durable_lsn(context.lsn);
   ByteReader reader(receipt.body);
-  if (GatewayClient* client = find_client(reader.read_varint()))
-    client->handle_receipt(reader, context);
+  const std::uint64_t index = reader.read_varint();
+  if (needs_record_ends()) [[unlikely]] {
+    attribute_changes(index, auto(reader).read_varint(), /*executor_id=*/0);
+  }
+  if (GatewayClient* client = find_client(index)) client->handle_receipt(reader, context);
+}
+
+bool Gateway::needs_record_ends() const { return port_.get_tracking().has_trackers(); }
+
+void Gateway::handle_record_end() { port_.get_tracking().clear_writer(); }
+
+void Gateway::attribute_changes(std::uint64_t index, SequenceNumber sequence,
+                                std::uint64_t executor_id) const {
+  const GatewayClient* const client = find_client(index);
+  if (ClientTracker* tracker = client == nullptr ? nullptr : client->find_tracker(sequence))
+    tracker->attribute_changes(executor_id);
 }
 
 void Gateway::handle_fence() {

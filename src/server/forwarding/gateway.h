@@ -20,8 +20,9 @@ class PortExecutor;
 struct GatewayStatistics {
   std::uint64_t request_count = 0;
   std::uint64_t stream_count = 0;
-  std::uint64_t early_reply_count = 0;      // Released before the primary reported their commit.
-  std::uint64_t recovered_reply_count = 0;  // Taken from the log after an interruption.
+  // These replies were released before the primary reported their commit.
+  std::uint64_t early_reply_count = 0;
+  std::uint64_t recovered_reply_count = 0;  // It is taken from the log after an interruption.
   std::uint64_t resent_request_count = 0;
   std::uint64_t failed_request_count = 0;
 };
@@ -41,10 +42,20 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   MonotonicTime get_next_deadline() const { return next_update_time_; }
   // The port has lost its copy or has a new one.
   void handle_copy_change();
+  // On an overloaded worker, long pipelines wait here, where a refusal costs no forwarding.
+  // Call this at each tick.
+  void set_overloaded(bool is_overloaded);
+  void wake_room_waiters() { handle_link_space(); }
 
   std::size_t get_client_count() const { return sessions_.size() - free_indexes_.size(); }
   bool has_clients() const { return get_client_count() > 0; }
+  bool has_unanswered_request() const;
+  // Call this when another copy may have become the gateway of a view.
+  void wake_blocked_clients() const;
   GatewayStatistics& get_statistics() { return statistics_; }
+  // Calls ClientTracker::attribute_changes() for the client that has sent the request.
+  void attribute_changes(std::uint64_t index, SequenceNumber sequence,
+                         std::uint64_t executor_id) const;
 
   // --- For its clients ---
 
@@ -56,9 +67,18 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   bool is_active() const { return state_ == State::kActive; }
   // Returns whether a new request may wait for an active stream, and starts the timeout if so.
   bool try_wait_for_stream();
-  // These two require is_active(). After has_room() has returned false, the client is woken.
-  void send_item(const Item& item) { link_->send_item(stream_number_, item); }
-  bool has_room(SessionIndex index, std::size_t byte_count);
+  // These two require is_active(). After has_space() has returned false, the client is woken.
+  void send_item(const Item& item) {
+    link_->send_item(stream_number_, item);
+    bytes_until_probe_ -= std::ssize(item.payload);
+    if (bytes_until_probe_ < 0) [[unlikely]] {
+      send_probe();
+    }
+  }
+  bool has_space(SessionIndex index, std::size_t byte_count);
+  // Returns the limit of one client's unanswered requests.
+  std::size_t get_max_request_count() const { return max_request_count_; }
+  bool has_space_waiters() const { return !space_waiters_.empty(); }
 
   // The stream's records up to this LSN are durable in two sites. No released reply has shown a
   // later state.
@@ -69,6 +89,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   // shard::ReceiptListener
   void handle_receipt(const shard::Receipt& receipt, const Context& context) override;
+  bool needs_record_ends() const override;
+  void handle_record_end() override;
   void handle_fence() override;
   void handle_log_gap() override;
   void handle_member_acknowledgement() override;
@@ -88,7 +110,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   // Link::Receiver
   bool handle_item(const Item& item) override;
-  void handle_link_room() override;
+  void handle_link_space() override;
   void handle_link_close() override;
 
   template <typename Visit>
@@ -102,6 +124,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   void end_stream();
   // Ends a stream that the primary has not closed.
   void end_lost_stream();
+  void send_probe();
+  bool handle_probe(std::uint64_t byte_count);
   void apply_timeout(MonotonicTime now);
   Duration get_timeout() const;
   void advance_durable_lsn(Lsn lsn);
@@ -112,7 +136,10 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
   State state_ = State::kClosed;
   Link* link_ = nullptr;
   StreamNumber stream_number_ = 0;
-  std::string primary_node_;  // The stream leads to this node.
+  std::size_t max_request_count_ = kMaxForwardedRequestCount;
+  std::int64_t bytes_until_probe_ = 0;
+  std::uint64_t probed_bytes_ = 0;  // The probes that have not returned cover this much payload.
+  std::string primary_node_;        // The stream leads to this node.
   Lsn opened_fence_lsn_ = 0;
   // Every request whose outcome is unknown was sent on the stream with this fence.
   Lsn active_fence_lsn_ = 0;
@@ -122,7 +149,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   std::vector<SessionEntry> sessions_;
   std::vector<SessionIndex> free_indexes_;
-  std::vector<SessionIndex> room_waiters_;
+  std::vector<SessionIndex> space_waiters_;
   std::vector<SessionIndex> durability_waiters_;
   std::vector<SessionIndex> released_waiters_;
 

@@ -5,6 +5,7 @@
 #include "server/executor/client_executor.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/read_repeater.h"
+#include "server/forwarding/split_block.h"
 
 namespace keelkv::server {
 
@@ -21,6 +22,9 @@ constexpr std::string_view kExecRequest = "*1\r\n$4\r\nEXEC\r\n";
 // The gateway's own record of a WATCH only shows that one is in effect.
 constexpr std::size_t kMaxRecordedWatchCount = 1024;
 constexpr std::size_t kMaxRecoveredBytes = 16 * kMiB;
+constexpr std::uint64_t kMaxAnnouncedReplyBytes = std::uint64_t{1} << 40;
+constexpr std::string_view kReplyTooLargeError =
+    "-OOM the reply would exceed 'maxmemory'; nothing was changed\r\n";
 // This ends a request that every stream fails to complete, perhaps because of that request.
 constexpr int kMaxResendCount = 3;
 
@@ -32,11 +36,16 @@ bool is_transaction_command(const CommandSpec& spec) {
   return (spec.categories & commands::kTransactionCategory) != 0;
 }
 
+bool must_split(const CommandQueue& queue) {
+  return !AtomicRequest{.block = queue.commands}.is_repeatable();
+}
+
 }  // namespace
 
 GatewayClient::GatewayClient(Gateway& gateway, ClientExecutor& client)
     : gateway_(gateway), client_(client) {
   std::tie(index_, first_sequence_) = gateway_.add_client(*this);
+  initial_sequence_ = first_sequence_;
 }
 
 GatewayClient::~GatewayClient() {
@@ -48,17 +57,21 @@ GatewayClient::~GatewayClient() {
 
 void GatewayClient::wake() { client_.wake(); }
 
+ClientTracker* GatewayClient::find_tracker(SequenceNumber sequence) const {
+  return sequence < initial_sequence_ ? nullptr : client_.find_tracker();
+}
+
 // --- Requests ---
 
 bool GatewayClient::must_wait(const CommandSpec& spec) {
   const CommandQueue* const queue = client_.find_command_queue();
   const bool keeps_order = spec.has_flag(kExecutesQueue) && queue != nullptr
-                               ? client_.needs_keyspace(*queue)
+                               ? client_.needs_keyspace(*queue) && !must_split(*queue)
                                : is_forwarded(spec) || is_transaction_command(spec) ||
                                      (queue != nullptr && !spec.has_flag(kNotQueued)) ||
                                      spec.name == "ping" || spec.name == "client|caching";
   if (keeps_order) [[likely]] {
-    return requests_.size() >= kMaxForwardedRequestCount ||
+    return requests_.size() >= gateway_.get_max_request_count() ||
            request_bytes_.size() + local_replies_.size() >= kMaxForwardedRequestBytes;
   }
   if (has_unanswered_request()) return true;
@@ -77,6 +90,10 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
   Request* const request = add_request(spec.flags, slot);
   if (request == nullptr) return true;
   request->is_repeatable_read = is_repeatable_read(spec);
+  if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
+    request->may_block = true;
+    request->slot = *slot;
+  }
   request_bytes.empty() ? append_command(*request, arguments)
                         : append_request_bytes(*request, request_bytes);
   if (spec.handler != nullptr && is_transaction_command(spec)) [[unlikely]] {
@@ -106,16 +123,29 @@ bool GatewayClient::try_forward_block() {
       !client_.needs_keyspace(*queue)) {
     return false;
   }
-  if (!AtomicRequest{.block = queue->commands}.is_repeatable()) {
-    client_.get_reply().write_error(describe_discarded_block(
-        "on a site address, a transaction cannot combine data commands with commands that change "
-        "or administer a connection or a node"));
+  const bool is_split = must_split(*queue);
+  // EXEC refuses a misplaced token, which would seem to be the first command on the primary.
+  const auto is_token = [](const QueuedCommand& queued) {
+    return queued.spec->has_flag(kHasToken);
+  };
+  if (is_split && std::ranges::any_of(std::span(queue->commands).subspan(1), is_token))
+    return false;
+  if (const auto error =
+          is_split ? check_block_permissions(client_, queue->commands) : std::nullopt) {
+    client_.get_reply().write_error(*error);
   } else if (Request* request = add_request(queue->flags, queue->slot)) {
     append_request_bytes(*request, kMultiRequest);
-    for (const QueuedCommand& command : queue->commands)
-      append_command(*request, command.arguments.get());
+    for (const QueuedCommand& command : queue->commands) {
+      if (SplitBlock::executes_on_primary(*command.spec))
+        append_command(*request, command.arguments.get());
+    }
     append_request_bytes(*request, kExecRequest);
     is_primary_watching_ = false;
+    if (is_split) {
+      split_block_ = std::make_unique<SplitBlock>(client_.take_command_queue());
+      request->is_muted = true;
+      client_.delegate_request();
+    }
   }
   client_.set_command_queue(nullptr);
   client_.get_watches().clear();
@@ -125,7 +155,7 @@ bool GatewayClient::try_forward_block() {
 GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::optional<Slot> slot) {
   const Router& router = client_.get_router();
   if (!router.may_forward(slot, client_.get_view())) [[unlikely]] {
-    client_.get_reply().write_error(router.describe_refusal(slot, client_.get_view()));
+    client_.get_reply().write_error(client_.describe_redirection(slot));
     return nullptr;
   }
   if (!gateway_.is_active() && !gateway_.try_wait_for_stream()) [[unlikely]] {
@@ -171,13 +201,22 @@ void GatewayClient::hold_local_reply(std::size_t reply_begin) {
   client_.get_reply().truncate(reply_begin);
 }
 
+void GatewayClient::finish_split_block() {
+  const std::unique_ptr<SplitBlock> block = std::move(split_block_);
+  state_.reset();
+  client_.finish_delegated_request([&] { block->execute_connection_commands(client_); });
+}
+
 void GatewayClient::flush(bool is_output_full) {
+  if (split_block_ && split_block_->has_primary_reply()) [[unlikely]] {
+    finish_split_block();
+  }
   if (!gateway_.is_active()) return;
   if (!is_output_full) credited_reply_bytes_ = total_reply_bytes_ - received_bytes_.size();
-  while (sent_request_bytes_ < request_bytes_.size()) {
-    const std::size_t byte_count =
-        std::min(request_bytes_.size() - sent_request_bytes_, kMaxChunkBytes);
-    if (!gateway_.has_room(index_, byte_count)) break;
+  for (const std::size_t sendable_bytes = get_sendable_bytes();
+       sent_request_bytes_ < sendable_bytes;) {
+    const std::size_t byte_count = std::min(sendable_bytes - sent_request_bytes_, kMaxChunkBytes);
+    if (!gateway_.has_space(index_, byte_count)) break;
     if (must_send_state_) [[unlikely]] {
       send_state();
     }
@@ -185,6 +224,37 @@ void GatewayClient::flush(bool is_output_full) {
     send_requests(byte_count);
   }
   if (credited_reply_bytes_ - reported_reply_bytes_ >= kReplyWindowBytes / 4) send_requests(0);
+  if (has_sent_request() && client_.is_leaving() && !std::exchange(has_sent_end_of_input_, true))
+      [[unlikely]] {
+    gateway_.send_item({ItemType::kEndOfInput, index_});
+  }
+  if (blocked_sequence_ == first_sequence_) [[unlikely]] {
+    redirect_blocked_request();
+  }
+}
+
+// A former gateway may lose its copy, and with it the reply. Only the primary can tell whether the
+// request has already taken an element, so the redirection goes through it.
+void GatewayClient::redirect_blocked_request() {
+  const Router& router = client_.get_router();
+  const Request& request = requests_[0];
+  if (request.may_block && !router.is_gateway(client_.get_view()) &&
+      !router.may_forward(request.slot, client_.get_view())) {
+    unblock(router.describe_refusal(request.slot, client_.get_view()));
+  }
+}
+
+std::size_t GatewayClient::get_sendable_bytes() const {
+  if (withheld_sequence_ < first_sequence_) [[likely]] {
+    return request_bytes_.size();
+  }
+  return requests_[withheld_sequence_ - first_sequence_].offset - requests_[0].offset;
+}
+
+void GatewayClient::free_empty_buffers() {
+  requests_.free_if_empty();
+  for (auto* buffer : {&request_bytes_, &received_bytes_, &local_replies_}) buffer->free_if_empty();
+  if (gateway_.is_active() && reported_reply_bytes_ != credited_reply_bytes_) send_requests(0);
 }
 
 // Precondition: no unanswered request has been sent on this stream.
@@ -225,11 +295,15 @@ bool GatewayClient::handle_item(const Item& item) {
   }
   switch (item.type) {
     case ItemType::kReply:
-    case ItemType::kReplyPart:
       handle_reply(item);
+      return true;
+    case ItemType::kReplyPart:
+      if (item.value > kMaxAnnouncedReplyBytes) return false;
+      handle_reply_part(item);
       return true;
     case ItemType::kBlocked:
       blocked_sequence_ = item.sequence;
+      if (item.value != 0) withheld_sequence_ = item.sequence;
       resend_count_ = 0;
       last_loss_ = {};
       wake();
@@ -246,18 +320,53 @@ bool GatewayClient::handle_item(const Item& item) {
 
 void GatewayClient::handle_reply(const Item& item) {
   total_reply_bytes_ += item.payload.size();
-  const bool is_complete = item.type == ItemType::kReply;
-  if (is_complete && received_bytes_.empty() && item.value <= gateway_.get_durable_lsn()) {
-    if (item.value > gateway_.get_commit_lsn()) ++gateway_.get_statistics().early_reply_count;
-    return answer_first_request(item.payload);
+  std::string_view payload = item.payload;
+  if (is_discarding_reply_) [[unlikely]] {
+    is_discarding_reply_ = false;
+    payload = kReplyTooLargeError;
   }
-  received_bytes_.get_tail().append(item.payload);
-  partial_reply_bytes_ += item.payload.size();
-  if (!is_complete) return;
+  if (received_bytes_.empty() && item.value <= gateway_.get_durable_lsn()) {
+    if (item.value > gateway_.get_commit_lsn()) ++gateway_.get_statistics().early_reply_count;
+    return answer_first_request(payload);
+  }
+  received_bytes_.get_tail().append(payload);
+  announced_reply_bytes_ = 0;
   Request& request = requests_[received_reply_count_++];
-  request.reply_bytes = std::exchange(partial_reply_bytes_, 0);
+  request.reply_bytes = std::exchange(partial_reply_bytes_, 0) + payload.size();
   request.reply_lsn = reach_injection_point("bug_release_early_reply_at_once") ? 0 : item.value;
   if (received_reply_count_ == 1) release_durable_replies();
+}
+
+void GatewayClient::handle_reply_part(const Item& item) {
+  total_reply_bytes_ += item.payload.size();
+  if (is_discarding_reply_) return;
+  std::string& buffer = received_bytes_.get_tail();
+  const std::size_t missing_bytes = item.payload.size() + item.value;
+  MemoryBudget* const budget = client_.get_port_executor().get_context().memory_budget;
+  if (budget != nullptr && partial_reply_bytes_ + missing_bytes > kReplyWindowBytes) {
+    if (partial_reply_bytes_ == 0 &&
+        std::cmp_greater(missing_bytes, budget->get_available_bytes(MemoryUse::kWrite))) {
+      budget->record_refusal();
+      is_discarding_reply_ = true;
+      // Any other request may have had an effect, which an error would deny.
+      if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
+      return;
+    }
+    // The surplus lets move_reply_to_output() add other replies without a reallocation.
+    buffer.reserve(buffer.size() + missing_bytes + kReplyWindowBytes);
+  }
+  // The connection accounts for the whole reply when it wakes.
+  if (partial_reply_bytes_ == 0) wake();
+  buffer.append(item.payload);
+  partial_reply_bytes_ += item.payload.size();
+  announced_reply_bytes_ = item.value;
+}
+
+// The buffer holds exactly one reply, and becomes the output instead of being copied to it.
+void GatewayClient::move_reply_to_output() {
+  std::string& output = client_.get_output().get_gate().get_buffer();
+  std::string reply = received_bytes_.take_elements();
+  output = std::move(reply.insert(0, output));
 }
 
 void GatewayClient::release_durable_replies() {
@@ -266,6 +375,12 @@ void GatewayClient::release_durable_replies() {
     if (request.reply_lsn > gateway_.get_durable_lsn()) return gateway_.wait_for_durability(index_);
     if (request.reply_lsn > gateway_.get_commit_lsn())
       ++gateway_.get_statistics().early_reply_count;
+    if (request.reply_bytes > kReplyWindowBytes && request.reply_bytes == received_bytes_.size() &&
+        !request.is_muted) [[unlikely]] {
+      move_reply_to_output();
+      answer_first_request({});
+      continue;
+    }
     answer_first_request({received_bytes_.data(), request.reply_bytes});
     received_bytes_.remove_prefix(request.reply_bytes);
   }
@@ -274,7 +389,11 @@ void GatewayClient::release_durable_replies() {
 void GatewayClient::answer_first_request(std::string_view reply) {
   const Request& request = requests_[0];
   std::string& output = client_.get_output().get_gate().get_buffer();
-  if (!request.is_muted) output.append(reply);
+  if (!request.is_muted) [[likely]] {
+    output.append(reply);
+  } else if (split_block_ && requests_.size() == 1) {
+    split_block_->set_primary_reply(reply);
+  }
   if (request.local_reply_bytes > 0) {
     output.append(local_replies_.data(), request.local_reply_bytes);
     local_replies_.remove_prefix(request.local_reply_bytes);
@@ -382,7 +501,8 @@ void GatewayClient::handle_primary_loss(const std::string& node) {
 }
 
 void GatewayClient::handle_stream_end() {
-  is_known_to_primary_ = false;
+  is_known_to_primary_ = has_sent_end_of_input_ = is_discarding_reply_ = false;
+  announced_reply_bytes_ = withheld_sequence_ = 0;
   must_send_state_ = true;
   received_bytes_.clear();
   received_reply_count_ = partial_reply_bytes_ = sent_request_bytes_ = blocked_sequence_ = 0;
@@ -399,10 +519,21 @@ void GatewayClient::handle_stream_start() {
   } else if (has_sent_request()) {
     reach_injection_point("gateway_request_resent");
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
+    if (client_.is_leaving()) withhold_blocking_request();
   }
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();
   if (has_unanswered_request()) wake();
+}
+
+// An element popped for a client that has left would be lost. The request counts as blocked, so the
+// connection closes once the earlier ones are answered.
+void GatewayClient::withhold_blocking_request() {
+  for (SequenceNumber sequence = first_sequence_; sequence < first_unsent_sequence_; ++sequence) {
+    if (!requests_[sequence - first_sequence_].may_block) continue;
+    withheld_sequence_ = sequence;
+    return;
+  }
 }
 
 void GatewayClient::fail_requests() {

@@ -1,5 +1,6 @@
-// The forwarding state of one client of a site port. It keeps each forwarded request until it is
-// answered, and puts the replies into the client's output in the order of the requests.
+// This file defines the forwarding state of one client of a site port. It keeps each forwarded
+// request until it is answered, and puts the replies into the client's output in the order of the
+// requests.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 
 #include "server/executor/command_queue.h"
 #include "server/forwarding/fifo_buffer.h"
+#include "server/forwarding/gateway.h"
 #include "server/forwarding/protocol.h"
 #include "server/subscription_registry.h"
 #include "shard/receipt.h"
@@ -16,7 +18,8 @@
 namespace keelkv::server {
 
 class ClientExecutor;
-class Gateway;
+class ClientTracker;
+class SplitBlock;
 
 class GatewayClient {
  public:
@@ -30,6 +33,21 @@ class GatewayClient {
   // Returns whether the next request must wait for replies: because the session has no credit, or
   // because it executes here and must not overtake the forwarded ones.
   bool must_wait(const commands::CommandSpec& spec);
+  // Returns whether other sessions have filled the link. The next request, of `byte_count`, then
+  // waits outside this client, where it can still be refused.
+  bool must_wait_for_link(std::size_t byte_count) {
+    if (!gateway_.has_space_waiters()) [[likely]] {
+      return false;
+    }
+    link_wait_sequence_ = get_next_sequence();
+    return !gateway_.has_space(index_, byte_count);
+  }
+  // Returns whether the next request waits for room on the link, or because of overload.
+  bool is_waiting_for_link() const {
+    const std::size_t max_count = gateway_.get_max_request_count();
+    return link_wait_sequence_ == get_next_sequence() ||
+           (max_count < kMaxForwardedRequestCount && requests_.size() >= max_count);
+  }
   // Forwards or refuses a request outside MULTI, or an EXEC. Returns false if it must execute here
   // instead. `request_bytes` is its encoding, or empty.
   bool try_forward(const commands::CommandSpec& spec, commands::Arguments arguments,
@@ -45,17 +63,23 @@ class GatewayClient {
   void flush(bool is_output_full);
   bool has_unanswered_request() const { return !requests_.empty(); }
   // Returns whether the oldest request waits for a key on the primary.
-  bool is_blocked() const { return blocked_sequence_ == first_sequence_; }
+  bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
+  // Returns whether it is also certain that it will take no element, because the client is leaving.
+  bool is_abandoned() const { return withheld_sequence_ == first_sequence_; }
   // See ClientExecutor::unblock(). Precondition: is_blocked().
   void unblock(std::string_view error);
+  // Also acknowledges the last replies, which the primary keeps until then.
+  void free_empty_buffers();
   std::size_t get_buffered_bytes() const {
     return request_bytes_.size() + received_bytes_.size() + local_replies_.size() +
-           recovered_bytes_;
+           recovered_bytes_ + announced_reply_bytes_;
   }
 
   // --- For the gateway ---
 
   void wake();
+  // Returns null unless this client has sent the request `sequence`, and tracks keys.
+  ClientTracker* find_tracker(SequenceNumber sequence) const;
   // Returns whether the primary may have an unanswered request.
   bool has_sent_request() const { return first_sequence_ < first_unsent_sequence_; }
   // Returns false if the item violates the protocol.
@@ -81,7 +105,9 @@ class GatewayClient {
     // These two describe a reply that has arrived but may not leave yet.
     std::size_t reply_bytes = 0;
     Lsn reply_lsn = 0;
+    Slot slot = 0;  // This is set only if `may_block` is.
     bool may_write = false;
+    bool may_block = false;
     bool is_repeatable_read = false;
     bool is_muted = false;
     bool follows_watch = false;
@@ -99,13 +125,19 @@ class GatewayClient {
   SequenceNumber get_next_sequence() const { return first_sequence_ + requests_.size(); }
   bool may_read_locally(const commands::CommandSpec& spec);
   bool try_forward_block();
+  void finish_split_block();
   // Returns null after writing the refusal. Otherwise the caller appends to `request_bytes_`.
   Request* add_request(std::uint32_t flags, std::optional<Slot> slot);
   void append_request_bytes(Request& request, std::string_view bytes);
   void append_command(Request& request, commands::Arguments arguments);
   void send_state();
   void send_requests(std::size_t byte_count);
+  std::size_t get_sendable_bytes() const;
+  void withhold_blocking_request();
+  void redirect_blocked_request();
   void handle_reply(const Item& item);
+  void handle_reply_part(const Item& item);
+  void move_reply_to_output();
   void answer_first_request(std::string_view reply);
   void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
   void repeat_reads(SequenceNumber end_sequence, const shard::ReceiptListener::Context& context);
@@ -119,8 +151,13 @@ class GatewayClient {
   bool must_send_state_ = true;
   bool is_primary_watching_ = false;
   bool is_local_read_forbidden_ = false;
+  bool has_sent_end_of_input_ = false;
+  // If this is set, the reply whose parts are arriving does not fit into the memory.
+  bool is_discarding_reply_ = false;
   // This is the state in which the unanswered requests were authorized, or null if it is outdated.
   std::unique_ptr<SessionState> state_;
+  // This is null, or the last of `requests_`. The client executes nothing until it has finished.
+  std::unique_ptr<SplitBlock> split_block_;
 
   FifoBuffer<std::vector<Request>> requests_;
   FifoBuffer<std::string> request_bytes_;
@@ -128,6 +165,7 @@ class GatewayClient {
   SequenceNumber first_sequence_ = 0;  // This is the sequence number of requests_[0].
   SequenceNumber first_unsent_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
+  SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
   int resend_count_ = 0;  // This counts the resends since the oldest request made progress.
 
   // These count the reply bytes of the current stream.
@@ -137,6 +175,7 @@ class GatewayClient {
   // The buffer has that many complete replies, and then the parts of the next.
   std::size_t received_reply_count_ = 0;
   std::size_t partial_reply_bytes_ = 0;
+  std::size_t announced_reply_bytes_ = 0;  // This much of that reply has yet to arrive.
   FifoBuffer<std::string> received_bytes_;
   FifoBuffer<std::string> local_replies_;
 
@@ -144,11 +183,14 @@ class GatewayClient {
   // second may be in a part of the log that this copy has skipped.
   SequenceNumber logged_end_sequence_ = 0;
   SequenceNumber skipped_end_sequence_ = 0;
+  SequenceNumber link_wait_sequence_ = 0;
   // These replies come from the log, and are used only if the stream does not deliver them.
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;
   std::map<SequenceNumber, std::vector<Message>> messages_;
   PrimaryLoss last_loss_;
+  // The requests before this one belong to earlier clients with the same index.
+  SequenceNumber initial_sequence_ = 0;
 };
 
 }  // namespace keelkv::server

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxBytesBeforeSmallPayload = 8 * kMiB;
 }  // namespace
 
 StreamNumber Link::open_stream(ShardId shard_id, const StreamRequest& request, Receiver& receiver) {
-  const StreamNumber number = next_number_++;
+  const StreamNumber number = std::exchange(next_number_, next_number_ + 2);
   attach_receiver(number, receiver);
   send_item(number, {.type = ItemType::kOpenStream, .value = shard_id, .payload = encode(request)});
   return number;
@@ -25,7 +25,16 @@ void Link::close_stream(StreamNumber number) {
 }
 
 void Link::send_item(StreamNumber number, const Item& item) {
-  if (output_.empty()) schedule_flush();
+  if (!std::exchange(has_urgent_item_, true)) schedule_flush();
+  append_item(number, item);
+}
+
+void Link::send_deferrable_item(StreamNumber number, const Item& item) {
+  if (output_.empty()) schedule_deferred_flush();
+  append_item(number, item);
+}
+
+void Link::append_item(StreamNumber number, const Item& item) {
   char header[6 * kMaxVarintBytes];
   char* end = store_varint(header, number);
   end = store_varint(end, std::to_underlying(item.type));
@@ -36,20 +45,26 @@ void Link::send_item(StreamNumber number, const Item& item) {
   output_.append(header, static_cast<std::size_t>(end - header)).append(item.payload);
 }
 
-bool Link::has_room(std::size_t byte_count) {
+bool Link::has_space(std::size_t byte_count) {
   const std::size_t max_bytes = byte_count > kMaxSmallPayloadBytes ? kMaxBytesBeforeLargePayload
                                                                    : kMaxBytesBeforeSmallPayload;
   if (queued_bytes_ + output_.size() < max_bytes) [[likely]] {
     return true;
   }
-  if (!std::exchange(needs_room_, true)) schedule_flush();
+  if (!std::exchange(needs_space_, true)) schedule_flush();
   return false;
 }
 
 void Link::set_queued_bytes(std::size_t byte_count) {
   queued_bytes_ = byte_count;
-  if (byte_count > 0 || !std::exchange(needs_room_, false)) return;
-  for (const auto& [number, receiver] : receivers_) receiver->handle_link_room();
+  if (byte_count > 0 || !std::exchange(needs_space_, false)) return;
+  // The stream that is woken first can take all the room, so the streams take turns at that.
+  auto first = receivers_.upper_bound(first_woken_number_);
+  if (first == receivers_.end()) first = receivers_.begin();
+  if (first != receivers_.end()) first_woken_number_ = first->first;
+  const auto wake_stream = [](const auto& entry) { entry.second->handle_link_space(); };
+  std::for_each(first, receivers_.end(), wake_stream);
+  std::for_each(receivers_.begin(), first, wake_stream);
 }
 
 Status Link::handle_frame(std::string_view frame) {
@@ -80,7 +95,7 @@ Status Link::handle_frame(std::string_view frame) {
 
 bool Link::accept_stream(StreamNumber number, const Item& item) {
   const Result<StreamRequest> request = decode<StreamRequest>(item.payload);
-  if (!acceptor_ || !request) return false;
+  if (!acceptor_ || !request || number % 2 == next_number_ % 2) return false;
   last_receiver_ = {};
   if (!acceptor_(*this, number, static_cast<ShardId>(item.value), *request)) close_stream(number);
   return true;
@@ -92,7 +107,7 @@ void Link::close_streams() {
     receiver->handle_link_close();
   output_.clear();
   queued_bytes_ = 0;
-  needs_room_ = false;
+  needs_space_ = has_urgent_item_ = false;
 }
 
 }  // namespace keelkv::server

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
-#include <map>
 #include <string>
 
 #include "base/result.h"
@@ -9,20 +9,20 @@
 
 namespace keelkv::server {
 
-// One end of the connection between a gateway's worker and a primary's worker. It multiplexes the
-// streams of their shards, and batches their items into frames. It performs no I/O: a subclass
+// Represents one end of the connection between two workers. It multiplexes the streams that either
+// opens for its gateways, and batches their items into frames. It performs no I/O: a subclass
 // carries the frames, in order, and always reads. Not thread-safe.
 class Link {
  public:
-  // One end of a stream.
+  // Represents one end of a stream.
   class Receiver {
    public:
     virtual ~Receiver() = default;
 
     // Returns false if the item violates the protocol.
     virtual bool handle_item(const Item& item) = 0;
-    // Follows a has_room() that returned false.
-    virtual void handle_link_room() = 0;
+    // Follows a has_space() that returned false.
+    virtual void handle_link_space() = 0;
     // The receiver has been detached, and must not use the link again.
     virtual void handle_link_close() = 0;
   };
@@ -30,8 +30,14 @@ class Link {
   // Returns whether it has attached a receiver for a stream that the peer opens.
   using Acceptor = std::function<bool(Link&, StreamNumber, ShardId, const StreamRequest&)>;
 
-  // A gateway's end has no acceptor.
-  explicit Link(Acceptor acceptor = {}) : acceptor_(std::move(acceptor)) {}
+  // Each value is the first number of the streams that this end opens. They keep its parity.
+  enum class End : std::uint8_t { kConnecting = 1, kAccepting = 2 };
+
+  Link(Acceptor acceptor, End end)
+      : acceptor_(std::move(acceptor)), next_number_(std::to_underlying(end)) {}
+  // Makes an end of a link on which only the end without an `acceptor` opens streams.
+  explicit Link(const Acceptor& acceptor = {})
+      : Link(acceptor, acceptor ? End::kAccepting : End::kConnecting) {}
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   virtual ~Link() { close_streams(); }
@@ -44,9 +50,11 @@ class Link {
   void close_stream(StreamNumber number);
 
   void send_item(StreamNumber number, const Item& item);
+  // Works like send_item(), but the transport may wait briefly for another item to share the frame.
+  void send_deferrable_item(StreamNumber number, const Item& item);
   // Returns whether a payload of `byte_count` may be sent now. Large ones wait sooner, so that they
   // do not delay the small ones.
-  bool has_room(std::size_t byte_count);
+  bool has_space(std::size_t byte_count);
 
   // --- For the transport ---
 
@@ -60,32 +68,37 @@ class Link {
   template <typename SendFrame>
   void flush_items(const SendFrame& send_frame) {
     if (output_.empty()) return;
+    has_urgent_item_ = false;
     // A transport within the process may call send_item() meanwhile.
     output_.swap(sent_frame_);
     send_frame(std::string_view(sent_frame_));
     sent_frame_.clear();
     if (sent_frame_.capacity() > kMiB) sent_frame_.shrink_to_fit();
   }
-  // Reports how much the transport has yet to pass to the kernel. While needs_room() holds, it must
-  // report 0 as soon as that is so.
+  // Reports how much the transport has yet to pass to the kernel. While needs_space() holds, it
+  // must report 0 as soon as that is so.
   void set_queued_bytes(std::size_t byte_count);
-  bool needs_room() const { return needs_room_; }
+  bool needs_space() const { return needs_space_; }
 
  private:
   // Asks for a call of flush_items().
   virtual void schedule_flush() = 0;
+  virtual void schedule_deferred_flush() { schedule_flush(); }
 
+  void append_item(StreamNumber number, const Item& item);
   bool accept_stream(StreamNumber number, const Item& item);
 
   const Acceptor acceptor_;
-  std::map<StreamNumber, Receiver*> receivers_;
-  StreamNumber next_number_ = 1;
+  boost::container::flat_map<StreamNumber, Receiver*> receivers_;
+  StreamNumber first_woken_number_ = 0;
+  StreamNumber next_number_;
   // This caches the last lookup in `receivers_`. No stream has the number 0.
   std::pair<StreamNumber, Receiver*> last_receiver_;
   std::string output_;
   std::string sent_frame_;
   std::size_t queued_bytes_ = 0;
-  bool needs_room_ = false;
+  bool needs_space_ = false;
+  bool has_urgent_item_ = false;  // `output_` has an item that is not deferrable.
 };
 
 }  // namespace keelkv::server

@@ -91,7 +91,7 @@ void PrimaryStream::report_commit() {
   const Lsn commit_lsn = tracker_.get_commit_lsn(fence_.term_id);
   if (commit_lsn <= reported_commit_lsn_) return;
   reported_commit_lsn_ = commit_lsn;
-  send_item({.type = ItemType::kCommit, .value = commit_lsn});
+  link_->send_deferrable_item(number_, {.type = ItemType::kCommit, .value = commit_lsn});
 }
 
 bool PrimaryStream::try_offer(Lsn lsn) {
@@ -116,6 +116,10 @@ bool PrimaryStream::handle_item(const Item& item) {
     return true;
   }
   if (!is_open_ || item.session_index > kMaxSessionIndex) return false;
+  if (item.type == ItemType::kProbe) [[unlikely]] {
+    send_item({.type = ItemType::kProbe, .value = item.value});
+    return true;
+  }
   if (item.type == ItemType::kSessionState && find_client(item.session_index) == nullptr) {
     if (clients_.size() <= item.session_index) clients_.resize(item.session_index + 1);
     clients_[item.session_index] = std::make_unique<ForwardedClient>(*this, item.session_index);
@@ -128,16 +132,16 @@ bool PrimaryStream::handle_item(const Item& item) {
   return true;
 }
 
-bool PrimaryStream::has_room(SessionIndex index, std::size_t byte_count) {
-  if (link_->has_room(byte_count)) [[likely]] {
+bool PrimaryStream::has_space(SessionIndex index, std::size_t byte_count) {
+  if (link_->has_space(byte_count)) [[likely]] {
     return true;
   }
-  if (room_waiters_.empty() || room_waiters_.back() != index) room_waiters_.push_back(index);
+  if (space_waiters_.empty() || space_waiters_.back() != index) space_waiters_.push_back(index);
   return false;
 }
 
-void PrimaryStream::handle_link_room() {
-  for (const SessionIndex index : std::exchange(room_waiters_, {})) {
+void PrimaryStream::handle_link_space() {
+  for (const SessionIndex index : std::exchange(space_waiters_, {})) {
     if (ForwardedClient* client = find_client(index)) client->wake();
   }
 }
@@ -159,7 +163,7 @@ void PrimaryStream::apply_users() {
 }
 
 void PrimaryStream::send_event(const Message& event) {
-  if (link_ == nullptr || !is_open_ || !is_remote() || !link_->has_room(0)) return;
+  if (link_ == nullptr || !is_open_ || !is_remote() || !link_->has_space(0)) return;
   send_item({.type = ItemType::kEvent, .payload = encode(event)});
 }
 

@@ -16,8 +16,8 @@ namespace keelkv::server {
 class ForwardedClient;
 class PortExecutor;
 
-// One stream. It waits until the copy is the primary, logs its fence, and then serves requests for
-// as long as that term and its link last.
+// Represents one stream. It waits until the copy is the primary, logs its fence, and then serves
+// requests for as long as that term and its link last.
 class PrimaryStream final : private Link::Receiver, private shard::CommitTracker::Waiter {
  public:
   // The port's copy must outlive the stream.
@@ -45,7 +45,7 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   bool try_close_for_failover();
   void send_item(const Item& item) { link_->send_item(number_, item); }
   // After this has returned false, the client is woken.
-  bool has_room(SessionIndex index, std::size_t byte_count);
+  bool has_space(SessionIndex index, std::size_t byte_count);
   // Precedes replies, so that the gateway knows which state they may show.
   void report_commit();
   bool may_offer() const { return may_offer_; }
@@ -58,7 +58,7 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
  private:
   // Link::Receiver
   bool handle_item(const Item& item) override;
-  void handle_link_room() override;
+  void handle_link_space() override;
   void handle_link_close() override;
   // shard::CommitTracker::Waiter
   void wake() override;
@@ -82,8 +82,8 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   Lsn reported_commit_lsn_ = 0;
   Lsn offered_lsn_ = 0;
   std::string offer_buffer_;
-  std::vector<std::unique_ptr<ForwardedClient>> clients_;  // By session index.
-  std::vector<SessionIndex> room_waiters_;
+  std::vector<std::unique_ptr<ForwardedClient>> clients_;  // The vector is indexed by session.
+  std::vector<SessionIndex> space_waiters_;
   std::vector<SessionIndex> aborted_indexes_;
 };
 
@@ -105,7 +105,8 @@ class PrimaryStreams {
   void handle_streams_change();
 
   PortExecutor& port_;
-  std::map<std::string, std::unique_ptr<PrimaryStream>> streams_;  // By the gateway's node.
+  // The keys are the names of the gateways' nodes.
+  std::map<std::string, std::unique_ptr<PrimaryStream>> streams_;
 };
 
 }  // namespace keelkv::server

@@ -28,6 +28,7 @@ inline constexpr std::size_t kReplyWindowBytes = 2 * kMiB;
 inline constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
 // A receipt carries replies up to this total size.
 inline constexpr std::size_t kMaxLoggedReplyBytes = kMiB;
+inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 
 // Each comment names the fields of Item that the type uses.
 enum class ItemType : std::uint8_t {
@@ -37,7 +38,8 @@ enum class ItemType : std::uint8_t {
   // `payload` continues the session's RESP input. The client has the replies before `sequence`, and
   // `value` is the total size of the replies that no longer count toward the window.
   kRequests,
-  kUnblock,  // Ends the blocked request `sequence`, with the error in `payload` if there is one.
+  kUnblock,     // Ends the blocked request `sequence`, with the error in `payload` if there is one.
+  kEndOfInput,  // The client has closed its connection, or at least its sending side.
 
   // --- From either side ---
   kCloseSession,
@@ -45,17 +47,21 @@ enum class ItemType : std::uint8_t {
 
   // --- From the primary ---
   kStreamOpened,  // The fence record has committed at the LSN `value`.
-  kReplyPart,     // `payload` is a part of the reply to `sequence`, but not the last.
+  kReplyPart,     // `payload` is a part of the reply to `sequence`, and `value` bytes follow it.
   // `payload` ends the reply to `sequence`. It may leave once the LSN `value` is durable.
   kReply,
   kMessages,  // `payload` has the messages that the request `sequence` has published.
-  kBlocked,   // The request `sequence` waits for a key.
+  kBlocked,   // The request `sequence` waits for a key. If `value` is 1, it takes nothing any more.
   kCommit,    // The term's records up to the LSN `value` have committed.
   kOffer,     // `payload` is a log::Offer.
   kEvent,     // `payload` is the Message of a keyspace event.
+
+  // --- From the gateway, and returned by the primary ---
+  kProbe,  // It follows `value` bytes of payload.
 };
 
-// The unit that a link carries. Its encoding is the stream number and these fields, as varints.
+// Represents the unit that a link carries. Its encoding is the stream number and these fields, as
+// varints.
 struct Item {
   ItemType type = ItemType::kCloseStream;
   SessionIndex session_index = 0;
@@ -69,7 +75,7 @@ struct StreamRequest {
   std::string site;
 };
 
-// What the primary needs to know about a connection to execute its requests.
+// Holds what the primary needs to know about a connection to execute its requests.
 struct SessionState {
   std::string user_name;
   std::uint64_t user_id = 0;

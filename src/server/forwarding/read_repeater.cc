@@ -15,7 +15,7 @@ constexpr std::size_t kMaxWork = 64 * 1024;
 }  // namespace
 
 ReadRepeater::ReadRepeater(PortExecutor& port, resp::Protocol protocol, UnixMilliseconds now_ms)
-    : Environment(settings_),
+    : UncheckedEnvironment(settings_),
       port_(port),
       now_ms_(now_ms),
       settings_(port.get_settings().commands),

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "commands/environment.h"
+#include "commands/unchecked_environment.h"
 
 namespace keelkv::server {
 
@@ -10,7 +10,7 @@ class PortExecutor;
 
 // Executes forwarded reads on the gateway's own copy, between two records of the log. All its reads
 // share one budget of work. Precondition: each satisfies is_repeatable_read(), and was authorized.
-class ReadRepeater final : private commands::Environment {
+class ReadRepeater final : private commands::UncheckedEnvironment<> {
  public:
   // `now_ms` is the timestamp of the log's current entry.
   ReadRepeater(PortExecutor& port, resp::Protocol protocol, UnixMilliseconds now_ms);
@@ -25,17 +25,6 @@ class ReadRepeater final : private commands::Environment {
   commands::ScriptEngine& get_script_engine() override;
   void publish_keyspace_event(commands::EventClass /*event_class*/, std::string_view /*event*/,
                               std::string_view /*key*/) override {}
-  bool request_blocking(commands::BlockingRequest /*request*/) override { return false; }
-  bool is_blocking_retry() const override { return false; }
-  std::optional<std::string> check_script_command(const commands::CommandSpec& /*spec*/,
-                                                  commands::Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
-  std::optional<std::string> check_permissions(const commands::CommandSpec& /*spec*/,
-                                               commands::Arguments /*arguments*/) override {
-    return std::nullopt;
-  }
-  bool is_memory_limit_reached() const override { return false; }
   void handle_work_limit(std::size_t unit_count) override;
 
   PortExecutor& port_;

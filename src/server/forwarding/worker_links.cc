@@ -12,6 +12,8 @@ namespace {
 
 // A connection that merely has to be opened, or reopened, needs no proxy.
 constexpr Duration kProxyDelay = 50ms;
+// A gateway needs a commit report only while its own member is slow (journal/forwarding-speed.md).
+constexpr Duration kMaxDeferralDuration = 500us;
 // No stream has the number 0, with which any other frame would start.
 constexpr std::string_view kPlacementPrefix{"\0", 1};
 
@@ -38,18 +40,26 @@ io::PeerListener::Service make_service(std::vector<Worker*> workers,
 
 }  // namespace
 
-WorkerLinks::QueuedLink::QueuedLink(WorkerLinks& links, Acceptor acceptor)
-    : Link(std::move(acceptor)), links_(links) {}
+WorkerLinks::QueuedLink::QueuedLink(WorkerLinks& links, End end)
+    : Link(links.make_acceptor(), end), links_(links) {}
 
 void WorkerLinks::QueuedLink::schedule_flush() {
-  if (!is_linked()) links_.queued_links_.push_back(*this);
+  unlink();
+  links_.queued_links_.push_back(*this);
   links_.flush_hook_.schedule();
+}
+
+void WorkerLinks::QueuedLink::schedule_deferred_flush() {
+  if (is_linked()) return;
+  if (links_.deferred_links_.empty())
+    links_.deferred_flush_timer_.start_after(kMaxDeferralDuration);
+  links_.deferred_links_.push_back(*this);
 }
 
 class WorkerLinks::LocalLink final : public QueuedLink {
  public:
-  LocalLink(WorkerLinks& links, const std::unique_ptr<LocalLink>& other_end, Acceptor acceptor)
-      : QueuedLink(links, std::move(acceptor)), other_end_(other_end) {}
+  LocalLink(WorkerLinks& links, const std::unique_ptr<LocalLink>& other_end, End end)
+      : QueuedLink(links, end), other_end_(other_end) {}
 
  private:
   void flush() override {
@@ -65,17 +75,28 @@ class WorkerLinks::LocalLink final : public QueuedLink {
 
 class WorkerLinks::NetworkLink : public QueuedLink {
  public:
-  NetworkLink(WorkerLinks& links, Acceptor acceptor) : QueuedLink(links, std::move(acceptor)) {}
+  using QueuedLink::QueuedLink;
 
   virtual io::PeerChannel* find_channel() = 0;
 
+ protected:
+  Status dispatch_frame(std::string_view frame) {
+    if (!frame.starts_with(kPlacementPrefix)) return handle_frame(frame);
+    KEELKV_ASSIGN_OR_RETURN(Placement placement,
+                            decode<Placement>(frame.substr(kPlacementPrefix.size())));
+    apply_placement(std::move(placement));
+    return {};
+  }
+
  private:
+  virtual void apply_placement(Placement placement) = 0;
+
   void flush() override {
     io::PeerChannel* const channel = find_channel();
     if (channel == nullptr) return;
     flush_items([channel](std::string_view frame) { channel->send_frame(frame); });
     set_queued_bytes(channel->get_queued_bytes());
-    if (needs_room() || channel->get_queued_bytes() > kMaxChunkBytes) {
+    if (needs_space() || channel->get_queued_bytes() > kMaxChunkBytes) {
       channel->request_drain_notification();
     }
   }
@@ -84,7 +105,7 @@ class WorkerLinks::NetworkLink : public QueuedLink {
 class WorkerLinks::IncomingLink final : public NetworkLink {
  public:
   IncomingLink(WorkerLinks& links, io::ReleasedStream connection)
-      : NetworkLink(links, links.make_acceptor()),
+      : NetworkLink(links, End::kAccepting),
         links_(links),
         channel_(links.worker_.get_loop(), std::move(connection),
                  {.handle_frame = std::bind_front(&IncomingLink::receive_frame, this),
@@ -96,17 +117,28 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
 
   void send_placement() { channel_.send_frame(kPlacementPrefix, encode(links_.placement_)); }
 
+  // Returns whether the connecting worker has the copy of `shard_id` on `node_name`.
+  bool leads_to_copy(const std::string& node_name, ShardId shard_id) const {
+    const auto entry = peer_placement_.worker_indexes.find(shard_id);
+    return peer_placement_.node_name == node_name &&
+           entry != peer_placement_.worker_indexes.end() &&
+           entry->second == peer_placement_.sender_index;
+  }
+
  private:
   io::PeerChannel* find_channel() override { return &channel_; }
 
   void receive_frame(std::string_view frame) {
-    if (const Status status = handle_frame(frame); !status) {
+    if (const Status status = dispatch_frame(frame); !status) {
       log_warning("closing the link from a gateway: {}", status.error().message);
       links_.incoming_links_.erase(this);
     }
   }
 
+  void apply_placement(Placement placement) override { peer_placement_ = std::move(placement); }
+
   WorkerLinks& links_;
+  Placement peer_placement_;
   io::PeerChannel channel_;
 };
 
@@ -114,7 +146,7 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
  public:
   OutgoingLink(Worker& worker, Peer& peer, std::size_t worker_index,
                std::optional<log::NodeAddress> proxy = {})
-      : NetworkLink(worker.get_links(), {}),
+      : NetworkLink(worker.get_links(), End::kConnecting),
         worker_(worker),
         peer_(peer),
         worker_index_(worker_index),
@@ -125,6 +157,11 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   io::PeerChannel* find_channel() override { return connection_->get_channel(); }
   // Returns nothing once the peer's worker has answered.
   std::optional<MonotonicTime> get_outage_start_time() const { return outage_start_time_; }
+
+  void send_placement() {
+    if (io::PeerChannel* channel = find_channel())
+      channel->send_frame(kPlacementPrefix, encode(worker_.get_links().placement_));
+  }
 
  private:
   void connect() {
@@ -142,7 +179,8 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   }
 
   void handle_open() {
-    if (proxy_) find_channel()->send_message(ProxyTarget{peer_.address.name, worker_index_});
+    if (!proxy_) return send_placement();
+    find_channel()->send_message(ProxyTarget{peer_.address.name, worker_index_});
   }
 
   void handle_close() {
@@ -151,17 +189,15 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   }
 
   void receive_frame(std::string_view frame) {
-    const Status status = frame.starts_with(kPlacementPrefix)
-                              ? apply_placement(frame.substr(kPlacementPrefix.size()))
-                              : handle_frame(frame);
+    const Status status = dispatch_frame(frame);
     if (status) return;
     log_warning("reopening the link to node {:?}: {}", peer_.address.name, status.error().message);
     handle_close();
     connect();
   }
 
-  Status apply_placement(std::string_view bytes) {
-    KEELKV_ASSIGN_OR_RETURN(peer_.placement, decode<Placement>(bytes));
+  void apply_placement(Placement placement) override {
+    peer_.placement = std::move(placement);
     const std::size_t end_index = std::max(peer_.placement.worker_count, worker_index_ + 1);
     peer_.links.erase(peer_.links.lower_bound(end_index), peer_.links.end());
     outage_start_time_.reset();
@@ -169,7 +205,7 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
       const std::size_t index = entry.first.first;
       return index >= end_index || (!proxy_ && index == worker_index_);
     });
-    return {};
+    worker_.get_links().connect_in_advance();
   }
 
   Worker& worker_;
@@ -181,9 +217,16 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
 };
 
 WorkerLinks::WorkerLinks(Worker& worker)
-    : worker_(worker), flush_hook_(worker.get_loop(), [this] { flush_links(); }) {
-  local_gateway_end_ = std::make_unique<LocalLink>(*this, local_primary_end_, nullptr);
-  local_primary_end_ = std::make_unique<LocalLink>(*this, local_gateway_end_, make_acceptor());
+    : worker_(worker),
+      flush_hook_(worker.get_loop(), [this] { flush_links(); }),
+      deferred_flush_timer_(worker.get_loop(), [this] {
+        queued_links_.splice(queued_links_.end(), deferred_links_);
+        flush_hook_.schedule();
+      }) {
+  local_gateway_end_ =
+      std::make_unique<LocalLink>(*this, local_primary_end_, Link::End::kConnecting);
+  local_primary_end_ =
+      std::make_unique<LocalLink>(*this, local_gateway_end_, Link::End::kAccepting);
 }
 
 WorkerLinks::~WorkerLinks() = default;
@@ -194,6 +237,7 @@ void WorkerLinks::flush_links() {
     queued_links_.pop_front();
     link.flush();
   }
+  if (deferred_links_.empty()) deferred_flush_timer_.cancel();
 }
 
 void WorkerLinks::send_queued_items() {
@@ -213,28 +257,55 @@ Link::Acceptor WorkerLinks::make_acceptor() {
 
 Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
   if (node_name == worker_.get_node().self.name) return local_gateway_end_.get();
-  auto entry = peers_.find(node_name);
-  if (entry == peers_.end()) {
-    const log::NodeAddress* const address = find_data_node(node_name);
-    if (address == nullptr) return nullptr;
-    entry = peers_.try_emplace(node_name, *address).first;
+  if (node_name < worker_.get_node().self.name) {
+    for (const auto& [key, link] : incoming_links_) {
+      if (link->leads_to_copy(node_name, shard_id)) return link.get();
+    }
   }
-  Peer& peer = entry->second;
+  Peer* const peer = find_peer(node_name);
+  if (peer == nullptr) return nullptr;
   // Every node has a worker 0, which reports the placement if the others have ceased to exist.
-  find_worker_link(peer, 0, shard_id);
-  const auto worker_index = peer.placement.worker_indexes.find(shard_id);
-  if (worker_index == peer.placement.worker_indexes.end()) return nullptr;
-  return find_worker_link(peer, worker_index->second, shard_id);
+  find_worker_link(*peer, 0, shard_id);
+  const auto worker_index = peer->placement.worker_indexes.find(shard_id);
+  if (worker_index == peer->placement.worker_indexes.end()) return nullptr;
+  return find_worker_link(*peer, worker_index->second, shard_id);
+}
+
+void WorkerLinks::connect_in_advance() {
+  const control::Topology& topology = *worker_.get_state().topology;
+  if (topology.cluster_version < ClusterVersion::k2) return;
+  for (const auto& [shard_id, worker_index] : placement_.worker_indexes) {
+    const control::ShardRoute* const route = topology.find_shard(shard_id);
+    if (worker_index != worker_.get_index() || route == nullptr) continue;
+    for (const control::CopyAddress& copy : route->copies) {
+      Peer* const peer =
+          placement_.node_name < copy.node_name ? find_peer(copy.node_name) : nullptr;
+      if (peer == nullptr) continue;
+      get_direct_link(*peer, 0);
+      const auto entry = peer->placement.worker_indexes.find(shard_id);
+      if (entry != peer->placement.worker_indexes.end()) get_direct_link(*peer, entry->second);
+    }
+  }
+}
+
+WorkerLinks::Peer* WorkerLinks::find_peer(const std::string& node_name) {
+  const log::NodeAddress* const address = find_data_node(node_name);
+  return address == nullptr ? nullptr : &peers_.try_emplace(node_name, *address).first->second;
+}
+
+WorkerLinks::OutgoingLink& WorkerLinks::get_direct_link(Peer& peer, std::size_t worker_index) {
+  std::unique_ptr<OutgoingLink>& link = peer.links[worker_index];
+  if (!link) link = std::make_unique<OutgoingLink>(worker_, peer, worker_index);
+  return *link;
 }
 
 Link* WorkerLinks::find_worker_link(Peer& peer, std::size_t worker_index, ShardId shard_id) {
-  std::unique_ptr<OutgoingLink>& direct_link = peer.links[worker_index];
-  if (!direct_link) direct_link = std::make_unique<OutgoingLink>(worker_, peer, worker_index);
-  const std::optional<MonotonicTime> outage_start_time = direct_link->get_outage_start_time();
-  if (!outage_start_time) return direct_link.get();
+  OutgoingLink& direct_link = get_direct_link(peer, worker_index);
+  const std::optional<MonotonicTime> outage_start_time = direct_link.get_outage_start_time();
+  if (!outage_start_time) return &direct_link;
   const control::ShardRoute* const route = worker_.get_state().topology->find_shard(shard_id);
   if (route == nullptr || MonotonicClock::now() < *outage_start_time + kProxyDelay) return nullptr;
-  for (const control::Endpoint& copy : route->copies) {
+  for (const control::CopyAddress& copy : route->copies) {
     const log::NodeAddress* const proxy = find_data_node(copy.node_name);
     if (proxy == nullptr || copy.site == peer.address.site ||
         copy.site == worker_.get_node().self.site) {
@@ -272,14 +343,21 @@ void WorkerLinks::apply_topology() {
     return std::ranges::count(topology.data_nodes, entry.second.address) == 0;
   });
   const NodeContext& node = worker_.get_node();
-  Placement placement{.worker_count = node.workers.size()};
+  Placement placement{.node_name = node.self.name,
+                      .sender_index = worker_.get_index(),
+                      .worker_count = node.workers.size()};
   for (const control::CopyAssignment& copy : topology.local_copies) {
     if (const auto worker_index = node.placement->find_worker_index(copy.shard_id)) {
       placement.worker_indexes[copy.shard_id] = *worker_index;
     }
   }
-  if (std::exchange(placement_, placement) == placement) return;
-  for (const auto& [key, link] : incoming_links_) link->send_placement();
+  if (std::exchange(placement_, placement) != placement) {
+    for (const auto& [key, link] : incoming_links_) link->send_placement();
+    for (const auto& [node_name, peer] : peers_) {
+      for (const auto& [worker_index, link] : peer.links) link->send_placement();
+    }
+  }
+  connect_in_advance();
 }
 
 std::map<std::string, io::PeerListener::Service> make_forwarding_services(NodeContext& node) {

@@ -14,9 +14,10 @@ namespace keelkv::server {
 class Worker;
 struct NodeContext;
 
-// Carries the links of one worker: one connection to each worker of another node that has a shard
-// for which this one is a gateway, those that such gateways open to it, and one link to itself.
-// While a direct connection is down, the link leads through a LinkProxy in the third site.
+// Carries the links of one worker: one to each worker of another node with which it shares a shard,
+// and one to itself. The node with the lesser name connects in advance, and both open their streams
+// on that connection, so that requests and replies share frames. The other connects only without
+// it. While a direct connection is down, the link leads through a LinkProxy in the third site.
 class WorkerLinks {
  public:
   explicit WorkerLinks(Worker& worker);
@@ -35,17 +36,18 @@ class WorkerLinks {
   void apply_topology();
 
  private:
-  // This link is in `queued_links_` while it has items to send.
+  // This link is in `queued_links_` while it has items to send, or in `deferred_links_`.
   class QueuedLink : public Link,
                      public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    QueuedLink(WorkerLinks& links, Acceptor acceptor);
+    QueuedLink(WorkerLinks& links, End end);
 
     virtual void flush() = 0;
 
    private:
     void schedule_flush() override;
+    void schedule_deferred_flush() override;
 
     WorkerLinks& links_;
   };
@@ -54,8 +56,12 @@ class WorkerLinks {
   class IncomingLink;
   class OutgoingLink;
 
-  // A node sends this on each link that it has accepted, and again after each change.
+  using LinkList = boost::intrusive::list<QueuedLink, boost::intrusive::constant_time_size<false>>;
+
+  // A worker sends this on each new link, except to a proxy, and again after each change.
   struct Placement {
+    std::string node_name;
+    std::size_t sender_index = 0;
     std::size_t worker_count = 0;
     std::map<ShardId, std::size_t> worker_indexes;
 
@@ -65,18 +71,24 @@ class WorkerLinks {
   struct Peer {
     log::NodeAddress address;
     Placement placement;
-    std::map<std::size_t, std::unique_ptr<OutgoingLink>> links;  // By the peer's worker index.
+    // The keys are the peer's worker indexes.
+    std::map<std::size_t, std::unique_ptr<OutgoingLink>> links;
     // The key is the peer's worker index and the name of the proxy's node.
     std::map<std::pair<std::size_t, std::string>, std::unique_ptr<OutgoingLink>> proxied_links;
   };
 
+  Peer* find_peer(const std::string& node_name);
+  OutgoingLink& get_direct_link(Peer& peer, std::size_t worker_index);
   Link* find_worker_link(Peer& peer, std::size_t worker_index, ShardId shard_id);
+  void connect_in_advance();
   Link::Acceptor make_acceptor();
   void flush_links();
 
   Worker& worker_;
-  boost::intrusive::list<QueuedLink, boost::intrusive::constant_time_size<false>> queued_links_;
+  LinkList queued_links_;
+  LinkList deferred_links_;  // These have only deferrable items.
   io::IterationHook flush_hook_;
+  io::Timer deferred_flush_timer_;
   Placement placement_;
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;

@@ -32,13 +32,13 @@ void CompressionJob::run_step() {
 }
 
 CompressionJob::Progress CompressionJob::run_compressor(ClientPort& port) {
-  shard::Shard* const shard = port.find_shard();
+  const shard::Shard* const shard = port.find_shard();
+  store::Database* const database = shard == nullptr ? nullptr : shard->find_database();
   // Until an upgrade is finalized, the data must fit a node that goes back to the earlier release.
-  if (shard == nullptr || shard->is_offloaded() ||
-      worker_.get_state().topology->cluster_version < ClusterVersion::k2) {
+  if (database == nullptr || worker_.get_state().topology->cluster_version < ClusterVersion::k2) {
     return Progress::kIdle;
   }
-  store::KeyCompressor& compressor = shard->get_database().get_compressor();
+  store::KeyCompressor& compressor = database->get_compressor();
   NodeContext& node = worker_.get_node();
   if (!node.configuration.server.compression) {
     compressor.allow_all_promotions();

@@ -28,11 +28,12 @@ void DefragmentationJob::run_step() {
     --node.defragmenting_worker_count;
     return;
   }
-  shard::Shard* const shard = port->second->find_shard();
-  if (shard != nullptr && shard->is_offloaded()) {
-    return retry_timer_.start_after(kOffloadPollInterval);
+  bool is_finished = true;
+  if (const shard::Shard* const shard = port->second->find_shard()) {
+    store::Database* const database = shard->find_database();
+    if (database == nullptr) return retry_timer_.start_after(kOffloadPollInterval);
+    is_finished = !defragmenter_.run_step(*database);
   }
-  const bool is_finished = shard == nullptr || !defragmenter_.run_step(shard->get_database());
   port_index_ = port->first + (is_finished ? 1 : 0);
   schedule_step();
 }

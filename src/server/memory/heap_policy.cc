@@ -20,13 +20,40 @@ struct Tolerance {
 };
 
 constexpr Tolerance kFreePageTolerance{8 * kMiB, 0.02};
-constexpr Tolerance kFragmentationTolerance{16 * kMiB, 0.05};
+constexpr Tolerance kFragmentationTolerance{8 * kMiB, 0.04};
+// This applies to the sum of both kinds, and the other two apply for kReclaimDuration afterwards.
+constexpr Tolerance kStartTolerance{16 * kMiB, 0.15};
+constexpr Duration kReclaimDuration = 2min;
 constexpr Tolerance kToleranceNearLimit{kMiB, 0.005};
 
 constexpr Duration kMinBackoff = 250ms;
 constexpr Duration kMaxBackoff = 16s;
+constexpr Duration kMaxDeferral = 20s;
+constexpr double kMinShrinkRatio = 0.0025;
 
 }  // namespace
+
+// Pages are released last, when the free ranges are few and long. Each range costs a system call
+// that interrupts every worker, and splits the huge pages at its ends.
+HeapPolicy::Actions HeapPolicy::choose_deferrable_actions(const store::HeapUsage& usage,
+                                                          bool is_defragmenting,
+                                                          MonotonicTime now) {
+  const bool is_shrinking =
+      usage.allocated_bytes < (1 - kMinShrinkRatio) * previous_allocated_bytes_;
+  previous_allocated_bytes_ = usage.allocated_bytes;
+  if (kStartTolerance.is_exceeded(usage.fragmented_bytes + usage.free_page_bytes, usage))
+    reclaim_end_time_ = now + kReclaimDuration;
+  const MonotonicTime start_time = std::exchange(deferral_start_time_, std::nullopt).value_or(now);
+  if (now >= reclaim_end_time_) return {};
+  const bool is_overdue = now - start_time >= kMaxDeferral;
+  const bool starts_pass = !is_defragmenting && (!is_shrinking || is_overdue) &&
+                           should_defragment(usage, /*is_near_limit=*/false, now);
+  if (!is_overdue && (is_shrinking || is_defragmenting || starts_pass)) {
+    deferral_start_time_ = start_time;
+    return {.should_defragment = starts_pass};
+  }
+  return {starts_pass, should_release_pages(usage, /*is_near_limit=*/false)};
+}
 
 bool HeapPolicy::should_release_pages(const store::HeapUsage& usage, bool is_near_limit) {
   return (is_near_limit ? kToleranceNearLimit : kFreePageTolerance)

@@ -1,5 +1,6 @@
 #include "server/memory/memory_monitor.h"
 
+#include "base/buffer_retention.h"
 #include "io/process_memory.h"
 #include "server/worker.h"
 
@@ -16,12 +17,23 @@ constexpr Duration kMaxSampleInterval = 250ms;
 constexpr Duration kMinReclaimInterval = 50ms;
 constexpr Duration kMaxReclaimInterval = 1s;
 constexpr Duration kAdviceInterval = 1s;
+constexpr int kReleasePauseFactor = 7;
+constexpr Duration kMaxReleasePause = 2ms;
+constexpr Duration kMaxPacedReleaseDuration = 15s;
+constexpr Duration kEvictionInterval = 10ms;
 
 store::MemoryPressure classify_memory_use(double used_ratio) {
   constexpr double kHighRatio = 0.8;
   constexpr double kCriticalRatio = 0.92;
   if (used_ratio >= kCriticalRatio) return store::MemoryPressure::kCritical;
   return used_ratio >= kHighRatio ? store::MemoryPressure::kHigh : store::MemoryPressure::kNone;
+}
+
+// A session has up to eight buffers. Those of all sessions may keep a quarter of the free memory.
+std::size_t compute_retained_buffer_bytes(std::uint64_t free_bytes, std::uint64_t session_count) {
+  constexpr std::uint64_t kDivisor = 32;
+  return std::bit_floor(std::clamp<std::uint64_t>(free_bytes / kDivisor / (session_count + 1), 512,
+                                                  kMaxRetainedBufferBytes));
 }
 
 }  // namespace
@@ -49,6 +61,17 @@ void MemoryMonitor::sample_memory() {
   node_.is_near_memory_limit = total_bytes >= kNearLimitRatio * limit_bytes;
   node_.compression.pressure = classify_memory_use(static_cast<double>(used_bytes) / limit_bytes);
 
+  // The workers read this for every request, so it is written only when it changes.
+  const std::size_t retained_bytes = compute_retained_buffer_bytes(
+      limit_bytes - std::min(total_bytes, limit_bytes), node_.session_count);
+  if (retained_bytes != get_retained_buffer_bytes()) retained_buffer_bytes = retained_bytes;
+
+  // Ordinary writes do not wait for lent memory, so its holders cannot wait for the workers' ticks.
+  if (node_.memory_budget.needs_lent_memory() && MonotonicClock::now() >= next_eviction_time_) {
+    next_eviction_time_ = MonotonicClock::now() + kEvictionInterval;
+    run_on_workers(node_, [](Worker& worker) { worker.evict_slow_sessions(); });
+  }
+
   // Buffers that grow or are released leave about their own size of free, resident pages behind.
   const std::uint64_t recent_bytes =
       node_.memory_budget.get_reserved_bytes() + node_.memory_budget.get_released_bytes();
@@ -69,6 +92,25 @@ void MemoryMonitor::sample_memory() {
   }
 }
 
+bool MemoryMonitor::is_memory_short() const {
+  return node_.is_near_memory_limit || node_.compression.pressure != store::MemoryPressure::kNone;
+}
+
+// Each system call interrupts all workers, so they are spread over time unless memory is short.
+void MemoryMonitor::release_free_pages() const {
+  const MonotonicTime start_time = MonotonicClock::now();
+  MonotonicTime wakeup_time = start_time;
+  store::release_free_pages([&] {
+    const MonotonicTime now = MonotonicClock::now();
+    if (is_memory_short() || needs_immediate_release_ || node_.is_exiting ||
+        now - start_time > kMaxPacedReleaseDuration)
+      return;
+    std::this_thread::sleep_for(
+        std::min(kReleasePauseFactor * (now - wakeup_time), kMaxReleasePause));
+    wakeup_time = MonotonicClock::now();
+  });
+}
+
 void MemoryMonitor::reclaim_memory() {
   const std::uint64_t released_bytes = node_.memory_budget.get_released_bytes();
   if (const bool is_needed = needs_immediate_release_; is_needed != has_immediate_release_) {
@@ -79,13 +121,18 @@ void MemoryMonitor::reclaim_memory() {
   const store::HeapUsage usage = store::measure_heap();
   const MonotonicTime now = MonotonicClock::now();
   node_.fragmented_bytes = usage.fragmented_bytes;
-  if (!is_defragmenting && policy_.should_defragment(usage, node_.is_near_memory_limit, now)) {
+  const bool is_near_limit = node_.is_near_memory_limit;
+  const HeapPolicy::Actions actions =
+      is_memory_short()
+          ? HeapPolicy::Actions{!is_defragmenting &&
+                                    policy_.should_defragment(usage, is_near_limit, now),
+                                HeapPolicy::should_release_pages(usage, is_near_limit)}
+          : policy_.choose_deferrable_actions(usage, is_defragmenting, now);
+  if (actions.should_defragment) {
     node_.defragmenting_worker_count = node_.workers.size();
     run_on_workers(node_, &Worker::start_defragmentation);
   }
-  if (HeapPolicy::should_release_pages(usage, node_.is_near_memory_limit)) {
-    store::release_free_pages();
-  }
+  if (actions.should_release_pages) release_free_pages();
   returned_bytes_ = released_bytes;
   if (now >= next_advice_time_) {
     next_advice_time_ = now + kAdviceInterval;

@@ -18,12 +18,15 @@ class MemoryMonitor {
  private:
   void sample_memory();
   void reclaim_memory();
+  bool is_memory_short() const;
+  void release_free_pages() const;
 
   NodeContext& node_;
   io::Timer timer_;
   std::uint64_t reported_bytes_ = 0;
   MonotonicTime last_reclaim_time_ = MonotonicClock::now();
   std::atomic<bool> is_reclaiming_ = false;
+  MonotonicTime next_eviction_time_;
   // The last reclaim_memory() has returned this much of the memory that reservations had released.
   std::atomic<std::uint64_t> returned_bytes_ = 0;
   // See store::set_immediate_buffer_release().

@@ -10,12 +10,14 @@ namespace {
 
 constexpr Duration kScheduleInterval = 1s;
 constexpr Duration kRequestRetryInterval = 20ms;
-// Longer than the age of a session's status, which must reflect a snapshot before the next starts.
+// This is longer than the age of a session's status, which must reflect a snapshot before the next
+// starts.
 constexpr Duration kMinSnapshotInterval = 2s;
 constexpr Duration kLoadPollInterval = 5ms;
 constexpr Duration kLoadRetryInterval = 500ms;
 
-// Per data node. Scheduled snapshots run one at a time, which staggers them, until they are urgent.
+// The limit applies to each data node. Scheduled snapshots run one at a time, which staggers them,
+// until they are urgent.
 constexpr std::size_t kMaxUploadCount = 4;
 constexpr double kHighUrgency = 1.5;
 constexpr std::size_t kMaxLoadCount = 4;
@@ -49,11 +51,11 @@ double compute_snapshot_urgency(const config::SnapshotSettings& settings,
 }
 
 bool is_snapshot_taker(const control::ShardRoute& route, std::string_view node_name) {
-  std::vector<const control::Endpoint*> replicas;
-  for (const control::Endpoint& copy : route.copies) {
+  std::vector<const control::CopyAddress*> replicas;
+  for (const control::CopyAddress& copy : route.copies) {
     if (copy.is_serving && &copy != &route.get_primary()) replicas.push_back(&copy);
   }
-  const control::Endpoint& taker =
+  const control::CopyAddress& taker =
       replicas.empty() ? route.get_primary() : *replicas[route.id % replicas.size()];
   return taker.node_name == node_name;
 }
@@ -158,7 +160,7 @@ void SnapshotAgent::handle_job_result(Result<std::uint64_t> size_bytes) {
     log_info("shard {}: snapshot cancelled: {}", shard_.get_id(), size_bytes.error().message);
   } else if (size_bytes.error().code == ErrorCode::kCorruption) {
     // The verifier's error: the data in memory is not what the writes produced.
-    shard_.report_corruption(size_bytes.error());
+    shard_.get_rebuilder().report_corruption(size_bytes.error());
   } else {
     report_problem("the last snapshot failed: " + size_bytes.error().message);
   }
@@ -210,7 +212,8 @@ void SnapshotAgent::continue_load() {
            shard_.get_id(), description.lsn, database->get_statistics().key_count,
            database->get_memory_bytes(), to_seconds(MonotonicClock::now() - load_start_time_));
   reach_injection_point("snapshot_before_install");
-  shard_.install_database(std::move(database), {description.epoch, description.lsn});
+  shard_.get_rebuilder().install_database(std::move(database),
+                                          {description.epoch, description.lsn});
 }
 
 }  // namespace keelkv::server

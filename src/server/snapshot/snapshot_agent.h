@@ -11,7 +11,7 @@
 
 namespace keelkv::server {
 
-// Shared by all workers of a data node. Thread-safe.
+// All workers of a data node share this context. Thread-safe.
 struct SnapshotContext {
   SnapshotContext(const config::SnapshotSettings& snapshot_settings, io::PeerContext context)
       : settings(snapshot_settings), peer_context(std::move(context)) {}
@@ -36,7 +36,7 @@ bool is_snapshot_taker(const control::ShardRoute& route, std::string_view node_n
 // Schedules, takes and loads the snapshots of one shard copy, on the copy's worker.
 class SnapshotAgent {
  public:
-  // The newest snapshot that this copy has taken or loaded.
+  // Represents the newest snapshot that this copy has taken or loaded.
   struct NewestSnapshot {
     Lsn lsn = 0;
     UnixMilliseconds time = 0;
@@ -71,7 +71,7 @@ class SnapshotAgent {
 
   bool is_taker_ = false;
   bool is_requested_ = false;
-  // Since when the log has needed a snapshot, and which snapshot it had then.
+  // This says since when the log has needed a snapshot, and which snapshot it had then.
   std::optional<std::pair<MonotonicTime, Lsn>> due_since_;
   MonotonicTime next_scheduled_time_ = MonotonicTime::min();
   std::unique_ptr<SnapshotJob> job_;
@@ -84,7 +84,8 @@ class SnapshotAgent {
 
   NewestSnapshot newest_snapshot_;
   std::string problem_;
-  Lsn problem_snapshot_lsn_ = 0;  // Of the shard's newest snapshot when `problem_` occurred.
+  // The shard's newest snapshot had this LSN when `problem_` occurred.
+  Lsn problem_snapshot_lsn_ = 0;
 };
 
 }  // namespace keelkv::server

@@ -1,5 +1,6 @@
-// The background halves of taking and loading a snapshot. Each runs on a detached thread, because
-// a transfer can block for a minute, and the worker polls it. Destroying the object cancels it.
+// This file defines the background halves of taking and loading a snapshot. Each runs on a detached
+// thread, because a transfer can block for a minute, and the worker polls it. Destroying the object
+// cancels it.
 #pragma once
 
 #include <atomic>
@@ -33,7 +34,7 @@ struct TransferOptions {
   io::PeerContext peer_context;
   std::vector<io::PeerAddress> members;
   ShardId shard_id = 0;
-  // Held until the thread ends.
+  // It is held until the thread ends.
   TransferLimiter::Permit permit;
 };
 
@@ -46,11 +47,11 @@ class SnapshotUploader {
   ~SnapshotUploader();
 
   void add_section(store::SnapshotSection section);
-  // The size of the sections that have not been uploaded yet.
+  // Returns the size of the sections that have not been uploaded yet.
   std::size_t get_queued_bytes() const;
 
-  // After the last section. Publishes the snapshot and trims the log, if the sections have
-  // `digest`.
+  // Call this after the last section. It publishes the snapshot and trims the log, if the sections
+  // have `digest`.
   void publish(log::Position position, UnixMilliseconds timestamp, std::uint64_t digest);
 
   // Returns the uploaded size in bytes once the snapshot is published, or the error.

@@ -10,13 +10,24 @@
 namespace keelkv::store {
 namespace {
 
+// With this bit in the trailer, a deadline follows each field name.
+constexpr std::uint32_t kFieldDeadlinesFlag = 1U << 31;
+
 // A container is serialized in two columns, so that equal field names form one long match.
 class ColumnWriter {
  public:
-  explicit ColumnWriter(std::string& output) : output_(output) { names_.clear(); }
+  ColumnWriter(std::string& output, bool has_deadlines)
+      : output_(output), has_deadlines_(has_deadlines) {
+    names_.clear();
+  }
 
   void write_value(std::string_view value) { ByteWriter(output_).write_string(value); }
-  static void write_name(std::string_view name) { ByteWriter(names_).write_string(name); }
+
+  void write_field(const effect::SetField& field) {
+    ByteWriter(names_).write_string(field.field);
+    if (has_deadlines_) ByteWriter(names_).write_varint(field.deadline);
+    write_value(field.value);
+  }
 
   // Scores ascend, so an integer is stored as its distance from the previous one.
   void write_score(double score) {
@@ -32,12 +43,14 @@ class ColumnWriter {
 
   void finish_columns() {
     output_.append(names_);
-    ByteWriter(output_).write_fixed<std::uint32_t>(names_.size());
+    ByteWriter(output_).write_fixed<std::uint32_t>(names_.size() |
+                                                   (has_deadlines_ ? kFieldDeadlinesFlag : 0));
   }
 
  private:
   static inline thread_local std::string names_;
   std::string& output_;
+  const bool has_deadlines_;
   std::int64_t previous_score_ = 0;
 };
 
@@ -46,7 +59,9 @@ class ColumnReader {
   explicit ColumnReader(std::string_view bytes) {
     constexpr std::size_t kTrailerBytes = sizeof(std::uint32_t);
     const std::size_t column_bytes = bytes.size() - std::min(bytes.size(), kTrailerBytes);
-    const auto name_bytes = ByteReader(bytes.substr(column_bytes)).read_fixed<std::uint32_t>();
+    const auto trailer = ByteReader(bytes.substr(column_bytes)).read_fixed<std::uint32_t>();
+    has_deadlines_ = (trailer & kFieldDeadlinesFlag) != 0;
+    const std::size_t name_bytes = trailer & ~kFieldDeadlinesFlag;
     if (name_bytes > column_bytes) {
       values_.mark_failed();
       return;
@@ -55,6 +70,7 @@ class ColumnReader {
     names_ = ByteReader(bytes.substr(column_bytes - name_bytes, name_bytes));
   }
 
+  bool has_deadlines() const { return has_deadlines_; }
   bool has_failed() const { return values_.has_failed() || names_.has_failed(); }
   bool has_next() const { return !values_.is_at_end() && !has_failed(); }
   std::size_t count_elements() const {
@@ -64,7 +80,13 @@ class ColumnReader {
   }
 
   std::string_view read_value() { return values_.read_string(); }
-  HashField read_field() { return {names_.read_string(), read_value()}; }
+
+  HashField read_field() {
+    HashField field{names_.read_string(), read_value()};
+    if (has_deadlines_)
+      field.deadline_ms = static_cast<std::int64_t>(names_.read_varint() & INT64_MAX);
+    return field;
+  }
 
   ScoredMember read_scored_member() {
     const std::uint64_t head = names_.read_varint();
@@ -81,6 +103,7 @@ class ColumnReader {
  private:
   ByteReader values_{{}};
   ByteReader names_{{}};
+  bool has_deadlines_ = false;
   std::uint64_t previous_score_ = 0;
 };
 
@@ -90,7 +113,7 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
   for (ColumnReader reader(serialized); reader.has_next();) {
     if (type == ValueType::kHash) {
       const HashField field = reader.read_field();
-      digest += compute_field_digest(field.name, field.value, kNoDeadline);
+      digest += compute_field_digest(field.name, field.value, field.deadline_ms);
     } else if (type == ValueType::kList || type == ValueType::kSet) {
       digest += compute_member_digest(reader.read_value());
     } else {
@@ -101,7 +124,50 @@ std::uint64_t compute_serialized_digest(ValueType type, std::string_view seriali
   return digest;
 }
 
+void find_field_deadlines(std::string_view serialized, BlockHeader& header) {
+  bool has_persistent_field = false;
+  for (ColumnReader reader(serialized); reader.has_deadlines() && reader.has_next();) {
+    const UnixMilliseconds deadline = reader.read_field().deadline_ms;
+    if (deadline == kNoDeadline) {
+      has_persistent_field = true;
+    } else if (header.earliest_field_deadline == kNoDeadline ||
+               deadline < header.earliest_field_deadline) {
+      header.earliest_field_deadline = deadline;
+    }
+    header.final_field_deadline = std::max(header.final_field_deadline, deadline);
+  }
+  if (has_persistent_field) header.final_field_deadline = kNoDeadline;
+}
+
+void write_header(const BlockHeader& header, std::string& output) {
+  const bool has_field_deadlines = header.earliest_field_deadline != kNoDeadline;
+  ByteWriter writer(output);
+  writer.write_fixed(header.masked_digest);
+  writer.write_varint((2 * header.logical_bytes) + (has_field_deadlines ? 1 : 0));
+  writer.write_varint(header.uncompressed_bytes);
+  if (!has_field_deadlines) return;
+  writer.write_varint(header.earliest_field_deadline);
+  writer.write_varint(header.final_field_deadline);
+}
+
 }  // namespace
+
+BlockHeader BlockHeader::read_from(ByteReader& reader) {
+  BlockHeader header{.masked_digest = reader.read_fixed<std::uint64_t>()};
+  const std::uint64_t size_and_flag = reader.read_varint();
+  header.logical_bytes = size_and_flag / 2;
+  header.uncompressed_bytes = reader.read_varint();
+  if (size_and_flag % 2 != 0) {
+    header.earliest_field_deadline = static_cast<UnixMilliseconds>(reader.read_varint());
+    header.final_field_deadline = static_cast<UnixMilliseconds>(reader.read_varint());
+  }
+  return header;
+}
+
+BlockHeader BlockHeader::from_entry(const Entry& entry) {
+  ByteReader reader(CompressedPayload::parse(entry).head);
+  return read_from(reader);
+}
 
 CompressedValue CompressedValue::from_entry(const Entry& entry) {
   const auto [dictionary, head, tail] = CompressedPayload::parse(entry);
@@ -111,7 +177,7 @@ CompressedValue CompressedValue::from_entry(const Entry& entry) {
 }
 
 CompressedPayload CompressedPayload::parse(const Entry& entry) {
-  ByteReader reader(entry.get_string());
+  ByteReader reader(entry.get_inline_bytes());
   Dictionary* const dictionary = Dictionary::get_by_index(reader.read_fixed<Dictionary::Index>());
   const std::size_t tail_bytes = reader.read_varint();
   const auto* tail = tail_bytes == 0
@@ -122,15 +188,13 @@ CompressedPayload CompressedPayload::parse(const Entry& entry) {
 
 CompressedPayload CompressedPayload::plan(const CompressedValue& value, std::string_view name,
                                           UnixMilliseconds deadline) {
-  // The head includes the digest and the logical size.
-  constexpr std::size_t kMinHeadBytes = sizeof(std::uint64_t) + kMaxVarintBytes;
   // A tail needs its address, and a longer varint for its size.
   constexpr std::size_t kTailOverheadBytes = sizeof(char*) + 2;
   const CompressedPayload whole{value.dictionary, value.block};
   const std::size_t entry_bytes = Entry::compute_size(name, whole.encode(), deadline);
   const std::size_t class_step = std::max<std::size_t>(std::bit_floor(entry_bytes) / 4, 16);
   const std::size_t tail_bytes = (entry_bytes % class_step) + kTailOverheadBytes;
-  if (value.block.size() < kMinHeadBytes + tail_bytes) return whole;
+  if (value.block.size() < BlockHeader::kMaxBytes + tail_bytes) return whole;
   const std::size_t head_bytes = value.block.size() - tail_bytes;
   const CompressedPayload divided{value.dictionary, value.block.substr(0, head_bytes),
                                   value.block.substr(head_bytes)};
@@ -175,17 +239,10 @@ std::uint64_t CompressedValue::compute_digest() const {
   return masked_digest ^ compute_checksum(reader.get_remaining());
 }
 
-std::size_t CompressedValue::get_logical_bytes() const {
-  ByteReader reader(block);
-  reader.read_fixed<std::uint64_t>();
-  return reader.read_varint();
-}
-
 std::optional<std::string_view> CompressedValue::decompress_block() const {
   thread_local std::string buffer;
   ByteReader reader(block);
-  reader.read_fixed<std::uint64_t>();
-  const std::uint64_t size = reader.read_varint();
+  const std::uint64_t size = BlockHeader::read_from(reader).logical_bytes;
   if (reader.has_failed() || size > kMaxLogicalBytes) return std::nullopt;
   if (buffer.size() < size) buffer.resize(size);
   if (!decode_frame(reader.get_remaining(), dictionary, buffer.data(), size)) return std::nullopt;
@@ -215,12 +272,9 @@ void serialize_value(const Entry& entry, std::string& output) {
     output.append(entry.get_string());
     return;
   }
-  ColumnWriter writer(output);
+  ColumnWriter writer(output, entry.get_value()->has_field_deadlines());
   entry.get_value()->visit_as_changes(
-      Overloaded{[&](const effect::SetField& change) {
-                   ColumnWriter::write_name(change.field);
-                   writer.write_value(change.value);
-                 },
+      Overloaded{[&](const effect::SetField& change) { writer.write_field(change); },
                  [&](const effect::SetScore& change) {
                    writer.write_score(change.score);
                    writer.write_value(change.member);
@@ -231,15 +285,16 @@ void serialize_value(const Entry& entry, std::string& output) {
   writer.finish_columns();
 }
 
-std::string compress_value(ValueType type, std::string_view serialized,
-                           const FrameEncoder& encoder) {
-  std::string block(sizeof(std::uint64_t), '\0');
-  ByteWriter(block).write_varint(serialized.size());
-  encoder.append_frame(serialized, block);
+void compress_value(ValueType type, std::string_view serialized, std::size_t uncompressed_bytes,
+                    const FrameEncoder& encoder, std::string& output) {
+  BlockHeader header{.logical_bytes = serialized.size(), .uncompressed_bytes = uncompressed_bytes};
+  if (type == ValueType::kHash) find_field_deadlines(serialized, header);
+  const std::size_t offset = output.size();
+  write_header(header, output);
+  encoder.append_frame(serialized, output);
   const std::uint64_t checksum =
-      compute_checksum(std::string_view(block).substr(sizeof(std::uint64_t)));
-  store_unaligned(block.data(), compute_serialized_digest(type, serialized) ^ checksum);
-  return block;
+      compute_checksum(std::string_view(output).substr(offset + sizeof(std::uint64_t)));
+  store_unaligned(output.data() + offset, compute_serialized_digest(type, serialized) ^ checksum);
 }
 
 std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized) {

@@ -12,6 +12,22 @@ namespace keelkv::store {
 
 class Relocator;
 
+// Describes a compressed value, so that most questions about it need no decompression.
+struct BlockHeader {
+  static constexpr std::size_t kMaxBytes = sizeof(std::uint64_t) + (4 * kMaxVarintBytes);
+
+  static BlockHeader read_from(ByteReader& reader);
+  // Precondition: entry.is_compressed().
+  static BlockHeader from_entry(const Entry& entry);
+
+  std::uint64_t masked_digest = 0;
+  std::uint64_t logical_bytes = 0;       // This is the size of the serialized value.
+  std::uint64_t uncompressed_bytes = 0;  // This is the key's memory before its compression.
+  UnixMilliseconds earliest_field_deadline = kNoDeadline;
+  // This is kNoDeadline unless every field has a deadline.
+  UnixMilliseconds final_field_deadline = kNoDeadline;
+};
+
 struct CompressedValue {
   // No value that is larger before compression is valid.
   static constexpr std::size_t kMaxLogicalBytes = 4 << 20;
@@ -21,8 +37,6 @@ struct CompressedValue {
 
   // Returns the digest of the uncompressed value. A damaged block gives another digest.
   std::uint64_t compute_digest() const;
-  // Returns the size of the serialized value.
-  std::size_t get_logical_bytes() const;
   // Returns the serialized value, which is valid until the thread's next call.
   std::optional<std::string_view> decompress_block() const;
 
@@ -47,9 +61,6 @@ struct CompressedPayload {
   // Returns the memory of the entry and of the tail.
   std::size_t compute_memory_bytes(std::string_view name, UnixMilliseconds deadline) const;
   std::size_t get_tail_memory_bytes() const;
-  std::size_t get_logical_bytes() const {
-    return CompressedValue{.block = head}.get_logical_bytes();
-  }
 
   Dictionary* dictionary = nullptr;
   std::string_view head;
@@ -63,11 +74,11 @@ std::size_t get_entry_memory_bytes(const Entry& entry);
 // Opening a key expands all of it on the worker, which these limits keep below a millisecond.
 bool is_within_compression_limits(const Entry& entry);
 
-// Appends the serialized value, without field deadlines. Precondition: `entry` is not compressed.
+// Appends the serialized value. Precondition: `entry` is not compressed.
 void serialize_value(const Entry& entry, std::string& output);
-// Returns the CompressedValue::block of a serialized value.
-std::string compress_value(ValueType type, std::string_view serialized,
-                           const FrameEncoder& encoder);
+// Appends the CompressedValue::block of a serialized value.
+void compress_value(ValueType type, std::string_view serialized, std::size_t uncompressed_bytes,
+                    const FrameEncoder& encoder, std::string& output);
 // Returns null if `serialized` is malformed. Precondition: `type` is that of a container.
 std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized);
 

@@ -3,7 +3,9 @@
 #include <atomic>
 
 #include "base/clock.h"
+#include "store/compression/compression_batch.h"
 #include "store/compression/dictionary_trainer.h"
+#include "store/compression/rejection_filter.h"
 #include "store/task_runner.h"
 
 namespace keelkv::store {
@@ -14,7 +16,7 @@ enum class MemoryPressure : std::uint8_t {
   kCritical,  // Writes also wait while their worker compresses.
 };
 
-// What the databases of one node share. It must outlive them and the tasks of `run_task`.
+// Holds what the databases of one node share. It must outlive them and the tasks of `run_task`.
 struct CompressionContext {
   // An idle key is compressed after one to one and a half times this.
   Duration idle_duration{};
@@ -24,6 +26,8 @@ struct CompressionContext {
   std::atomic<MemoryPressure> pressure = MemoryPressure::kNone;
   std::atomic<std::size_t> task_count = 0;
   DictionaryTrainer trainer = {};
+  RejectionFilter rejection_filter = {};
+  BatchPool batch_pool = {};
 };
 
 }  // namespace keelkv::store

@@ -82,8 +82,8 @@ DictionaryTrainer::EncoderPointer DictionaryTrainer::train_encoder(const Samples
       std::span(samples.sizes).last(samples.sizes.size() / kSamplesPerTestSample);
   ZDICT_fastCover_params_t parameters{};
   parameters.k = 256;  // The size of the segments that the dictionary consists of.
-  parameters.d = 8;    // The size of the substrings that are counted.
-  parameters.f = 18;   // The bits of their hash.
+  parameters.d = 8;    // This is the size of the substrings that are counted.
+  parameters.f = 18;   // These are the bits of their hash.
   parameters.accel = 2;
   parameters.zParams.compressionLevel = FrameEncoder::kLevel;
   std::string bytes(kDictionaryBytes, '\0');

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "store/key.h"
+#include "store/compression/compression_batch.h"
 
 namespace keelkv::store {
 
@@ -42,18 +42,21 @@ class KeyCompressor {
   void compress_all_keys();
 
  private:
-  struct Batch;
-  struct Candidate;
+  struct Policy;
+  using BatchPointer = std::shared_ptr<CompressionBatch>;
 
+  Policy choose_policy() const;
   // Returns the work, in bytes of input to the compressor, or nothing at the end of a pass.
-  std::optional<std::size_t> scan_next_keys(int min_age, Batch& batch);
-  static bool is_eligible(const Entry& entry);
+  std::optional<std::size_t> scan_next_keys(const Policy& policy, CompressionBatch& batch);
+  void offer_entry(TableId table, Entry& entry, const Policy& policy, CompressionBatch& batch);
   bool is_backlog_full() const;
   void start_next_pass();
   void submit_batch();
   // Returns false if no result is ready.
-  bool install_next_results();
-  void install_result(const Candidate& candidate);
+  bool install_next_results(const Policy& policy);
+  void install_results(CompressionBatch& batch, const Policy& policy);
+  void install_result(const CompressionBatch& batch, const CompressionBatch::Candidate& candidate,
+                      const Policy& policy);
   void compress_synchronously(int min_age, std::size_t max_work, bool may_train);
 
   DatabaseState& state_;
@@ -64,14 +67,14 @@ class KeyCompressor {
   std::size_t table_ = 0;
   std::uint64_t position_ = 0;
   std::size_t scanned_count_ = 0;
-  // A value that gained too little without a dictionary is tried again in the pass after one
-  // appears.
-  std::size_t trained_group_count_ = 0;
+  // A value that gained too little is tried again in the pass after one of these has risen.
+  std::size_t filter_generation_ = 0;
+  bool was_memory_short_ = false;
   bool retries_rejected_values_ = false;
 
-  std::shared_ptr<Batch> open_batch_;
+  BatchPointer open_batch_;
   MonotonicTime next_partial_batch_time_;
-  std::deque<std::shared_ptr<Batch>> submitted_batches_;
+  std::deque<BatchPointer> submitted_batches_;
   std::size_t assisted_memory_bytes_ = 0;
   std::size_t recent_memory_bytes_ = 0;  // This is at most about a second old.
 };

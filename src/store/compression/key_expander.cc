@@ -6,14 +6,6 @@
 #include "store/database_state.h"
 
 namespace keelkv::store {
-namespace {
-
-bool is_uncommitted(const DatabaseState& state, const KeyLocation& location, const Entry& entry) {
-  const UndoRecord* const record = state.undo_log.find_newest(location);
-  return record != nullptr && record->entry == &entry;
-}
-
-}  // namespace
 
 Entry* create_expanded_entry(const Entry& entry, Allocator& allocator) {
   const auto compressed = CompressedValue::from_entry(entry);
@@ -39,14 +31,16 @@ Entry* KeyExpander::activate_entry(const KeyLocation& location, Entry& entry,
     if (!reach_injection_point("bug_compress_changed_key")) entry.set_age(0);
     return &entry;
   }
-  if (meter != nullptr)
-    meter->record_expansion(CompressedPayload::parse(entry).get_logical_bytes());
-  KEELKV_CHECK(!is_uncommitted(state_, location, entry),
-               "an undo record points to a compressed entry");
+  if (meter != nullptr) meter->record_expansion(BlockHeader::from_entry(entry).logical_bytes);
   ++expansion_count_;
   Entry* const expanded = create_expanded_entry(entry, state_.allocator);
   state_.keyspace.update_entry_address(location.table, location.hash, &entry, expanded);
-  expansions_.push_back({{entry.get_name(), location.hash, location.table}, &entry, expanded});
+  // A rollback can change or free an entry that has undo records.
+  const bool is_committed = state_.undo_log.find_newest(location) == nullptr;
+  if (!is_committed) state_.undo_log.update_entry_address(location, &entry, expanded);
+  expansions_.push_back({{entry.get_name(), location.hash, location.table},
+                         &entry,
+                         is_committed ? expanded : nullptr});
   return expanded;
 }
 
@@ -54,9 +48,11 @@ void KeyExpander::restore_unwritten_keys() {
   // A key whose write a fork has undone is still installed in the origin, with an undo record.
   if (state_.is_fork) return keep_expansions();
   for (const auto& [location, compressed, expanded] : expansions_) {
+    const bool is_written = state_.undo_log.find_newest(location) != nullptr;
+    if (is_written && expanded != nullptr) add_to_backlog(*compressed);
     // A cleared table has no undo record for each key.
-    if (state_.undo_log.find_newest(location) != nullptr ||
-        state_.keyspace.find(location) != expanded || try_promote(*compressed)) {
+    if (is_written || expanded == nullptr || state_.keyspace.find(location) != expanded ||
+        try_promote(*compressed)) {
       state_.allocator.release(compressed);
     } else {
       state_.keyspace.update_entry_address(location.table, location.hash, expanded, compressed);
@@ -72,9 +68,26 @@ void KeyExpander::keep_expansions() {
   expansions_.clear();
 }
 
+void KeyExpander::add_to_backlog(const Entry& compressed_entry) {
+  remove_committed_backlog();
+  backlog_.push_back({state_.undo_log.get_newest().lsn,
+                      BlockHeader::from_entry(compressed_entry).uncompressed_bytes});
+  backlog_bytes_ += backlog_.back().uncompressed_bytes;
+}
+
+// A write that was undone counts until its LSN or the whole undo log has committed.
+void KeyExpander::remove_committed_backlog() {
+  const UndoLog& undo_log = state_.undo_log;
+  while (!backlog_.empty() &&
+         (undo_log.is_empty() || backlog_.front().lsn < undo_log.get_oldest().lsn)) {
+    backlog_bytes_ -= backlog_.front().uncompressed_bytes;
+    backlog_.pop_front();
+  }
+}
+
 // The age of a compressed entry shows whether it was read during the KeyCompressor's last pass.
 bool KeyExpander::try_promote(Entry& compressed_entry) {
-  const std::size_t size_bytes = CompressedPayload::parse(compressed_entry).get_logical_bytes();
+  const std::size_t size_bytes = BlockHeader::from_entry(compressed_entry).logical_bytes;
   if (compressed_entry.get_age() == 0 || size_bytes >= promotion_budget_bytes_) {
     compressed_entry.set_age(1);
     return false;

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <vector>
 
+#include "base/types.h"
 #include "store/key.h"
 
 namespace keelkv::store {
@@ -30,6 +32,19 @@ class KeyExpander {
   void restore_unwritten_keys();
   void keep_expansions();
 
+  // A key cannot be compressed again while a write to it is uncommitted. Call this after the undo
+  // record of such a write was added.
+  void add_to_backlog(const Entry& compressed_entry);
+  // Returns whether those keys take so much memory that a further write must wait for a commit. One
+  // that `is_pipelined` waits sooner, so that a bulk job leaves room for the other clients.
+  bool is_backlog_full(bool is_pipelined) {
+    if (backlog_bytes_ < kMaxBacklogBytes) [[likely]] {
+      return false;
+    }
+    remove_committed_backlog();
+    return backlog_bytes_ >= (is_pipelined ? 1 : 2) * kMaxBacklogBytes;
+  }
+
   // Keys that are read repeatedly stay expanded, until they have taken `size_bytes`.
   void set_promotion_budget(std::size_t size_bytes) { promotion_budget_bytes_ = size_bytes; }
   std::uint64_t get_total_expansion_count() const { return expansion_count_; }
@@ -38,13 +53,24 @@ class KeyExpander {
   struct Expansion {
     KeyLocation location;  // Its name points into `compressed_entry`.
     Entry* compressed_entry = nullptr;
-    Entry* expanded_entry = nullptr;
+    Entry* expanded_entry = nullptr;  // This is null if `compressed_entry` must not return.
   };
 
+  struct UncommittedWrite {
+    Lsn lsn = 0;
+    std::size_t uncompressed_bytes = 0;
+  };
+
+  // A worker needs about as long to expand this much as a commit takes.
+  static constexpr std::size_t kMaxBacklogBytes = 2 * kMiB;
+
+  void remove_committed_backlog();
   bool try_promote(Entry& compressed_entry);
 
   DatabaseState& state_;
   std::vector<Expansion> expansions_;
+  std::size_t backlog_bytes_ = 0;
+  std::deque<UncommittedWrite> backlog_;
   std::size_t promotion_budget_bytes_ = 0;
   std::uint64_t expansion_count_ = 0;
 };

@@ -42,7 +42,7 @@ void MemoryReport::add_entry(const Entry& entry, double weight) {
   const std::size_t memory_bytes = get_entry_memory_bytes(entry);
   std::size_t logical_bytes = memory_bytes;
   if (entry.is_compressed()) {
-    logical_bytes = entry.get_name().size() + CompressedPayload::parse(entry).get_logical_bytes();
+    logical_bytes = entry.get_name().size() + BlockHeader::from_entry(entry).logical_bytes;
   } else if (is_within_compression_limits(entry)) {
     serialized_.clear();
     serialize_value(entry, serialized_);

@@ -8,14 +8,14 @@
 
 namespace keelkv::store {
 
-// A part of a snapshot. Its effects concern only the tables of one partition, so partitions load in
-// parallel.
+// Represents a part of a snapshot. Its effects concern only the tables of one partition, so
+// partitions load in parallel.
 struct SnapshotSection {
   std::size_t partition = 0;
   std::string effects;
 };
 
-// The finished sections of all partitions, in the order in which they were finished.
+// Represents the finished sections of all partitions, in the order in which they were finished.
 struct SectionQueue {
   std::deque<SnapshotSection> sections;
   std::size_t size_bytes = 0;

@@ -22,12 +22,14 @@ std::optional<std::string_view> find_source_name(const Effect& any_effect) {
   return std::nullopt;
 }
 
-// Consecutive effects of the backlog. A large value that is being copied in steps ends a segment.
+// Represents consecutive effects of the backlog. A large value that is being copied in steps ends a
+// segment.
 struct BacklogSegment {
   SectionQueue queue;
   SectionBuilder builder{0, kChunkBytes, queue};
   std::unique_ptr<ValueCapture> capture;
-  std::size_t uncaptured_bytes = 0;  // An estimate, which is positive while there is a capture.
+  // This is an estimate, which is positive while there is a capture.
+  std::size_t uncaptured_bytes = 0;
 
   std::size_t get_written_bytes() const {
     return queue.size_bytes + builder.get_unfinished_bytes();
@@ -170,10 +172,17 @@ class SlotExporter::Implementation final : public MutationListener {
   // Replaces whatever the target has under `name` with the current state of that key.
   void export_key(std::string_view name) {
     const KeyLocation location = locate_key(name);
-    const auto write = [&](const auto& effect) {
-      backlog_.back().builder.write(location.table, name, effect);
-    };
     const Entry* entry = state_->keyspace.find(location);
+    if (entry == nullptr || !entry->is_compressed()) return export_entry(location, entry);
+    Entry* const expanded = create_expanded_entry(*entry, state_->allocator);
+    export_entry(location, expanded);
+    state_->allocator.release(expanded);
+  }
+
+  void export_entry(const KeyLocation& location, const Entry* entry) {
+    const auto write = [&](const auto& effect) {
+      backlog_.back().builder.write(location.table, location.name, effect);
+    };
     if (entry == nullptr) {
       write(effect::SetString{});  // DeleteKey needs a key that exists.
       write(effect::DeleteKey{});
@@ -193,11 +202,11 @@ class SlotExporter::Implementation final : public MutationListener {
     backlog_.emplace_back();
   }
 
-  // Null after detach().
+  // It is null after detach().
   DatabaseState* state_;
   const SlotSet slots_;
   SnapshotWriter writer_;
-  // New effects go to the last segment. Empty only after detach().
+  // New effects go to the last segment. It is empty only after detach().
   std::deque<BacklogSegment> backlog_ = std::deque<BacklogSegment>(1);
   // The exported keys that the current transaction has filled from a key that the target lacks.
   std::set<std::string_view> outdated_names_;

@@ -21,7 +21,8 @@ class SlotExporter {
   void run_step();
   bool is_scan_complete() const;
 
-  // The size of the chunks that can be taken now. Writes during the scan count only after it.
+  // Returns the size of the chunks that can be taken now. Writes during the scan count only after
+  // it.
   std::size_t get_pending_bytes() const;
   // The size of the writes since the export began that have not been taken.
   std::size_t get_backlog_bytes() const;

@@ -25,7 +25,7 @@ class SnapshotVerifier {
     ValueType type = ValueType::kNone;
     UnixMilliseconds deadline = kNoDeadline;
     std::uint64_t value_digest = 0;
-    // The elements, or the bytes of a string, that have yet to appear.
+    // These are the elements, or the bytes of a string, that have yet to appear.
     std::uint64_t remaining_count = 0;
   };
 

@@ -21,7 +21,7 @@ constexpr std::size_t kCostPerExpandedByte = 4;
 // A slot move expands the compressed keys of a batch in one step.
 constexpr std::size_t kExportBatchSize = 4;
 
-// The order in which a partition visits keys: the table, then the top bits of the hash.
+// This is the order in which a partition visits keys: the table, then the top bits of the hash.
 constexpr int kTableBits = 16;
 static_assert(kTableBits + KeyTable::kPositionBits <= 64);
 
@@ -40,7 +40,7 @@ KeyFingerprint get_fingerprint(const KeyLocation& location) {
 // Partition i has the tables whose id is i modulo the partition count.
 struct Partition {
   SectionBuilder output;
-  // Where the scan continues. At least kTableCount once it has ended.
+  // This is where the scan continues. At least kTableCount once it has ended.
   std::size_t table = 0;
   std::uint64_t position = 0;
   // The keys ahead of the scan that have changed since the cut, and that it must skip.
@@ -202,7 +202,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
       Entry* const expanded = create_expanded_entry(entry, state_->allocator);
       const std::size_t cost = write_key(partition, location, *expanded);
       state_->allocator.release(expanded);
-      return cost + (kCostPerExpandedByte * CompressedValue::from_entry(entry).get_logical_bytes());
+      return cost + (kCostPerExpandedByte * BlockHeader::from_entry(entry).logical_bytes);
     }
     const auto [type, dictionary, block] = CompressedValue::from_entry(entry);
     const std::uint64_t dictionary_id = dictionary == nullptr ? 0 : dictionary->get_id();
@@ -266,7 +266,7 @@ class SnapshotWriter::Implementation final : public MutationListener {
     queue_ = {};
   }
 
-  // Null after detach().
+  // It is null after detach().
   DatabaseState* state_;
   const SnapshotOptions options_;
   const std::uint64_t digest_;

@@ -44,7 +44,7 @@ class SnapshotWriter {
   // Can still become true after is_complete().
   bool is_aborted() const;
 
-  // The digest of the state at the cut.
+  // Returns the digest of the state at the cut.
   std::uint64_t get_digest() const;
 
  private:

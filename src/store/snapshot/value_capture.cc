@@ -11,8 +11,8 @@ namespace {
 constexpr Threshold kStepElementCount{"captured_elements_per_step", 1024, 1, 64};
 constexpr std::size_t kStepBytes = 256 * kKiB;
 
-// A container for a capture's own use. As a Value it is counted, and freed in steps, like any
-// other.
+// Represents a container for a capture's own use. As a Value it is counted, and freed in steps,
+// like any other.
 class ScratchValue {
  public:
   ScratchValue(Allocator& allocator, ValueType type, std::size_t expected_size)
@@ -261,7 +261,7 @@ class SortedSetCapture final : public CaptureBase {
 
   ScratchValue preserved_{get_allocator(), ValueType::kSortedSet, 0};
 
-  // The last member that the scan has passed.
+  // This is the last member that the scan has passed.
   std::optional<double> last_score_;
   std::string last_member_;
 };

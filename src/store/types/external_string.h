@@ -10,8 +10,8 @@
 
 namespace keelkv::store {
 
-// A string that is too long for a PackedArray record, which holds these two words instead. The
-// record's owner calls release(). Both functions update the owner's `memory_bytes`.
+// Represents a string that is too long for a PackedArray record, which holds these two words
+// instead. The record's owner calls release(). Both functions update the owner's `memory_bytes`.
 struct ExternalString {
   static ExternalString create(std::string_view text, std::size_t& memory_bytes) {
     const ExternalString string{allocate_bytes(text.size()), text.size()};

@@ -1,6 +1,7 @@
 #include "store/types/hash.h"
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <vector>
 
@@ -60,6 +61,8 @@ class PackedName {
         inline_tag_(kInlineNameFlag | (hash_ >> 49)),
         tag_(find_shared_name(name, hash_).value_or(inline_tag_)) {}
 
+  std::uint64_t get_hash() const { return hash_; }
+
   // Returns fields.size() if the name is absent.
   std::size_t find_in(const PackedArray& fields) const {
     std::size_t index = fields.find_tag(0, tag_, inline_tag_);
@@ -87,6 +90,23 @@ class PackedName {
   std::uint64_t hash_;
   std::uint16_t inline_tag_;
   std::uint16_t tag_;
+};
+
+class NameHashSet {
+ public:
+  explicit NameHashSet(std::size_t max_count) : cells_(std::bit_ceil(4 * max_count)) {}
+
+  // Returns false if the set has `hash`, or one that differs only in the lowest bit.
+  bool try_insert(std::uint64_t hash) {
+    const std::uint64_t nonzero_hash = hash | 1;
+    for (std::size_t index = hash >> 1;; ++index) {
+      std::uint64_t& cell = cells_[index & (cells_.size() - 1)];
+      if (cell == 0 || cell == nonzero_hash) return std::exchange(cell, nonzero_hash) == 0;
+    }
+  }
+
+ private:
+  std::vector<std::uint64_t> cells_;
 };
 
 bool is_packable(const HashField& field) {
@@ -117,24 +137,31 @@ bool set_packed_field(PackedArray& fields, const HashField& field, Hash::Visitor
 }  // namespace
 
 Hash Hash::from_distinct_fields(std::span<const HashField> fields) {
+  if (std::optional<Hash> packed = try_pack_fields(fields, /*are_distinct=*/true))
+    return *std::move(packed);
   Hash hash;
-  if (fields.empty()) return hash;
+  hash.convert_to_table();
+  hash.storage_.get_large().reserve(fields.size());
+  for (const HashField& field : fields) hash.set(field);
+  return hash;
+}
+
+std::optional<Hash> Hash::try_pack_fields(std::span<const HashField> fields, bool are_distinct) {
+  if (fields.empty()) return Hash();
+  if (fields.size() > kMaxPackedFieldCount.get()) return std::nullopt;
   std::vector<std::uint16_t> tags(fields.size());
   std::vector<std::uint16_t> record_sizes(fields.size());
-  bool can_pack =
-      fields.size() <= kMaxPackedFieldCount.get() && std::ranges::all_of(fields, is_packable);
-  for (std::size_t index = 0, used_bytes = 0; can_pack && index < fields.size(); ++index) {
-    can_pack = used_bytes < kMaxPackedBytes;
-    tags[index] = PackedName(fields[index].name).choose_tag();
+  std::optional<NameHashSet> name_hashes;
+  if (!are_distinct) name_hashes.emplace(fields.size());
+  for (std::size_t index = 0, used_bytes = 0; index < fields.size(); ++index) {
+    if (!is_packable(fields[index]) || used_bytes >= kMaxPackedBytes) return std::nullopt;
+    const PackedName name(fields[index].name);
+    if (name_hashes && !name_hashes->try_insert(name.get_hash())) return std::nullopt;
+    tags[index] = name.choose_tag();
     record_sizes[index] = get_record_bytes(tags[index], fields[index]);
     used_bytes += record_sizes[index] + PackedArray::kOverheadBytesPerRecord;
   }
-  if (!can_pack) {
-    hash.convert_to_table();
-    hash.storage_.get_large().reserve(fields.size());
-    for (const HashField& field : fields) hash.set(field);
-    return hash;
-  }
+  Hash hash;
   char* record = hash.storage_.get_packed().insert_records(0, tags, record_sizes);
   for (std::size_t index = 0; index < fields.size(); ++index)
     record = write_record(record, tags[index], fields[index]);
@@ -146,16 +173,9 @@ Hash::Hash(Hash&& other) noexcept = default;
 Hash& Hash::operator=(Hash&& other) noexcept = default;
 Hash::~Hash() = default;
 
-std::size_t Hash::size() const {
-  if (const auto* layers = storage_.find_layered()) return layers->size();
-  return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
-}
+std::size_t Hash::size() const { return storage_.size(); }
 
-std::size_t Hash::get_memory_bytes() const {
-  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
-  return is_packed() ? storage_.get_packed().get_memory_bytes()
-                     : storage_.get_large().get_memory_bytes();
-}
+std::size_t Hash::get_memory_bytes() const { return storage_.get_memory_bytes(); }
 
 std::optional<HashField> Hash::find(std::string_view name) const {
   if (const auto* layers = storage_.find_layered()) return layers->find(name);
@@ -289,14 +309,6 @@ bool Hash::relocate(RelocationCursor& cursor, Relocator& relocator) {
   return storage_.relocate(cursor, relocator);
 }
 
-bool Hash::release_memory(std::size_t& budget) {
-  if (is_packed() && empty()) return true;
-  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
-    return false;
-  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
-  storage_.reset();
-  budget -= std::min<std::size_t>(budget, 1);
-  return true;
-}
+bool Hash::release_memory(std::size_t& budget) { return storage_.release_memory(budget); }
 
 }  // namespace keelkv::store

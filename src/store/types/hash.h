@@ -17,14 +17,15 @@ class LayeredHash;
 struct HashField {
   std::string_view name;
   std::string_view value;
-  std::int64_t deadline_ms = 0;  // Unix time, or 0 for none. The container never expires a field.
+  // This is unix time, or 0 for none. The container never expires a field.
+  std::int64_t deadline_ms = 0;
 
   bool expires_before(std::int64_t time_ms) const {
     return deadline_ms != 0 && deadline_ms < time_ms;
   }
 };
 
-// Packed in insertion order, with common field names shared between hashes, up to 2,048 fields.
+// Up to 2,048 fields are packed in insertion order, with common field names shared between hashes.
 // More fields, a long field or a deadline converts it to an IncrementalTable.
 class Hash {
  public:
@@ -32,6 +33,10 @@ class Hash {
 
   // This is several times faster than a set() for each of `fields`, which have distinct names.
   static Hash from_distinct_fields(std::span<const HashField> fields);
+  // Works like from_distinct_fields(), but returns nullopt if a name may be repeated, or if the
+  // fields do not fit the packed form.
+  static std::optional<Hash> try_pack_fields(std::span<const HashField> fields,
+                                             bool are_distinct = false);
 
   Hash();
   Hash(Hash&& other) noexcept;

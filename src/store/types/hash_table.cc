@@ -15,11 +15,11 @@ constexpr std::size_t kBytesPerDeadline = 24;
 constexpr Threshold kMinIndexedDeadlineCount{"indexed_field_deadlines", 1024, 1, 8};
 // The nodes of a B-tree move only when it is copied, which has to fit in one step.
 constexpr std::size_t kMaxRelocatedDeadlineCount = 2048;
-constexpr std::size_t kIndexUpdateCost = 16;  // In the units of a Relocator.
+constexpr std::size_t kIndexUpdateCost = 16;  // The cost is in the units of a Relocator.
 
 }  // namespace
 
-// Followed in the same allocation by the name, the value and the deadline if there is one.
+// The name, the value and any deadline follow an entry in the same allocation.
 class Hash::Table::Entry {
  public:
   static std::size_t get_allocation_bytes(const HashField& field) {

@@ -1,4 +1,4 @@
-// The large form of Hash. Only hash.cc uses it.
+// This file defines the large form of Hash. Only hash.cc uses it.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -45,7 +45,7 @@ class Hash::Table : public DataAllocated {
  private:
   class Entry;
 
-  // Ordered by deadline, then by field name. A null entry orders first.
+  // Deadlines are ordered by time, then by field name. A null entry orders first.
   struct Deadline {
     std::int64_t deadline_ms;
     const Entry* entry;

@@ -7,9 +7,9 @@
 #include <cstdint>
 #include <string_view>
 
+#include "store/types/cell_table.h"
 #include "store/types/key_hash.h"
 #include "store/types/relocator.h"
-#include "store/types/slot_table.h"
 
 namespace keelkv::store {
 
@@ -17,37 +17,37 @@ namespace keelkv::store {
 // parameter is compute_key_hash() of the key. No visitor may modify the table.
 template <typename Entry>
 class IncrementalTable {
-  using Slots = SlotTable<16>;
+  using Cells = CellTable<16>;
 
  public:
-  // Refers to one entry's slot until the next insert() or erase().
+  // Refers to one entry's cell until the next insert() or erase().
   class Position {
    public:
-    explicit operator bool() const { return slot_ != nullptr; }
-    Entry* get_entry() const { return to_entry(*slot_); }
+    explicit operator bool() const { return cell_ != nullptr; }
+    Entry* get_entry() const { return to_entry(*cell_); }
     // `entry` must have the same key.
-    void replace_entry(Entry* entry) const { Slots::set_payload(slot_, to_payload(entry)); }
+    void replace_entry(Entry* entry) const { Cells::set_payload(cell_, to_payload(entry)); }
 
    private:
     friend IncrementalTable;
-    explicit Position(Slots::Slot* slot) : slot_(slot) {}
-    Slots::Slot* slot_;
+    explicit Position(Cells::Cell* cell) : cell_(cell) {}
+    Cells::Cell* cell_;
   };
 
-  std::size_t size() const { return slots_.size(); }
+  std::size_t size() const { return cells_.size(); }
   bool empty() const { return size() == 0; }
   // Excludes the entries and sizeof(*this).
-  std::size_t get_memory_bytes() const { return slots_.get_memory_bytes(); }
+  std::size_t get_memory_bytes() const { return cells_.get_memory_bytes(); }
 
   Position locate(std::string_view key, std::uint64_t hash) const {
-    return Position(slots_.find(
+    return Position(cells_.find(
         hash, [key](std::uint64_t payload) { return to_entry(payload)->get_key() == key; }));
   }
 
-  // Finds the slot of `entry` without reading any entry.
+  // Finds the cell of `entry` without reading any entry.
   Position locate_entry(const Entry* entry, std::uint64_t hash) const {
     return Position(
-        slots_.find(hash, [entry](std::uint64_t payload) { return to_entry(payload) == entry; }));
+        cells_.find(hash, [entry](std::uint64_t payload) { return to_entry(payload) == entry; }));
   }
 
   Entry* find(std::string_view key, std::uint64_t hash) const {
@@ -57,21 +57,21 @@ class IncrementalTable {
 
   // Precondition: no entry has the same key.
   void insert(Entry* entry, std::uint64_t hash) {
-    slots_.insert(hash, to_payload(entry), compute_hashes);
+    cells_.insert(hash, to_payload(entry), compute_hashes);
   }
 
-  void erase(Position position, std::uint64_t hash) { slots_.erase(hash, position.slot_); }
+  void erase(Position position, std::uint64_t hash) { cells_.erase(hash, position.cell_); }
 
   // Sizes an empty table. Call it before inserting many entries in scan order, which would
   // otherwise form long probe sequences.
-  void reserve(std::size_t entry_count) { slots_.reserve(entry_count); }
+  void reserve(std::size_t entry_count) { cells_.reserve(entry_count); }
 
-  // A batched lookup calls prefetch_slot() for all keys, then prefetches what find_candidate()
+  // A batched lookup calls prefetch_cell() for all keys, then prefetches what find_candidate()
   // returns (null, or almost always the key's entry) for all keys.
-  void prefetch_slot(std::uint64_t hash) const { slots_.prefetch(hash); }
+  void prefetch_cell(std::uint64_t hash) const { cells_.prefetch(hash); }
   Entry* find_candidate(std::uint64_t hash) const {
-    const Slots::Slot* slot = slots_.find(hash, [](std::uint64_t) { return true; });
-    return slot != nullptr ? to_entry(*slot) : nullptr;
+    const Cells::Cell* cell = cells_.find(hash, [](std::uint64_t) { return true; });
+    return cell != nullptr ? to_entry(*cell) : nullptr;
   }
 
   // Visits about `entry_count` entries, exactly those whose hash is in [cursor, result). A result
@@ -81,11 +81,11 @@ class IncrementalTable {
   std::uint64_t scan(std::uint64_t cursor, std::size_t entry_count, Visitor&& visit) const {
     std::size_t visited_count = 0;
     do {
-      const Slots::Run run = slots_.get_run(cursor, entry_count - visited_count);
-      visit_slots(run.begin, run.first_certain, [&](Entry* entry) {
+      const Cells::Run run = cells_.get_run(cursor, entry_count - visited_count);
+      visit_cells(run.begin, run.first_certain, [&](Entry* entry) {
         if (compute_key_hash(entry->get_key()) >= cursor) visit(entry);
       });
-      visited_count += 1 + visit_slots(run.first_certain, run.end, visit);
+      visited_count += 1 + visit_cells(run.first_certain, run.end, visit);
       cursor = run.next_cursor;
     } while (cursor != 0 && visited_count < entry_count);
     return cursor;
@@ -98,7 +98,7 @@ class IncrementalTable {
 
   // Returns an entry selected by `random`, approximately uniformly. Precondition: !empty().
   Entry* select_entry(std::uint64_t random) const {
-    return to_entry(slots_.select_payload(random));
+    return to_entry(cells_.select_payload(random));
   }
 
   // Works like a container's relocate(). `relocate_entry` returns the new address of an entry.
@@ -106,11 +106,11 @@ class IncrementalTable {
   bool relocate(RelocationCursor& cursor, Relocator& relocator, Function&& relocate_entry) {
     constexpr std::size_t kBatchSize = 8;
     do {
-      slots_.relocate_segment(cursor.hash, relocator);
-      const Slots::Run run = slots_.get_run(cursor.hash, kBatchSize);
-      for (Slots::Slot* slot = run.begin; slot < run.end; ++slot) {
-        if (*slot != Slots::kEmptySlot)
-          Position(slot).replace_entry(relocate_entry(to_entry(*slot)));
+      cells_.relocate_segment(cursor.hash, relocator);
+      const Cells::Run run = cells_.get_run(cursor.hash, kBatchSize);
+      for (Cells::Cell* cell = run.begin; cell < run.end; ++cell) {
+        if (*cell != Cells::kEmptyCell)
+          Position(cell).replace_entry(relocate_entry(to_entry(*cell)));
       }
       cursor.hash = run.next_cursor;
     } while (cursor.hash != 0 && relocator.has_budget());
@@ -123,8 +123,8 @@ class IncrementalTable {
   template <std::invocable<Entry*> Destroyer>
   bool release_entries(std::size_t& budget, Destroyer&& destroy) {
     while (!empty() && budget > 0) {
-      slots_.release_segment([&](const Slots::Slot* begin, const Slots::Slot* end) {
-        budget -= std::min(budget, 1 + visit_slots(begin, end, destroy));
+      cells_.release_segment([&](const Cells::Cell* begin, const Cells::Cell* end) {
+        budget -= std::min(budget, 1 + visit_cells(begin, end, destroy));
       });
     }
     return empty();
@@ -133,35 +133,35 @@ class IncrementalTable {
  private:
   static constexpr std::ptrdiff_t kPrefetchDistance = 16;
 
-  static Entry* to_entry(Slots::Slot slot) {
-    return reinterpret_cast<Entry*>(slot & Slots::kPayloadMask);
+  static Entry* to_entry(Cells::Cell cell) {
+    return reinterpret_cast<Entry*>(cell & Cells::kPayloadMask);
   }
   // Linux returns addresses above 2^47 only to a process that asks for them.
   static std::uint64_t to_payload(Entry* entry) { return reinterpret_cast<std::uint64_t>(entry); }
 
   // Returns the number of entries visited.
   template <typename Visitor>
-  static std::size_t visit_slots(const Slots::Slot* begin, const Slots::Slot* end,
+  static std::size_t visit_cells(const Cells::Cell* begin, const Cells::Cell* end,
                                  Visitor&& visit) {
     std::size_t count = 0;
-    const Slots::Slot* ahead = begin;
-    for (const Slots::Slot* slot = begin; slot < end; ++slot) {
-      for (; ahead < end && ahead - slot < kPrefetchDistance; ++ahead) {
-        if (*ahead != Slots::kEmptySlot) prefetch_line(to_entry(*ahead));
+    const Cells::Cell* ahead = begin;
+    for (const Cells::Cell* cell = begin; cell < end; ++cell) {
+      for (; ahead < end && ahead - cell < kPrefetchDistance; ++ahead) {
+        if (*ahead != Cells::kEmptyCell) prefetch_line(to_entry(*ahead));
       }
-      if (*slot == Slots::kEmptySlot) continue;
-      visit(to_entry(*slot));
+      if (*cell == Cells::kEmptyCell) continue;
+      visit(to_entry(*cell));
       ++count;
     }
     return count;
   }
 
-  static void compute_hashes(const Slots::Slot* slots, std::size_t count, std::uint64_t* hashes) {
-    visit_slots(slots, slots + count,
+  static void compute_hashes(const Cells::Cell* cells, std::size_t count, std::uint64_t* hashes) {
+    visit_cells(cells, cells + count,
                 [&](const Entry* entry) { *hashes++ = compute_key_hash(entry->get_key()); });
   }
 
-  Slots slots_;
+  Cells cells_;
 };
 
 }  // namespace keelkv::store

@@ -1,4 +1,4 @@
-// The layered form of Hash. sharing.h describes the functions that Hash lacks.
+// This file defines the layered form of Hash. sharing.h describes the functions that Hash lacks.
 #pragma once
 
 #include <string>
@@ -51,7 +51,7 @@ class LayeredHash {
   bool release_memory(std::size_t& budget);
 
  private:
-  // A position in the order of Hash::for_each_by_deadline().
+  // Represents a position in the order of Hash::for_each_by_deadline().
   struct DeadlinePosition {
     std::int64_t deadline_ms = 0;
     std::string name;

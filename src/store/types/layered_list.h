@@ -1,4 +1,4 @@
-// The layered form of List. sharing.h describes the functions that List lacks.
+// This file defines the layered form of List. sharing.h describes the functions that List lacks.
 #pragma once
 
 #include <deque>
@@ -43,8 +43,8 @@ class LayeredList {
     std::size_t stored_index = 0;  // See get_first_index().
   };
 
-  // An element, as its index in the base or in an edit. The elements at [begin, end) of `layer`
-  // are adjacent in the contents too.
+  // Represents an element, as its index in the base or in an edit. The elements at [begin, end) of
+  // `layer` are adjacent in the contents too.
   struct Location {
     const List* layer;
     std::size_t index;
@@ -67,12 +67,12 @@ class LayeredList {
   void change_inserted(Edit& edit, Function change);
 
   SharedBase<List> base_;
-  // In the order of the base. The first one is always at index 0.
+  // The edits are in the order of the base. The first one is always at index 0.
   std::deque<Edit> edits_;
   std::size_t size_;
   std::size_t inserted_bytes_ = 0;
   std::size_t first_shifted_edit_ = 1;
-  std::size_t pending_shift_ = 0;  // Modulo 2^64.
+  std::size_t pending_shift_ = 0;  // This is modulo 2^64.
 };
 
 }  // namespace keelkv::store

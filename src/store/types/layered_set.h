@@ -1,4 +1,4 @@
-// The layered form of Set. sharing.h describes the functions that Set lacks.
+// This file defines the layered form of Set. sharing.h describes the functions that Set lacks.
 #pragma once
 
 #include "store/types/set.h"
@@ -43,9 +43,9 @@ class LayeredSet {
   }
 
   SharedBase<Set> base_;
-  // A subset of the base.
+  // This is a subset of the base.
   Set removed_;
-  // Disjoint from the base.
+  // It is disjoint from the base.
   Set added_;
 };
 

@@ -1,4 +1,5 @@
-// The layered form of SortedSet. sharing.h describes the functions that SortedSet lacks.
+// This file defines the layered form of SortedSet. sharing.h describes the functions that SortedSet
+// lacks.
 #pragma once
 
 #include "store/types/shared_base.h"

@@ -52,7 +52,8 @@ class LeafDirectory {
   LeafId get_last_leaf() const;
   // `direction` is 1 for the next leaf or -1 for the previous one.
   std::optional<LeafId> find_adjacent_leaf(LeafId id, int direction) const;
-  // Like find_adjacent_leaf(), but only under the same parent, and if it has `max_size` at most.
+  // Works like find_adjacent_leaf(), but only under the same parent, and if it has `max_size` at
+  // most.
   std::optional<LeafId> find_small_sibling(LeafId id, int direction, std::size_t max_size) const;
 
   void add_to_size(LeafId id, std::int64_t delta);
@@ -78,7 +79,7 @@ class LeafDirectory {
   static constexpr std::size_t kMaxChildCount = 32;
   static constexpr std::size_t kLeavesPerPage = 4096;
 
-  // Where a leaf or a node is in its parent. The root has a null parent.
+  // Describes where a leaf or a node is in its parent. The root has a null parent.
   class Link {
    public:
     Link() = default;
@@ -98,7 +99,7 @@ class LeafDirectory {
 
   using Page = std::vector<Leaf, DataAllocator<Leaf>>;
 
-  // A LeafId or a Node pointer.
+  // Represents a LeafId or a Node pointer.
   using Child = std::uintptr_t;
 
  public:
@@ -115,7 +116,7 @@ class LeafDirectory {
   };
 
  private:
-  // One child with its size and separator, outside a node.
+  // Represents one child with its size and separator, outside a node.
   struct Branch {
     Child child = 0;
     std::uint32_t size = 0;
@@ -143,7 +144,7 @@ class LeafDirectory {
   void merge_with_next(Node* parent, std::size_t index);
 
   Node* root_ = nullptr;
-  std::size_t height_ = 1;  // In nodes.
+  std::size_t height_ = 1;  // The height counts nodes.
   // Pages, so that growth never copies more than one of them.
   std::vector<Page, DataAllocator<Page>> pages_;
   // Unused identifiers form a list: each one's link holds the next, in the position of the parent.

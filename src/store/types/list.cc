@@ -281,16 +281,9 @@ List::List(List&& other) noexcept = default;
 List& List::operator=(List&& other) noexcept = default;
 List::~List() = default;
 
-std::size_t List::size() const {
-  if (const auto* layers = storage_.find_layered()) return layers->size();
-  return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
-}
+std::size_t List::size() const { return storage_.size(); }
 
-std::size_t List::get_memory_bytes() const {
-  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
-  return is_packed() ? storage_.get_packed().get_memory_bytes()
-                     : storage_.get_large().get_memory_bytes();
-}
+std::size_t List::get_memory_bytes() const { return storage_.get_memory_bytes(); }
 
 std::string_view List::get_element(std::size_t index) const {
   if (const auto* layers = storage_.find_layered()) return layers->get_element(index);
@@ -364,14 +357,6 @@ bool List::relocate(RelocationCursor& cursor, Relocator& relocator) {
   return storage_.relocate(cursor, relocator);
 }
 
-bool List::release_memory(std::size_t& budget) {
-  if (is_packed() && empty()) return true;
-  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
-    return false;
-  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
-  storage_.reset();
-  budget -= std::min<std::size_t>(budget, 1);
-  return true;
-}
+bool List::release_memory(std::size_t& budget) { return storage_.release_memory(budget); }
 
 }  // namespace keelkv::store

@@ -1,4 +1,4 @@
-// A sequence of byte strings. README.md has the common container rules.
+// This file defines a sequence of byte strings. README.md has the common container rules.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,7 +11,8 @@ namespace keelkv::store {
 
 class LayeredList;
 
-// One PackedArray, then a deque of them. Access by index takes logarithmic time.
+// A short list is one PackedArray, and a longer one a deque of them. Access by index takes
+// logarithmic time.
 class List {
  public:
   // Returns whether to continue.

@@ -1,4 +1,5 @@
-// Allocation helpers for the containers, which account for their memory by allocator size class.
+// This file provides allocation helpers for the containers, which account for their memory by
+// allocator size class.
 #pragma once
 
 #include <bit>

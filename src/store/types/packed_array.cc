@@ -98,7 +98,7 @@ char* PackedArray::open_gap(std::size_t index, std::size_t count, std::size_t re
   header_->count += count;
   header_->used_bytes = used_bytes;
 
-  // From the highest address down. The later tags adjoin the earlier end offsets.
+  // The moves go from the highest address down. The later tags adjoin the earlier end offsets.
   std::memmove(get_records() + offset + record_bytes, old_records + offset, tail_bytes);
   std::memmove(get_records(), old_records, offset);
   move_offsets(get_ends() + index + count, old_ends + index, tail_count, record_bytes);
@@ -168,7 +168,7 @@ void PackedArray::erase_records(std::size_t first_index, std::size_t count) {
   header_->count -= count;
   header_->used_bytes -= count * kOverheadBytesPerRecord + tail_offset - offset;
 
-  // From the lowest address up. The later tags adjoin the earlier end offsets.
+  // The moves go from the lowest address up. The later tags adjoin the earlier end offsets.
   std::memmove(get_tags() + first_index, get_tags() + first_index + count,
                (tail_count + first_index) * sizeof(std::uint16_t));
   move_offsets(get_ends() + first_index, old_ends + first_index + count, tail_count,

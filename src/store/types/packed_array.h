@@ -1,5 +1,5 @@
-// A short sequence of byte strings in one allocation. It is the small form of every container and
-// the leaf of the large sorted set and list.
+// This file defines a short sequence of byte strings in one allocation. It is the small form of
+// every container and the leaf of the large sorted set and list.
 //
 // Layout: header | tags (uint16 each) | end offsets (uint16 each) | records, concatenated.
 // The owner defines what a tag means; most store a fingerprint there and search it with SIMD.
@@ -32,7 +32,7 @@ class PackedArray {
   std::size_t size() const { return header_ != nullptr ? header_->count : 0; }
   bool empty() const { return header_ == nullptr; }
   std::size_t get_memory_bytes() const { return header_ != nullptr ? header_->capacity_bytes : 0; }
-  // Never exceeds kMaxBytes, which the owner must ensure.
+  // The owner must ensure that the result never exceeds kMaxBytes.
   std::size_t get_used_bytes() const { return header_ != nullptr ? header_->used_bytes : 0; }
 
   std::uint16_t get_tag(std::size_t index) const { return get_tags()[index]; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <memory>
@@ -62,6 +63,24 @@ class PackedOrLarge {
       std::destroy_at(&packed_);
     }
     std::construct_at(&packed_);
+  }
+
+  // These three implement the container's methods of the same names.
+  std::size_t size() const {
+    if (const Layered* layers = find_layered()) return layers->size();
+    return is_packed() ? packed_.size() : get_large().size();
+  }
+  std::size_t get_memory_bytes() const {
+    if (const Layered* layers = find_layered()) return layers->get_memory_bytes();
+    return is_packed() ? packed_.get_memory_bytes() : get_large().get_memory_bytes();
+  }
+  bool release_memory(std::size_t& budget) {
+    if (is_packed() && packed_.empty()) return true;
+    if (Layered* layers = find_layered(); layers && !layers->release_memory(budget)) return false;
+    if (is_large() && !get_large().release_memory(budget)) return false;
+    reset();
+    budget -= std::min<std::size_t>(budget, 1);
+    return true;
   }
 
   // Implements the container's relocate(). Other threads may be reading a layered container's base.

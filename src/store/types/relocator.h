@@ -8,7 +8,8 @@
 
 namespace keelkv::store {
 
-// The position of an unfinished relocate() in a container. Any cursor is valid for any container.
+// Represents the position of an unfinished relocate() in a container. Any cursor is valid for any
+// container.
 struct RelocationCursor {
   std::uint64_t hash = 0;
   bool has_passed_hash_table = false;
@@ -41,14 +42,14 @@ class Relocator {
     return static_cast<T*>(move_bytes(allocation));
   }
 
-  // Like move_allocation(), if should_move(). Otherwise returns `allocation`.
+  // Works like move_allocation(), if should_move(). Otherwise returns `allocation`.
   template <typename T>
   [[nodiscard]] T* relocate(T* allocation) {
     return should_move(allocation) ? move_allocation(allocation) : allocation;
   }
 
-  // For an object that allocates for itself. If should_move(`address`), calls `rebuild`, which
-  // replaces about `byte_count` bytes of allocations, including the one at `address`.
+  // Relocates an object that allocates for itself. If should_move(`address`), calls `rebuild`,
+  // which replaces about `byte_count` bytes of allocations, including the one at `address`.
   template <typename Function>
   void rebuild_object(const void* address, std::size_t byte_count, Function rebuild) {
     if (!should_move(address)) return;

@@ -31,7 +31,7 @@ std::size_t find_packed_member(const PackedArray& members, std::string_view memb
   return index;
 }
 
-// Followed in the same allocation by the member.
+// The member follows its entry in the same allocation.
 struct MemberEntry {
   std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), size}; }
 
@@ -51,6 +51,7 @@ class Set::Table : public DataAllocated {
   }
 
   const IncrementalTable<MemberEntry>& get_entries() const { return entries_; }
+  std::size_t size() const { return entries_.size(); }
   std::size_t get_memory_bytes() const {
     return get_size_class(sizeof(*this)) + entries_.get_memory_bytes() + entry_bytes_;
   }
@@ -102,16 +103,9 @@ Set::Set(Set&& other) noexcept = default;
 Set& Set::operator=(Set&& other) noexcept = default;
 Set::~Set() = default;
 
-std::size_t Set::size() const {
-  if (const auto* layers = storage_.find_layered()) return layers->size();
-  return is_packed() ? storage_.get_packed().size() : storage_.get_large().get_entries().size();
-}
+std::size_t Set::size() const { return storage_.size(); }
 
-std::size_t Set::get_memory_bytes() const {
-  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
-  return is_packed() ? storage_.get_packed().get_memory_bytes()
-                     : storage_.get_large().get_memory_bytes();
-}
+std::size_t Set::get_memory_bytes() const { return storage_.get_memory_bytes(); }
 
 bool Set::contains(std::string_view member) const {
   if (const auto* layers = storage_.find_layered()) return layers->contains(member);
@@ -197,14 +191,6 @@ bool Set::relocate(RelocationCursor& cursor, Relocator& relocator) {
   return storage_.relocate(cursor, relocator);
 }
 
-bool Set::release_memory(std::size_t& budget) {
-  if (is_packed() && empty()) return true;
-  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
-    return false;
-  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
-  storage_.reset();
-  budget -= std::min<std::size_t>(budget, 1);
-  return true;
-}
+bool Set::release_memory(std::size_t& budget) { return storage_.release_memory(budget); }
 
 }  // namespace keelkv::store

@@ -1,4 +1,4 @@
-// A set of byte strings. README.md has the common container rules.
+// This file defines a set of byte strings. README.md has the common container rules.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -12,7 +12,7 @@ namespace keelkv::store {
 
 class LayeredSet;
 
-// Packed in insertion order up to 512 short members, then an IncrementalTable.
+// Up to 512 short members are packed in insertion order. Larger sets use an IncrementalTable.
 class Set {
  public:
   using Visitor = absl::FunctionRef<void(std::string_view member)>;

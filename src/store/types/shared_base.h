@@ -6,9 +6,9 @@
 
 namespace keelkv::store {
 
-// A counted reference to the container that several layered containers have in common. Nothing
-// changes that container while it has more than one reference, so each holder may use another
-// thread.
+// Represents a counted reference to the container that several layered containers have in common.
+// Nothing changes that container while it has more than one reference, so each holder may use
+// another thread.
 template <typename Container>
 class SharedBase {
  public:

@@ -8,18 +8,20 @@
 namespace keelkv::store {
 namespace {
 
-constexpr std::size_t kSlotCount = 65536;
+constexpr std::size_t kCellCount = 65536;
 constexpr std::size_t kCandidateCount = 8192;
 constexpr std::uint16_t kUsesBeforeSharing = 8;
 constexpr std::uint16_t kUseCountMask = 0xF;
 
-// Open addressing. A slot holds an identifier plus one, stored after the name is complete.
-std::array<std::atomic<std::uint16_t>, kSlotCount> slots;
+// This uses open addressing. A cell holds an identifier plus one, stored after the name is
+// complete.
+std::array<std::atomic<std::uint16_t>, kCellCount> cells;
 std::atomic<std::size_t> name_count;
 std::mutex insertion_mutex;
 
-// A lossy counter per name: a 12-bit fingerprint and a use count. Another name with the same index
-// wears the count down, so unique names never reach the threshold, and competing common ones do.
+// This is a lossy counter per name: a 12-bit fingerprint and a use count. Another name with the
+// same index wears the count down, so unique names never reach the threshold, and competing common
+// ones do.
 bool count_use(std::uint64_t hash) {
   thread_local std::array<std::uint16_t, kCandidateCount> candidates;
   std::uint16_t& candidate = candidates[(hash >> 16) % kCandidateCount];
@@ -39,10 +41,10 @@ bool count_use(std::uint64_t hash) {
 }  // namespace
 
 std::optional<SharedNameId> find_shared_name(std::string_view name, std::uint64_t hash) {
-  for (std::size_t index = hash % kSlotCount;; index = (index + 1) % kSlotCount) {
-    const std::uint16_t slot = slots[index].load(std::memory_order_acquire);
-    if (slot == 0) return std::nullopt;
-    if (get_shared_name(slot - 1) == name) return slot - 1;
+  for (std::size_t index = hash % kCellCount;; index = (index + 1) % kCellCount) {
+    const std::uint16_t cell = cells[index].load(std::memory_order_acquire);
+    if (cell == 0) return std::nullopt;
+    if (get_shared_name(cell - 1) == name) return cell - 1;
   }
 }
 
@@ -57,9 +59,9 @@ std::optional<SharedNameId> share_name_if_common(std::string_view name, std::uin
   const SharedNameId id = name_count++;
   shared_names[id].size = name.size();
   std::ranges::copy(name, shared_names[id].bytes.begin());
-  std::size_t index = hash % kSlotCount;
-  while (slots[index].load(std::memory_order_relaxed) != 0) index = (index + 1) % kSlotCount;
-  slots[index].store(id + 1, std::memory_order_release);
+  std::size_t index = hash % kCellCount;
+  while (cells[index].load(std::memory_order_relaxed) != 0) index = (index + 1) % kCellCount;
+  cells[index].store(id + 1, std::memory_order_release);
   return id;
 }
 

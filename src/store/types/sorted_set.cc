@@ -73,16 +73,9 @@ SortedSet::SortedSet(SortedSet&& other) noexcept = default;
 SortedSet& SortedSet::operator=(SortedSet&& other) noexcept = default;
 SortedSet::~SortedSet() = default;
 
-std::size_t SortedSet::size() const {
-  if (const auto* layers = storage_.find_layered()) return layers->size();
-  return is_packed() ? storage_.get_packed().size() : storage_.get_large().size();
-}
+std::size_t SortedSet::size() const { return storage_.size(); }
 
-std::size_t SortedSet::get_memory_bytes() const {
-  if (const auto* layers = storage_.find_layered()) return layers->get_memory_bytes();
-  return is_packed() ? storage_.get_packed().get_memory_bytes()
-                     : storage_.get_large().get_memory_bytes();
-}
+std::size_t SortedSet::get_memory_bytes() const { return storage_.get_memory_bytes(); }
 
 std::optional<double> SortedSet::find_score(std::string_view member) const {
   if (const auto* layers = storage_.find_layered()) return layers->find_score(member);
@@ -261,15 +254,7 @@ bool SortedSet::relocate(RelocationCursor& cursor, Relocator& relocator) {
   return storage_.relocate(cursor, relocator);
 }
 
-bool SortedSet::release_memory(std::size_t& budget) {
-  if (is_packed() && empty()) return true;
-  if (auto* layers = storage_.find_layered(); layers && !layers->release_memory(budget))
-    return false;
-  if (storage_.is_large() && !storage_.get_large().release_memory(budget)) return false;
-  storage_.reset();
-  budget -= std::min<std::size_t>(budget, 1);
-  return true;
-}
+bool SortedSet::release_memory(std::size_t& budget) { return storage_.release_memory(budget); }
 
 void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member,
                                   std::optional<double> new_score) {
@@ -282,7 +267,7 @@ void MemberPrefetcher::add_lookup(const SortedSet& set, std::string_view member,
 
 void MemberPrefetcher::prefetch_all() {
   const std::span lookups(lookups_.data(), std::exchange(count_, 0));
-  for (const Lookup& lookup : lookups) lookup.tree->prefetch_slot(lookup.hash);
+  for (const Lookup& lookup : lookups) lookup.tree->prefetch_cell(lookup.hash);
   prefetch_insertions();
   std::size_t found_count = 0;
   for (const Lookup& lookup : lookups) {

@@ -40,7 +40,7 @@ std::size_t SortedSetTree::get_memory_bytes() const {
 
 SortedSetTree::Match SortedSetTree::find_member(std::string_view member, std::uint64_t hash) const {
   Match match;
-  match.slot = index_.find(hash, [&](std::uint64_t id) {
+  match.cell = index_.find(hash, [&](std::uint64_t id) {
     prefetch_leaf_table(id);
     const PackedArray& records = leaves_.get_records(id);
     match.leaf = id;
@@ -50,17 +50,17 @@ SortedSetTree::Match SortedSetTree::find_member(std::string_view member, std::ui
   return match;
 }
 
-// Members of one leaf with equal hashes have equal slots, so any of those slots will do.
-SortedSetTree::MemberIndex::Slot* SortedSetTree::find_slot(std::uint64_t hash, LeafId id) const {
-  MemberIndex::Slot* slot =
+// Members of one leaf with equal hashes have equal cells, so any of those cells will do.
+SortedSetTree::MemberIndex::Cell* SortedSetTree::find_cell(std::uint64_t hash, LeafId id) const {
+  MemberIndex::Cell* cell =
       index_.find(hash, [id](std::uint64_t payload) { return payload == id; });
-  KEELKV_CHECK(slot != nullptr, "the member index lacks hash {:x} of leaf {}", hash, id);
-  return slot;
+  KEELKV_CHECK(cell != nullptr, "the member index lacks hash {:x} of leaf {}", hash, id);
+  return cell;
 }
 
-// Calls visit(hash, slot) for `count` members of a leaf, with the slots prefetched.
+// Calls visit(hash, cell) for `count` members of a leaf, with the cells prefetched.
 template <typename Visitor>
-void SortedSetTree::visit_slots(LeafId id, std::size_t first_index, std::size_t count,
+void SortedSetTree::visit_cells(LeafId id, std::size_t first_index, std::size_t count,
                                 Visitor&& visit) const {
   const PackedArray& records = leaves_.get_records(id);
   std::array<std::uint64_t, kMaxLeafMemberCount + 1> hashes;
@@ -68,18 +68,18 @@ void SortedSetTree::visit_slots(LeafId id, std::size_t first_index, std::size_t 
     hashes[offset] = leaf::compute_member_hash(leaf::get_member(records, first_index + offset));
     index_.prefetch(hashes[offset]);
   }
-  for (const std::uint64_t hash : std::span(hashes).first(count)) visit(hash, find_slot(hash, id));
+  for (const std::uint64_t hash : std::span(hashes).first(count)) visit(hash, find_cell(hash, id));
 }
 
 std::optional<double> SortedSetTree::find_score(std::string_view member) const {
   const Match match = find_member(member, leaf::compute_member_hash(member));
-  if (match.slot == nullptr) return std::nullopt;
+  if (match.cell == nullptr) return std::nullopt;
   return leaf::get_score(leaves_.get_records(match.leaf), match.index);
 }
 
 std::optional<RankedScore> SortedSetTree::find_rank(std::string_view member) const {
   const Match match = find_member(member, leaf::compute_member_hash(member));
-  if (match.slot == nullptr) return std::nullopt;
+  if (match.cell == nullptr) return std::nullopt;
   return RankedScore{leaves_.get_first_rank(match.leaf) + match.index,
                      leaf::get_score(leaves_.get_records(match.leaf), match.index)};
 }
@@ -150,8 +150,8 @@ void SortedSetTree::move_records(LeafId source, std::size_t first_index, LeafId 
   PackedArray& source_records = leaves_.get_records(source);
   PackedArray& destination_records = leaves_.get_records(destination);
   const std::size_t count = source_records.size() - first_index;
-  visit_slots(source, first_index, count, [&](std::uint64_t, MemberIndex::Slot* slot) {
-    MemberIndex::set_payload(slot, destination);
+  visit_cells(source, first_index, count, [&](std::uint64_t, MemberIndex::Cell* cell) {
+    MemberIndex::set_payload(cell, destination);
   });
   record_bytes_ -= source_records.get_memory_bytes() + destination_records.get_memory_bytes();
   destination_records.splice_records(destination_index, source_records, first_index, count);
@@ -192,7 +192,7 @@ LeafId SortedSetTree::find_target_leaf(const ScoredMember& entry) const {
 std::optional<double> SortedSetTree::set(const ScoredMember& entry) {
   const std::uint64_t hash = leaf::compute_member_hash(entry.member);
   const Match match = find_member(entry.member, hash);
-  if (match.slot == nullptr) {
+  if (match.cell == nullptr) {
     if (append_ascending({&entry, 1}, &hash) > 0) return std::nullopt;
     const LeafId target = find_target_leaf(entry);
     add_to_index(hash, target);
@@ -207,7 +207,7 @@ std::optional<double> SortedSetTree::set(const ScoredMember& entry) {
   records.prefetch(records.get_used_bytes());
   const LeafId target = find_target_leaf(entry);
   erase_records(match.leaf, match.index, 1);
-  MemberIndex::set_payload(match.slot, target);
+  MemberIndex::set_payload(match.cell, target);
   insert_record(target, entry, hash);
   merge_if_sparse(match.leaf);
   return previous_score;
@@ -216,9 +216,9 @@ std::optional<double> SortedSetTree::set(const ScoredMember& entry) {
 std::optional<double> SortedSetTree::erase(std::string_view member) {
   const std::uint64_t hash = leaf::compute_member_hash(member);
   const Match match = find_member(member, hash);
-  if (match.slot == nullptr) return std::nullopt;
+  if (match.cell == nullptr) return std::nullopt;
   const double score = leaf::get_score(leaves_.get_records(match.leaf), match.index);
-  index_.erase(hash, match.slot);
+  index_.erase(hash, match.cell);
   erase_records(match.leaf, match.index, 1);
   merge_if_sparse(match.leaf);
   return score;
@@ -228,8 +228,8 @@ void SortedSetTree::erase_ranks(std::size_t first_rank, std::size_t count) {
   while (count > 0) {
     const auto [id, first_index] = leaves_.find_rank(first_rank);
     const std::size_t leaf_count = std::min(count, leaves_.get_records(id).size() - first_index);
-    visit_slots(id, first_index, leaf_count,
-                [this](std::uint64_t hash, MemberIndex::Slot* slot) { index_.erase(hash, slot); });
+    visit_cells(id, first_index, leaf_count,
+                [this](std::uint64_t hash, MemberIndex::Cell* cell) { index_.erase(hash, cell); });
     erase_records(id, first_index, leaf_count);
     merge_if_sparse(id);
     count -= leaf_count;
@@ -264,11 +264,11 @@ std::uint64_t SortedSetTree::scan(std::uint64_t cursor, std::size_t count,
   std::size_t visited_count = 0;
   do {
     const MemberIndex::Run run = index_.get_run(cursor, count - visited_count);
-    for (const MemberIndex::Slot slot : std::span(run.begin, run.end)) {
-      if (slot == MemberIndex::kEmptySlot) continue;
-      const std::uint64_t hash = run.get_tagged_hash(slot);
+    for (const MemberIndex::Cell cell : std::span(run.begin, run.end)) {
+      if (cell == MemberIndex::kEmptyCell) continue;
+      const std::uint64_t hash = run.get_tagged_hash(cell);
       const std::uint16_t tag = leaf::get_fingerprint(hash);
-      const PackedArray& records = leaves_.get_records(slot & MemberIndex::kPayloadMask);
+      const PackedArray& records = leaves_.get_records(cell & MemberIndex::kPayloadMask);
       for (std::size_t index = 0;
            (index = records.find_tag(index, tag, tag | leaf::kExternalFlag)) < records.size();
            ++index) {
@@ -291,7 +291,7 @@ std::size_t SortedSetTree::append_ascending(std::span<const ScoredMember> entrie
     return index_.find(hashes[index], [](std::uint64_t) { return true; }) == nullptr;
   };
   LeafId id = leaves_.get_last_leaf();
-  const auto has_room = [&](std::size_t added_count, std::size_t added_bytes) {
+  const auto has_space = [&](std::size_t added_count, std::size_t added_bytes) {
     const PackedArray& records = leaves_.get_records(id);
     return records.size() + added_count < kLoadedLeafMemberCount &&
            records.get_used_bytes() + added_bytes < kMaxLeafBytes * 7 / 8;
@@ -300,7 +300,7 @@ std::size_t SortedSetTree::append_ascending(std::span<const ScoredMember> entrie
     const PackedArray& records = leaves_.get_records(id);
     const ScoredMember last = leaf::get_entry(records, records.size() - 1);
     if (!(last < entries[0]) || !is_absent(0)) return 0;
-    if (!has_room(0, 0)) id = leaves_.insert_leaf_after(id, make_separator(last, entries[0]));
+    if (!has_space(0, 0)) id = leaves_.insert_leaf_after(id, make_separator(last, entries[0]));
   }
 
   std::array<std::uint16_t, kLoadedLeafMemberCount> tags;
@@ -315,7 +315,7 @@ std::size_t SortedSetTree::append_ascending(std::span<const ScoredMember> entrie
     tags[count] = leaf::make_tag(entries[count].member, hashes[count]);
     sizes[count] = leaf::get_record_bytes(entries[count].member);
     bytes += sizes[count++] + PackedArray::kOverheadBytesPerRecord;
-  } while (count < entries.size() && has_room(count, bytes) &&
+  } while (count < entries.size() && has_space(count, bytes) &&
            entries[count - 1] < entries[count] && is_absent(count));
 
   PackedArray& records = leaves_.get_records(id);
@@ -342,7 +342,7 @@ void SortedSetTree::insert_missing(std::span<const ScoredMember> entries) {
       const std::size_t appended_count =
           append_ascending(entries.first(count).subspan(index), &hashes[index]);
       if (appended_count == 0 &&
-          find_member(entries[index].member, hashes[index]).slot == nullptr) {
+          find_member(entries[index].member, hashes[index]).cell == nullptr) {
         set(entries[index]);
       }
       index += std::max<std::size_t>(appended_count, 1);
@@ -352,9 +352,9 @@ void SortedSetTree::insert_missing(std::span<const ScoredMember> entries) {
 }
 
 std::optional<LeafId> SortedSetTree::prefetch_leaf_identifier(std::uint64_t hash) const {
-  const MemberIndex::Slot* slot = index_.find(hash, [](std::uint64_t) { return true; });
-  if (slot == nullptr) return std::nullopt;
-  const LeafId id = *slot & MemberIndex::kPayloadMask;
+  const MemberIndex::Cell* cell = index_.find(hash, [](std::uint64_t) { return true; });
+  if (cell == nullptr) return std::nullopt;
+  const LeafId id = *cell & MemberIndex::kPayloadMask;
   leaves_.prefetch_identifier(id);
   return id;
 }
@@ -380,7 +380,7 @@ void SortedSetTree::prefetch_leaf(LeafId id) const {
 bool SortedSetTree::release_memory(std::size_t& budget) {
   const auto charge = [&](std::size_t count) { budget -= std::min(budget, count); };
   while (size() > 0 && budget > 0) {
-    index_.release_segment([](const MemberIndex::Slot*, const MemberIndex::Slot*) {});
+    index_.release_segment([](const MemberIndex::Cell*, const MemberIndex::Cell*) {});
     charge(1);
   }
   const auto release_records = [&](PackedArray& records) {

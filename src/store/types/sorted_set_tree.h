@@ -1,4 +1,4 @@
-// The large form of SortedSet. Only sorted_set.cc uses it.
+// This file defines the large form of SortedSet. Only sorted_set.cc uses it.
 #pragma once
 
 #include <cstdint>
@@ -6,8 +6,8 @@
 #include <span>
 #include <string_view>
 
+#include "store/types/cell_table.h"
 #include "store/types/leaf_directory.h"
-#include "store/types/slot_table.h"
 #include "store/types/sorted_set.h"
 
 namespace keelkv::store {
@@ -43,8 +43,9 @@ class SortedSetTree : public DataAllocated {
   bool release_memory(std::size_t& budget);
   bool relocate(RelocationCursor& cursor, Relocator& relocator);
 
-  // The levels of a lookup by member. Each reads what the previous one has prefetched.
-  void prefetch_slot(std::uint64_t hash) const { index_.prefetch(hash); }
+  // These prefetch the levels of a lookup by member. Each reads what the previous one has
+  // prefetched.
+  void prefetch_cell(std::uint64_t hash) const { index_.prefetch(hash); }
   std::optional<LeafId> prefetch_leaf_identifier(std::uint64_t hash) const;
   void prefetch_leaf_table(LeafId id) const;
   void prefetch_record(LeafId id, std::uint64_t hash) const;
@@ -52,20 +53,20 @@ class SortedSetTree : public DataAllocated {
   const LeafDirectory& get_directory() const { return leaves_; }
 
  private:
-  using MemberIndex = SlotTable<32>;
+  using MemberIndex = CellTable<32>;
 
-  // `slot` is null if the member is absent.
+  // `cell` is null if the member is absent.
   struct Match {
-    MemberIndex::Slot* slot = nullptr;
+    MemberIndex::Cell* cell = nullptr;
     LeafId leaf = 0;
     std::size_t index = 0;
   };
 
   Match find_member(std::string_view member, std::uint64_t hash) const;
   LeafId find_target_leaf(const ScoredMember& entry) const;
-  MemberIndex::Slot* find_slot(std::uint64_t hash, LeafId id) const;
+  MemberIndex::Cell* find_cell(std::uint64_t hash, LeafId id) const;
   template <typename Visitor>
-  void visit_slots(LeafId id, std::size_t first_index, std::size_t count, Visitor&& visit) const;
+  void visit_cells(LeafId id, std::size_t first_index, std::size_t count, Visitor&& visit) const;
 
   void add_to_index(std::uint64_t hash, LeafId id);
   void insert_record(LeafId id, const ScoredMember& entry, std::uint64_t hash);

@@ -97,7 +97,7 @@ StreamReader::Ranks StreamReader::find_prefix(Kind kind, std::string_view prefix
   count_visits(kVisitsPerSearch);
   const double score = std::to_underlying(kind);
   const std::size_t first = records_.count_before({score, prefix});
-  // The least string that is above every string with the prefix, if there is one.
+  // Returns the least string that is above every string with the prefix, if there is one.
   std::string limit(prefix.substr(0, prefix.find_last_not_of('\xFF') + 1));
   if (limit.empty()) return {first, records_.count_below_score(score, true) - first};
   limit.back() = static_cast<char>(static_cast<std::uint8_t>(limit.back()) + 1);

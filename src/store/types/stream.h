@@ -27,7 +27,7 @@ struct StreamId {
   std::optional<StreamId> get_next() const;
   std::optional<StreamId> get_previous() const;
 
-  // 16 bytes, big-endian, so that the order of the bytes is the order of the IDs.
+  // Returns 16 bytes, big-endian, so that the order of the bytes is the order of the IDs.
   std::string encode() const;
   void append_to(std::string& output) const;
   static StreamId read(ByteReader& reader);
@@ -71,7 +71,7 @@ struct StreamGroup {
 struct StreamConsumer {
   std::string name;
   std::int64_t seen_ms = 0;
-  // The time of the last delivery, or -1.
+  // This is the time of the last delivery, or -1.
   std::int64_t active_ms = -1;
 };
 
@@ -127,7 +127,7 @@ class StreamReader {
                                          std::size_t max_count = SIZE_MAX) const;
 
  protected:
-  // The score of a record. Entries come last, so that adding one appends to the tree.
+  // Represents the score of a record. Entries come last, so that adding one appends to the tree.
   enum class Kind : std::uint8_t {
     kMetadata = 0,
     kGroup = 1,

@@ -10,13 +10,15 @@ from harness import Connection, LocalCluster
 
 @pytest.fixture(scope="module")
 def tag(shared_cluster: LocalCluster) -> str:
-    """A hash tag, with its braces, of a slot in shard 0."""
+    """Returns a hash tag, with its braces, of a slot in shard 0."""
     return "{" + shared_cluster.find_key_in_shard(0) + "}"
 
 
 @pytest.fixture
 def connect(shared_cluster: LocalCluster) -> Iterator[Callable[..., Connection]]:
-    """A function that connects to `address`, by default to the primary of the emptied shard 0."""
+    """Returns a function that connects to `address`, by default to the primary of the emptied shard
+    0.
+    """
     primary_address = shared_cluster.wait_for_primary(0)["address"]
     with ExitStack() as cleanup:
 

@@ -1,4 +1,7 @@
-"""Blocking commands, Pub/Sub and keyspace notifications."""
+"""Tests blocking commands, Pub/Sub and keyspace notifications."""
+
+import socket
+import time
 
 import pytest
 
@@ -24,6 +27,19 @@ def test_blocked_clients_are_served_in_order(connect, client, tag):
 
 def test_requests_after_a_blocked_command_wait_for_its_timeout(client, tag):
     assert client.execute_pipeline([("BLPOP", tag, 0.05), ("PING",)]) == [None, "PONG"]
+
+
+def test_waiter_with_unread_requests_is_closed_when_it_leaves(connect, client, tag):
+    waiter = connect()
+    waiter.send_command("BLPOP", tag, 0)
+    # The first request makes the node stop reading, so the last stays in the kernel.
+    for byte_count in (270_000, 1000, 1000):
+        waiter.send_command("ECHO", "x" * byte_count)
+        time.sleep(0.05)
+    waiter.socket.shutdown(socket.SHUT_WR)
+    with pytest.raises(ConnectionError):
+        waiter.read_reply()
+    assert client.execute_pipeline([("RPUSH", tag, "job"), ("LLEN", tag)]) == [1, 1]
 
 
 def test_disconnected_waiter_consumes_nothing(connect, client, tag):

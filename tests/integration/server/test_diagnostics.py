@@ -1,13 +1,15 @@
-"""The commands with which Valkey's tools inspect a node or walk a cluster."""
+"""Tests the commands with which Valkey's tools inspect a node or walk a cluster."""
 
 import re
 import time
+from contextlib import ExitStack
 
 import pytest
 
 from harness import ClusterClient, Connection, ReplyError, compute_slot, wait_until
 from harness.client_sites import find_gateway
 from harness.info import read_info
+from harness.limits import MIB, check_peak_memory
 
 
 def test_commandlog_keeps_large_requests_and_replies(client, tag):
@@ -158,3 +160,24 @@ def test_clusterscan_returns_every_key_across_a_reshard(cluster):
         assert "set" in scan_keys("SLOT", compute_slot("set"))
         with pytest.raises(ReplyError, match="Invalid cursor"):
             client.execute("CLUSTERSCAN", "1")
+
+
+def test_client_list_limits_its_filters(client):
+    assert "cmd=client|list" in client.execute("CLIENT", "LIST", *["DB", 0] * 32)
+    with pytest.raises(ReplyError, match="33 filters exceed"):
+        client.execute("CLIENT", "LIST", *["DB", 0] * 33)
+
+
+@pytest.mark.parametrize("monitor_count, pipeline_count", [(40, 20), (200, 3)])
+def test_monitors_that_do_not_read_stay_within_max_memory(
+    start_cluster, monitor_count, pipeline_count
+):
+    cluster = start_cluster(settings={"data_nodes.max_memory": "192MiB"})
+    with ExitStack() as cleanup:
+        address = cluster.wait_for_primary()["address"]
+        for _ in range(monitor_count):
+            cleanup.enter_context(Connection(address)).execute("MONITOR")
+        client = cleanup.enter_context(Connection(find_gateway(cluster, "b")))
+        for _ in range(pipeline_count):
+            assert client.execute_pipeline([("GET", b"\0" * 30_000)] * 50) == [None] * 50
+        check_peak_memory(cluster, 192 * MIB)

@@ -1,4 +1,4 @@
-"""Malformed input, buffer limits, the memory limit and shutdown."""
+"""Tests malformed input, buffer limits, the memory limit and shutdown."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""Runtime parameters, the slow log, hot keys and the HTTP endpoints."""
+"""Tests runtime parameters, the slow log, hot keys and the HTTP endpoints."""
 
 import tomllib
 import urllib.request

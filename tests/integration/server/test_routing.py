@@ -1,4 +1,6 @@
-"""Redirection, replica reads and the commands that clients use to discover the cluster."""
+"""Tests redirection, replica reads and the commands that clients use to discover the cluster."""
+
+import time
 
 import pytest
 
@@ -74,6 +76,18 @@ def test_wait_reports_the_replicas_at_once(client, tag):
     wait_until(lambda: read_info(client)["connected_slaves"] == "2", "both replicas are known")
     replies = client.execute_pipeline([("SET", tag, 1), ("WAIT", 2, 0), ("WAITAOF", 1, 1, 0)])
     assert replies == ["OK", 2, [1, 2]]
+
+
+def test_wait_counts_no_fewer_replicas_without_a_write(cluster):
+    client = cluster.connect_to_primary()
+    wait_until(lambda: read_info(client)["connected_slaves"] == "2", "both replicas are known")
+    wait_until(
+        lambda: client.execute_pipeline([("SET", "key", 1), ("WAIT", 2, 0)]) == ["OK", 2],
+        "both replicas have a write",
+    )
+    end_time = time.monotonic() + 1.2  # The primary logs a digest within a second of a write.
+    while time.monotonic() < end_time:
+        assert client.execute("WAIT", 0, 0) == 2
 
 
 def test_client_reply_suppresses_replies(client, tag):

@@ -7,7 +7,7 @@ from harness import ReplyError
 
 @pytest.fixture
 def other_user(connect, client):
-    """A connection of a user that may only run read-only code."""
+    """Returns a connection of a user that may only run read-only code."""
     client.execute("ACL", "SETUSER", "reader", "on", ">secret", "+eval_ro", "+fcall_ro")
     connection = connect()
     connection.execute("AUTH", "reader", "secret")

@@ -1,4 +1,4 @@
-"""Authentication, ACL users and TLS."""
+"""Tests authentication, ACL users and TLS."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""The histograms of the stages of requests."""
+"""Tests the histograms of the stages of requests."""
 
 import re
 

@@ -1,4 +1,4 @@
-"""MULTI, WATCH and idempotency tokens."""
+"""Tests MULTI, WATCH and idempotency tokens."""
 
 import pytest
 

@@ -15,6 +15,7 @@ struct CommandFamily {
   std::vector<std::string_view> additions;
   std::vector<std::string_view> writes;
   std::vector<std::string_view> blocking_writes = {};
+  bool has_field_deadlines = false;
 };
 
 namespace {
@@ -55,7 +56,8 @@ const std::array kFamilies{
                       "HPEXPIREAT $key $deadline FIELDS 3 a $member $member"},
         .writes = {"HINCRBY $key $member 1", "HINCRBY $key a 1", "HDEL $key $member $member",
                    "HSETNX $key $member $unique", "HPERSIST $key FIELDS 2 a $member",
-                   "HSETEX $key PXAT $deadline FIELDS 2 $member $unique $member $unique"}},
+                   "HSETEX $key PXAT $deadline FIELDS 2 $member $unique $member $unique"},
+        .has_field_deadlines = true},
     CommandFamily{.full_reads = {"SORT_RO $key ALPHA"},
                   .reads = {"SORT_RO $key ALPHA", "SCARD $key", "SMISMEMBER $key a b c d",
                             "SINTERCARD 2 $key $other"},
@@ -118,6 +120,31 @@ Command CommandGenerator::generate_write(std::size_t key_index, UnixMilliseconds
   return expand_any(*choices[draw_index(choices.size())], key_index);
 }
 
+std::vector<Command> CommandGenerator::generate_copy_of_changed_value(UnixMilliseconds now_ms) {
+  now_ms_ = now_ms;
+  const CommandFamily& family = draw_family();
+  const std::size_t source_index = draw_index(kKeyCount);
+  std::vector<Command> commands;
+  for (std::size_t offset = 1; offset < kKeyCount; ++offset) {
+    commands.push_back(expand_any(family.additions, source_index));
+    commands.push_back(
+        {"COPY", get_key_name(source_index), get_key_name(source_index + offset), "REPLACE"});
+  }
+  return commands;
+}
+
+std::vector<Command> CommandGenerator::generate_use_of_restored_value(UnixMilliseconds now_ms) {
+  now_ms_ = now_ms;
+  const std::size_t key_index = draw_index(kKeyCount);
+  return {expand_pattern("RESTORE $key 0 $payload REPLACE", key_index),
+          expand_pattern("EXISTS $key", key_index), expand_any(draw_family().writes, key_index),
+          expand_any(draw_family().full_reads, key_index)};
+}
+
+bool CommandGenerator::has_field_deadlines() const {
+  return std::ranges::any_of(families_, &CommandFamily::has_field_deadlines);
+}
+
 std::vector<Command> CommandGenerator::make_full_read(std::size_t key_index) {
   std::vector<Command> commands{{"PEXPIRETIME", get_key_name(key_index)}};
   for (const CommandFamily* family : families_) {
@@ -125,6 +152,10 @@ std::vector<Command> CommandGenerator::make_full_read(std::size_t key_index) {
       commands.push_back(expand_pattern(pattern, key_index));
   }
   return commands;
+}
+
+Command CommandGenerator::make_value_read(std::size_t key_index) {
+  return expand_pattern(draw_family().full_reads.front(), key_index);
 }
 
 std::string CommandGenerator::get_key_name(std::size_t key_index) const {

@@ -22,8 +22,14 @@ class CommandGenerator {
   Command generate_read();
   // Most writes change only the key at `key_index`.
   Command generate_write(std::size_t key_index, UnixMilliseconds now_ms);
+  // Returns commands that copy a value whose changes have not been merged into its shared base.
+  std::vector<Command> generate_copy_of_changed_value(UnixMilliseconds now_ms);
+  // Returns commands that restore a value, whose fields may have expired, and then use it.
+  std::vector<Command> generate_use_of_restored_value(UnixMilliseconds now_ms);
+  bool has_field_deadlines() const;
   // Returns commands that read the whole value and the deadline of a key.
   std::vector<Command> make_full_read(std::size_t key_index);
+  Command make_value_read(std::size_t key_index);
   std::string get_key_name(std::size_t key_index) const;
 
  private:

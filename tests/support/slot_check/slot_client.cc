@@ -32,16 +32,21 @@ Command make_script(const CommandGenerator& generator, const std::vector<Command
 }
 
 // Any other error is the result of executing the request, and the model must give it too.
-Outcome classify_reply(const resp::Reply& reply) {
+Outcome classify_reply(const resp::Reply& reply, bool allows_refused_reservations) {
   constexpr std::array kRefusals{"MOVED ",
                                  "CLUSTERDOWN ",
                                  "LOADING ",
                                  "EXECABORT ",
                                  "disks of the log nodes are full",
                                  "its writes undone"};
+  constexpr std::array kReservationRefusals{"disks of the log nodes have no room",
+                                            "would exceed 'maxmemory'",
+                                            "needs more memory than 'maxmemory'"};
   if (!reply.is_error()) return Outcome::kAnswered;
   if (reply.text.starts_with("UNCERTAIN")) return Outcome::kUnknown;
   const auto is_in_reply = [&](const char* text) { return reply.text.contains(text); };
+  if (allows_refused_reservations && std::ranges::any_of(kReservationRefusals, is_in_reply))
+    return Outcome::kRefused;
   return std::ranges::any_of(kRefusals, is_in_reply) ? Outcome::kRefused : Outcome::kAnswered;
 }
 
@@ -92,6 +97,12 @@ void SlotClient::start_operation() {
 
 std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t count,
                                                    bool is_write) {
+  // A later write of the copy would start its merge, and so hide that COPY has not started it.
+  if (is_write && count > 1 && group.is_nearly_complete())
+    return group.generator.generate_copy_of_changed_value(workload_.make_timestamp().time_ms);
+  if (is_write && count > 1 && group.generator.has_field_deadlines() &&
+      workload_.draw_index(3) == 0)
+    return group.generator.generate_use_of_restored_value(workload_.make_timestamp().time_ms);
   std::vector<Command> commands;
   // A block that writes one key leaves the keys that it reads unlocked.
   const bool writes_one_key = workload_.draw_index(3) > 0;
@@ -103,6 +114,11 @@ std::vector<Command> SlotClient::generate_commands(KeyGroup& group, std::size_t 
         is_write && (commands.empty() || workload_.draw_index(3) > 0)
             ? group.generator.generate_write(key_index, workload_.make_timestamp().time_ms)
             : group.generator.generate_read());
+  }
+  // These replies show which concurrent writes of the other keys precede the block.
+  if (is_write && count > 1 && writes_one_key && workload_.draw_index(2) == 0) {
+    for (std::size_t offset = 1; offset < CommandGenerator::kKeyCount; ++offset)
+      commands.push_back(group.generator.make_value_read(key_index + offset));
   }
   return commands;
 }
@@ -170,11 +186,27 @@ void SlotClient::handle_reply(resp::Reply reply) {
   was_last_request_refused_ = outcome == Outcome::kRefused && attempt.replies.back().is_error();
   workload_.finish_attempt(hash_tag_, *attempt.request, outcome);
   if (attempt.has_watch) finish_watch(attempt, outcome);
+  if (outcome == Outcome::kAnswered && attempt.request->get_operation().is_write)
+    read_keys_of_overtaken_write(*attempt.request);
+}
+
+// An earlier write that is still in flight may have left the worker. If it has not seen `write`, it
+// precedes these reads.
+void SlotClient::read_keys_of_overtaken_write(const Request& write) {
+  KeyGroup& group = *write.group;
+  if (workload_.is_auditing() || !attempts_.empty() || group.pending_write_indexes.empty() ||
+      *group.pending_write_indexes.begin() > write.operation_index) {
+    return;
+  }
+  for (std::size_t key_index = 0; key_index < CommandGenerator::kKeyCount; ++key_index) {
+    send_request(
+        workload_.add_operation(group, {.commands = {group.generator.make_value_read(key_index)}}));
+  }
 }
 
 Outcome SlotClient::store_replies(const Request& request, resp::Reply last_reply) {
   if (request.watched_count > 0 && last_reply.is_null()) return Outcome::kRefused;
-  const Outcome outcome = classify_reply(last_reply);
+  const Outcome outcome = classify_reply(last_reply, workload_.allows_refused_reservations());
   if (outcome != Outcome::kAnswered) return outcome;
 
   Operation& operation = request.get_operation();

@@ -39,6 +39,7 @@ class SlotClient {
   void start_watch(KeyGroup& group);
   void finish_watch(const Attempt& attempt, Outcome outcome);
   void send_request(const Request& request, std::vector<Command> preceding_commands = {});
+  void read_keys_of_overtaken_write(const Request& write);
   Outcome store_replies(const Request& request, resp::Reply last_reply);
 
   SlotWorkload& workload_;

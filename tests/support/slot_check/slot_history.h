@@ -27,7 +27,7 @@ enum class Outcome : std::uint8_t {
   kRefused,   // It never takes effect.
 };
 
-// A command, a script or a MULTI block.
+// Represents a command, a script or a MULTI block.
 struct Operation {
   // These execute atomically. An answered operation has one reply for each.
   std::vector<Command> commands;

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxAbandonedWriteCount = 3;
 
 }  // namespace
 
+bool KeyGroup::is_nearly_complete() const { return answered_count >= kAnswersPerGroup * 9 / 10; }
+
 void SlotWorkload::start_audit() {
   is_auditing_ = true;
   for (auto& [hash_tag, slot] : slots_by_tag_) {
@@ -59,7 +61,10 @@ KeyGroup& SlotWorkload::get_current_group(const std::string& hash_tag) {
 
 Request SlotWorkload::add_operation(KeyGroup& group, Operation operation) {
   operation.start = make_timestamp();
-  if (operation.is_write) ++group.unknown_write_count;
+  if (operation.is_write) {
+    ++group.unknown_write_count;
+    group.pending_write_indexes.insert(group.history.operations.size());
+  }
   group.history.operations.push_back(std::move(operation));
   return {.group = &group, .operation_index = group.history.operations.size() - 1};
 }
@@ -89,6 +94,7 @@ void SlotWorkload::finish_attempt(const std::string& hash_tag, Request request, 
   operation.end = make_timestamp();
   if (outcome == Outcome::kAnswered) ++group.answered_count;
   if (!operation.is_write) return;
+  group.pending_write_indexes.erase(request.operation_index);
   outcome == Outcome::kUnknown ? ++group.abandoned_write_count : --group.unknown_write_count;
 }
 

@@ -14,12 +14,17 @@ struct KeyGroup {
   KeyGroup(std::uint64_t seed, std::string key_prefix, SequentialModel& model)
       : generator(seed, std::move(key_prefix), model, history.deadlines) {}
 
+  // Returns whether the clients will turn to another group after a few more replies.
+  bool is_nearly_complete() const;
+
   SlotHistory history;
   CommandGenerator generator;
   std::size_t answered_count = 0;
   // The first count includes the writes that are still in flight, and the second does not.
   std::size_t unknown_write_count = 0;
   std::size_t abandoned_write_count = 0;
+  // These are the indexes in `history.operations` of the writes that are in flight.
+  std::set<std::size_t> pending_write_indexes;
 };
 
 // Says how an operation of a history is sent.
@@ -36,13 +41,15 @@ struct Request {
   bool is_repeated = false;
 };
 
-// The state that all SlotClients share.
+// Represents the state that all SlotClients share.
 class SlotWorkload {
  public:
   // `read_time` returns the true Unix time.
   SlotWorkload(std::uint64_t seed, std::function<UnixMilliseconds()> read_time)
       : random_(seed), read_time_(std::move(read_time)) {}
 
+  // Without this call, a request that is refused memory or log space is a violation.
+  void allow_refused_reservations() { allows_refused_reservations_ = true; }
   // From now on, the clients only read each key that they have used, until is_audit_complete().
   void start_audit();
   bool is_audit_complete() const { return is_auditing_ && repeated_count_ == 0; }
@@ -53,6 +60,7 @@ class SlotWorkload {
   // --- For SlotClient ---
 
   bool is_auditing() const { return is_auditing_; }
+  bool allows_refused_reservations() const { return allows_refused_reservations_; }
   std::size_t draw_index(std::size_t count) { return random_() % count; }
   Timestamp make_timestamp() { return {++sequence_, read_time_()}; }
   KeyGroup& get_current_group(const std::string& hash_tag);
@@ -75,6 +83,7 @@ class SlotWorkload {
   // This counts the repeated requests that are queued or in flight.
   std::size_t repeated_count_ = 0;
   bool is_auditing_ = false;
+  bool allows_refused_reservations_ = false;
 };
 
 }  // namespace keelkv::slot_check

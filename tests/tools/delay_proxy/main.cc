@@ -11,7 +11,7 @@
 namespace keelkv {
 namespace {
 
-// One socket of a proxied connection. What it receives goes to `other` after the delay.
+// Represents one socket of a proxied connection. What it receives goes to `other` after the delay.
 class Side final : public io::StreamHandler {
  public:
   Side(io::EventLoop& loop, Duration delay, Side& other)

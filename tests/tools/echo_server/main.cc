@@ -1,5 +1,5 @@
-// The least work that a server can do for an unpipelined GET: one epoll thread that answers every
-// request with a fixed 100-byte string. It uses none of KeelKV's I/O code.
+// This file implements the least work that a server can do for an unpipelined GET: one epoll thread
+// that answers every request with a fixed 100-byte string. It uses none of KeelKV's I/O code.
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>

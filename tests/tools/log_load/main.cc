@@ -24,7 +24,7 @@ struct Arguments {
   std::size_t record_bytes = 100;
   double duration_seconds = 5;
   std::size_t snapshot_mib = 0;
-  // About the size of a compressed section of the game's data.
+  // This is about the size of a compressed section of the game's data.
   std::size_t section_kib = 128;
 
   std::size_t get_section_count() const { return snapshot_mib * kMiB / (section_kib * kKiB); }

@@ -151,6 +151,20 @@ TEST(S3CredentialsTest, FileMayHaveAByteOrderMarkAndCarriageReturns) {
   std::remove(location.s3_credentials_file.c_str());
 }
 
+TEST(S3CredentialsTest, RefusesValueWithQuotesCommentOrNoBreakSpace) {
+  const ArchiveLocation location{.s3_credentials_file =
+                                     fmt::format("{}credentials-{}", testing::TempDir(), getpid())};
+  for (const char* value : {"\"xyz\"", "'xyz'", "xyz  # checked", "xyz ; checked", "\u00A0xyz"}) {
+    std::ofstream(location.s3_credentials_file)
+        << "[default]\naws_access_key_id = id\naws_secret_access_key = " << value;
+    const Result<S3Credentials> credentials = read_s3_credentials(location);
+    ASSERT_FALSE(credentials) << value;
+    EXPECT_THAT(credentials.error().message, HasSubstr("aws_secret_access_key in profile"));
+    EXPECT_FALSE(credentials.error().message.contains("xyz"));
+  }
+  std::remove(location.s3_credentials_file.c_str());
+}
+
 TEST(ObjectStoreTest, TruncatedListingWithoutATokenIsAnError) {
   const auto list_objects = [](const io::HttpServer::Responder& respond) {
     respond({.body = "<ListBucketResult><IsTruncated>true</IsTruncated>"

@@ -11,7 +11,8 @@ namespace keelkv::backup {
 struct MemoryBucket {
   std::mutex mutex;
   std::map<std::string, std::string> objects;
-  // Whether a request fails depends only on these and on its name, not on the order of threads.
+  // This says whether a request fails depends only on these and on its name, not on the order of
+  // threads.
   std::uint64_t failure_percent = 0;
   std::uint64_t failure_seed = 0;
 };

@@ -77,7 +77,8 @@ class ModelCluster final : public LogNodes {
 
   struct Log {
     std::vector<std::string> entries;  // Each has one record, so entry i has LSN i + 1.
-    std::array<std::optional<log::LogExtent>, kNodeCount> members;  // Empty once deleted.
+    // An element is empty once deleted.
+    std::array<std::optional<log::LogExtent>, kNodeCount> members;
     log::SnapshotIndex snapshot_index;
     std::vector<std::string> snapshot_sections;
   };

@@ -34,7 +34,7 @@ TimeSet::interval_type make_interval(UnixMilliseconds earliest, UnixMilliseconds
   return TimeSet::interval_type::closed(earliest, latest);
 }
 
-// One archive, its archiver, and everything that it has ever reported.
+// Represents one archive, its archiver, and everything that it has ever reported.
 class CheckedBackup {
  public:
   CheckedBackup(ModelCluster& cluster, ModelRandom& random, bool has_wrong_timestamps)
@@ -211,7 +211,8 @@ class CheckedBackup {
   std::map<UnixMilliseconds, UnixMilliseconds> reports_;
 };
 
-// Two backups of one cluster. One has faults of its own; the other must never have a gap.
+// Represents two backups of one cluster. One has faults of its own; the other must never have a
+// gap.
 class Scenario {
  public:
   explicit Scenario(std::uint64_t seed)
@@ -332,7 +333,7 @@ TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
 
 struct DeliberateBug {
   std::string name;
-  std::string expected_violation;  // A regular expression.
+  std::string expected_violation;  // This is a regular expression.
 };
 
 class BackupBugTest : public BackupModelTest,

@@ -26,7 +26,19 @@ TEST_F(MemoryBudgetTest, RefusalKeepsTheOldSizeAndTheOtherReservations) {
   EXPECT_FALSE(budget_.is_exhausted(MemoryUse::kRead));
 }
 
-TEST_F(MemoryBudgetTest, ReadsLeaveRoomForRepliesAndRequests) {
+TEST_F(MemoryBudgetTest, RequestsKeepTheirShareWhenRepliesExceedEveryMargin) {
+  MemoryReservation replies(&budget_, MemoryUse::kOutput);
+  replies.resize(700 * kMiB);
+  MemoryReservation requests(&budget_, MemoryUse::kOutput);
+  requests.resize(21 * kMiB);
+  EXPECT_FALSE(budget_.is_exhausted(MemoryUse::kInput));
+  requests.set_use(MemoryUse::kInput);
+  EXPECT_TRUE(budget_.is_exhausted(MemoryUse::kInput));
+  requests.resize(20 * kMiB);
+  EXPECT_FALSE(budget_.is_exhausted(MemoryUse::kInput));
+}
+
+TEST_F(MemoryBudgetTest, ReadsLeaveMemoryForRepliesAndRequests) {
   ASSERT_TRUE(read_.try_resize(budget_.get_available_bytes(MemoryUse::kRead)));
   MemoryReservation output(&budget_, MemoryUse::kOutput);
   EXPECT_TRUE(output.try_resize(40 * kMiB));

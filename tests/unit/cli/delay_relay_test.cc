@@ -13,7 +13,7 @@ constexpr Duration kDelay = 1ms;
 constexpr Duration kTimeout = 30s;
 const io::Endpoint kAnyPort{"127.0.0.1", 0};
 
-// A relay, and an echo service in site b.
+// Represents a relay, and an echo service in site b.
 class DelayRelayTest : public testing::Test {
  protected:
   DelayRelayTest()

@@ -30,7 +30,7 @@ class CommandTest : public testing::Test {
   UnixMilliseconds now_ms_ = 1'800'000'000'000;
   // Executes on the replica, read-only, instead of the primary.
   bool uses_replica_ = false;
-  // The size of the last command's log record.
+  // This is the size of the last command's log record.
   std::size_t effects_bytes_ = 0;
 
  private:

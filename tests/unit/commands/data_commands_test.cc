@@ -1,4 +1,4 @@
-// What the differential test cannot observe: time, events, blocking, limits and record sizes.
+// Tests what the differential test cannot observe: time, events, blocking, limits and record sizes.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

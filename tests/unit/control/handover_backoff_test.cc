@@ -15,30 +15,17 @@ TEST(HandoverBackoff, FailedHandoverIsRepeatedEverLessOftenButDelaysNoOther) {
   HandoverBackoff backoff;
   std::vector<int> start_seconds;
   for (int second = 0; second < 110; ++second) {
-    if (backoff.try_start_handover(0, {"a", "b"}, get_time(second)))
-      start_seconds.push_back(second);
+    if (backoff.try_start_handover(0, "b", get_time(second))) start_seconds.push_back(second);
   }
   EXPECT_THAT(start_seconds, ElementsAre(0, 5, 15, 35, 75));
-  EXPECT_TRUE(backoff.try_start_handover(0, {"a", "c", true}, get_time(110)));
-}
-
-TEST(HandoverBackoff, SlownessThatFollowsThePrimaryMovesItEverLessOften) {
-  HandoverBackoff backoff;
-  HandoverBackoff::Handover handover{"a", "b", true};
-  std::vector<int> start_seconds;
-  for (int second = 0; second < 110; second += 2) {
-    if (!backoff.try_start_handover(0, handover, get_time(second))) continue;
-    start_seconds.push_back(second);
-    std::swap(handover.source_node, handover.successor_node);
-  }
-  EXPECT_THAT(start_seconds, ElementsAre(0, 10, 30, 70));
+  EXPECT_TRUE(backoff.try_start_handover(0, "c", get_time(110)));
 }
 
 TEST(HandoverBackoff, HandoversThatHelpDelayNoLaterOne) {
   HandoverBackoff backoff;
   for (int second = 0; second < 110; second += 15) {
-    EXPECT_TRUE(backoff.try_start_handover(0, {"a", "b", true}, get_time(second)));
-    EXPECT_TRUE(backoff.try_start_handover(0, {"b", "a"}, get_time(second + 10)));
+    EXPECT_TRUE(backoff.try_start_handover(0, "b", get_time(second)));
+    EXPECT_TRUE(backoff.try_start_handover(0, "a", get_time(second + 10)));
   }
 }
 

@@ -145,6 +145,7 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
   CopyStatus status{.shard_id = id,
                     .role = node == shard.primary ? CopyRole::kPrimary : CopyRole::kReplica,
                     .epoch = shard.epoch,
+                    .log_bytes = record_bytes,
                     .memory_bytes = memory_bytes[id],
                     .finished_move_id = shard.finished_move_id,
                     .commands_per_second = commands_per_second[id]};

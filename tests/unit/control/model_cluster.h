@@ -28,7 +28,8 @@ class ModelCluster {
   // Advances time by one planning interval: the nodes act, then the controller does.
   void run_step();
   void run_for(Duration duration);
-  // Steps until the controller has been idle for longer than its timeouts. False if it never is.
+  // Steps until the controller has been idle for longer than its timeouts. Returns false if it
+  // never is.
   bool run_until_idle();
 
   std::size_t count_copies(const std::string& node) const;
@@ -44,6 +45,7 @@ class ModelCluster {
   std::map<ShardId, std::uint64_t> commands_per_second;
   // By log node: the records that each of its members stores per step, if not kRecordsPerStep.
   std::map<std::string, Lsn> log_node_speeds;
+  std::uint64_t record_bytes = 0;  // Each log is trimmed to one record.
   MonotonicTime now{1h};
 
  private:
@@ -55,7 +57,7 @@ class ModelCluster {
     Lsn last_lsn = 0;
     SlotSet owned_slots;
     std::uint64_t finished_move_id = 0;
-    std::map<std::string, int> copy_ages;  // In steps. A young copy is loading.
+    std::map<std::string, int> copy_ages;  // Ages count steps. A young copy is loading.
   };
 
   void run_shard(ShardId id, const std::vector<std::string>& nodes);

@@ -167,6 +167,48 @@ TEST(Planner, LaggingMembersLeaveASlowNodeUntilItRestarts) {
   EXPECT_EQ(cluster.count_log_members("log-b1"), 6U);
 }
 
+// Returns whether the member of a slow log node moves to the other node of its site.
+bool does_lagging_member_move(ModelCluster& cluster) {
+  cluster.log_node_speeds["log-b1"] = 0;
+  cluster.run_for(60s);
+  return cluster.count_log_members("log-b1") == 0;
+}
+
+TEST(Planner, LaggingMemberMovesOnlyWhereItsSnapshotsFit) {
+  ModelCluster cluster(2, 2);
+  cluster.memory_bytes = {{0, 35 * kGiB}, {1, 35 * kGiB}};
+  EXPECT_FALSE(does_lagging_member_move(cluster));
+  cluster.memory_bytes = {{0, 25 * kGiB}, {1, 25 * kGiB}};
+  EXPECT_TRUE(does_lagging_member_move(cluster));
+}
+
+TEST(Planner, LaggingMemberMovesOnlyWhereItsGrowthFits) {
+  ModelCluster cluster(2, 2);
+  cluster.record_bytes = 64 * kKiB;
+  EXPECT_FALSE(does_lagging_member_move(cluster));
+  cluster.record_bytes = kKiB;
+  EXPECT_TRUE(does_lagging_member_move(cluster));
+}
+
+TEST(Planner, EvacuationCountsMembersThatTheDiskDoesNotShowYet) {
+  ModelCluster cluster(6, 2);
+  for (const auto& [id, shard] : cluster.map.shards) cluster.memory_bytes[id] = 16 * kGiB;
+  cluster.set_reachable("log-b1", false);
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.count_log_members("log-b2"), 4U);
+}
+
+TEST(Planner, NodeThatHasPausedGetsNoShardBack) {
+  ModelCluster cluster(1, 1);
+  cluster.view.nodes["data-b1"].has_paused = true;
+  cluster.map.shards.at(0).preferred_node = "data-b1";
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_primary(0), "data-a1");
+  cluster.view.nodes["data-b1"].has_paused = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_primary(0), "data-b1");
+}
+
 TEST(Planner, MemberThatCatchesUpStays) {
   ModelCluster cluster(12, 2);
   const ClusterMap before = cluster.map;

@@ -1,4 +1,4 @@
-// Checks base/protobuf.h, and that the C++ types agree with their .proto files.
+// Checks that every Protobuf message keeps all members of its struct.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -65,13 +65,36 @@ class SampleGenerator {
 };
 
 template <typename T>
-void check_round_trip(std::string_view schema) {
+bool are_members_equal(const T& left, const T& right) {
+  const auto are_equal = []<typename Left, typename Right>(const Left& first, const Right& second) {
+    if constexpr (std::is_same_v<Left, Right>) return are_members_equal(first, second);
+    return false;
+  };
+  if constexpr (kIsInstance<T, std::optional>) {
+    return left && right && are_equal(*left, *right);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    return std::visit(are_equal, left, right);
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    return are_equal(left.first, right.first) && are_equal(left.second, right.second);
+  } else if constexpr (std::ranges::range<T>) {
+    return std::ranges::equal(left, right, are_equal);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    return [&]<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+      return (are_equal(boost::pfr::get<kIndexes>(left), boost::pfr::get<kIndexes>(right)) && ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  } else {
+    return left == right;
+  }
+}
+
+template <typename T>
+void check_round_trip() {
   constexpr std::size_t kMaxAlternativeCount = 32;
   for (std::size_t index = 0; index < kMaxAlternativeCount; ++index) {
-    const std::string bytes = encode_protobuf(SampleGenerator(index).make_sample<T>(), schema);
-    const Result<T> decoded = decode_protobuf<T>(bytes, schema);
-    ASSERT_TRUE(decoded) << schema;
-    EXPECT_EQ(encode_protobuf(*decoded, schema), bytes) << schema;
+    const T sample = SampleGenerator(index).make_sample<T>();
+    const Result<T> decoded = ProtobufCodec<T>::decode(ProtobufCodec<T>::encode(sample));
+    ASSERT_TRUE(decoded) << decoded.error().message;
+    EXPECT_TRUE(are_members_equal(*decoded, sample)) << typeid(T).name();
   }
 }
 
@@ -79,7 +102,7 @@ template <typename... Messages>
 void check_round_trips(const std::variant<Messages...>& /*message*/) {
   (
       [] {
-        if constexpr (HasSchema<Messages>) check_round_trip<Messages>(Messages::kSchema);
+        if constexpr (HasSchema<Messages>) check_round_trip<Messages>();
       }(),
       ...);
 }
@@ -91,8 +114,8 @@ TEST(SchemaTest, EveryMessageRoundTrips) {
       std::variant<log::LogExtent, log::SegmentRange, log::QuarantineExtent, log::LogNodeStatus>());
   check_round_trips(control::ClientMessage());
   check_round_trips(control::ServerMessage());
-  check_round_trip<control::MapChange>("keelkv.schema.MapChange");
-  check_round_trip<log::Manifest>("keelkv.schema.Manifest");
+  check_round_trip<control::MapRecord>();
+  check_round_trip<log::Manifest>();
 }
 
 TEST(SchemaTest, WritesTheProtobufWireFormat) {
@@ -102,23 +125,17 @@ TEST(SchemaTest, WritesTheProtobufWireFormat) {
 
 TEST(SchemaTest, IgnoresAnUnknownFieldAndZeroesAnAbsentOne) {
   const std::string unknown_field = "\xf8\x01\x07";
-  const Result<log::Position> position =
-      decode_protobuf<log::Position>(unknown_field + "\x10\x05", "keelkv.schema.Position");
-  EXPECT_EQ(position.value(), (log::Position{0, 5}));
+  const auto request = ProtobufCodec<log::ReadRequest>::decode(unknown_field + "\x12\x02\x10\x05");
+  EXPECT_EQ(request.value().previous, (log::Position{0, 5}));
 }
 
 TEST(SchemaTest, RejectsValuesThatDoNotFitTheirType) {
-  const std::string slot_70000 = "\x08\xf0\xa2\x04";
-  EXPECT_FALSE(decode_protobuf<SlotRange>(slot_70000, "keelkv.schema.SlotRange"));
-  EXPECT_FALSE(decode_protobuf<SlotRange>("\x08", "keelkv.schema.SlotRange"));
   const std::string one_member = "\x0a\x00"s;
-  EXPECT_FALSE(decode_protobuf<log::CreateLog>(one_member, log::CreateLog::kSchema));
-  const std::string unknown_alternative = "\xfa\x07\x00"s;
-  EXPECT_FALSE(decode_protobuf<control::MapChange>(unknown_alternative, "keelkv.schema.MapChange"));
-}
-
-TEST(SchemaDeathTest, AbortsIfATypeDiffersFromItsSchema) {
-  EXPECT_DEATH(encode_protobuf(log::Watch(), "keelkv.schema.Position"), "has 2 fields");
+  EXPECT_FALSE(ProtobufCodec<log::CreateLog>::decode(one_member));
+  const std::string known_alternative = "\x0a\x02\x0a\x00"s;
+  EXPECT_TRUE(ProtobufCodec<control::MapRecord>::decode(known_alternative));
+  const std::string unknown_alternative = "\x0a\x03\xfa\x07\x00"s;
+  EXPECT_FALSE(ProtobufCodec<control::MapRecord>::decode(unknown_alternative));
 }
 
 struct ExtendedRecord {

@@ -1,7 +1,8 @@
-// What a node derives from the map and its view: the Topology, problems and status changes.
+// Tests what a node derives from the map and its view: the Topology, problems and status changes.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control/copy_fit_monitor.h"
 #include "control/diagnosis.h"
 #include "control/election_order.h"
 #include "control/local_status.h"
@@ -34,6 +35,34 @@ std::vector<std::string> describe_problems(const ModelCluster& cluster) {
   return lines;
 }
 
+TEST(CopyFitMonitor, JudgesAReplicaByItsDataAndNotByWhatThePrimaryHasExpanded) {
+  ModelCluster cluster(1, 1);
+  const auto get_copy = [&](const std::string& node) -> CopyStatus& {
+    return cluster.view.nodes.at(node).copies.at(0);
+  };
+  const auto is_unloaded = [&] {
+    CopyFitMonitor monitor;
+    monitor.check_copies("data-b1", cluster.view);
+    return monitor.list_unloaded_shards().contains(0);
+  };
+  cluster.view.nodes.at("data-b1").capacity_bytes = 200 * kMiB;
+  CopyStatus& primary = get_copy("data-a1");
+  primary.commit_lsn = get_copy("data-b1").applied_lsn + 1;
+  primary.memory_bytes = 500 * kMiB;
+  for (const std::string node : {"data-b1", "data-c1"}) {
+    get_copy(node).memory_bytes = 100 * kMiB;
+    get_copy(node).saved_bytes = 400 * kMiB;
+  }
+  EXPECT_FALSE(is_unloaded());
+  primary.memory_bytes = 700 * kMiB;
+  EXPECT_TRUE(is_unloaded());
+
+  get_copy("data-b1") = {.role = CopyRole::kLoading};
+  EXPECT_TRUE(is_unloaded());
+  primary.memory_bytes = 500 * kMiB;
+  EXPECT_FALSE(is_unloaded());
+}
+
 TEST(Topology, RoutesEverySlotAndGivesEachCopyItsOwnId) {
   const ModelCluster cluster(5, 1);
   const Topology topology = build_for_node(cluster, "data-b1");
@@ -43,7 +72,7 @@ TEST(Topology, RoutesEverySlotAndGivesEachCopyItsOwnId) {
   EXPECT_EQ(topology.find_shard(5), nullptr);
   std::set<std::string> ids;
   for (const ShardRoute& shard : topology.shards) {
-    for (const Endpoint& copy : shard.copies) ids.insert(copy.cluster_node_id);
+    for (const CopyAddress& copy : shard.copies) ids.insert(copy.cluster_node_id);
   }
   EXPECT_EQ(ids.size(), 15U);
   EXPECT_THAT(ids, testing::Each(testing::MatchesRegex("[0-9a-f]{40}")));

@@ -18,7 +18,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// An OpenSSL client that exchanges bytes with a TlsSession in memory.
+// Represents an OpenSSL client that exchanges bytes with a TlsSession in memory.
 class MemoryTlsClient {
  public:
   explicit MemoryTlsClient(TlsSession& server) {

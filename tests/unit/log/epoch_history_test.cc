@@ -22,6 +22,7 @@ TEST(EpochHistory, FindsWhereTwoLogsDiverge) {
   EXPECT_EQ(history.find_common_lsn({{{3, 10}}}, 40), 19);
   EXPECT_EQ(history.find_common_lsn({{{3, 10}, {4, 14}}}, 40), 13);
   EXPECT_EQ(history.find_common_lsn({{{1, 1}}}, 40), 0);
+  EXPECT_EQ(history.find_common_lsn({{{3, 10}, {5, 25}}}, 40), 19);
 }
 
 TEST(EpochHistory, TakesEarlierEpochsOnlyFromLogThatSharesItsFirstEpoch) {

@@ -10,7 +10,7 @@ namespace keelkv::log {
 namespace {
 
 // Records each message's payload, and "." for a disconnection.
-struct RecordingEndpoint : Endpoint {
+struct RecordingHandler : ProtocolHandler {
   void handle_connected(ConnectionId /*connection*/) override {}
   void handle_disconnected(ConnectionId /*connection*/) override { events += '.'; }
   void handle_message(ConnectionId /*connection*/, std::string_view bytes) override {
@@ -34,7 +34,7 @@ class FeedDeferrerTest : public testing::Test {
 
   io::EventLoop loop_;
   PeerEnvironment environment_{loop_, {}};
-  RecordingEndpoint client_;
+  RecordingHandler client_;
   FeedDeferrer deferrer_{loop_.get_background_scheduler(), environment_, client_};
 };
 

@@ -1,4 +1,4 @@
-// The arithmetic of a lease, at its holder and at its grantor.
+// This file tests the arithmetic of a lease, at its holder and at its grantor.
 #include <gtest/gtest.h>
 
 #include "log/client/lease_table.h"
@@ -131,6 +131,16 @@ TEST_F(LeaseGrantTest, IsRevokedOnlyThroughItsNewestBinding) {
   EXPECT_TRUE(has_ended(0ms, {.revoked_confirmer_ids = {kSecondId}}));
   grant_.bind_confirmer(kEpoch + 1, {});
   EXPECT_FALSE(has_ended(0ms, {.revoked_confirmer_ids = {kSecondId}}));
+}
+
+TEST(LeaseTable, ReportsPauseBeforeTheKeeperResumes) {
+  LeaseTable table;
+  const MonotonicTime start_time(1h);
+  table.record_renewals(start_time, 120ms);
+  EXPECT_EQ(table.get_last_pause_time(start_time + 100ms), MonotonicTime::min());
+  EXPECT_EQ(table.get_last_pause_time(start_time + 700ms), start_time + 700ms);
+  table.record_renewals(start_time + 705ms, 120ms);
+  EXPECT_EQ(table.get_last_pause_time(start_time + 720ms), start_time + 705ms);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ class PredecessorRulesTest : public testing::Test {
   void SetUp() override { ASSERT_TRUE(has_quorum()); }
 
   Membership membership_;
-  const Member rival_{
+  const Member competitor_{
       .node = {"log-a3", "a"}, .incarnation = 102, .generation = 4, .move_epoch = 4};
   LogStatus predecessor_{.incarnation = 100, .exists = true};
   LogStatus successor_{.incarnation = 101, .exists = true};
@@ -53,14 +53,14 @@ TEST_F(PredecessorRulesTest, PredecessorMustKeepItsIncarnation) {
 }
 
 TEST_F(PredecessorRulesTest, PredecessorMustKnowNoOtherSuccessor) {
-  predecessor_.state.membership[0] = rival_;
+  predecessor_.state.membership[0] = competitor_;
   EXPECT_FALSE(has_quorum());
 }
 
 TEST_F(PredecessorRulesTest, OtherMemberMustConfirmPredecessor) {
   other_member_.state.membership[0].predecessor.reset();
   EXPECT_FALSE(has_quorum());
-  other_member_.state.membership[0] = rival_;
+  other_member_.state.membership[0] = competitor_;
   EXPECT_FALSE(has_quorum());
 }
 

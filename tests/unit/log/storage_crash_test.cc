@@ -18,7 +18,7 @@ struct ModelLog {
   Position start;
   Position end;
   Position snapshot;
-  std::map<Lsn, std::shared_ptr<const std::string>> entries;  // By their last LSN.
+  std::map<Lsn, std::shared_ptr<const std::string>> entries;  // The key is an entry's last LSN.
 };
 
 using Model = std::map<ShardId, ModelLog>;
@@ -280,7 +280,7 @@ class CrashSimulation {
   StorageFixture node_;
   std::vector<DiskExecutor::Task> completions_;
   Model model_;
-  std::map<std::uint64_t, Model> history_ = {{0, {}}};  // By write sequence.
+  std::map<std::uint64_t, Model> history_ = {{0, {}}};  // The keys are write sequence numbers.
   // For each log, its state after each append that has no sequence number yet.
   std::map<ShardId, std::deque<ModelLog>> unsequenced_appends_;
 };

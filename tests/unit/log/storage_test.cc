@@ -364,7 +364,11 @@ class LargeEntryTest : public StorageTest {
  protected:
   static constexpr std::size_t kLargeRecordBytes = 10 * kKiB;
 
-  LargeEntryTest() { options.large_entry_bytes = 8 * kKiB; }
+  LargeEntryTest() {
+    options.large_entry_bytes = 8 * kKiB;
+    options.large_record_bytes = 3 * kKiB;
+    options.busy_journal_bytes = 6 * kKiB;
+  }
 
   std::string append_unsynced_entry(std::size_t record_bytes) {
     std::string entry = make_entry(1, get_log().get_end().lsn + 1, record_bytes);
@@ -386,6 +390,16 @@ TEST_F(LargeEntryTest, ReachesTheDiskOnceAndSurvivesAPowerLoss) {
   lose_power();
   EXPECT_EQ(start(), StartKind::kUnproven);
   EXPECT_EQ(read_all(kShard), entries);
+}
+
+TEST_F(LargeEntryTest, LargeRecordBypassesOnlyABusyJournal) {
+  append_entries(kShard, 1, 1);
+  append_unsynced_entry(3 * kKiB);
+  append_unsynced_entry(3 * kKiB);
+  append_unsynced_entry(2 * kKiB);
+  EXPECT_EQ(executor.get_job_count(DiskQueue::kLargeEntry), 0U);
+  append_unsynced_entry(3 * kKiB);
+  EXPECT_EQ(executor.get_job_count(DiskQueue::kLargeEntry), 1U);
 }
 
 TEST_F(LargeEntryTest, DelaysOnlyItsOwnLog) {

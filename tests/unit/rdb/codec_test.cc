@@ -166,6 +166,9 @@ TEST(RdbCodecTest, DecompressesOverlappingReferences) {
 
 TEST(RdbCodecTest, RefusesValuesThatNoKeyCanHold) {
   EXPECT_THAT(get_error("\2\2\1a\1a"s), HasSubstr("repeats a member"));
+  ListpackBuilder fields;
+  for (const char* string : {"a", "1", "b", "2", "a", "3"}) fields.add_string(string);
+  EXPECT_THAT(get_error("\x10" + encode_string(fields.finish())), HasSubstr("repeats a field"));
   EXPECT_THAT(get_error("\3\1\1a\xFD"s), HasSubstr("not a number"));
   EXPECT_THAT(get_error("\1\0"s), HasSubstr("empty"));
   EXPECT_THAT(get_error("\x16\1\1f\1v\xFE\xFF\xFF\xFF\xFF\xFF\xFF\xFF"s, 80),
@@ -237,6 +240,33 @@ TEST(RdbFileTest, WrittenFileHasTheVersionOfItsDialect) {
     RecordingVisitor visitor;
     ASSERT_TRUE(read_file(file.get_contents(), visitor));
     EXPECT_THAT(visitor.items, ElementsAre("0 0 9", "0 1 9", "0 2 9", "0 3 9", "0 4 9", "0 5 9"));
+  }
+}
+
+struct NameCollector final : EncodedFileVisitor {
+  Status visit_key(EncodedKey key) override {
+    names += fmt::format("{}{}", key.database, key.name);
+    return {};
+  }
+  Status visit_function_library(std::string_view /*source*/) override { return {}; }
+
+  std::string names;
+};
+
+TEST(RdbFileTest, PartsOfAGrowingFileHaveEachKeyOnce) {
+  const std::string file = make_file("\xF5\3lib\0\1a\1v\xFE\3\0\1b"s +
+                                     encode_string(std::string(100, '\xFF')) + "\0\1c\1v"s);
+  for (std::size_t part_bytes = 1; part_bytes <= file.size(); ++part_bytes) {
+    std::string_view contents = file;
+    const auto get_prefix = [&](std::size_t min_bytes) {
+      return FilePrefix{contents.substr(0, min_bytes), min_bytes > contents.size()};
+    };
+    NameCollector collector;
+    const auto read_part = [&](const FilePart& part) { EXPECT_TRUE(part(collector)); };
+    EXPECT_THAT(divide_file(get_prefix, part_bytes, read_part).value(), ElementsAre("lib"));
+    EXPECT_EQ(collector.names, "0a3b3c") << part_bytes;
+    contents.remove_suffix(1);
+    EXPECT_FALSE(divide_file(get_prefix, part_bytes, read_part)) << part_bytes;
   }
 }
 

@@ -1,4 +1,4 @@
-// The parts of the server that need no worker.
+// This file tests the parts of the server that need no worker.
 #include <gmock/gmock.h>
 
 #include "server/command_log.h"

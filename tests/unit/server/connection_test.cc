@@ -11,7 +11,8 @@
 namespace keelkv::server {
 namespace {
 
-// Two workers' loops, run in turn on the test's thread, and one connection that echoes its input.
+// Represents two workers' loops, run in turn on the test's thread, and one connection that echoes
+// its input.
 class ConnectionTest : public testing::Test, public io::StreamHandler {
  protected:
   void SetUp() override {
@@ -54,18 +55,18 @@ class ConnectionTest : public testing::Test, public io::StreamHandler {
     if (size > 0) sent_.append(bytes.substr(0, size));
   }
 
-  void request_offloading() {
+  void request_lending() {
     exchanges_[0]->start_activity_period();
-    exchanges_[0]->offload_active_connections(1, 1);
+    exchanges_[0]->lend_active_connections(1, 1);
   }
 
-  void offload_socket() {
-    request_offloading();
+  void lend_socket() {
+    request_lending();
     send_request("ping");
-    run_until([this] { return is_offloaded() && received_ == sent_; });
+    run_until([this] { return is_lent() && received_ == sent_; });
   }
 
-  bool is_offloaded() const { return exchanges_[0]->get_offloaded_count() == 1; }
+  bool is_lent() const { return exchanges_[0]->get_lent_count() == 1; }
 
   std::size_t handle_input(std::string_view input) override {
     connection_->append_output([input](std::string& output) { output += input; });
@@ -89,11 +90,11 @@ class ConnectionTest : public testing::Test, public io::StreamHandler {
 
 TEST_F(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
   std::mt19937 random(1);
-  std::size_t offloaded_step_count = 0;
+  std::size_t lent_step_count = 0;
   for (int step = 0; step < 20'000; ++step) {
     const unsigned action = random() % 100;
     if (action < 3) {
-      request_offloading();
+      request_lending();
     } else if (action < 4) {
       exchanges_[0]->reclaim_connections(std::nullopt, 1);
     } else if (action < 8) {
@@ -106,63 +107,63 @@ TEST_F(ConnectionTest, KeepsEveryByteInOrderAcrossRandomMoves) {
     } else {
       run_iteration(action % 2);
     }
-    offloaded_step_count += is_offloaded() ? 1 : 0;
+    lent_step_count += is_lent() ? 1 : 0;
   }
   connection_->set_input_paused(false);
   shutdown(client_.get(), SHUT_WR);
   run_until([this] { return is_client_closed_; });
   EXPECT_TRUE(received_ == sent_);
-  EXPECT_GT(offloaded_step_count, 1000);
+  EXPECT_GT(lent_step_count, 1000);
 }
 
-TEST_F(ConnectionTest, EndOfInputOnOffloadedSocketReachesTheHandler) {
-  offload_socket();
+TEST_F(ConnectionTest, EndOfInputOnLentSocketReachesTheHandler) {
+  lend_socket();
   send_request("last");
   shutdown(client_.get(), SHUT_WR);
   run_until([this] { return is_client_closed_; });
   EXPECT_EQ(received_, sent_);
 }
 
-TEST_F(ConnectionTest, DestructionClosesOffloadedSocket) {
-  offload_socket();
+TEST_F(ConnectionTest, DestructionClosesLentSocket) {
+  lend_socket();
   connection_.reset();
   run_until([this] { return is_client_closed_; });
 }
 
 TEST_F(ConnectionTest, LargeOutputBringsTheSocketBack) {
-  offload_socket();
+  lend_socket();
   connection_->append_output([](std::string& output) { output.append(4 * kMiB, 'x'); });
-  run_until([this] { return !is_offloaded() && received_.size() == sent_.size() + (4 * kMiB); });
+  run_until([this] { return !is_lent() && received_.size() == sent_.size() + (4 * kMiB); });
 }
 
 constexpr LoopLoad kSaturated{
     .delay_seconds = 1e-3F, .utilization_percent = 100, .has_own_clients = true};
 
 BalancingStep plan_step(const std::vector<LoopLoad>& loops, std::size_t active_local_count,
-                        std::size_t offloaded_count) {
-  return plan_balancing_step({0, loops, active_local_count, offloaded_count});
+                        std::size_t lent_count) {
+  return plan_balancing_step({0, loops, active_local_count, lent_count});
 }
 
-TEST(BalancingPolicyTest, SaturatedWorkerOffloadsToTheLeastBusy) {
+TEST(BalancingPolicyTest, SaturatedWorkerLendsToTheLeastBusy) {
   const BalancingStep step = plan_step({kSaturated, {1e-4F, 60}, {1e-5F, 10}}, 1000, 0);
-  EXPECT_GT(step.offload_count, 0);
-  EXPECT_EQ(step.offload_to_index, 2);
+  EXPECT_GT(step.lend_count, 0);
+  EXPECT_EQ(step.lend_to_index, 2);
 }
 
 TEST(BalancingPolicyTest, BusyWorkerGetsSocketsOnlyIfItsDelayIsMuchShorter) {
-  EXPECT_GT(plan_step({kSaturated, {1e-4F, 95, true}}, 1000, 0).offload_count, 0);
-  EXPECT_EQ(plan_step({kSaturated, {5e-4F, 85, true}}, 1000, 0).offload_count, 0);
-  EXPECT_GT(plan_step({kSaturated, {5e-4F, 85, false}}, 1000, 0).offload_count, 0);
+  EXPECT_GT(plan_step({kSaturated, {1e-4F, 95, true}}, 1000, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {5e-4F, 85, true}}, 1000, 0).lend_count, 0);
+  EXPECT_GT(plan_step({kSaturated, {5e-4F, 85, false}}, 1000, 0).lend_count, 0);
 }
 
 TEST(BalancingPolicyTest, DelayDecidesInsteadOfUtilization) {
-  EXPECT_EQ(plan_step({{6e-5F, 99, true}, {}}, 1000, 0).offload_count, 0);
-  EXPECT_GT(plan_step({{1e-3F, 70, true}, {}}, 1000, 0).offload_count, 0);
+  EXPECT_EQ(plan_step({{6e-5F, 99, true}, {}}, 1000, 0).lend_count, 0);
+  EXPECT_GT(plan_step({{1e-3F, 70, true}, {}}, 1000, 0).lend_count, 0);
 }
 
-TEST(BalancingPolicyTest, NothingIsOffloadedUnderEvenLoadOrWithFewConnections) {
-  EXPECT_EQ(plan_step({kSaturated, kSaturated}, 1000, 0).offload_count, 0);
-  EXPECT_EQ(plan_step({kSaturated, {}}, 4, 0).offload_count, 0);
+TEST(BalancingPolicyTest, NothingIsLentUnderEvenLoadOrWithFewConnections) {
+  EXPECT_EQ(plan_step({kSaturated, kSaturated}, 1000, 0).lend_count, 0);
+  EXPECT_EQ(plan_step({kSaturated, {}}, 4, 0).lend_count, 0);
 }
 
 TEST(BalancingPolicyTest, SocketsReturnFromBusierWorkerAndWhenLoadEnds) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/injection.h"
+#include "base/threshold.h"
 #include "commands/scripting/script_header.h"
 #include "support/scripted_port.h"
 
@@ -192,6 +193,50 @@ TEST_F(ExecutorTest, ClosedConnectionCancelsItsRequest) {
     for (int step = 0; step < 3; ++step) node_.port.offload_thread.run_step();
   }
   EXPECT_THAT(client_.execute({{"GET", "k"}}), ElementsAre("nil"));
+}
+
+// A replica's read may have a time before the deadline. Only the watermark keeps it from showing
+// such a write together with other data of that deadline.
+TEST_F(ExecutorTest, WriteThatDependsOnAPassedDeadlineRaisesTheWatermark) {
+  const auto get_deadline = [this] { return node_.copy.now.time_since_epoch() / 1ms + 10; };
+  const auto expect_raised_watermark = [&](const Command& preparation, const Command& command) {
+    const UnixMilliseconds deadline = get_deadline();
+    client_.execute({preparation});
+    node_.copy.now += 20ms;
+    client_.execute({command});
+    EXPECT_GT(node_.copy.shard.get_database().get_expiry_watermark(), deadline) << command.front();
+  };
+  client_.execute({{"HSET", "hash", "expiring", "1", "persistent", "2"}});
+  expect_raised_watermark({"SET", "k", "1", "PXAT", std::to_string(get_deadline())}, {"GET", "k"});
+  expect_raised_watermark(
+      {"HPEXPIREAT", "hash", std::to_string(get_deadline()), "FIELDS", "1", "expiring"},
+      {"HLEN", "hash"});
+  expect_raised_watermark({"SET", "k", "1"}, {"PEXPIREAT", "k", std::to_string(get_deadline())});
+}
+
+TEST(SlowBlock, CompletesAlthoughItsUndoneAttemptAddsLayers) {
+  Command addition{"SADD", "k"};
+  for (int index = 0; index < 300; ++index) addition.push_back(fmt::format("member{}", index));
+  for (threshold_seed = 1; threshold_seed <= 64; ++threshold_seed) {
+    ScriptedPort node;
+    Client client(node, 1);
+    client.execute({addition});
+    node.port.settings.commands.max_inline_work = 200;
+    client.send({{"MULTI"}});
+    for (int index = 0; index < 2; ++index) {
+      client.send({{"SADD", "k", fmt::format("added{}", index)},
+                   {"COPY", "k", fmt::format("{{k}}{}", index)}});
+    }
+    client.send({{"SUNIONSTORE", "{k}union", "k"}, {"EXEC"}});
+    for (int step = 0; step < 500; ++step) {
+      node.copy.advance_time(10ms);
+      node.copy.session->commit();
+      node.run_worker();
+    }
+    EXPECT_EQ(client.take_replies().back(), "[1, 1, 1, 1, 302]")
+        << "threshold_seed " << threshold_seed;
+  }
+  threshold_seed = 0;
 }
 
 // A large write of the key {k}locked never ends, because its task is held.

@@ -17,7 +17,7 @@ struct TestReceiver final : Link::Receiver {
     events.emplace_back(item.type == ItemType::kCloseStream ? "stream closed" : item.payload);
     return item.payload != "invalid";
   }
-  void handle_link_room() override { events.emplace_back("room"); }
+  void handle_link_space() override { events.emplace_back("room"); }
   void handle_link_close() override { events.emplace_back("link closed"); }
 
   std::vector<std::string> events;
@@ -64,11 +64,47 @@ TEST_F(LinkTest, TruncatedOrInvalidItemIsAnError) {
 TEST_F(LinkTest, LargePayloadWaitsWhileSmallOnesPass) {
   gateway_end.open_stream(kServedShardId, {}, gateway);
   gateway_end.set_queued_bytes(kMiB);
-  EXPECT_TRUE(gateway_end.has_room(100));
-  EXPECT_FALSE(gateway_end.has_room(kMaxChunkBytes));
+  EXPECT_TRUE(gateway_end.has_space(100));
+  EXPECT_FALSE(gateway_end.has_space(kMaxChunkBytes));
   gateway_end.set_queued_bytes(0);
   EXPECT_THAT(gateway.events, ElementsAre("room"));
-  EXPECT_TRUE(gateway_end.has_room(kMaxChunkBytes));
+  EXPECT_TRUE(gateway_end.has_space(kMaxChunkBytes));
+}
+
+TEST_F(LinkTest, DeferrableItemSharesTheFrameOfTheNextItem) {
+  const StreamNumber number = gateway_end.open_stream(kServedShardId, {}, gateway);
+  ASSERT_TRUE(primary_end.handle_frame(gateway_end.take_frame()));
+  primary_end.send_deferrable_item(number, {.type = ItemType::kCommit, .payload = "commit"});
+  EXPECT_EQ(primary_end.deferred_flush_request_count, 1);
+  EXPECT_EQ(primary_end.flush_request_count, 0);
+  primary_end.send_item(number, {.type = ItemType::kReply, .payload = "reply"});
+  EXPECT_EQ(primary_end.flush_request_count, 1);
+  ASSERT_TRUE(gateway_end.handle_frame(primary_end.take_frame()));
+  EXPECT_THAT(gateway.events, ElementsAre("commit", "reply"));
+}
+
+TEST_F(LinkTest, StreamsOfBothEndsStaySeparate) {
+  TestReceiver reverse_gateway;
+  TestReceiver reverse_primary;
+  ScriptedLink connecting_end(
+      [&](Link& link, StreamNumber number, ShardId, const StreamRequest&) {
+        link.attach_receiver(number, reverse_primary);
+        return true;
+      },
+      Link::End::kConnecting);
+  connecting_end.send_item(connecting_end.open_stream(kServedShardId, {}, gateway),
+                           {.type = ItemType::kRequests, .payload = "forward"});
+  primary_end.send_item(primary_end.open_stream(0, {}, reverse_gateway),
+                        {.type = ItemType::kRequests, .payload = "reverse"});
+  const std::string frame = connecting_end.take_frame();
+  ASSERT_TRUE(primary_end.handle_frame(frame));
+  ASSERT_TRUE(connecting_end.handle_frame(primary_end.take_frame()));
+  EXPECT_THAT(primary.events, ElementsAre("forward"));
+  EXPECT_THAT(reverse_primary.events, ElementsAre("reverse"));
+  primary_end.close_streams();
+  connecting_end.close_streams();
+  // The peer must not open a stream with one of this end's numbers.
+  EXPECT_FALSE(connecting_end.handle_frame(frame));
 }
 
 // A stream to a primary is open.

@@ -32,7 +32,7 @@ TEST(SnapshotScheduleTest, OneServingReplicaTakesSnapshotsOrElseThePrimary) {
                                        {.node_name = "c", .is_serving = true}}};
   const auto list_takers = [&route] {
     std::string names;
-    for (const control::Endpoint& copy : route.copies) {
+    for (const control::CopyAddress& copy : route.copies) {
       if (is_snapshot_taker(route, copy.node_name)) names += copy.node_name;
     }
     return names;

@@ -22,13 +22,16 @@ class ForwardedRepliesTest : public testing::Test,
   }
   ~ForwardedRepliesTest() override { injection_handler = nullptr; }
 
-  void read_key() {
-    const auto read = [this](store::Transaction& transaction) {
-      gate_.get_buffer() += transaction.open("key").get_string();
+  void read_key(std::string_view key = "key") {
+    const auto read = [this, key](store::Transaction& transaction) {
+      gate_.get_buffer() +=
+          transaction.open(key).exists() ? transaction.open(key).get_string() : "null";
     };
     copy_.shard.refresh_time();
-    copy_.shard.execute(gate_, {Access::kRead, get_key_slot("key")}, read);
+    copy_.shard.execute(gate_, {Access::kRead, get_key_slot(key)}, read);
   }
+
+  void allow_offer() { copy_.shard.get_commit_tracker().advance_offer(session_.get_last_lsn()); }
 
   ScriptedCopy copy_;
   ScriptedSession& session_ = *copy_.session;
@@ -41,7 +44,8 @@ class ForwardedRepliesTest : public testing::Test,
   void write_refusal(std::string& output, std::optional<Slot> /*slot*/) override {
     output += "REFUSED";
   }
-  void consume_reply(std::string_view reply, Lsn uncommitted_lsn) override {
+  void consume_reply(std::string_view reply, Lsn uncommitted_lsn,
+                     std::string* /*storage*/) override {
     replies_.push_back(fmt::format("{}{}", uncommitted_lsn == 0 ? "" : "early ", reply));
   }
   void consume_ungated_replies(std::string_view replies) override {
@@ -51,6 +55,7 @@ class ForwardedRepliesTest : public testing::Test,
 };
 
 TEST_F(ForwardedRepliesTest, EarlyReplyOfAReadWaitsForTheLease) {
+  allow_offer();
   read_key();
   gate_.release_replies(*this, /*may_offer=*/true);
   EXPECT_THAT(replies_, IsEmpty());
@@ -61,7 +66,39 @@ TEST_F(ForwardedRepliesTest, EarlyReplyOfAReadWaitsForTheLease) {
   EXPECT_THAT(replies_, ElementsAre("early new"));
 }
 
+TEST_F(ForwardedRepliesTest, RepliesOfOneBatchWaitForTheOfferTogether) {
+  read_key("missing");
+  read_key();
+  gate_.release_replies(*this, /*may_offer=*/true);
+  session_.confirm_until(copy_.now);
+  gate_.release_replies(*this, /*may_offer=*/true);
+  EXPECT_THAT(replies_, IsEmpty());
+  allow_offer();
+  gate_.release_replies(*this, /*may_offer=*/true);
+  EXPECT_THAT(replies_, ElementsAre("null", "early new"));
+}
+
+TEST_F(ForwardedRepliesTest, ReplyDoesNotWaitForALaterBatch) {
+  read_key("missing");
+  gate_.release_replies(*this, /*may_offer=*/true);
+  copy_.now += 1ms;
+  read_key();
+  session_.confirm_until(copy_.now);
+  gate_.release_replies(*this, /*may_offer=*/true);
+  EXPECT_THAT(replies_, testing::Contains("null"));
+}
+
+TEST_F(ForwardedRepliesTest, ReplyDoesNotWaitForTheCommitOfALaterOne) {
+  read_key("missing");
+  read_key();
+  gate_.release_replies(*this, /*may_offer=*/false);
+  session_.confirm_until(copy_.now);
+  gate_.release_replies(*this, /*may_offer=*/false);
+  EXPECT_THAT(replies_, ElementsAre("null"));
+}
+
 TEST_F(ForwardedRepliesTest, DeliberateBugOffersAnUnconfirmedRead) {
+  allow_offer();
   injection_handler = [](std::string_view name) { return name == "bug_offer_unconfirmed_read"; };
   read_key();
   gate_.release_replies(*this, /*may_offer=*/true);

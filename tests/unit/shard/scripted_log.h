@@ -1,4 +1,4 @@
-// A log whose every event the test triggers, and a shard connected to it.
+// This file provides a log whose every event the test triggers, and a shard connected to it.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -8,7 +8,10 @@
 #include "store/compression/key_pattern.h"
 #include "store/database_state.h"
 #include "store/defragmenter.h"
+#include "store/effect_applier.h"
 #include "store/fork.h"
+#include "store/key_expirer.h"
+#include "store/snapshot/slot_exporter.h"
 #include "store/snapshot/snapshot_verifier.h"
 #include "store/snapshot/snapshot_writer.h"
 
@@ -104,9 +107,12 @@ class CompressionTest : public testing::Test {
   }
 
   std::vector<BackgroundTask> tasks_;
-  std::unique_ptr<CompressionContext> context_{new CompressionContext{
-      .idle_duration = 30s,
-      .run_task = [this](BackgroundTask task) { tasks_.push_back(std::move(task)); }}};
+  std::size_t task_count_ = 0;
+  std::unique_ptr<CompressionContext> context_{
+      new CompressionContext{.idle_duration = 30s, .run_task = [this](BackgroundTask task) {
+                               ++task_count_;
+                               tasks_.push_back(std::move(task));
+                             }}};
   std::unique_ptr<Database> database_ = std::make_unique<Database>();
   Lsn lsn_ = 0;
   MonotonicTime now_;
@@ -123,14 +129,142 @@ TEST_F(CompressionTest, OnlyIdleKeysThatShrinkAreCompressed) {
   EXPECT_EQ(count_compressed_keys(), kKeyCount - 10);
 }
 
-TEST_F(CompressionTest, SmallValueMustBeIdleForLonger) {
-  write_string("small", std::string(500, 'x'));
-  advance_time(46s);
-  write_string("small", std::string(500, 'y'));
-  advance_time(44s);
-  EXPECT_EQ(count_compressed_keys(), 0);
-  advance_time(32s);
+TEST_F(CompressionTest, SmallGainIsTakenOnlyWhenMemoryIsShort) {
+  write_string("large gain", std::string(500, 'x'));
+  write_string("small gain", make_random_bytes(0, 700) + std::string(300, 'x'));
+  advance_time(2min);
   EXPECT_EQ(count_compressed_keys(), 1);
+  context_->pressure = MemoryPressure::kHigh;
+  advance_time(5s);
+  EXPECT_EQ(count_compressed_keys(), 2);
+}
+
+TEST_F(CompressionTest, PatternThatDoesNotShrinkIsOnlySampledUntilItDoes) {
+  constexpr std::size_t kValueCount = 20'000;
+  const auto count_tasks_for_values =
+      [&](const std::function<std::string(std::size_t)>& make_value) {
+        for (std::size_t index = 0; index < kValueCount; ++index)
+          write_string(make_name(index), make_value(index));
+        task_count_ = 0;
+        advance_time(8s);
+        return task_count_;
+      };
+  context_->idle_duration = 2s;
+  const std::size_t sampling_task_count = count_tasks_for_values([](std::size_t index) {
+    return make_random_bytes(compute_checksum(make_name(index)), 1000);
+  });
+  EXPECT_EQ(count_compressed_keys(), 0);
+  const std::size_t full_task_count =
+      count_tasks_for_values([](std::size_t) { return std::string(1000, 'x'); });
+  EXPECT_EQ(count_compressed_keys(), kValueCount);
+  EXPECT_LT(sampling_task_count, full_task_count / 5);
+}
+
+TEST_F(CompressionTest, KeyKeepsItsBlockThroughARenameAndCanBeExpandedBeforeTheRollback) {
+  write_string("{a}source", make_record(0));
+  advance_time(1min);
+  const std::uint64_t digest = database_->get_digest();
+  Transaction& transaction = database_->begin({.lsn = lsn_ + 1});
+  for (const UnixMilliseconds deadline : {1000, 2000}) {
+    Key source = transaction.open_without_value("{a}source");
+    Key destination = transaction.open_without_value("{a}destination");
+    transaction.set_deadline(source, 500);
+    transaction.rename_key(source, destination);
+    transaction.set_deadline(destination, deadline);
+    const std::uint64_t decompression_count = database_->get_statistics().decompression_count;
+    EXPECT_EQ(transaction.open("{a}destination").get_string(), make_record(0));
+    EXPECT_EQ(database_->get_statistics().decompression_count, decompression_count + 1);
+    transaction.roll_back();
+  }
+  EXPECT_EQ(transaction.open("{a}source").get_string(), make_record(0));
+  std::ignore = transaction.finish();
+  EXPECT_EQ(database_->get_digest(), digest);
+  EXPECT_EQ(count_compressed_keys(), 1);
+  execute("{a}source", [](Transaction&, Key& key) { EXPECT_EQ(key.get_deadline(), kNoDeadline); });
+}
+
+TEST_F(CompressionTest, SlotMoveExportsTheValueOfAKeyThatWasCopiedCompressed) {
+  write_string("source", make_record(0));
+  advance_time(1min);
+  SlotSet slots;
+  slots.set(get_key_slot("destination"));
+  SlotExporter exporter(*database_, slots);
+  execute("destination", [](Transaction& transaction, Key& key) {
+    transaction.copy_key(transaction.open_without_value("source"), key);
+  });
+  ASSERT_EQ(count_compressed_keys(), 2);
+  Database target;
+  ASSERT_TRUE(target.apply_record(exporter.take_chunk()));
+  EXPECT_EQ(target.get_digest(), database_->get_digest(slots));
+}
+
+TEST_F(CompressionTest, UncommittedWritesToCompressedKeysFillABacklog) {
+  write_records();
+  write_string("large", std::string(300'000, 'x'));
+  advance_time(1min);
+  const auto append_byte = [&](std::string_view name) {
+    Transaction& transaction = database_->begin({.lsn = ++lsn_});
+    Key key = transaction.open(name);
+    transaction.write_string_range(key, key.get_string().size(), "y");
+    std::ignore = transaction.finish();
+  };
+  append_byte("large");
+  EXPECT_FALSE(database_->is_expansion_backlog_full(/*is_pipelined=*/true));
+  for (std::size_t index = 0; index < kKeyCount; ++index) append_byte(make_name(index));
+  EXPECT_TRUE(database_->is_expansion_backlog_full(/*is_pipelined=*/true));
+  EXPECT_FALSE(database_->is_expansion_backlog_full(/*is_pipelined=*/false));
+  database_->mark_committed(lsn_ - (kKeyCount / 2));
+  EXPECT_FALSE(database_->is_expansion_backlog_full(/*is_pipelined=*/true));
+}
+
+TEST_F(CompressionTest, ReplayLeavesTheWorkerOnceManyRecordsHaveExpandedKeys) {
+  constexpr std::size_t kRecordCount = 100;
+  for (std::size_t index = 0; index < kRecordCount; ++index)
+    write_string(make_name(index), std::string(300'000, 'x'));
+  advance_time(1min);
+  const auto count_slow_records = [&](const auto& effect) {
+    std::vector<std::string> slow_records;
+    database_->reset_replay_work();
+    for (std::size_t index = 0; index < kRecordCount; ++index) {
+      EffectWriter record;
+      record.write(get_key_slot(make_name(index)), make_name(index), effect);
+      EXPECT_TRUE(database_->apply_records(std::array{record.get_bytes()}, &slow_records));
+    }
+    return slow_records.size();
+  };
+  EXPECT_EQ(count_slow_records(effect::SetDeadline{1000}), 0);
+  EXPECT_EQ(count_compressed_keys(), kRecordCount);
+  EXPECT_GT(count_slow_records(effect::WriteRange{0, "y"}), 80);
+}
+
+TEST_F(CompressionTest, FieldsOfCompressedHashesExpire) {
+  for (const std::string_view name : {"partly", "wholly"}) {
+    execute(name, [&](Transaction& transaction, Key& key) {
+      transaction.set_field(key, "early", "", 1000);
+      transaction.set_field(key, "late", std::string(5000, 'x'),
+                            name == "wholly" ? 2000 : kNoDeadline);
+    });
+  }
+  const auto expire_keys = [&](UnixMilliseconds now_ms) {
+    advance_time(1min);
+    EXPECT_EQ(count_compressed_keys(), 2);
+    for (int step = 0; step < 10; ++step) {
+      Transaction& transaction = database_->begin({.now_ms = now_ms, .lsn = ++lsn_});
+      KeyExpirer(transaction).expire_keys();
+      std::ignore = transaction.finish();
+      database_->mark_committed(lsn_);
+    }
+    return database_->get_statistics();
+  };
+  DatabaseStatistics statistics = expire_keys(999);
+  EXPECT_EQ(statistics.decompression_count, 0);
+  EXPECT_EQ(statistics.key_with_field_deadline_count, 2);
+  statistics = expire_keys(1001);
+  EXPECT_EQ(statistics.expired_field_count, 2);
+  EXPECT_EQ(statistics.key_with_field_deadline_count, 1);
+  statistics = expire_keys(2001);
+  EXPECT_EQ(statistics.expired_field_count, 3);
+  EXPECT_EQ(statistics.key_count, 1);
 }
 
 TEST_F(CompressionTest, ScanCostsNoMemoryAndRepeatedReadsExpandALimitedShare) {

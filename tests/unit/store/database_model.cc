@@ -96,7 +96,8 @@ UnixMilliseconds RandomWorkload::draw_deadline(UnixMilliseconds now_ms) {
   return draw(100) < options_.replacement_percent ? now_ms + 1 + draw(60) : kNoDeadline;
 }
 
-Key RandomWorkload::open(Transaction& transaction, Model& model, const std::string& name) {
+Key RandomWorkload::open(Transaction& transaction, Model& model, const std::string& name,
+                         bool needs_value) {
   const auto is_expired = [&](UnixMilliseconds deadline) {
     return deadline != kNoDeadline && deadline < transaction.get_now_ms();
   };
@@ -105,7 +106,8 @@ Key RandomWorkload::open(Transaction& transaction, Model& model, const std::stri
                   [&](const auto& field) { return is_expired(field.second.deadline); });
     if (is_expired(found->second.deadline) || is_empty_container(found->second)) model.erase(found);
   }
-  return open_model_key(transaction, name);
+  return needs_value || is_hidden(name) ? open_model_key(transaction, name)
+                                        : transaction.open_without_value(name);
 }
 
 void RandomWorkload::write(Transaction& transaction, Model& model) {
@@ -142,7 +144,7 @@ void RandomWorkload::write(Transaction& transaction, Model& model) {
 }
 
 void RandomWorkload::replace_key(Transaction& transaction, Model& model, const std::string& name) {
-  Key key = open(transaction, model, name);
+  Key key = open(transaction, model, name, /*needs_value=*/false);
   const UnixMilliseconds deadline = draw_deadline(transaction.get_now_ms());
   const std::size_t choice = draw(100);
   if (choice < 25) {
@@ -173,8 +175,8 @@ void RandomWorkload::move_key(Transaction& transaction, Model& model, const std:
       get_key_slot(name) != get_key_slot(other_name) || !model.contains(name)) {
     return;
   }
-  Key source = open(transaction, model, name);
-  Key destination = open(transaction, model, other_name);
+  Key source = open(transaction, model, name, /*needs_value=*/false);
+  Key destination = open(transaction, model, other_name, /*needs_value=*/false);
   model[other_name] = model[name];
   if (draw(3) == 0) {
     transaction.copy_key(source, destination);

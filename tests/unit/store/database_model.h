@@ -41,10 +41,10 @@ ModelValue read_model_value(const Key& key);
 struct WorkloadOptions {
   std::size_t key_count = 12;
   std::size_t member_count = 20;
-  // The size of the containers that put_hash() and its siblings store.
+  // This is the size of the containers that put_hash() and its siblings store.
   std::size_t bulk_size = 30;
   bool clears_tables = true;
-  // Of 100 writes, how many may replace or delete a whole key.
+  // This percentage of the writes may replace or delete a whole key.
   std::size_t replacement_percent = 30;
 };
 
@@ -65,7 +65,8 @@ class RandomWorkload {
   std::string draw_bytes();
   double draw_score();
   UnixMilliseconds draw_deadline(UnixMilliseconds now_ms);
-  Key open(Transaction& transaction, Model& model, const std::string& name);
+  Key open(Transaction& transaction, Model& model, const std::string& name,
+           bool needs_value = true);
 
   void replace_key(Transaction& transaction, Model& model, const std::string& name);
   void move_key(Transaction& transaction, Model& model, const std::string& name);

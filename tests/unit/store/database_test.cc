@@ -87,6 +87,27 @@ class DatabaseTest : public testing::Test {
   UnixMilliseconds now_ms_ = 1000;
 };
 
+TEST_F(DatabaseTest, TokenMemoryFollowsAValueThatGrowsInPlace) {
+  const auto change_token = [this](std::string_view name, auto change) {
+    execute([&](Transaction& transaction) {
+      Key key = transaction.open_token(0, name);
+      change(transaction, key);
+    });
+    return database_.get_statistics().token_bytes;
+  };
+  const auto write_at = [](std::size_t offset) {
+    return [offset](Transaction& transaction, Key& key) {
+      transaction.write_string_range(key, offset, "x");
+    };
+  };
+  const std::uint64_t initial_bytes = change_token("small", write_at(0));
+  change_token("large", write_at(100 * kKiB));
+  EXPECT_GT(change_token("large", write_at(kMiB)), kMiB);
+  EXPECT_EQ(change_token("large",
+                         [](Transaction& transaction, Key& key) { transaction.delete_key(key); }),
+            initial_bytes);
+}
+
 TEST_F(DatabaseTest, ReadDependsOnlyOnUncommittedWritesOfItsKey) {
   set_string("a", "1");
   set_string("b", "2");

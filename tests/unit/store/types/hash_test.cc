@@ -14,7 +14,7 @@
 namespace keelkv::store {
 namespace {
 
-// A value and its deadline.
+// Represents a value and its deadline.
 using Content = std::pair<std::string, std::int64_t>;
 
 Content get_content(const HashField& field) {

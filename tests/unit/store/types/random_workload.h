@@ -11,10 +11,10 @@ namespace keelkv::store {
 
 struct WorkloadShape {
   std::size_t key_count;
-  // One string in this many is long enough to leave the packed form. 0 for none.
+  // One string in this many is long enough to leave the packed form. It is 0 for none.
   std::size_t long_string_interval;
   std::size_t operation_count;
-  // The interval of a SharingSchedule, or 0 for a container that is never layered.
+  // This is the interval of a SharingSchedule, or 0 for a container that is never layered.
   std::size_t sharing_interval = 0;
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 using SetModelTest = RandomWorkloadTest;
 
-// Also checks that each page of a scan has exactly its range of hashes.
+// This also checks that each page of a scan has exactly its range of hashes.
 std::vector<std::string> read_contents(const Set& set) {
   std::vector<std::string> members;
   std::uint64_t cursor = 0;

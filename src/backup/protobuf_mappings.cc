@@ -1,0 +1,31 @@
+// Maps an archive's metadata to the messages of archive.proto.
+#include "base/protobuf_mappings.h"
+
+#include "backup/archive.pb.h"
+#include "backup/archived_snapshot_index.h"
+#include "backup/catalog.h"
+#include "log/protobuf_mappings.h"
+
+namespace keelkv {
+
+KEELKV_MAP_STRUCT(backup::ArchivedSnapshot, ArchiveCatalog::Snapshot, lsn, timestamp,
+                  index_checksum, object_count, restorable_since, archive_time);
+KEELKV_MAP_STRUCT(backup::LogSpan, ArchiveCatalog::LogSpan, base_lsn, end, complete_until);
+KEELKV_MAP_STRUCT(backup::LostEntries, ArchiveCatalog::LostEntries, first_lsn, last_lsn,
+                  not_before);
+KEELKV_MAP_STRUCT(backup::ShardDamage, ArchiveCatalog::Damage, entries, snapshot_lsns);
+KEELKV_MAP_STRUCT(backup::ShardArchive, ArchiveCatalog::Shard, spans, snapshots, initial_slots,
+                  creation_time, removal_time, pruned_lsn, damage);
+KEELKV_MAP_PAIR(ShardId, backup::ShardArchive, ArchiveCatalog::ShardEntry, id, shard);
+KEELKV_MAP_STRUCT(backup::Catalog, ArchiveCatalog, cluster_id, writer_id, creation_time,
+                  expired_before, complete_until, version1_end_time, shards);
+KEELKV_MAP_STRUCT(log::SnapshotSection, ArchivedSnapshotIndex::Section, tag, size_bytes, checksum);
+KEELKV_MAP_STRUCT(log::SnapshotIndex, ArchivedSnapshotIndex::Index, description, sections);
+KEELKV_MAP_STRUCT(backup::SectionLocation, ArchivedSnapshotIndex::SectionLocation, object_index,
+                  offset);
+KEELKV_MAP_STRUCT(backup::ArchivedSnapshotIndex, ArchivedSnapshotIndex, index, locations);
+
+template struct ProtobufCodec<backup::ArchivedSnapshotIndex>;
+template struct ProtobufCodec<backup::Catalog>;
+
+}  // namespace keelkv

@@ -1,0 +1,327 @@
+#include "log/client/quorum_session.h"
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "base/overloaded.h"
+
+namespace keelkv::log {
+namespace {
+
+// Repeating the watches refreshes the members' positions, and repairs lost messages.
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kClockSampleInterval = ShardClock::kMaxSampleAge / 2;
+
+}  // namespace
+
+QuorumSession::QuorumSession(ClientContext& context, SessionOwner& owner, SessionOptions options,
+                             SessionListener& listener)
+    : context_(context),
+      owner_(owner),
+      listener_(listener),
+      shard_id_(options.shard_id),
+      proposer_(context.generate_id()),
+      members_(context, shard_id_, std::move(options.seeds)),
+      feed_(context, shard_id_, members_),
+      is_eligible_(options.is_eligible),
+      election_rank_(options.election_rank),
+      open_time_(context.get_environment().get_time()) {}
+
+QuorumSession::~QuorumSession() {
+  if (leadership_) {
+    leadership_->release({});
+  } else if (candidacy_) {
+    candidacy_->release_promises();
+  }
+  owner_.remove_session(*this);
+}
+
+void QuorumSession::handle_message(ConnectionId connection, const Message& message) {
+  request_poll();
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
+  is_interrupted_ = false;
+  std::visit(
+      Overloaded{
+          [&](const AppendResult& body) { handle_append_result(connection, body); },
+          [&](const FeedData& body) { handle_feed_data(connection, body, message.payload); },
+          [&](const LogStatus& body) { members_.record_status(connection, body); },
+          [&](const PrepareResult& body) { handle_prepare_result(connection, body); },
+          [&](const ReadResult& body) { handle_read_result(connection, body, message.payload); },
+          [](const auto&) {},
+      },
+      message.body);
+}
+
+void QuorumSession::handle_connection_change(ConnectionId connection) {
+  members_.invalidate_status(connection);
+  guard_.handle_connection_change(connection);
+  if (feed_.is_source(connection)) feed_.stop();
+  if (replicator_ != nullptr) replicator_->handle_connection_change(connection);
+  request_poll();
+}
+
+void QuorumSession::request_poll() {
+  if (!std::exchange(is_poll_scheduled_, true)) owner_.schedule_poll(*this);
+}
+
+MonotonicTime QuorumSession::poll(MonotonicTime now) {
+  is_poll_scheduled_ = false;
+  if (is_interrupted_ && role_ != Role::kFollower) become_follower("it was told not to campaign");
+  is_interrupted_ = false;
+  if (now >= next_watch_time_) [[unlikely]] {
+    next_watch_time_ = get_next_tick(now, kWatchInterval);
+    members_.schedule_watches();
+    if (replicator_ != nullptr) replicator_->run_maintenance();
+  }
+  if (members_.update()) [[unlikely]] {
+    update_sampled_connections();
+    is_status_stale_ = true;
+    next_election_check_time_ = {};
+    if (leadership_) leadership_->handle_members_changed();
+  }
+  if (members_.observe_leases(now)) [[unlikely]] {
+    next_election_check_time_ = {};
+  }
+  if (is_status_stale_) [[unlikely]]
+    update_status();
+  if (now >= next_clock_sample_time_) [[unlikely]] {
+    sample_clocks(now);
+  }
+
+  const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
+  members_.send_watches([this](const MemberTracker::Peer& peer) { return make_watch(peer); });
+  return std::min(
+      {deadline, next_watch_time_, next_clock_sample_time_, members_.get_next_observation_time()});
+}
+
+void QuorumSession::request_clock_samples() {
+  next_clock_sample_time_ = {};
+  request_poll();
+}
+
+void QuorumSession::sample_clocks(MonotonicTime now) {
+  next_clock_sample_time_ = get_next_tick(now, kClockSampleInterval);
+  for (const ConnectionId connection : sampled_connections_) {
+    if (context_.is_connected(connection)) context_.request_clock_sample(connection);
+  }
+}
+
+// A member that has just become reachable is sampled at once.
+void QuorumSession::update_sampled_connections() {
+  const std::optional<Membership>& membership = members_.get_membership();
+  for (std::size_t index = 0; membership && index < kMemberCount; ++index) {
+    const MemberTracker::Peer* peer = members_.find_peer((*membership)[index].node.name);
+    const ConnectionId connection = peer != nullptr && peer->status ? peer->connection.get_id() : 0;
+    if (std::exchange(sampled_connections_[index], connection) != connection)
+      next_clock_sample_time_ = {};
+  }
+}
+
+void QuorumSession::handle_clock_sample(ConnectionId connection, const WallClockSample& sample) {
+  const auto member = std::ranges::find(sampled_connections_, connection);
+  if (member == sampled_connections_.end()) return;
+  clock_.record_sample(member - sampled_connections_.begin(), sample);
+  listener_.handle_clock_sample();
+}
+
+Lsn QuorumSession::get_last_lsn() const {
+  return is_leader() ? replicator_->get_buffer().get_last_lsn() : applied_.lsn;
+}
+
+Epoch QuorumSession::get_epoch() const {
+  return is_leader() ? replicator_->get_epoch() : std::max(status_.leader_epoch, applied_.epoch);
+}
+
+Lsn QuorumSession::append(std::string_view record) {
+  KEELKV_CHECK(is_leader() && record.size() <= kMaxRecordBytes,
+               "append of {} bytes to shard {} with is_leader {}", record.size(), shard_id_,
+               is_leader());
+  request_poll();
+  return replicator_->append(record);
+}
+
+Position QuorumSession::seal_entry() {
+  if (!is_leader()) return applied_;
+  replicator_->seal_entry();
+  return replicator_->get_buffer().get_sealed_end();
+}
+
+std::uint64_t QuorumSession::get_backlog_bytes() const {
+  return is_leader() ? replicator_->get_backlog_bytes() : 0;
+}
+
+bool QuorumSession::is_backlog_full() const { return get_backlog_bytes() >= backlog_limit_bytes_; }
+
+void QuorumSession::set_backlog_limit(std::uint64_t byte_count) {
+  backlog_limit_bytes_ = std::min(byte_count, context_.get_options().max_backlog_bytes);
+}
+
+std::optional<Offer> QuorumSession::make_offer(std::string_view gateway_site, Lsn max_lsn) {
+  return is_leader() ? replicator_->make_offer(gateway_site, max_lsn) : std::nullopt;
+}
+
+Lsn QuorumSession::get_offered_lsn() const {
+  return is_leader() && !reach_injection_point("bug_hide_offered_lsn")
+             ? replicator_->get_offered_lsn()
+             : Lsn();
+}
+
+void QuorumSession::set_needs_acknowledgements(bool needs_acknowledgements) {
+  if (std::exchange(needs_acknowledgements_, needs_acknowledgements) == needs_acknowledgements)
+    return;
+  members_.schedule_watches();
+  request_poll();
+}
+
+Lsn QuorumSession::get_durable_lsn(const Offer& offer) const {
+  if (reach_injection_point("bug_treat_offer_as_commit")) return offer.lsn;
+  // A later leader may have copied or replaced the records, and a learner counts toward no commit.
+  if ((acknowledgement_.epoch != offer.epoch &&
+       !reach_injection_point("bug_release_in_any_epoch")) ||
+      (acknowledgement_.incarnation != offer.incarnation &&
+       !reach_injection_point("bug_release_for_any_incarnation"))) {
+    return 0;
+  }
+  return std::min(offer.lsn, acknowledgement_.durable_lsn);
+}
+
+void QuorumSession::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+  acknowledgement_ = acknowledgement;
+  listener_.handle_member_acknowledgement();
+}
+
+ReadRound QuorumSession::get_confirmed_round(MonotonicTime now) {
+  return is_leader() ? leadership_->get_read_confirmer().get_confirmed_round(now) : 0;
+}
+
+void QuorumSession::request_confirmation(ReadRound round) {
+  if (is_leader() && leadership_->get_read_confirmer().request_round(round)) request_poll();
+}
+
+// Reporting before the poll lets the replies leave ahead of the iteration's commands.
+void QuorumSession::handle_confirmation_result(MonotonicTime now) {
+  report_confirmation(now);
+  request_poll();
+}
+
+void QuorumSession::report_confirmation(MonotonicTime now) {
+  if (is_leader() && leadership_->get_read_confirmer().take_progress(now)) {
+    listener_.handle_confirmation();
+  }
+}
+
+void QuorumSession::release_leadership(std::string successor_name) {
+  if (!is_leader() || handover_) return;
+  handover_ = {std::move(successor_name),
+               context_.get_environment().get_time() + context_.get_options().lease_duration};
+  request_poll();
+}
+
+void QuorumSession::set_eligible(bool is_eligible) {
+  if (std::exchange(is_eligible_, is_eligible) == is_eligible) return;
+  if (!is_eligible && role_ != Role::kFollower) interrupt();
+  members_.schedule_watches();
+  schedule_election_check();
+}
+
+void QuorumSession::set_election_rank(std::uint32_t election_rank) {
+  if (std::exchange(election_rank_, election_rank) != election_rank) schedule_election_check();
+}
+
+void QuorumSession::set_seeds(std::vector<NodeAddress> seeds) {
+  members_.set_seeds(std::move(seeds));
+  request_poll();
+}
+
+void QuorumSession::pause_feed() {
+  is_paused_ = true;
+  interrupt();
+}
+
+void QuorumSession::resume_feed() {
+  is_paused_ = false;
+  schedule_election_check();
+}
+
+void QuorumSession::restart_from(Position position) {
+  KEELKV_CHECK(!is_leader(), "restart_from on the leader of shard {}", shard_id_);
+  applied_ = position;
+  is_waiting_for_snapshot_ = false;
+  is_caught_up_ = has_reached_feed_end_ = false;
+  is_status_stale_ = true;
+  if (force_request_) force_request_->resume_expiry(context_.get_environment().get_time());
+  interrupt();
+}
+
+void QuorumSession::replace_member(NodeAddress node) {
+  if (!is_leader()) return;
+  leadership_->replace_member(std::move(node));
+  request_poll();
+}
+
+void QuorumSession::discard_former_member(NodeAddress node) {
+  if (!is_leader()) return;
+  leadership_->discard_former_member(std::move(node));
+  request_poll();
+}
+
+void QuorumSession::force_recover(const std::vector<std::string>& required_nodes) {
+  if (is_leader()) return;
+  force_request_.emplace(members_, required_nodes, context_.get_environment().get_time());
+  // A candidacy that waits for witnesses could outlast the request.
+  if (role_ == Role::kCandidate && !candidacy_->get_election().get_witnesses().empty()) interrupt();
+  schedule_election_check();
+}
+
+Watch QuorumSession::make_watch(const MemberTracker::Peer& peer) const {
+  Watch watch = feed_.make_watch(peer.connection.get_id(), applied_);
+  const LogClientOptions& options = context_.get_options();
+  if (is_eligible_ && peer.node.site == options.site) {
+    watch.tie_breaker = {options.node_name, proposer_};
+  }
+  watch.machine_id = options.machine_id;
+  watch.leader_epoch = status_.leader_epoch;
+  watch.needs_acknowledgements = needs_acknowledgements_ && peer.node.site == options.site;
+  return watch;
+}
+
+void QuorumSession::update_status() {
+  is_status_stale_ = false;
+  SessionStatus status = members_.summarize();
+  if (is_leader()) {
+    status.leader_epoch = replicator_->get_epoch();
+    status.leader_name = context_.get_options().node_name;
+    status.has_live_leader = true;
+    // A member's own report includes what still waits for its disk, up to a whole journal.
+    for (std::size_t index = 0; index < status.members.size(); ++index) {
+      Lsn& lsn = status.members[index].end.lsn;
+      const Lsn durable_lsn = replicator_->get_durable_lsn(index);
+      if (durable_lsn != 0) lsn = std::min(lsn, durable_lsn);
+    }
+  } else {
+    if (status.leader_epoch < status_.leader_epoch) {
+      status.leader_epoch = status_.leader_epoch;
+      status.leader_name = status_.leader_name;
+      status.has_live_leader = false;
+    }
+    if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
+  }
+  if (status.has_live_leader) guard_.handle_live_leader();
+  // The operator's permission does not extend to a failure after the shard has served again.
+  if (force_request_ && status.has_live_leader && applied_.epoch == status.leader_epoch &&
+      !reach_injection_point("bug_keep_force_request")) {
+    force_request_.reset();
+  }
+  status.commit_loss = guard_.get_commit_loss();
+  is_caught_up_ |= has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn;
+  status.is_caught_up = is_caught_up_;
+  if (status == status_) return;
+  status_ = std::move(status);
+  listener_.handle_status_changed();
+}
+
+void QuorumSession::schedule_election_check() {
+  next_election_check_time_ = {};
+  request_poll();
+}
+
+}  // namespace keelkv::log

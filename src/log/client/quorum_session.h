@@ -1,0 +1,168 @@
+// This file defines the implementation of LogSession: the transitions between its roles.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "log/client/candidacy.h"
+#include "log/client/election_guard.h"
+#include "log/client/feed_reader.h"
+#include "log/client/force_request.h"
+#include "log/client/leadership.h"
+#include "log/client/log_session.h"
+#include "log/client/member_tracker.h"
+
+namespace keelkv::log {
+
+class QuorumSession;
+
+// The LogClient implements this interface.
+class SessionOwner {
+ public:
+  virtual ~SessionOwner() = default;
+  virtual void schedule_poll(QuorumSession& session) = 0;
+  virtual void remove_session(QuorumSession& session) = 0;
+};
+
+class QuorumSession final : public LogSession {
+ public:
+  QuorumSession(ClientContext& context, SessionOwner& owner, SessionOptions options,
+                SessionListener& listener);
+  ~QuorumSession() override;
+
+  ShardId get_shard_id() const { return shard_id_; }
+  void handle_message(ConnectionId connection, const Message& message);
+  void handle_connection_change(ConnectionId connection);
+  void handle_confirmation_result(MonotonicTime now);
+  void handle_acknowledgement(const Acknowledgement& acknowledgement);
+  void handle_clock_sample(ConnectionId connection, const WallClockSample& sample);
+  void request_poll();
+  // Returns when to call it again.
+  MonotonicTime poll(MonotonicTime now);
+
+  bool is_leader() const override { return role_ == Role::kLeader; }
+  Position get_commit_position() const override { return applied_; }
+  Lsn get_last_lsn() const override;
+  Epoch get_epoch() const override;
+  const SessionStatus& get_status() const override { return status_; }
+  Lsn append(std::string_view record) override;
+  Position seal_entry() override;
+  std::uint64_t get_backlog_bytes() const override;
+  bool is_backlog_full() const override;
+  void set_backlog_limit(std::uint64_t byte_count) override;
+  std::optional<Offer> make_offer(std::string_view gateway_site, Lsn max_lsn) override;
+  Lsn get_offered_lsn() const override;
+  void set_needs_acknowledgements(bool needs_acknowledgements) override;
+  Lsn get_durable_lsn(const Offer& offer) const override;
+  ReadRound get_read_round() const override { return context_.get_read_round(); }
+  ReadRound get_confirmed_round(MonotonicTime now) override;
+  void request_confirmation(ReadRound round) override;
+  const ShardClock& get_clock() const override { return clock_; }
+  void request_clock_samples() override;
+  void release_leadership(std::string successor_name) override;
+  void set_eligible(bool is_eligible) override;
+  void set_election_rank(std::uint32_t election_rank) override;
+  void set_seeds(std::vector<NodeAddress> seeds) override;
+  void pause_feed() override;
+  void resume_feed() override;
+  void restart_from(Position position) override;
+  void replace_member(NodeAddress node) override;
+  void discard_former_member(NodeAddress node) override;
+  void force_recover(const std::vector<std::string>& required_nodes) override;
+
+ private:
+  enum class Role : std::uint8_t {
+    kFollower,
+    kCandidate,  // Waits for promises.
+    kAdopting,   // Has won, and reads the rest of the adopted log from the source member.
+    kStarting,   // Waits for its epoch record to commit.
+    kLeader,
+  };
+
+  struct Handover {
+    std::string successor_name;
+    MonotonicTime deadline;
+  };
+
+  // quorum_session_follower.cc
+  MonotonicTime poll_follower(MonotonicTime now);
+  void handle_feed_data(ConnectionId connection, const FeedData& data, std::string_view entries);
+  bool apply_entry(const EntryView& entry);
+  void require_snapshot(bool has_diverged);
+  bool can_campaign() const { return is_eligible_ && !is_paused_ && !is_waiting_for_snapshot_; }
+  MonotonicTime consider_election(MonotonicTime now);
+  Duration get_election_delay() const;
+  void interrupt();
+
+  // quorum_session_proposer.cc
+  MonotonicTime poll_proposer(MonotonicTime now);
+  void handle_prepare_result(ConnectionId connection, const PrepareResult& result);
+  void handle_read_result(ConnectionId connection, const ReadResult& result,
+                          std::string_view entries);
+  void handle_append_result(ConnectionId connection, const AppendResult& result);
+  void continue_adoption(MonotonicTime now);
+  void start_serving();
+  void become_follower(std::string_view reason, const std::string& successor_name = {});
+
+  void report_confirmation(MonotonicTime now);
+  Watch make_watch(const MemberTracker::Peer& peer) const;
+  void update_status();
+  void sample_clocks(MonotonicTime now);
+  void update_sampled_connections();
+  void schedule_election_check();
+
+  ClientContext& context_;
+  SessionOwner& owner_;
+  SessionListener& listener_;
+  const ShardId shard_id_;
+  const ProposerId proposer_;
+  MemberTracker members_;
+  FeedReader feed_;
+  ElectionGuard guard_{context_, shard_id_, members_};
+  SessionStatus status_;
+  ShardClock clock_{context_.get_options().machine_id};
+  std::array<ConnectionId, kMemberCount> sampled_connections_{};
+  MonotonicTime next_clock_sample_time_;
+  Role role_ = Role::kFollower;
+  Position applied_;
+  bool needs_acknowledgements_ = false;
+  Acknowledgement acknowledgement_;  // The member in this copy's site has reported it last.
+  bool is_poll_scheduled_ = false;
+  bool is_status_stale_ = false;
+  MonotonicTime next_watch_time_;
+  // At this time, a follower next checks its feed and the lease.
+  MonotonicTime next_election_check_time_;
+
+  bool is_eligible_;
+  std::uint32_t election_rank_;
+  bool is_paused_ = false;
+  bool is_waiting_for_snapshot_ = false;
+  bool has_reached_feed_end_ = false;  // Its source may lag behind the other members.
+  bool is_caught_up_ = false;
+  // The copy's state or eligibility has changed, which ends a batch of entries and a candidacy.
+  bool is_interrupted_ = false;
+
+  const MonotonicTime open_time_;
+  MonotonicTime leaderless_since_ =
+      MonotonicTime::max();  // An election has been possible since this time.
+  MonotonicTime backoff_end_;
+  std::optional<ForceRequest> force_request_;
+  int failed_election_count_ = 0;
+  int election_timeout_count_ = 0;
+  Epoch last_used_epoch_ = 0;
+  // The entries that were uncommitted when this copy last stepped down, the last one first. Their
+  // positions would not identify them if the copy's machine was reverted.
+  std::vector<std::uint64_t> own_checksums_;
+
+  std::optional<Candidacy> candidacy_;  // It exists in kCandidate and kAdopting.
+  MonotonicTime candidacy_deadline_;
+  // In kAdopting, it holds the entries from the first uncommitted one.
+  std::unique_ptr<Replicator> adopted_entries_;
+  std::optional<Leadership> leadership_;  // It exists from kAdopting on.
+  Replicator* replicator_ = nullptr;      // It is set from kStarting on.
+  std::optional<Handover> handover_;
+  std::uint64_t backlog_limit_bytes_ = context_.get_options().max_backlog_bytes;
+};
+
+}  // namespace keelkv::log

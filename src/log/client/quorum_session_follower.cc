@@ -1,0 +1,171 @@
+// This file implements the part of QuorumSession that follows the log and decides when to campaign.
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/injection.h"
+#include "log/client/quorum_session.h"
+
+namespace keelkv::log {
+namespace {
+
+constexpr Duration kLagCheckInterval = 50ms;
+constexpr Duration kPromiseTimeout = 500ms;
+// This is enough for the previous rank's promises to become visible: two round trips and a sync.
+constexpr Duration kRankDelay = 15ms;
+constexpr std::uint32_t kMaxRank = 8;
+constexpr Duration kSuccessorDelay = 150ms;
+// When a cluster starts, its data nodes do not start at the same moment.
+constexpr Duration kStartupRankDelay = 250ms;
+constexpr Duration kNewLogRankDelay = 1s;
+// A follower that lags campaigns once its feed has delivered nothing for this long.
+constexpr Duration kFeedWaitTimeout = 100ms;
+
+}  // namespace
+
+MonotonicTime QuorumSession::poll_follower(MonotonicTime now) {
+  if (now < next_election_check_time_) [[likely]]
+    return next_election_check_time_;
+  next_election_check_time_ = MonotonicTime::max();
+  if (is_paused_ || is_waiting_for_snapshot_) return next_election_check_time_;
+
+  // Loading a snapshot is faster than replaying the entries that it covers.
+  const bool prefers_snapshot = applied_.lsn == 0 && status_.snapshot.lsn > 0;
+  if (prefers_snapshot || !feed_.update_source(applied_, now)) {
+    require_snapshot(false);
+    return next_election_check_time_;
+  }
+  if (applied_.lsn < status_.known_commit_lsn) next_election_check_time_ = now + kLagCheckInterval;
+  next_election_check_time_ = std::min(
+      {next_election_check_time_, consider_election(now), guard_.get_next_change_time(now)});
+  return next_election_check_time_;
+}
+
+void QuorumSession::handle_feed_data(ConnectionId connection, const FeedData& data,
+                                     std::string_view entries) {
+  if (!feed_.accept_data(connection, data, applied_.lsn)) {
+    if (!feed_.is_source(connection)) schedule_election_check();
+    return;
+  }
+  const MonotonicTime now = context_.get_environment().get_time();
+  if (data.state == FeedState::kDiverged) {
+    // Until an election has quarantined the lost records, a rebuild could load them again. The
+    // member repeats its report after each watch.
+    if (status_.has_live_leader) require_snapshot(true);
+    return;
+  }
+  bool has_failed = data.state == FeedState::kTrimmed || data.state == FeedState::kUnreadable;
+
+  const std::size_t payload_bytes = entries.size();
+  while (!entries.empty() && !has_failed) {
+    listener_.prefetch_entries(entries);
+    const std::optional<EntryView> entry = take_verified_entry(entries);
+    has_failed = !entry || entry->header.first_lsn != applied_.lsn + 1;
+    if (!has_failed && !apply_entry(*entry)) return;
+  }
+  if (has_failed) {
+    // The member's next status shows whether it has trimmed. Until then the others are tried.
+    feed_.avoid_source(now);
+    members_.invalidate_status(connection);
+    return;
+  }
+  feed_.consume_data(data, payload_bytes, now);
+  if (data.state != FeedState::kCurrent) return;
+  has_reached_feed_end_ = true;
+  is_status_stale_ |= !is_caught_up_ || force_request_.has_value();
+  if (leaderless_since_ != MonotonicTime::max()) schedule_election_check();
+}
+
+// Returns false if the listener has paused or restarted the feed.
+bool QuorumSession::apply_entry(const EntryView& entry) {
+  KEELKV_CHECK(!is_leader() && entry.header.first_lsn == applied_.lsn + 1,
+               "shard {} would apply lsn {} after lsn {} with is_leader {}", shard_id_,
+               entry.header.first_lsn, applied_.lsn, is_leader());
+  applied_ = entry.get_end();
+  const bool is_own =
+      !own_checksums_.empty() && (own_checksums_.back() == entry.header.checksum ||
+                                  (entry.header.epoch <= last_used_epoch_ &&
+                                   reach_injection_point("bug_identify_own_entry_by_epoch")));
+  is_own ? own_checksums_.pop_back() : own_checksums_.clear();
+  listener_.apply_entry(entry, is_own);
+  return !is_interrupted_;
+}
+
+void QuorumSession::require_snapshot(bool has_diverged) {
+  reach_injection_point(has_diverged ? "log_copy_diverged" : "log_snapshot_required");
+  if (has_diverged) guard_.record_discarded_commit(applied_);
+  feed_.stop();
+  is_waiting_for_snapshot_ = true;
+  is_caught_up_ = has_reached_feed_end_ = false;
+  if (force_request_) force_request_->suspend_expiry(context_.get_environment().get_time());
+  members_.update();
+  update_status();
+  schedule_election_check();
+  listener_.handle_snapshot_required(has_diverged);
+}
+
+// Campaigns if it is this copy's turn. Otherwise returns when that will be.
+MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
+  const bool may_force = force_request_ && force_request_->permits_election(now);
+  std::optional<Election> election;
+  if (can_campaign() && members_.get_membership()) {
+    ElectionInput input{.proposer = proposer_,
+                        .last_used_epoch = std::max(last_used_epoch_, applied_.epoch),
+                        .membership = *members_.get_membership(),
+                        .reports = members_.get_reports(),
+                        .may_force = may_force,
+                        .log_nodes = context_.get_log_nodes(),
+                        .lease_evidence = members_.get_lease_evidence()};
+    input.predecessor_reports = members_.get_predecessor_reports(input.membership);
+    input.elected_epoch = members_.get_elected_epoch();
+    input.own_commit = applied_;
+    guard_.restrict_election(input, now);
+    election = Election::plan(input);
+  }
+  if (!election) {
+    if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
+    leaderless_since_ = MonotonicTime::max();
+    return leaderless_since_;
+  }
+  leaderless_since_ = std::min(leaderless_since_, now);
+
+  const Duration rank_delay = election->get_epoch() == 1 ? kNewLogRankDelay : kStartupRankDelay;
+  // A preferred copy would otherwise keep taking the promises for elections that it cannot win.
+  const Duration election_delay = may_force ? Duration::zero() : get_election_delay();
+  MonotonicTime campaign_time =
+      std::max({backoff_end_, leaderless_since_ + election_delay,
+                open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
+  // What only another member knows as committed arrives with the adopted log instead.
+  if (feed_.has_source_committed_after(applied_.lsn)) {
+    campaign_time =
+        std::max(campaign_time, feed_.get_progress_time() + kFeedWaitTimeout + election_delay);
+  }
+  if (now < campaign_time) return campaign_time;
+
+  feed_.stop();
+  role_ = Role::kCandidate;
+  leaderless_since_ = MonotonicTime::max();
+  last_used_epoch_ = election->get_epoch();
+  reach_injection_point("log_election_started");
+  candidacy_.emplace(context_, shard_id_, *std::move(election), now);
+  candidacy_deadline_ = now + extend_timeout(kPromiseTimeout, election_timeout_count_);
+  return candidacy_->renew_promise_leases(now);
+}
+
+Duration QuorumSession::get_election_delay() const {
+  const Duration rank_delay = std::min(election_rank_, kMaxRank) * kRankDelay;
+  for (const LogStatus* status : members_.get_reports()) {
+    if (status == nullptr || status->successor_name.empty()) continue;
+    if (status->successor_name == context_.get_options().node_name) return {};
+    return kSuccessorDelay + rank_delay;
+  }
+  return rank_delay;
+}
+
+void QuorumSession::interrupt() {
+  if (is_leader()) return;
+  is_interrupted_ = true;
+  feed_.stop();
+  schedule_election_check();
+}
+
+}  // namespace keelkv::log

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "server/executor/blocked_command.h"
+#include "server/executor/client_environment.h"
+#include "server/executor/client_tracker.h"
+#include "server/executor/request_state.h"
+#include "server/executor/session_row.h"
+#include "server/forwarding/forwarded_client.h"
+#include "server/forwarding/gateway_client.h"
+
+namespace keelkv::server {
+
+// Holds the state of a client's current request (request_state.h). It makes the request wait,
+// refuses it or finishes it, and tells the client's gateway and tracker.
+class RequestLifecycle : public ClientEnvironment {
+ public:
+  using ClientEnvironment::ClientEnvironment;
+
+  // Returns whether the connection is closing, so that an element popped for it would be lost.
+  virtual bool is_leaving() const = 0;
+
+  // Call this before the first request that was received after a wait began. The requests before it
+  // share that wait's clock samples and its timeout.
+  void forget_earlier_waits() {
+    get_output().get_gate().get_time_wait().forget_arrival_time();
+    wait_limit_.reset();
+  }
+  // While this is set, an attempt on the worker ends after its checks and before its handler.
+  void set_has_large_arguments(bool are_large) { has_large_arguments_ = are_large; }
+  WaitLimit& get_wait_limit() { return wait_limit_; }
+  // Returns whether the next request needs only a turn, backlog space or room on a link.
+  bool waits_for_other_clients() const {
+    return state_.is_in(RequestState::kIdle) ||
+           (is_waiting() && (gateway_client_ ? gateway_client_->is_waiting_for_link()
+                                             : get_output().get_gate().is_waiting_for_backlog()));
+  }
+
+  RequestState get_request_state() const { return state_.get_state(); }
+  bool is_waiting() const { return state_.is_in(RequestState::kWaiting); }
+  bool is_blocked() const { return state_.is_in(RequestState::kBlocked); }
+  bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
+  // Returns whether another thread or component has the request, and will call back.
+  bool expects_callback() const {
+    return has_pending_request() && !is_blocked() && !state_.is_in(RequestState::kExecuting);
+  }
+  const commands::CommandSpec* get_last_command() const { return last_command_; }
+
+  // The tracker is null unless the client has enabled CLIENT TRACKING.
+  ClientTracker* find_tracker() const { return tracker_.get(); }
+  void set_tracker(std::unique_ptr<ClientTracker> tracker) { tracker_ = std::move(tracker); }
+
+  // --- Forwarding ---
+
+  GatewayClient* find_gateway_client() const { return gateway_client_.get(); }
+  bool has_forwarded_request() const {
+    return gateway_client_ && gateway_client_->has_unanswered_request();
+  }
+  bool is_blocked_on_primary() const { return gateway_client_ && gateway_client_->is_blocked(); }
+
+  // Makes this the executor of a gateway's client. `client` owns it.
+  void set_forwarded_client(ForwardedClient& client) { forwarded_client_ = &client; }
+  ForwardedClient* find_forwarded_client() const { return forwarded_client_; }
+  std::size_t get_forwarding_bytes() const {
+    if (gateway_client_) return gateway_client_->get_buffered_bytes();
+    return forwarded_client_ == nullptr ? 0 : forwarded_client_->get_buffered_bytes();
+  }
+
+  // --- For handlers, in the state kExecuting ---
+
+  // `flags` are those of the command, or the union of a block's.
+  shard::Request make_shard_request(std::uint32_t flags, std::optional<Slot> slot) const {
+    return {.access = get_access_policy().select_access(flags, slot.has_value()), .slot = slot};
+  }
+  // Returns whether the request may execute. Otherwise it has written the refusal, or the
+  // request is waiting.
+  [[gnu::always_inline]] bool admit(const shard::Request& request) {
+    const shard::Admission admission = get_port_executor().get_router().may_serve_slot(request.slot)
+                                           ? get_shard().admit(get_output().get_gate(), request)
+                                           : shard::Admission::kSlotMoved;
+    if (admission == shard::Admission::kExecute) [[likely]] {
+      return true;
+    }
+    wait_or_refuse(admission, request.slot);
+    return false;
+  }
+  // Lets the handler return without a reply. Throws CommandError inside a transaction.
+  void delegate_request();
+
+  // --- In the state kDelegated ---
+
+  // `write_reply` writes the reply, throws CommandError, or delegates the request again.
+  void finish_delegated_request(absl::FunctionRef<void()> write_reply);
+
+ protected:
+  // Returns whether the request, which has had no effect, may go on. Otherwise it has refused it.
+  bool check_wait_limit();
+  std::string describe_unconfirmed_users(std::optional<Slot> slot) const;
+  void finish_request(std::size_t reply_begin);
+  void discard_muted_reply(std::size_t reply_begin);
+
+  RequestStateMachine state_;
+  bool has_large_arguments_ = false;
+  bool is_request_slow_ = false;  // The waiting request needs no further attempt on the worker.
+  // The block's further attempts on the worker end after their checks. Undone writes leave layers
+  // in their values, so a fork that waits for the merge of those would otherwise never start.
+  bool is_block_slow_ = false;
+  const commands::CommandSpec* last_command_ = nullptr;
+  // At most one of these two is set.
+  std::unique_ptr<GatewayClient> gateway_client_;
+  ForwardedClient* forwarded_client_ = nullptr;
+  std::unique_ptr<ClientTracker> tracker_;
+  WaitLimit wait_limit_;
+  std::unique_ptr<BlockedCommand> blocked_command_;
+
+ private:
+  void wait_or_refuse(shard::Admission admission, std::optional<Slot> slot);
+};
+
+// The request has its reply, unless it has blocked or was delegated.
+inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
+  using enum RequestState;
+  is_request_slow_ = is_block_slow_ = false;
+  wait_limit_.finish_request();
+  if (state_.is_in(kExecuting)) [[likely]] {
+    state_.enter_state(blocked_command_ ? kBlocked : kIdle);
+  }
+  if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
+    discard_muted_reply(reply_begin);
+    if (state_.is_in(kIdle)) get_output().advance_mode();
+  }
+  if (forwarded_client_ != nullptr) {
+    if (reply_begin == get_reply().get_position()) return;
+    forwarded_client_->finish_request(last_command_, get_reply().get_bytes_since(reply_begin));
+  } else if (gateway_client_) {
+    gateway_client_->hold_local_reply(reply_begin);
+  }
+  if (tracker_ && state_.is_in(kIdle)) [[unlikely]] {
+    tracker_->finish_request();
+  }
+}
+
+}  // namespace keelkv::server

@@ -1,0 +1,133 @@
+#include "shard/admission_control.h"
+
+#include "base/injection.h"
+
+namespace keelkv::shard {
+
+Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& request) {
+  if (request.wait_reason == store::WaitReason::kLock) return wait_for_lock(gate);
+  if (request.wait_reason != store::WaitReason::kNone)
+    return wait_for_time(gate, request.wait_reason);
+  if (context_.is_offloaded()) return wait_for_offload(gate);
+  if (gate.holds_reply_of_ended_term(*context_.tracker)) {
+    context_.tracker->wait_for_state_change(gate.admission_waiter_);
+    return Admission::kWait;
+  }
+  const bool is_replica_read =
+      context_.role == Role::kReplica && request.access == Access::kReplicaRead;
+  if (context_.role != Role::kPrimary && !is_replica_read) {
+    return context_.primary_node.empty() ? wait_for_admission(gate, unavailable_since_)
+                                         : Admission::kNotPrimary;
+  }
+  if (request.slot && !context_.slots.is_owned(*request.slot)) {
+    // A source redirects here as soon as the primary has committed ownership.
+    const bool may_be_behind = is_replica_read && !context_.primary_node.empty() &&
+                               !context_.slots.find_new_owner(*request.slot);
+    return may_be_behind ? Admission::kNotPrimary : Admission::kSlotMoved;
+  }
+  if (is_replica_read) return Admission::kExecute;
+  if (!context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
+    return wait_for_admission(gate, frozen_since_);
+  }
+  return context_.is_accepting_commands ? wait_for_backlog(gate)
+                                        : wait_for_admission(gate, unavailable_since_);
+}
+
+// The timeout counts from the first command that had to wait, so that a connection's later commands
+// are refused at once instead of waiting one after another.
+Admission AdmissionControl::wait_for_admission(ReplyGate& gate,
+                                               std::optional<MonotonicTime>& waiting_since) {
+  if (!waiting_since) waiting_since = context_.now;
+  if (context_.now - *waiting_since >= context_.options.reply_timeout)
+    return Admission::kUnavailable;
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  return Admission::kWait;
+}
+
+Admission AdmissionControl::wait_for_backlog(ReplyGate& gate) {
+  is_backlog_blocking_ = true;
+  backlog_limit_.record_full_backlog();
+  BacklogWait& wait = gate.backlog_wait_;
+  if (wait.ticket == 0) wait = {++last_backlog_ticket_, context_.session->get_last_lsn()};
+  if (wait.initial_lsn != context_.session->get_last_lsn()) {
+    wait.deadline = std::min(wait.deadline, context_.now + context_.options.reply_timeout / 3);
+  }
+  const Admission admission = context_.now >= wait.deadline
+                                  ? Admission::kOverloaded
+                                  : wait_for_admission(gate, unavailable_since_);
+  if (admission == Admission::kWait) {
+    context_.tracker->wait_for_state_change(gate.admission_waiter_, wait.ticket);
+  } else {
+    wait.ticket = 0;
+  }
+  return admission;
+}
+
+Admission AdmissionControl::wait_for_time(ReplyGate& gate, store::WaitReason reason) {
+  const bool is_primary = context_.role == Role::kPrimary;
+  const TimeWait::Action action = gate.time_wait_.record_failed_attempt(
+      reason, context_.time, context_.now, is_primary, context_.options.reply_timeout);
+  if (action == TimeWait::Action::kRefuse) {
+    reach_injection_point("shard_time_wait_refused");
+    return is_primary || context_.primary_node.empty() ? Admission::kUnavailable
+                                                       : Admission::kNotPrimary;
+  }
+  if (action == TimeWait::Action::kRequestSamples) context_.session->request_clock_samples();
+  is_waiting_for_clock_sample_ |= action != TimeWait::Action::kWait;
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  return Admission::kWait;
+}
+
+// A lock lasts as long as its write, so the wait times out only while no primary can end that.
+Admission AdmissionControl::wait_for_lock(ReplyGate& gate) {
+  reach_injection_point("shard_lock_awaited");
+  forks_.add_lock_waiter();
+  gate.time_wait_.record_completed_attempt();
+  if (context_.primary_node.empty()) return wait_for_admission(gate, unavailable_since_);
+  context_.tracker->wait_for_state_change(gate.admission_waiter_);
+  return Admission::kWait;
+}
+
+Admission AdmissionControl::wait_for_offload(ReplyGate& gate) {
+  std::optional<MonotonicTime> waiting_since = context_.offload->start_time;
+  return wait_for_admission(gate, waiting_since);
+}
+
+void AdmissionControl::pause_writes(const SlotSet& slots) {
+  context_.slots.pause_writes(slots);
+  if (slots.none()) wake_slot_waiters();
+}
+
+void AdmissionControl::pause_keyless_commands(bool is_paused) {
+  context_.slots.pause_keyless_commands(is_paused);
+  if (!is_paused) wake_slot_waiters();
+}
+
+void AdmissionControl::begin_term() {
+  context_.latency_sample.reset();
+  context_.session->set_backlog_limit(backlog_limit_.get_bytes());
+}
+
+void AdmissionControl::handle_commit(Lsn commit_lsn) {
+  unavailable_since_.reset();
+  if (std::exchange(is_backlog_blocking_, false)) context_.tracker->wake_state_waiters();
+  if (context_.latency_sample && context_.latency_sample->lsn <= commit_lsn) {
+    const Duration latency =
+        context_.host.read_monotonic_clock() - context_.latency_sample->executed_at;
+    commit_latency_.record(latency.count());
+    backlog_limit_.record_commit_latency(latency);
+    context_.session->set_backlog_limit(backlog_limit_.get_bytes());
+    context_.latency_sample.reset();
+  }
+}
+
+void AdmissionControl::handle_clock_sample() {
+  if (std::exchange(is_waiting_for_clock_sample_, false)) context_.tracker->wake_state_waiters();
+}
+
+void AdmissionControl::wake_slot_waiters() {
+  frozen_since_.reset();
+  context_.tracker->wake_state_waiters();
+}
+
+}  // namespace keelkv::shard

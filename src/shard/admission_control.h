@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+
+#include "base/histogram.h"
+#include "shard/fork_coordinator.h"
+#include "shard/reply_gate.h"
+#include "shard/shard_context.h"
+
+namespace keelkv::shard {
+
+enum class Access : std::uint8_t {
+  kWrite,        // May write.
+  kRead,         // Needs the primary.
+  kReplicaRead,  // This is a read of a READONLY connection, which a replica serves too.
+};
+
+struct Request {
+  Access access = Access::kWrite;
+  std::optional<Slot> slot;  // It is empty for a command without keys.
+  // This says whether a read may answer from the last committed version of its keys instead of
+  // waiting. It may then be executed twice. It is false for anything that keeps state: WATCH, EXEC,
+  // blocking.
+  bool may_read_committed = false;
+  const store::KeyLocation* located_key = nullptr;  // See store::TransactionOptions.
+  // Only a postponed request has a reason: its transaction could not complete.
+  store::WaitReason wait_reason = store::WaitReason::kNone;
+};
+
+// Only kExecute lets the command run. After the others it is not and never will be in the log.
+enum class Admission : std::uint8_t {
+  kExecute,
+  kWait,         // Ask again after the gate's wakeup: an election, a handover or a full backlog.
+  kNotPrimary,   // Reply MOVED to Shard::get_primary_node().
+  kSlotMoved,    // Another shard owns the slot: SlotOwnership::find_new_owner(), or the map's.
+  kUnavailable,  // The wait timed out. Reply CLUSTERDOWN.
+  kOverloaded,   // Other writes have kept the backlog full. Reply CLUSTERDOWN.
+};
+
+// Decides whether a request executes now, waits or is refused, and limits the backlog of writes.
+class AdmissionControl {
+ public:
+  AdmissionControl(ShardContext& context, ForkCoordinator& forks)
+      : context_(context), forks_(forks) {}
+
+  Admission admit(ReplyGate& gate, const Request& request) {
+    if (context_.is_accepting_commands && !context_.is_offloaded() &&
+        request.wait_reason == store::WaitReason::kNone &&
+        context_.slots.is_admitted(request.slot, request.access == Access::kWrite) &&
+        !gate.holds_reply_of_ended_term(*context_.tracker) &&
+        (request.access != Access::kWrite ||
+         (!context_.session->is_backlog_full() &&
+          !context_.database->is_expansion_backlog_full(gate.holds_uncommitted_reply()))))
+        [[likely]] {
+      return Admission::kExecute;
+    }
+    return admit_slow_path(gate, request);
+  }
+
+  // Both make requests wait for a slot move, until the next call lifts the pause.
+  void pause_writes(const SlotSet& slots);
+  void pause_keyless_commands(bool is_paused);
+
+  // These events end waits.
+  void begin_term();
+  void handle_commit(Lsn commit_lsn);
+  void handle_known_primary() { unavailable_since_.reset(); }
+  void handle_clock_sample();
+  void wake_slot_waiters();
+
+  // Holds the nanoseconds from a sampled record's execution to its commit. The caller may reset it.
+  Histogram& get_commit_latency() { return commit_latency_; }
+
+ private:
+  Admission admit_slow_path(ReplyGate& gate, const Request& request);
+  Admission wait_for_admission(ReplyGate& gate, std::optional<MonotonicTime>& waiting_since);
+  Admission wait_for_backlog(ReplyGate& gate);
+  Admission wait_for_time(ReplyGate& gate, store::WaitReason reason);
+  Admission wait_for_lock(ReplyGate& gate);
+  Admission wait_for_offload(ReplyGate& gate);
+
+  ShardContext& context_;
+  ForkCoordinator& forks_;
+  bool is_backlog_blocking_ = false;
+  bool is_waiting_for_clock_sample_ = false;
+  std::optional<MonotonicTime> unavailable_since_;
+  std::optional<MonotonicTime> frozen_since_;
+  BacklogLimit backlog_limit_{context_.options.reply_timeout / 8};
+  std::int64_t last_backlog_ticket_ = 0;
+  Histogram commit_latency_;
+};
+
+}  // namespace keelkv::shard

@@ -1,0 +1,110 @@
+#include "shard/command_runner.h"
+
+#include "base/injection.h"
+#include "shard/receipt.h"
+#include "shard/record_size.h"
+#include "store/key_expirer.h"
+
+namespace keelkv::shard {
+
+Admission CommandRunner::admit_script_command(const Request& request) {
+  if (request.slot && !context_.slots.is_owned(*request.slot)) return Admission::kSlotMoved;
+  if (context_.role != Role::kPrimary ||
+      context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
+    return Admission::kExecute;
+  }
+  reach_injection_point("shard_script_postponed");
+  if (!reach_injection_point("bug_fail_script_on_frozen_slot")) postponed_request_ = request;
+  return Admission::kWait;
+}
+
+std::chrono::milliseconds CommandRunner::get_clock_correction() const {
+  // A script may count any lifetime from the result, however short.
+  const UnixMilliseconds min_time_ms = command_transaction_ != nullptr
+                                           ? command_transaction_->get_lifetime_start(1)
+                                           : context_.database->get_expiry_watermark();
+  return (std::max(context_.time.now_ms, min_time_ms) - context_.wall_time) * 1ms;
+}
+
+store::TransactionMode CommandRunner::select_mode(const ReplyGate& gate,
+                                                  const Request& request) const {
+  if (context_.role != Role::kPrimary) return store::TransactionMode::kReplica;
+  // A client of a gateway may already know of an offered record, so no read may precede that.
+  if (context_.session->get_offered_lsn() > context_.applied_lsn &&
+      !reach_injection_point("bug_read_before_offered_record")) {
+    return store::TransactionMode::kLatest;
+  }
+  return request.may_read_committed && !gate.holds_uncommitted_reply()
+             ? store::TransactionMode::kCommitted
+             : store::TransactionMode::kLatest;
+}
+
+store::Transaction& CommandRunner::begin_command(ReplyGate& gate, const Request& request,
+                                                 store::TransactionMode mode) {
+  const store::TimeBounds* bounds = &context_.time_bounds;
+  std::optional<store::TimeBounds> tighter_bounds;
+  if (gate.time_wait_.has_arrival_time()) [[unlikely]] {
+    bounds = &tighter_bounds.emplace(
+        gate.time_wait_.tighten_bounds(context_.time_bounds, context_.time));
+  }
+  command_transaction_ = &context_.database->begin({.mode = mode,
+                                                    .now_ms = context_.time.now_ms,
+                                                    .lsn = context_.session->get_last_lsn() + 1,
+                                                    .located_key = request.located_key,
+                                                    .time_bounds = bounds});
+  return *command_transaction_;
+}
+
+bool CommandRunner::finish_command(ReplyGate& gate, const Request& request, std::size_t reply_begin,
+                                   store::Transaction& transaction, Dependency& dependency) {
+  command_transaction_ = nullptr;
+  if (postponed_request_) [[unlikely]] {
+    transaction.roll_back();
+    std::ignore = transaction.finish();
+    gate.get_buffer().resize(reply_begin);
+    return true;
+  }
+  if (transaction.has_observed_passed_deadline()) [[unlikely]] {
+    store::KeyExpirer(transaction).log_passed_deadlines();
+  }
+  const bool is_too_large = exceeds_record(transaction);
+  if (is_too_large) [[unlikely]] {
+    refuse_oversized_transaction(transaction, gate.get_buffer(), reply_begin);
+  }
+  const store::TransactionResult result = transaction.finish();
+  if (result.must_retry) [[unlikely]] {
+    gate.get_buffer().resize(reply_begin);
+    return false;
+  }
+  if (result.wait_reason != store::WaitReason::kNone) [[unlikely]] {
+    gate.get_buffer().resize(reply_begin);
+    postponed_request_ = {
+        .access = request.access, .slot = request.slot, .wait_reason = result.wait_reason};
+    return true;
+  }
+  gate.time_wait_.record_completed_attempt();
+  gate.backlog_wait_.ticket = 0;
+  if (context_.role != Role::kPrimary) return true;
+
+  // A request without a reply has blocked or is about to fork, so this is not its final record.
+  if (gate.receipt_source_ != nullptr && request.access == Access::kWrite &&
+      !result.effects.empty() && reply_begin < gate.get_buffer().size()) {
+    gate.receipt_source_->write_receipt(std::string_view(gate.get_buffer()).substr(reply_begin),
+                                        record_buffer_);
+    context_.log_transaction({.effects = record_buffer_.append(result.effects)}, dependency);
+    record_buffer_.clear();
+    if (record_buffer_.capacity() > kMaxReceiptBytes) record_buffer_.shrink_to_fit();
+  } else {
+    context_.log_transaction(result, dependency);
+    if (!dependency.wrote_record && dependency.lsn != 0 &&
+        reach_injection_point("bug_skip_dirty_check")) {
+      dependency.lsn = 0;
+    }
+  }
+  dependency.was_undone = is_too_large;
+  gate.hold_reply(context_.tracker, reply_begin, dependency, request.slot,
+                  request.access == Access::kWrite);
+  return true;
+}
+
+}  // namespace keelkv::shard

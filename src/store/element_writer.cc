@@ -1,0 +1,184 @@
+#include "store/element_writer.h"
+
+#include <array>
+#include <limits>
+
+#include "base/threshold.h"
+#include "store/key_writer_inline.h"
+
+namespace keelkv::store {
+namespace {
+
+// write_string_range() copies a string up to this size, and changes a longer one in place.
+constexpr std::size_t kMaxCopiedStringBytes = 256;
+constexpr Threshold kCopiedStringBytes{"copied_string_bytes", kMaxCopiedStringBytes, 0, 16};
+
+template <typename AnyChange>
+constexpr bool kIsRemoval = std::is_same_v<AnyChange, effect::DeleteField> ||
+                            std::is_same_v<AnyChange, effect::RemoveMember> ||
+                            std::is_same_v<AnyChange, effect::RemoveScore> ||
+                            std::is_same_v<AnyChange, effect::RemoveRanks> ||
+                            std::is_same_v<AnyChange, effect::RemoveElements>;
+
+// A stream shares the primitives of a sorted set.
+bool accepts_changes_of(ValueType type, ValueType change_type) {
+  return type == change_type ||
+         (type == ValueType::kStream && change_type == ValueType::kSortedSet);
+}
+
+void check_range(const Entry* entry, std::size_t first, std::size_t count) {
+  const std::size_t size =
+      entry == nullptr || entry->is_inline() ? 0 : entry->get_value()->get_size();
+  KEELKV_CHECK(first <= size && count <= size - first, "first {}, count {}, size {}", first, count,
+               size);
+}
+
+}  // namespace
+
+template <typename AnyChange>
+auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
+  prepare_write(key);
+  if (!key.exists()) {
+    if constexpr (kIsRemoval<AnyChange>) return Value::Outcome{.is_changed = false};
+    Value& value = state_.allocator.adopt(std::make_unique<Value>(type, 0));
+    replace_entry(key, state_.allocator.create_entry(key.get_name(), value, kNoDeadline));
+  }
+  KEELKV_CHECK(accepts_changes_of(key.get_type(), type), "key {:?} has type {}, expected {}",
+               key.get_name(), static_cast<int>(key.get_type()), static_cast<int>(type));
+
+  const std::size_t effects_bytes = state_.effects.get_size();
+  log_effect(key, change);
+  EffectWriter* inverse = is_replaying_ ? nullptr : &state_.undo_log.get_inverse_writer();
+  const Value::Outcome outcome = state_.change_value(key.location_, *key.entry_, change, inverse);
+  if (!outcome.is_changed) {
+    state_.effects.truncate(effects_bytes);
+    return outcome;
+  }
+  if (!is_replaying_) {
+    UndoRecord& record =
+        state_.undo_log.push(UndoRecord::Kind::kChangeValue, lsn_, key.location_, key.entry_);
+    record.new_score = std::numeric_limits<double>::quiet_NaN();
+    if constexpr (std::is_same_v<AnyChange, effect::SetScore>) record.new_score = change.score;
+  }
+  if (kIsRemoval<AnyChange> && key.get_type() != ValueType::kStream &&
+      key.entry_->get_value()->get_size() == 0) {
+    replace_entry(key, nullptr);
+  } else {
+    notify_change(key);
+  }
+  return outcome;
+}
+
+void ElementWriter::write_string_range(Key& key, std::size_t offset, std::string_view bytes) {
+  prepare_write(key);
+  KEELKV_CHECK(!key.has_other_type(ValueType::kString), "{:?} is not a string", key.get_name());
+  effect::WriteRange change{offset, bytes};
+  if (key.exists() && bytes.empty() && offset <= key.get_string().size()) return;
+  if (!key.exists() || key.entry_->is_inline()) {
+    Allocator& allocator = state_.allocator;
+    const std::size_t size = std::max(key.get_string().size(), offset + bytes.size());
+    if (size <= kCopiedStringBytes.get()) {
+      std::array<char, kMaxCopiedStringBytes> copy;
+      std::fill(store_bytes(copy.data(), key.get_string()), copy.data() + size, '\0');
+      store_bytes(copy.data() + offset, bytes);
+      log_effect(key, change);
+      replace_entry(
+          key, allocator.create_entry(key.get_name(), {copy.data(), size}, key.get_deadline()));
+      return;
+    }
+    Value& value = allocator.adopt(std::make_unique<Value>(key.get_string()));
+    replace_entry(key, allocator.create_entry(key.get_name(), value, key.get_deadline()));
+  }
+  change_value(key, ValueType::kString, change);
+}
+
+bool ElementWriter::set_field(Key& key, std::string_view field, std::string_view value,
+                              UnixMilliseconds deadline) {
+  KEELKV_CHECK(deadline >= 0, "deadline is {}", deadline);
+  if (has_provisional_lifetime_) track_deadline(key, field, deadline);
+  const bool was_absent = key.hidden_before_ms_ != 0 && !key.get_live_fields().find_field(field);
+  return !change_value(key, ValueType::kHash, effect::SetField{field, value, deadline}).existed ||
+         was_absent;
+}
+
+bool ElementWriter::set_field_deadline(Key& key, std::string_view field,
+                                       UnixMilliseconds deadline) {
+  prepare_write(key);
+  const std::optional<HashField> found = key.get_live_fields().find_field(field);
+  if (found && found->deadline_ms != deadline) set_field(key, field, found->value, deadline);
+  return found.has_value();
+}
+
+bool ElementWriter::delete_field(Key& key, std::string_view field) {
+  if (key.hidden_before_ms_ != 0) [[unlikely]] {
+    const LiveFields fields = key.get_live_fields();
+    if (!fields.find_field(field)) return false;
+    if (fields.get_size() == 1) return delete_key(key);
+  }
+  return change_value(key, ValueType::kHash, effect::DeleteField{field}).is_changed;
+}
+
+bool ElementWriter::add_member(Key& key, std::string_view member) {
+  return change_value(key, ValueType::kSet, effect::AddMember{member}).is_changed;
+}
+
+bool ElementWriter::remove_member(Key& key, std::string_view member) {
+  return change_value(key, ValueType::kSet, effect::RemoveMember{member}).is_changed;
+}
+
+std::optional<double> ElementWriter::set_score(Key& key, std::string_view member, double score) {
+  KEELKV_CHECK(!std::isnan(score));
+  const auto outcome =
+      change_value(key, ValueType::kSortedSet, effect::SetScore{member, score + 0.0});
+  return outcome.existed ? std::optional(outcome.old_score) : std::nullopt;
+}
+
+bool ElementWriter::remove_score(Key& key, std::string_view member) {
+  return change_value(key, ValueType::kSortedSet, effect::RemoveScore{member}).is_changed;
+}
+
+void ElementWriter::remove_ranks(Key& key, std::size_t first_rank, std::size_t count) {
+  if (count == 0) return;
+  prepare_write(key);
+  check_range(key.entry_, first_rank, count);
+  effect::RemoveRanks removal{first_rank, count};
+  const SortedSet* sorted_set = key.get_sorted_set();
+  if (sorted_set == nullptr || sorted_set->is_packed() || count < sorted_set->size() - count) {
+    change_value(key, ValueType::kSortedSet, removal);
+    return;
+  }
+  // The cost follows the members that stay. The old set is the undo record, and is freed in steps.
+  log_effect(key, removal);
+  if (count == sorted_set->size()) return replace_entry(key, nullptr);
+  Value& remainder = state_.allocator.adopt(std::make_unique<Value>(
+      ValueType::kSortedSet, sorted_set->copy_without_ranks(first_rank, count)));
+  replace_entry(key, state_.allocator.create_entry(key.get_name(), remainder, key.get_deadline()));
+}
+
+void ElementWriter::push_element(Key& key, ListEnd end, std::string_view element) {
+  prepare_write(key);
+  const List* list = key.get_list();
+  const std::size_t index = end == ListEnd::kFront || list == nullptr ? 0 : list->size();
+  change_value(key, ValueType::kList, effect::InsertElement{index, element});
+}
+
+void ElementWriter::insert_element(Key& key, std::size_t index, std::string_view element) {
+  prepare_write(key);
+  check_range(key.entry_, index, 0);
+  change_value(key, ValueType::kList, effect::InsertElement{index, element});
+}
+
+void ElementWriter::set_element(Key& key, std::size_t index, std::string_view element) {
+  prepare_write(key);
+  check_range(key.entry_, index, 1);
+  change_value(key, ValueType::kList, effect::SetElement{index, element});
+}
+
+void ElementWriter::remove_elements(Key& key, std::size_t first_index, std::size_t count) {
+  if (count == 0) return;
+  prepare_write(key);
+  check_range(key.entry_, first_index, count);
+  change_value(key, ValueType::kList, effect::RemoveElements{first_index, count});
+}
+
+}  // namespace keelkv::store
