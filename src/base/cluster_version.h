@@ -11,9 +11,10 @@ namespace keelkv {
 enum class ClusterVersion : std::uint32_t {
   k1,  // This is the version of release 0.2.
   k2,  // This is the version of release 0.3.
+  k3,  // This is the version of release 0.4.
 };
 
-inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k2;
+inline constexpr ClusterVersion kNewestClusterVersion = ClusterVersion::k3;
 
 // Returns the number that operators see.
 constexpr std::uint32_t get_version_number(ClusterVersion version) {
