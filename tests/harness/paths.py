@@ -10,7 +10,10 @@ KEELKV = BUILD_DIRECTORY / "keelkv"
 # Honors the environment variables KEELKV_CRASH_AT and KEELKV_ENABLE.
 KEELKV_INSTRUMENTED = BUILD_DIRECTORY / "keelkv_instrumented"
 CLOCK_SHIM = REPOSITORY_ROOT / "build" / "libclock_shim.so"
-PREVIOUS_KEELKV = REPOSITORY_ROOT / "build" / "previous-release" / "keelkv"
+RELEASED_KEELKV = {
+    version: REPOSITORY_ROOT / "build" / "previous-release" / version / "keelkv"
+    for version in ("0.2.0", "0.3.0")
+}
 TOOLS_DIRECTORY = REPOSITORY_ROOT / "build" / "tools"
 
 

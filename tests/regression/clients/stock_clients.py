@@ -1,0 +1,97 @@
+"""Runs stock clients and the example backend from the checkout that EXECUTABLE was built in."""
+
+import json
+import subprocess
+import threading
+
+from regression.scenario import EXECUTABLE, SetupError, poll_until, wait_until
+
+PROJECT_DIRECTORY = EXECUTABLE.parent.parent
+CLIENT_PYTHON = EXECUTABLE.parent / "tools" / "bin" / "python"
+CLIENTS_DIRECTORY = PROJECT_DIRECTORY / "tests" / "clients"
+BACKEND_PROLOGUE = """
+import json, sys
+sys.path.insert(0, sys.argv[1])
+from backend import GameBackend, Match, Trade
+from redis import RedisCluster
+backend = GameBackend(RedisCluster.from_url("redis://" + sys.argv[2], decode_responses=True))
+is_control = sys.argv[3] == "True"
+"""
+
+
+def run_backend_program(address, program, is_control):
+    """Runs `program` with `backend` and `is_control` defined, and returns the JSON value that it
+    prints last.
+    """
+    result = subprocess.run(
+        [
+            CLIENT_PYTHON,
+            "-B",
+            "-c",
+            BACKEND_PROLOGUE + program,
+            PROJECT_DIRECTORY / "examples" / "game_backend",
+            address,
+            str(is_control),
+        ],
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    if result.returncode:
+        raise SetupError(f"the backend program failed: {result.stderr.strip()[-500:]}")
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+class CounterClient:
+    """A counter client of tests/clients with default settings. It increments each key in a loop."""
+
+    def __init__(self, client_name, addresses, keys):
+        command = (
+            [CLIENT_PYTHON, "-B", CLIENTS_DIRECTORY / "counter_client.py"]
+            if client_name == "redis-py"
+            else ["node", CLIENTS_DIRECTORY / "counter_client.mjs"]
+        )
+        arguments = {"client": client_name, "mode": "default", "addresses": addresses, "keys": keys}
+        self.counters = []
+        self.process = subprocess.Popen(
+            [*command, json.dumps(arguments)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        threading.Thread(target=self.read_reports, daemon=True).start()
+
+    def __enter__(self):
+        print(10**9, file=self.process.stdin, flush=True)
+        wait_until(lambda: self.counters, 30, "the client's first report")
+        if not self.wait_for_progress(30):
+            raise SetupError(f"the client makes no progress: {self.counters[0]}")
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def read_reports(self):
+        for line in self.process.stdout:
+            if line.endswith("\n"):
+                self.counters = json.loads(line)
+
+    def wait_for_progress(self, timeout_s):
+        """Returns whether every counter gets 50 further replies within `timeout_s`."""
+        start_counts = [counter["acknowledged"] for counter in self.counters]
+        return bool(
+            poll_until(
+                lambda: all(
+                    counter["acknowledged"] >= count + 50
+                    for counter, count in zip(self.counters, start_counts)
+                ),
+                timeout_s,
+            )
+        )
+
+    def count_failures(self):
+        return sum(counter["failed"] for counter in self.counters)
+
+    def get_last_error(self):
+        return next((counter["last_error"] for counter in self.counters if counter["failed"]), None)

@@ -1,0 +1,211 @@
+"""A local cluster with editable settings, faulty clocks and a backup archive."""
+
+import ctypes
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from datetime import datetime, timezone
+from pathlib import Path
+
+from regression.scenario import (
+    EXECUTABLE,
+    Cluster,
+    ErrorReply,
+    SetupError,
+    poll_until,
+    run_keelkv,
+    wait_until,
+)
+
+DATA_NODES = ("data-a1", "data-b1", "data-c1")
+SEED_ADDRESSES = ["127.0.0.1:7000", "127.0.0.1:7300", "127.0.0.1:7600"]
+os.environ.update(KEELKV_RELAY_THREADS="1", KEELKV_RELAY_SPIN_US="0")
+
+
+def get_site_address(site):
+    return f"127.0.0.1:{7075 + 300 * 'abc'.index(site)}"
+
+
+def get_site(node_name):
+    return node_name.split("-")[1][0]
+
+
+def call_checked(client, *arguments):
+    reply = client.call(*arguments)
+    if isinstance(reply, ErrorReply):
+        raise SetupError(f"{arguments[:2]} got {reply}")
+    return reply
+
+
+def run_pipeline(connection, commands, batch_size=500):
+    for first_index in range(0, len(commands), batch_size):
+        batch = commands[first_index : first_index + batch_size]
+        for command in batch:
+            connection.send(*command)
+        if errors := [
+            reply
+            for reply in [connection.receive() for _ in batch]
+            if isinstance(reply, ErrorReply)
+        ]:
+            raise SetupError(f"{len(errors)} pipelined commands failed: {errors[0]}")
+
+
+def is_running(pid):
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+        return fields[0] != "Z" or fields[17] != "1"  # The state and the thread count.
+    except OSError:
+        return False
+
+
+class SmallCluster(Cluster):
+    def __init__(self, shard_count, *settings, site_delay_ms=1, log_node_count=1, base_port=7000):
+        settings = [
+            "cluster.pin_threads=false",
+            "log.journal_size=4MiB",
+            "data_nodes.max_memory=1GiB",
+            *settings,
+        ]
+        options = [word for setting in settings for word in ("--set", setting)]
+        super().__init__(
+            shard_count,
+            "--workers",
+            1,
+            "--site-delay-ms",
+            site_delay_ms,
+            "--log-nodes",
+            log_node_count,
+            *options,
+            base_port=base_port,
+        )
+        self.configuration_path = Path(self.directory) / "keelkv.toml"
+
+    def __enter__(self):
+        super().__enter__()
+        try:
+            self.wait_until_healthy()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def run_cluster(self, verb, *arguments, addresses=SEED_ADDRESSES, **options):
+        return run_keelkv("cluster", verb, "--address", ",".join(addresses), *arguments, **options)
+
+    def replace_in_configuration(self, old_text, new_text):
+        text = self.configuration_path.read_text()
+        if old_text not in text:
+            raise SetupError(f"keelkv.toml does not contain {old_text!r}")
+        self.configuration_path.write_text(text.replace(old_text, new_text))
+
+    def get_pid(self, node_name):
+        return int((Path(self.directory) / "run" / f"{node_name}.pid").read_text().split()[0])
+
+    def stop_node(self, node_name):
+        pid = self.get_pid(node_name)
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(pid), 30, f"the exit of {node_name}")
+
+    def restart_node(self, node_name):
+        self.stop_node(node_name)
+        self.run_local("start", node_name)
+        self.wait_until_healthy()
+
+    def wait_until_forced_recovery_is_needed(self):
+        def needs_recovery():
+            status = self.get_status()
+            return any(
+                item.get("needs_forced_recovery")
+                for item in [status["cluster"] or {}, *status["shards"]]
+            )
+
+        wait_until(needs_recovery, 20, "the status to ask for a forced recovery")
+        time.sleep(2)
+
+
+class Clocks:
+    """Shifts and stops the clocks of the nodes that start afterwards, through libclock_shim.so."""
+
+    CLOCK_IDS = (time.CLOCK_REALTIME, time.CLOCK_BOOTTIME)
+
+    def __enter__(self):
+        self.directory = Path(tempfile.mkdtemp(prefix="keelkv-clocks-"))
+        os.environ.update(
+            LD_PRELOAD=str((EXECUTABLE.parent / "libclock_shim.so").resolve(strict=True)),
+            KEELKV_CLOCK_DIRECTORY=str(self.directory),
+        )
+        return self
+
+    def __exit__(self, *_):
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def map_settings(self, node_name):
+        with (self.directory / node_name).open("r+b") as file:
+            return (ctypes.c_int64 * 2).from_buffer(mmap.mmap(file.fileno(), 16))
+
+    def set_wall_offset(self, offset_s, *node_names):
+        for node_name in node_names:
+            self.map_settings(node_name)[0] = 2 * round(offset_s * 1e9)
+
+    def stop_clocks(self, *node_names):
+        for settings in map(self.map_settings, node_names):
+            for index, clock_id in enumerate(self.CLOCK_IDS):
+                settings[index] = 2 * (settings[index] // 2 + time.clock_gettime_ns(clock_id)) + 1
+
+    def resume_clocks(self, *node_names):
+        """The clocks continue from their readings, as after the suspension of a virtual machine."""
+        for settings in map(self.map_settings, node_names):
+            for index, clock_id in enumerate(self.CLOCK_IDS):
+                settings[index] = 2 * (settings[index] // 2 - time.clock_gettime_ns(clock_id))
+
+
+class RunningBackup:
+    """A `backup run` process with a directory archive."""
+
+    def __init__(self, cluster):
+        self.directory = tempfile.mkdtemp(dir=cluster.directory)
+        self.process = subprocess.Popen(
+            [
+                EXECUTABLE,
+                "backup",
+                "run",
+                "--config",
+                cluster.configuration_path,
+                "--archive",
+                self.directory,
+            ]
+        )
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.process.wait(60)
+
+    def get_latest_time(self):
+        """Returns the latest restorable time that `backup status` prints, in Unix seconds, or 0."""
+        output = run_keelkv("backup", "status", "--archive", self.directory, check=False).stdout
+        texts = [line.split()[1] for line in output.splitlines() if line.startswith("latest")]
+        return datetime.fromisoformat(texts[0].replace("Z", "+00:00")).timestamp() if texts else 0
+
+    def poll_until_archived(self, timeout_s):
+        now = time.time()
+        return poll_until(lambda: self.get_latest_time() > now, timeout_s)
+
+    def restore(self, address, unix_seconds):
+        text = datetime.fromtimestamp(unix_seconds, timezone.utc).isoformat(timespec="milliseconds")
+        return run_keelkv(
+            "restore",
+            "--archive",
+            self.directory,
+            "--address",
+            address,
+            "--time",
+            text,
+            check=False,
+        )

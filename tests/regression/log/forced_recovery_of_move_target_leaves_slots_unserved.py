@@ -1,0 +1,40 @@
+"""After a forced recovery every slot is served, even if the shard has lost the end of a resharding.
+
+1. Start three shards on two log nodes for each site. Stop one member of shard 1 (the trigger), and
+   reshard to two.
+2. Kill the data nodes, wipe the other two members of shard 1, start everything, and force the
+   recovery.
+3. Expected: 60 new keys can be written within 30 s. The keys that had moved to shard 1 may be lost.
+"""
+
+from regression.scenario import poll_until, run_main
+from regression.log.log_faults import LogCluster
+from regression.log.reshard_recovery import lose_two_members, reshard_without_member
+
+KNOWN_ISSUE = "forced recovery of move target leaves slots unserved"
+
+
+def main():
+    with LogCluster(3, "--log-nodes", 2) as cluster:
+        cluster.write_keys("old", 60)
+        lose_two_members(cluster, reshard_without_member(cluster, 2))
+        errors = {f"new:{index}": None for index in range(60)}
+
+        def write_remaining_keys():
+            for key in list(errors):
+                errors[key] = cluster.call("SET", key, "value", deadline_s=0.2)
+                if errors[key] == "OK":
+                    del errors[key]
+            return not errors
+
+        poll_until(write_remaining_keys, 30)
+        return (
+            not errors,
+            (
+                f"expected 0 of 60 SETs to fail, got {len(errors)}, such as"
+                f" {list(errors.values())[:1]}, with problems {cluster.get_problems()}"
+            ),
+        )
+
+
+run_main(main)

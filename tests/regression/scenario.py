@@ -1,0 +1,189 @@
+"""Provides what the regression scripts share: a local cluster, a RESP client and the exit status.
+
+Unlike those of the package `harness`, these clients return errors and timeouts as values, and
+`Cluster` uses fixed ports, because each script has its own network namespace.
+"""
+
+import contextlib
+import json
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+
+from harness import KEELKV, encode_command
+
+EXECUTABLE = KEELKV
+# Python itself exits with 1 after an exception, and with 2 after a usage error.
+BROKEN_PROMISE_STATUS = 3
+IS_CONTROL = "--control" in sys.argv
+
+
+class SetupError(Exception):
+    pass
+
+
+class ErrorReply(str):
+    pass
+
+
+NO_REPLY = ErrorReply("no reply")
+
+
+def run_main(main):
+    """Runs `main`, which returns (promise_holds, description). An exception is a failed setup."""
+    promise_holds, description = main()
+    print(description)
+    sys.exit(0 if promise_holds else BROKEN_PROMISE_STATUS)
+
+
+def poll_until(predicate, timeout_s):
+    """Returns the first true result of `predicate`, or None after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if result := predicate():
+                return result
+        time.sleep(0.05)
+    return None
+
+
+def wait_until(predicate, timeout_s, description):
+    if result := poll_until(predicate, timeout_s):
+        return result
+    raise SetupError(f"timed out after {timeout_s} s waiting for {description}")
+
+
+def run_keelkv(*arguments, check=True, timeout_s=120, **options):
+    result = subprocess.run(
+        [EXECUTABLE, *map(str, arguments)],
+        capture_output=True,
+        text=True,
+        errors="replace",
+        timeout=timeout_s,
+        **options,
+    )
+    if check and result.returncode:
+        raise SetupError(
+            f"keelkv {' '.join(map(str, arguments[:2]))} failed: {result.stderr.strip()[-300:]}"
+        )
+    return result
+
+
+class Connection:
+    """A RESP2 and RESP3 client. Maps, sets and pushes are returned as flat lists."""
+
+    def __init__(self, address, timeout_s=5):
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), timeout_s)
+        self.stream = self.socket.makefile("rb")
+
+    def close(self):
+        self.stream.close()
+        self.socket.close()
+
+    def send(self, *arguments):
+        self.socket.sendall(encode_command(*arguments))
+
+    def receive(self):
+        """Returns the next reply, or NO_REPLY after a timeout or disconnect, which ends this
+        connection's use.
+        """
+        try:
+            line = self.stream.readline()
+        except OSError:
+            return NO_REPLY
+        if not line:
+            return NO_REPLY
+        kind, text = line[:1], line[1:-2].decode(errors="replace")
+        if kind in b"+,#(":
+            return text
+        if kind == b"-":
+            return ErrorReply(text)
+        if kind == b":":
+            return int(text)
+        if kind == b"_" or text == "-1":
+            return None
+        if kind in b"$=":
+            return self.stream.read(int(text) + 2)[:-2].decode(errors="surrogateescape")
+        return [self.receive() for _ in range(int(text) * (2 if kind == b"%" else 1))]
+
+    def call(self, *arguments):
+        self.send(*arguments)
+        return self.receive()
+
+
+class Router:
+    """Follows MOVED and retries "not executed" replies. It never resends a request that got no
+    reply.
+    """
+
+    def __init__(self, addresses, timeout_s=5):
+        self.addresses, self.timeout_s, self.connection = addresses, timeout_s, None
+
+    def call(self, *arguments, deadline_s=20):
+        deadline, address, reply = time.monotonic() + deadline_s, None, NO_REPLY
+        while time.monotonic() < deadline:
+            try:
+                self.connection = self.connection or Connection(
+                    address or random.choice(self.addresses), self.timeout_s
+                )
+                reply = self.connection.call(*arguments)
+            except OSError:
+                self.connection, address, reply = None, None, NO_REPLY
+                time.sleep(0.02)
+                continue
+            if not isinstance(reply, ErrorReply):
+                break
+            if reply is NO_REPLY:
+                self.connection = None
+            if not reply.startswith(("MOVED", "CLUSTERDOWN", "LOADING", "TRYAGAIN")):
+                break
+            self.connection, address = None, reply.split()[2] if reply.startswith("MOVED") else None
+            time.sleep(0.005)
+        return reply
+
+
+class Cluster:
+    """`keelkv local up` in a temporary directory."""
+
+    def __init__(self, shard_count, *options, base_port=7000):
+        self.directory = tempfile.mkdtemp(prefix="cluster-")
+        self.address = f"127.0.0.1:{base_port}"
+        self.options = ["--shards", shard_count, "--base-port", base_port, "--detach", *options]
+
+    def __enter__(self):
+        try:
+            self.run_local("up", *self.options)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.run_local("down", check=False)
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def run_local(self, verb, *arguments, **options):
+        return run_keelkv(
+            "local", verb, "--directory", self.directory, *arguments, **options
+        ).stdout
+
+    def get_status(self):
+        return json.loads(self.run_local("status", "--json"))
+
+    def get_nodes(self, **attributes):
+        return [node for node in self.get_status()["nodes"] if attributes.items() <= node.items()]
+
+    def get_primary(self, shard_index=0):
+        return self.get_status()["shards"][shard_index]["primary"]
+
+    def get_addresses(self, shard_index=0):
+        shard = self.get_status()["shards"][shard_index]
+        return [copy["address"] for copy in [shard["primary"], *shard["replicas"]] if copy]
+
+    def wait_until_healthy(self, timeout_s=60):
+        wait_until(lambda: not self.get_status()["problems"], timeout_s, "a healthy cluster")
