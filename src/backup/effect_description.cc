@@ -44,7 +44,9 @@ std::string describe_effect(const store::Effect& effect) {
           },
           [](const effects::ClearTables&) { return "FLUSHALL"; },
           [](const effects::ReserveTable&) { return "reserve memory"; },
-          [](const effects::SetCompressed&) { return "load a compressed value"; },
+          []<int kVersion>(const effects::SetCompressed<kVersion>&) {
+            return "load a compressed value";
+          },
           [](const effects::DefineDictionary&) { return "load a dictionary"; },
           [](const effects::WriteRange& change) {
             return fmt::format("write {} at offset {}", quote_value(change.bytes), change.offset);

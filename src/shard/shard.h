@@ -101,6 +101,7 @@ class Shard final {
   const ShardOptions& get_options() const { return context_.options; }
   Role get_role() const { return context_.role; }
   Epoch get_epoch() const { return context_.get_epoch(); }
+  ClusterVersion get_cluster_version() const { return context_.host.get_cluster_version(); }
   Lsn get_applied_lsn() const { return context_.session->get_last_lsn(); }
   // A replica that has applied this LSN has all of the primary's writes.
   Lsn get_last_write_lsn() const {

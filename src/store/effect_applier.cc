@@ -68,7 +68,7 @@ bool is_applicable(const Key& key, const Effect& any_effect) {
                  [](const CreateValue& creation) { return creation.type != ValueType::kNone; },
                  [](const ClearTables& cleared) { return cleared.first <= cleared.last; },
                  [](const ReserveTable&) { return true; },
-                 [](const SetCompressed&) { return false; },
+                 []<int kVersion>(const SetCompressed<kVersion>&) { return false; },
                  [](const DefineDictionary&) { return false; },
                  [&](const WriteRange& change) {
                    return allows(ValueType::kString) && change.offset <= kMaxStringBytes;
@@ -101,8 +101,7 @@ bool needs_key(const Effect& effect) {
 bool replaces_value(const Effect& effect) {
   return std::holds_alternative<effect::SetString>(effect) ||
          std::holds_alternative<effect::DeleteKey>(effect) ||
-         std::holds_alternative<effect::CreateValue>(effect) ||
-         std::holds_alternative<effect::SetCompressed>(effect);
+         std::holds_alternative<effect::CreateValue>(effect) || is_set_compressed(effect);
 }
 
 bool needs_value(const Effect& effect) {
@@ -280,7 +279,13 @@ bool EffectApplier::load_compressed_data(Key& key, const KeyedEffect& keyed) {
     if (dictionary) state_.loaded_dictionaries_by_id[dictionary->get_id()] = dictionary;
     return dictionary != nullptr;
   }
-  const auto* update = std::get_if<effect::SetCompressed>(&keyed.effect);
+  const auto* update = std::get_if<effect::SetCompressed<2>>(&keyed.effect);
+  effect::SetCompressed<2> converted;
+  if (const auto* earlier = std::get_if<effect::SetCompressed<1>>(&keyed.effect)) {
+    converted = {earlier->type, earlier->dictionary_id,
+                 convert_block_from_version_1(earlier->block, key.get_name()), earlier->deadline};
+    update = &converted;
+  }
   if (update == nullptr || keyed.form != KeyForm::kClient || update->type == ValueType::kNone)
     return false;
   CompressedValue value{.type = update->type, .block = update->block};
@@ -344,7 +349,7 @@ bool EffectApplier::execute_effect(Key& key, const KeyedEffect& keyed,
             transaction_.write_string_range(key, change.offset, change.bytes);
           },
           [](const TruncateString&) {},
-          [](const SetCompressed&) {},
+          []<int kVersion>(const SetCompressed<kVersion>&) {},
           [](const DefineDictionary&) {},
           [&](const SetField& change) {
             transaction_.set_field(key, change.field, change.value, change.deadline);

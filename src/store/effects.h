@@ -43,7 +43,8 @@ struct CreateValue {
 };
 
 // This effect occurs only in snapshots. It replaces the key with a CompressedValue. `dictionary_id`
-// is 0 for none.
+// is 0 for none. Each version of `block` has its own opcode.
+template <int kBlockVersion>
 struct SetCompressed {
   ValueType type = ValueType::kNone;
   std::uint64_t dictionary_id = 0;
@@ -123,7 +124,13 @@ using Effect =
                  effect::WriteRange, effect::TruncateString, effect::SetField, effect::DeleteField,
                  effect::AddMember, effect::RemoveMember, effect::SetScore, effect::RemoveScore,
                  effect::RemoveRanks, effect::InsertElement, effect::SetElement,
-                 effect::RemoveElements, effect::SetCompressed, effect::DefineDictionary>;
+                 effect::RemoveElements, effect::SetCompressed<1>, effect::DefineDictionary,
+                 effect::SetCompressed<2>>;
+
+inline bool is_set_compressed(const Effect& any_effect) {
+  return std::holds_alternative<effect::SetCompressed<1>>(any_effect) ||
+         std::holds_alternative<effect::SetCompressed<2>>(any_effect);
+}
 
 // Represents the low two bits of an effect's first byte.
 enum class KeyForm : std::uint8_t { kPrevious, kClient, kHidden, kNone };

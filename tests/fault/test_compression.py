@@ -8,7 +8,7 @@ import pytest
 from harness import KEELKV, backup, run_bench, run_keelkv, wait_until
 from harness.info import read_info
 from harness.limits import MIB, check_peak_memory, record_write_failures
-from harness.paths import PREVIOUS_KEELKV
+from harness.paths import RELEASED_KEELKV
 from harness.thresholds import make_threshold_options
 
 PLAYER_BYTES = 50_000
@@ -136,7 +136,7 @@ def test_checked_history_with_every_value_compressed(start_cluster, start_load):
 
 
 def test_compression_starts_after_finalization_and_its_backup_restores(start_cluster, tmp_path):
-    cluster = start_cluster(executable=PREVIOUS_KEELKV)
+    cluster = start_cluster(executable=RELEASED_KEELKV["0.2.0"])
     players = {"workload": "players", "players": 200, "seed": 1, "state": tmp_path / "state"}
     run_bench(cluster.seed_addresses, duration=0, **players)
     cluster.kill_nodes("a", "b", "c")

@@ -1,6 +1,4 @@
-"""Tests the rolling upgrade from the previous release, which scripts/build-previous-
-release builds.
-"""
+"""Tests the rolling upgrade from the releases that scripts/build-previous-release builds."""
 
 import json
 import time
@@ -9,21 +7,28 @@ from pathlib import Path
 import pytest
 
 from harness import KEELKV, BenchProcess, backup, run_keelkv, wait_until
-from harness.paths import PREVIOUS_KEELKV
+from harness.paths import RELEASED_KEELKV
 from history.checked_load import GAME_DURATION_S, GAME_OPTIONS
 from history.connection import CONNECTION_LOST
 from history.linearizability import check_history
 from history.operations import Action, Outcome
 from history.recorder import summarize_history
+from released_formats import compressed_values
 
 NODE_NAMES = [f"{role}-{site}1" for site in "abc" for role in ("log", "data")]
 # A stopping node waits until such a generator has used all its slots, so it has fewer players.
 SLOT_BY_SLOT_OPTIONS = {"no_slot_map_reload": True, "players": 200}
+CLUSTER_VERSIONS = {"0.2.0": 1, "0.3.0": 2}
+
+
+@pytest.fixture(params=RELEASED_KEELKV)
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def previous_cluster(start_cluster):
-    return start_cluster(shard_count=3, executable=PREVIOUS_KEELKV)
+def previous_cluster(start_cluster, release):
+    return start_cluster(shard_count=3, executable=RELEASED_KEELKV[release])
 
 
 def restart_node(cluster, name, executable):
@@ -87,7 +92,7 @@ def test_restart_with_this_release_keeps_every_write(previous_cluster, start_loa
     load.finish()
 
 
-def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_load):
+def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, release, start_load):
     cluster = previous_cluster
     load = start_load(cluster)
     previous_release_stops = []
@@ -100,18 +105,18 @@ def test_rolling_upgrade_with_a_rollback_fails_no_write(previous_cluster, start_
             load.wait_for_progress()
 
     upgrade_nodes(NODE_NAMES)
-    assert get_cluster_version(cluster) == 1
+    assert get_cluster_version(cluster) == CLUSTER_VERSIONS[release]
     cluster.run_cluster("snapshot")
     options = GAME_OPTIONS | SLOT_BY_SLOT_OPTIONS | {"duration": GAME_DURATION_S, "warmup": 0}
     with BenchProcess(cluster.seed_addresses, **options, report_interval=0.2) as game:
         game.wait_until_measuring()
         for name in ("log-b1", "data-b1"):
-            restart_node(cluster, name, PREVIOUS_KEELKV)
+            restart_node(cluster, name, RELEASED_KEELKV[release])
             load.wait_for_progress()
         check_game_has_no_error(game.finish())
     upgrade_nodes(("log-b1", "data-b1"))
     cluster.run_cluster("finalize-upgrade")
-    assert get_cluster_version(cluster) == 2
+    assert get_cluster_version(cluster) == 3
     load.wait_for_progress()
     check_no_write_is_unknown(load.finish(), previous_release_stops)
     check_game_has_no_error(load.game_report)
@@ -130,6 +135,23 @@ def test_rolling_restart_of_this_release_fails_no_write(start_cluster, start_loa
     check_game_has_no_error(load.game_report)
 
 
+def test_previous_release_loads_compressed_snapshots_until_finalization(start_cluster):
+    previous_executable = RELEASED_KEELKV["0.3.0"]
+    cluster = start_cluster(
+        executable=previous_executable, settings={"server.compress_after": "0s"}
+    )
+    compressed_values.write_compressed_values(cluster)
+    for index, executable in enumerate([KEELKV, previous_executable, KEELKV]):
+        backup.write_keys(cluster, f"restart{index}")
+        cluster.run_cluster("snapshot")
+        cluster.stop_cluster()
+        cluster.executable = executable
+        cluster.start_cluster()
+        compressed_values.check_compressed_values(cluster)
+        compressed_values.wait_until_compressed(cluster)
+
+
+@pytest.mark.parametrize("release", ["0.2.0"])
 def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     cluster = previous_cluster
     old_names = set(cluster.connect_to_primary().execute("COMMAND", "LIST"))
@@ -147,7 +169,9 @@ def test_rules_name_new_commands_only_after_finalization(previous_cluster):
     assert set(connection.execute_pipeline(edits)) == {"OK"}
 
 
-def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_cluster, tmp_path):
+def test_finalization_needs_every_process_and_then_refuses_old_ones(
+    previous_cluster, release, tmp_path
+):
     cluster = previous_cluster
     archive = ["--archive", tmp_path / "archive"]
 
@@ -164,26 +188,27 @@ def test_finalization_needs_every_process_and_then_refuses_old_ones(previous_clu
     assert "data-c1 is unreachable" in get_refusal()
     cluster.start_nodes("c")
     cluster.wait_until_healthy()
-    with backup.run_backup(cluster, archive, executable=PREVIOUS_KEELKV):
+    with backup.run_backup(cluster, archive, executable=RELEASED_KEELKV[release]):
         backup.wait_until_archived(archive)
         assert get_refusal().endswith("before finalizing: backup")
     backup.run_backup_once(cluster, archive)
-    with cluster.connect_to_primary() as primary:
-        key = cluster.find_key_in_shard(0)
-        requests = [("MIGRATION", "SWAP", key, "", "state"), ("MIGRATION", "BEGIN", key, 1)]
-        assert all("finalize" in str(reply) for reply in primary.execute_pipeline(requests))
+    if release == "0.2.0":
+        with cluster.connect_to_primary() as primary:
+            key = cluster.find_key_in_shard(0)
+            requests = [("MIGRATION", "SWAP", key, "", "state"), ("MIGRATION", "BEGIN", key, 1)]
+            assert all("finalize" in str(reply) for reply in primary.execute_pipeline(requests))
     cluster.run_cluster("finalize-upgrade")
 
     # The log nodes remember the version without any data node of this release.
     cluster.reboot_nodes(*NODE_NAMES)
     arguments = ["--config", cluster.directory / "keelkv.toml", "--name", "log-a1"]
-    result = run_keelkv("log-node", *arguments, executable=PREVIOUS_KEELKV, check=False)
-    assert "has format version 4" in result.stderr
+    result = run_keelkv("log-node", *arguments, executable=RELEASED_KEELKV[release], check=False)
+    assert "has format version 5" in result.stderr
     cluster.start_nodes("log-a1", "log-b1", "log-c1")
-    cluster.executable = PREVIOUS_KEELKV
+    cluster.executable = RELEASED_KEELKV[release]
     cluster.start_nodes("data-a1")
     log_path = next(cluster.directory.rglob("log-a1.log"))
-    refusal = 'node "data-a1" has protocol versions 3-3'
+    refusal = f'node "data-a1" has protocol versions 3-{CLUSTER_VERSIONS[release] + 2}'
     wait_until(lambda: refusal in log_path.read_text(), "the log node refuses the data node")
 
     cluster.kill_nodes("data-a1")

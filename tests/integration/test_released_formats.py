@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness import REPOSITORY_ROOT, LocalCluster, backup, run_keelkv
-from released_formats import dataset, large_values
+from released_formats import compressed_values, dataset, large_values
 
 RELEASES = sorted((REPOSITORY_ROOT / "tests" / "released_formats").glob("*.tar.xz"))
 
@@ -23,6 +23,8 @@ def check_data(cluster, release_directory):
     dataset.check_keys_and_code(cluster)
     if release_directory.name not in large_values.RELEASES_WITHOUT_LARGE_VALUES:
         large_values.check_large_values(cluster)
+    if release_directory.name not in compressed_values.RELEASES_WITHOUT_COMPRESSION:
+        compressed_values.check_compressed_values(cluster)
 
 
 def check_archive_is_continued(cluster, archive):

@@ -36,7 +36,8 @@ SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptio
       epoch_at_cut_(shard.get_epoch()),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
       writer_(shard.get_database(), {.partition_count = shard::kSnapshotPartitionCount,
-                                     .step_cost_bytes = kStepCostBytes}),
+                                     .step_cost_bytes = kStepCostBytes,
+                                     .cluster_version = shard.get_cluster_version()}),
       uploader_(std::move(options)),
       step_job_(loop.get_background_scheduler(), [this] { resume(); }),
       poll_timer_(loop, [this] { step_job_.schedule(io::BackgroundGroup::kScan); }) {

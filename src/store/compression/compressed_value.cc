@@ -150,6 +150,13 @@ void write_header(const BlockHeader& header, std::string& output) {
   writer.write_varint(header.final_field_deadline);
 }
 
+// Fills the first field of the block at `offset`, which ends at the end of `output`.
+void write_masked_digest(std::uint64_t digest, std::size_t offset, std::string& output) {
+  const std::uint64_t checksum =
+      compute_checksum(std::string_view(output).substr(offset + sizeof(std::uint64_t)));
+  store_unaligned(output.data() + offset, digest ^ checksum);
+}
+
 }  // namespace
 
 BlockHeader BlockHeader::read_from(ByteReader& reader) {
@@ -292,9 +299,31 @@ void compress_value(ValueType type, std::string_view serialized, std::size_t unc
   const std::size_t offset = output.size();
   write_header(header, output);
   encoder.append_frame(serialized, output);
-  const std::uint64_t checksum =
-      compute_checksum(std::string_view(output).substr(offset + sizeof(std::uint64_t)));
-  store_unaligned(output.data() + offset, compute_serialized_digest(type, serialized) ^ checksum);
+  write_masked_digest(compute_serialized_digest(type, serialized), offset, output);
+}
+
+std::string_view convert_block_to_version_1(std::string_view block) {
+  thread_local std::string output;
+  ByteReader reader(block);
+  output.assign(sizeof(std::uint64_t), '\0');
+  ByteWriter(output).write_varint(BlockHeader::read_from(reader).logical_bytes);
+  output.append(reader.get_remaining());
+  write_masked_digest(CompressedValue{.block = block}.compute_digest(), 0, output);
+  return output;
+}
+
+std::string_view convert_block_from_version_1(std::string_view block, std::string_view key_name) {
+  thread_local std::string output;
+  ByteReader reader(block);
+  reader.read_fixed<std::uint64_t>();
+  const std::uint64_t logical_bytes = reader.read_varint();
+  output.clear();
+  write_header(
+      {.logical_bytes = logical_bytes, .uncompressed_bytes = key_name.size() + logical_bytes},
+      output);
+  output.append(reader.get_remaining());
+  write_masked_digest(CompressedValue{.block = block}.compute_digest(), 0, output);
+  return output;
 }
 
 std::unique_ptr<Value> deserialize_container(ValueType type, std::string_view serialized) {

@@ -21,7 +21,7 @@ Status SnapshotVerifier::add_section(std::string_view effects) {
       suspend_key(table, name, key);
       table = next.table;
       name = next.name;
-      const bool is_first = std::holds_alternative<effect::SetCompressed>(next.effect) ||
+      const bool is_first = is_set_compressed(next.effect) ||
                             std::holds_alternative<effect::SetString>(next.effect) ||
                             std::holds_alternative<effect::CreateValue>(next.effect);
       key = is_first ? PartialKey{} : resume_key(table, name);
@@ -46,7 +46,7 @@ bool SnapshotVerifier::add_effect(const Effect& any_effect, PartialKey& key) {
                    key = {ValueType::kString, update.deadline, compute_string_digest(update.bytes)};
                    return true;
                  },
-                 [&](const SetCompressed& update) {
+                 [&]<int kVersion>(const SetCompressed<kVersion>& update) {
                    if (update.dictionary_id != 0)
                      is_defined_by_dictionary_id_.try_emplace(update.dictionary_id, false);
                    key = {update.type, update.deadline,

@@ -195,10 +195,12 @@ class SnapshotWriter::Implementation final : public MutationListener {
   }
 
   // Returns the cost. The sections of a slot move become log records, which hold no compressed
-  // value.
+  // value. A block of version 1 holds no field deadlines.
   std::size_t write_compressed_key(Partition& partition, const KeyLocation& location,
                                    const Entry& entry) {
-    if (options_.slots) {
+    const bool needs_version_1 = options_.cluster_version < ClusterVersion::k3;
+    if (options_.slots || (needs_version_1 &&
+                           BlockHeader::from_entry(entry).earliest_field_deadline != kNoDeadline)) {
       Entry* const expanded = create_expanded_entry(entry, state_->allocator);
       const std::size_t cost = write_key(partition, location, *expanded);
       state_->allocator.release(expanded);
@@ -209,8 +211,16 @@ class SnapshotWriter::Implementation final : public MutationListener {
     if (dictionary != nullptr && written_dictionary_ids_.insert(dictionary_id).second) {
       partition.output.write(effect::DefineDictionary{dictionary->get_bytes()});
     }
-    partition.output.write(location.table, location.name,
-                           effect::SetCompressed{type, dictionary_id, block, entry.get_deadline()});
+    if (needs_version_1) {
+      partition.output.write(
+          location.table, location.name,
+          effect::SetCompressed<1>{type, dictionary_id, convert_block_to_version_1(block),
+                                   entry.get_deadline()});
+    } else {
+      partition.output.write(
+          location.table, location.name,
+          effect::SetCompressed<2>{type, dictionary_id, block, entry.get_deadline()});
+    }
     return block.size();
   }
 

@@ -78,9 +78,9 @@ class CompressionTest : public testing::Test {
   }
 
   // Destroys the database and its dictionaries.
-  std::vector<SnapshotSection> take_snapshot() {
+  std::vector<SnapshotSection> take_snapshot(ClusterVersion version = kNewestClusterVersion) {
     std::vector<SnapshotSection> sections;
-    SnapshotWriter writer(*database_, {.partition_count = 2});
+    SnapshotWriter writer(*database_, {.partition_count = 2, .cluster_version = version});
     while (!writer.is_complete()) writer.run_step();
     while (auto section = writer.take_section()) sections.push_back(*std::move(section));
     database_ = std::make_unique<Database>();
@@ -362,6 +362,29 @@ TEST_F(CompressionTest, SnapshotLoadsWithoutExpandingAndBeforeItsDictionary) {
   EXPECT_EQ(database_->get_digest(), digest);
   EXPECT_EQ(count_compressed_keys(), kKeyCount);
   EXPECT_EQ(database_->get_statistics().decompression_count, 0);
+  check_records();
+}
+
+TEST_F(CompressionTest, SnapshotOfClusterVersion2HasOnlyItsEffects) {
+  write_records();
+  execute("hash", [](Transaction& transaction, Key& key) {
+    transaction.set_field(key, "field", std::string(10'000, 'v'), 4'102'444'800'000);
+  });
+  advance_time(1min);
+  ASSERT_EQ(count_compressed_keys(), kKeyCount + 1);
+  const std::uint64_t digest = database_->get_digest();
+  SnapshotVerifier verifier;
+  for (const SnapshotSection& section : take_snapshot(ClusterVersion::k2)) {
+    EffectReader reader(section.effects);
+    for (KeyedEffect next; reader.read_next(next);)
+      ASSERT_FALSE(std::holds_alternative<effect::SetCompressed<2>>(next.effect));
+    ASSERT_TRUE(verifier.add_section(section.effects));
+    ASSERT_TRUE(database_->load_snapshot_section(section.effects));
+  }
+  ASSERT_TRUE(database_->finish_loading());
+  EXPECT_TRUE(verifier.finish(digest));
+  EXPECT_EQ(database_->get_digest(), digest);
+  EXPECT_EQ(count_compressed_keys(), kKeyCount);
   check_records();
 }
 
