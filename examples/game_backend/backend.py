@@ -24,6 +24,15 @@ RECEIPT_TTL_S = 30 * 24 * 3600
 # Records and their pending sets are spread over this many hash slots.
 BUCKET_COUNT = 64
 LEADERBOARD_KEY = "leaderboard"
+# The hash tag puts these keys in the slot of the leaderboard.
+ENDED_SEASONS_KEY = f"{{{LEADERBOARD_KEY}}}ended_seasons"
+LEADERBOARD_KEYS = [
+    LEADERBOARD_KEY,
+    ENDED_SEASONS_KEY,
+    *(f"{{{LEADERBOARD_KEY}}}{name}" for name in ("ending_season", "frozen", "halved")),
+]
+# One script halves this many ratings.
+PAGE_ROW_COUNT = 500
 # A score is rating * TIME_RANGE + (TIME_RANGE - 1 - time): of two equal ratings, the earlier ranks
 # higher. A double holds it exactly for ratings below 2^21.
 TIME_RANGE = 2**32
@@ -62,12 +71,64 @@ end
 return receipt
 """
 
-# KEYS: marker, new leaderboard, live leaderboard. A repeat must not discard newer ratings.
-SWITCH_LEADERBOARD_SCRIPT = """
-if redis.call('SET', KEYS[1], 1, 'NX') and redis.call('EXISTS', KEYS[2]) == 1 then
-  redis.call('RENAME', KEYS[2], KEYS[3])
+# KEYS: inventory, the player's count of seasons carried over. ARGV: season index, reduction.
+CARRY_RATING_SCRIPT = """
+if (redis.call('GET', KEYS[2]) or '0') ~= ARGV[1] then return end
+local rating = redis.call('HGET', KEYS[1], 'rating')
+if rating then redis.call('HSET', KEYS[1], 'rating', math.max(0, rating - ARGV[2])) end
+redis.call('INCR', KEYS[2])
+"""
+
+# The following scripts take LEADERBOARD_KEYS first.
+LEADERBOARD_PROLOGUE = f"""
+local live, ended_seasons, ending_season, frozen, halved = unpack(KEYS)
+local function get_rating(score) return math.floor((score or 0) / {TIME_RANGE}) end
+local function make_score(rating, score)
+  return string.format('%d', rating * {TIME_RANGE} + score % {TIME_RANGE})
 end
-redis.call('DEL', KEYS[2])
+"""
+
+# ARGV: player, score, count of the seasons that the rating has been carried over. Returns 0 if
+# another season has ended since. While a season ends, the next leaderboard gets the change too.
+PUBLISH_RATING_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
+local player, score = ARGV[1], ARGV[2]
+if redis.call('LLEN', ended_seasons) ~= tonumber(ARGV[3]) then return 0 end
+local old_score = redis.call('ZSCORE', live, player)
+if old_score and get_rating(old_score) == get_rating(score) then return 1 end
+redis.call('ZADD', live, score, player)
+if redis.call('EXISTS', ending_season) == 1 then
+  local reduction = math.ceil(get_rating(redis.call('ZSCORE', frozen, player)) / 2)
+  redis.call('ZADD', halved, make_score(math.max(0, get_rating(score) - reduction), score), player)
+end
+return 1
+"""
+
+# ARGV: season. Returns the season that is ending, or nil if the given one has ended.
+FREEZE_LEADERBOARD_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
+if redis.call('LPOS', ended_seasons, ARGV[1]) then return false end
+if redis.call('SET', ending_season, ARGV[1], 'NX') then redis.call('COPY', live, frozen) end
+return redis.call('GET', ending_season)
+"""
+
+# ARGV: first rank, last rank. Returns whether it found any. Halving the whole score would also
+# change its time, and so the order of ties. NX keeps the ratings that matches have published.
+HALVE_RATINGS_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
+local rows = redis.call('ZRANGE', frozen, ARGV[1], ARGV[2], 'WITHSCORES')
+for index = 1, #rows, 2 do
+  local score = rows[index + 1]
+  local rating = math.floor(get_rating(score) / 2)
+  redis.call('ZADD', halved, 'NX', make_score(rating, score), rows[index])
+end
+return #rows > 0
+"""
+
+# A further key gets the final standings. ARGV: season. A repeat changes nothing.
+SWITCH_LEADERBOARD_SCRIPT = f"""{LEADERBOARD_PROLOGUE}
+if redis.call('GET', ending_season) ~= ARGV[1] then return end
+if redis.call('EXISTS', frozen) == 1 then redis.call('RENAME', frozen, KEYS[6]) end
+if redis.call('EXISTS', halved) == 1 then redis.call('RENAME', halved, live) end
+redis.call('RPUSH', ended_seasons, ARGV[1])
+redis.call('DEL', ending_season)
 """
 
 
@@ -104,6 +165,16 @@ def check_changes(changes: dict[str, int]) -> None:
         check_integer(field, change, -MAX_QUANTITY, MAX_QUANTITY)
 
 
+def check_player(player: object) -> None:
+    if not isinstance(player, str) or player[:1] in ("", "}"):
+        raise ValueError(f"player is {player!r}, not a string that gives a nonempty hash tag")
+
+
+def get_player_key(kind: str, player: str) -> str:
+    check_player(player)
+    return f"{kind}:{{{player}}}"
+
+
 def get_bucket_tag(work_id: str) -> str:
     return f"{{work{zlib.crc32(work_id.encode()) % BUCKET_COUNT}}}"
 
@@ -134,7 +205,7 @@ class GameBackend:
     # Inventories.
 
     def get_inventory(self, player: str) -> dict[str, int]:
-        fields = self._cluster.hgetall(f"inventory:{{{player}}}")
+        fields = self._cluster.hgetall(get_player_key("inventory", player))
         return {name: int(quantity) for name, quantity in fields.items()}
 
     def change_inventory(self, player: str, receipt_id: str, changes: dict[str, int]) -> bool:
@@ -149,7 +220,10 @@ class GameBackend:
         self, player: str, receipt_id: str, mode: str, changes: dict[str, int]
     ) -> str:
         check_changes(changes)
-        keys = [f"inventory:{{{player}}}", f"receipt:{{{player}}}:{receipt_id}"]
+        keys = [
+            get_player_key("inventory", player),
+            f"{get_player_key('receipt', player)}:{receipt_id}",
+        ]
         arguments = [RECEIPT_TTL_S, mode, *(part for pair in changes.items() for part in pair)]
         return str(self._cluster.eval(CHANGE_INVENTORY_SCRIPT, 2, *keys, *arguments))
 
@@ -157,22 +231,38 @@ class GameBackend:
 
     def settle_match(self, match_id: str, match: Match) -> None:
         check_integer("end_unix_s", match.end_unix_s, 0, TIME_RANGE - 1)
-        for reward in match.rewards.values():
+        for player, reward in match.rewards.items():
+            check_player(player)
             check_changes(reward)
         work_id = f"match:{match_id}"
         self._run_work(work_id, self._begin_work(work_id, match))
 
     def execute_trade(self, trade_id: str, trade: Trade) -> bool:
         """Returns False, with both inventories as before, if either side cannot pay."""
+        check_player(trade.seller)
+        check_player(trade.buyer)
+        if not isinstance(trade.item, str) or trade.item == "rating":
+            raise ValueError(f"item is {trade.item!r}, not the name of an item")
         check_integer("price", trade.price, 0, MAX_QUANTITY)
         work_id = f"trade:{trade_id}"
         return self._run_work(work_id, self._begin_work(work_id, trade))
 
     def resume_pending_work(self) -> None:
-        """Run this periodically. It is safe beside other backends that do the same work."""
+        """Run this periodically. It is safe beside other backends that do the same work.
+
+        Work that fails stays pending. Its errors are raised after all other work has run.
+        """
+        errors = []
         for bucket in range(BUCKET_COUNT):
-            for work_id in self._cluster.smembers(f"pending:{{work{bucket}}}"):
-                self._run_work(work_id, self._cluster.get(f"{get_bucket_tag(work_id)}{work_id}"))
+            tag = f"{{work{bucket}}}"
+            for work_id in self._cluster.smembers(f"pending:{tag}"):
+                try:
+                    self._run_work(work_id, self._cluster.get(f"{tag}{work_id}"))
+                except Exception as error:
+                    error.add_note(f"work ID: {work_id}")
+                    errors.append(error)
+        if errors:
+            raise ExceptionGroup("some pending work failed", errors)
 
     def _begin_work(self, work_id: str, work: Match | Trade) -> str:
         tag = get_bucket_tag(work_id)
@@ -192,6 +282,7 @@ class GameBackend:
 
     def _apply_match(self, work_id: str, match: Match) -> None:
         for player, reward in match.rewards.items():
+            self._apply_ended_seasons(player)
             self.reward_player(player, work_id, reward)
             self._publish_rating(player, match.end_unix_s)
 
@@ -211,12 +302,17 @@ class GameBackend:
     def _publish_rating(self, player: str, time_unix_s: int) -> None:
         """Copies the rating to the leaderboard, again if it has changed meanwhile."""
         published_rating = None
-        while (rating := self.get_inventory(player).get("rating", 0)) != published_rating:
-            old_score = self._cluster.zscore(LEADERBOARD_KEY, player)
-            if old_score is None or old_score // TIME_RANGE != rating:
-                score = rating * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
-                self._cluster.zadd(LEADERBOARD_KEY, {player: score})
-            published_rating = rating
+        while True:
+            season_count = self._apply_ended_seasons(player)
+            rating = self.get_inventory(player).get("rating", 0)
+            if rating == published_rating:
+                return
+            score = rating * TIME_RANGE + TIME_RANGE - 1 - time_unix_s
+            if self._run_leaderboard_script(PUBLISH_RATING_SCRIPT, player, score, season_count):
+                published_rating = rating
+
+    def _run_leaderboard_script(self, script: str, *arguments: object) -> Any:
+        return self._cluster.eval(script, len(LEADERBOARD_KEYS), *LEADERBOARD_KEYS, *arguments)
 
     def get_standings(self, offset: int, row_count: int) -> list[Standing]:
         """Returns a page. Its cost is logarithmic in the leaderboard's size, at any offset."""
@@ -234,22 +330,34 @@ class GameBackend:
     def end_season(self, season: int) -> None:
         """Keeps the final standings and halves every rating, while matches continue to settle.
 
-        The union takes seconds for tens of millions of players, so the client's timeout must allow
-        that. Each step may be repeated.
+        Changes of a rating during this call count fully. Repeat the call if it fails.
         """
-        final, halved, marker = (
-            get_season_key(season, name) for name in ("final", "next", "ended")
-        )
-        if self._cluster.exists(marker):
+        ending_season = self._run_leaderboard_script(FREEZE_LEADERBOARD_SCRIPT, season)
+        if ending_season is None:
             return
-        self._cluster.copy(LEADERBOARD_KEY, final)
-        self._cluster.zunionstore(halved, {final: 0.5})
-        self._cluster.eval(SWITCH_LEADERBOARD_SCRIPT, 3, marker, halved, LEADERBOARD_KEY)
+        if ending_season != str(season):
+            raise ValueError(f"season {ending_season} must finish its end before season {season}")
+        rank = 0
+        while self._run_leaderboard_script(HALVE_RATINGS_SCRIPT, rank, rank + PAGE_ROW_COUNT - 1):
+            rank += PAGE_ROW_COUNT
+        keys = [*LEADERBOARD_KEYS, get_season_key(season, "final")]
+        self._cluster.eval(SWITCH_LEADERBOARD_SCRIPT, len(keys), *keys, season)
 
     def carry_rating_over(self, player: str, ended_season: int, time_unix_s: int) -> None:
-        """Call this at the first login after `end_season`. Wins during that call count fully."""
-        score = self._cluster.zscore(get_season_key(ended_season, "final"), player)
-        final_rating = int(score or 0) // TIME_RANGE
-        reduction = {"rating": final_rating // 2 - final_rating}
-        self.reward_player(player, f"season:{ended_season}", reduction)
+        """Call this at the first login after `end_season`, to halve the inventory's rating too."""
+        if self._cluster.lpos(ENDED_SEASONS_KEY, ended_season) is None:
+            raise ValueError(f"season {ended_season} has not ended")
         self._publish_rating(player, time_unix_s)
+
+    def _apply_ended_seasons(self, player: str) -> int:
+        """Reduces the inventory's rating once for each ended season. Returns their count."""
+        keys = [get_player_key("inventory", player), get_player_key("seasons", player)]
+        first_index = int(self._cluster.get(keys[1]) or 0)
+        seasons = self._cluster.lrange(ENDED_SEASONS_KEY, first_index, -1)
+        for index, season in enumerate(seasons, first_index):
+            score = self._cluster.zscore(get_season_key(season, "final"), player)
+            final_rating = int(score or 0) // TIME_RANGE
+            self._cluster.eval(
+                CARRY_RATING_SCRIPT, 2, *keys, index, final_rating - final_rating // 2
+            )
+        return first_index + len(seasons)

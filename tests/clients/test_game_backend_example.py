@@ -117,20 +117,75 @@ def test_script_that_meets_a_malformed_quantity_writes_nothing(backend, shared_c
         assert client.execute("HGETALL", "inventory:{malformed}") == ["rating", "high"]
 
 
-def test_season_ends_once_after_crash_at_each_step(cluster, example):
-    client = redis.RedisCluster("127.0.0.1", cluster.base_port, decode_responses=True)
+@pytest.mark.parametrize("name", ["", "}x", 7])
+def test_name_without_a_hash_tag_changes_nothing(backend, example, name):
+    seller = f"seller of {name}"
+    backend.change_inventory(seller, "start", {"sword": 1})
+    with pytest.raises(ValueError, match="player"):
+        backend.execute_trade(seller, example.Trade(seller, name, "sword", 10))
+    with pytest.raises(ValueError, match="player"):
+        backend.settle_match(seller, example.Match(0, {seller: {"gold": 1}, name: {"gold": 1}}))
+    backend.resume_pending_work()
+    assert backend.get_inventory(seller) == {"sword": 1}
+
+
+@pytest.fixture
+def client(cluster):
+    """Returns a client of a new cluster."""
+    return redis.RedisCluster("127.0.0.1", cluster.base_port, decode_responses=True)
+
+
+def test_work_that_fails_does_not_stop_other_work(client, example):
+    client.hset("inventory:{malformed}", "gold", "much")
+    for index in range(20):
+        match = example.Match(0, {"bob" if index % 2 else "malformed": {"gold": 1}})
+        with pytest.raises(BackendCrash):
+            example.GameBackend(CrashingCluster(client, 1)).settle_match(str(index), match)
+    backend = example.GameBackend(client)
+    with pytest.raises(ExceptionGroup) as failure:  # noqa: F821
+        backend.resume_pending_work()
+    assert len(failure.value.exceptions) == 10
+    assert backend.get_inventory("bob") == {"gold": 10}
+
+
+def test_season_ends_once_after_crash_at_each_step(client, example):
     backend = example.GameBackend(client)
     player_count = 30_000
-    client.zadd(example.LEADERBOARD_KEY, {f"idle{index}": index for index in range(player_count)})
+    scores = {f"idle{index}": index % 100 * example.TIME_RANGE + 7 for index in range(player_count)}
+    client.zadd(example.LEADERBOARD_KEY, scores)
     backend.settle_match("first", example.Match(0, {"ada": {"rating": 1000}}))
-    for step in range(2, 5):
+    # The last two steps are the empty page and the switch.
+    last_step = 4 + player_count // example.PAGE_ROW_COUNT
+    for step in (1, 2, last_step - 1, last_step):
         with pytest.raises(BackendCrash):
             example.GameBackend(CrashingCluster(client, step)).end_season(1)
         backend.settle_match(str(step), example.Match(step, {"ada": {"rating": 10}}))
     backend.end_season(1)
+    assert backend.get_standings(0, 1) == [example.Standing("ada", 540, 1)]
     for _ in range(2):
         backend.carry_rating_over("ada", 1, 100)
 
-    assert backend.get_standings(0, 1) == [example.Standing("ada", 530, 1)]
-    assert client.zscore(example.LEADERBOARD_KEY, "idle84") == 42
+    assert backend.get_standings(0, 1) == [example.Standing("ada", 540, 1)]
+    assert client.zcard(example.LEADERBOARD_KEY) == player_count + 1
+    assert client.zscore(example.LEADERBOARD_KEY, "idle84") == 42 * example.TIME_RANGE + 7
     assert client.zscore(example.get_season_key(1, "final"), "ada") // example.TIME_RANGE == 1000
+
+
+def test_seasons_without_a_login_keep_ratings_and_ties(client, example):
+    backend = example.GameBackend(client)
+
+    def settle(time_unix_s, **changes):
+        rewards = {player: {"rating": change} for player, change in changes.items()}
+        backend.settle_match(str(time_unix_s), example.Match(1_800_000_000 + time_unix_s, rewards))
+
+    settle(0, ada=1000, cyd=1020)
+    backend.end_season(1)
+    settle(1, ada=10)
+    backend.end_season(2)
+    settle(2, bob=255)
+    expected = [example.Standing(player, 255, 1) for player in ("cyd", "ada", "bob")]
+    assert backend.get_standings(0, 10) == expected
+    for player in ("ada", "bob", "cyd"):
+        backend.carry_rating_over(player, 2, 1_900_000_000)
+        assert backend.get_inventory(player) == {"rating": 255}
+    assert backend.get_standings(0, 10) == expected

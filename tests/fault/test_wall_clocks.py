@@ -37,8 +37,8 @@ def list_clock_problems(cluster):
 
 
 @pytest.fixture
-def cluster(start_cluster, request):
-    return start_cluster(has_clock_shim=True, **getattr(request, "param", {}))
+def cluster(start_cluster):
+    return start_cluster(has_clock_shim=True)
 
 
 @pytest.mark.parametrize("role", ["data", "log"])
@@ -98,8 +98,8 @@ def test_key_expires_at_its_deadline_whatever_the_primary_clock_shows(cluster, f
         assert primary.execute("GET", "lock") is None
 
 
-@pytest.fixture
-def suspend_primary(cluster):
+def create_suspender(cluster):
+    """Returns a function that suspends the machine of the current primary."""
     node = cluster.wait_for_primary()["node"]
     clocks = cluster.get_clocks(node)
     pid = cluster.get_node(node)["pid"]
@@ -112,6 +112,11 @@ def suspend_primary(cluster):
         os.kill(pid, signal.SIGCONT)
 
     return suspend
+
+
+@pytest.fixture
+def suspend_primary(cluster):
+    return create_suspender(cluster)
 
 
 def check_lifetimes_after_suspension(cluster, suspend_primary):
@@ -147,14 +152,14 @@ def test_long_lifetimes_that_follow_a_suspension_are_not_shortened(cluster, susp
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("cluster", [SHORT_DEADLINE_BUG], indirect=True)
-def test_lifetime_check_catches_deliberate_bug(cluster, suspend_primary):
+def test_lifetime_check_catches_deliberate_bug(start_cluster):
     with pytest.raises(TimeoutError, match="no deadline is early"):
-        # A clock sample can arrive before the writes, which then need no extension.
+        # A clock sample can arrive before the writes, which then need no extension. Each attempt
+        # needs a new cluster: the shard's time ignores a clock that is already behind.
         for _ in range(20):
-            check_lifetimes_after_suspension(cluster, suspend_primary)
-            with cluster.create_client() as client:
-                client.execute("DEL", "{a}copy")
+            cluster = start_cluster(has_clock_shim=True, **SHORT_DEADLINE_BUG)
+            check_lifetimes_after_suspension(cluster, create_suspender(cluster))
+            cluster.stop_cluster()
 
 
 def test_short_suspension_with_stopped_clocks_moves_no_deadline(cluster, suspend_primary):

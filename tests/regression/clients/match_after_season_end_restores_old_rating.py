@@ -10,7 +10,6 @@ leaderboard.
 from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.clients.stock_clients import run_backend_program
 
-KNOWN_ISSUE = "match after season end restores old rating"
 
 PROGRAM = """
 start_time = 1_800_000_000

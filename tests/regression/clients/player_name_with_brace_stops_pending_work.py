@@ -12,7 +12,6 @@ recovery.
 from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.clients.stock_clients import run_backend_program
 
-KNOWN_ISSUE = "player name with brace stops pending work"
 
 PROGRAM = """
 import contextlib

@@ -9,7 +9,6 @@
 from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.clients.stock_clients import run_backend_program
 
-KNOWN_ISSUE = "season end reverses tie order"
 
 PROGRAM = """
 start_time = 1_800_000_000
