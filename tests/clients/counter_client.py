@@ -22,7 +22,8 @@ from types import SimpleNamespace
 
 import redis
 from redis.backoff import NoBackoff
-from redis.cluster import ClusterNode, RedisCluster
+from redis.cluster import ClusterNode, ClusterPipeline, RedisCluster
+from redis.exceptions import ClusterDownError, MovedError
 from redis.retry import Retry
 
 TIMEOUT_S = 1
@@ -54,6 +55,7 @@ def connect_to_cluster(addresses, mode):
         options.update(socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
     if mode == "at_most_once":
         options.update(retry=Retry(NoBackoff(), 0))
+        ClusterPipeline.ERRORS_ALLOW_RETRY = (MovedError, ClusterDownError)
         if IS_DEBIAN_VERSION:
             return AtMostOnceCluster(startup_nodes=nodes, decode_responses=True, **options)
     return RedisCluster(startup_nodes=nodes, decode_responses=True, **options)

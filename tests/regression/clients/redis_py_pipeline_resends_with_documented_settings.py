@@ -16,7 +16,6 @@ import time
 from regression.scenario import IS_CONTROL, Cluster, Router, SetupError, run_main
 from regression.clients.stock_clients import CLIENT_PYTHON, CLIENTS_DIRECTORY
 
-KNOWN_ISSUE = "redis py pipeline resends with documented settings"
 
 PROGRAM = """
 import json, sys, threading, time

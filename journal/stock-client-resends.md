@@ -1,0 +1,19 @@
+# Stock clients with default settings can apply a write twice (open)
+
+**Found by** an independent model tester of clients.
+
+## After the client's own node fails
+
+redis-py and ioredis resend a write on a new connection. `clients/stock_client_applies_increment_twice` shows it.
+
+No server can prevent this. Take two runs in which `INCR k` commits and the node fails before its reply leaves. In the first, the client resends it. In the second, the client reports the error, and the application sends a new `INCR k`, or another client does. The surviving nodes receive the same bytes on a new connection in both runs, and must apply them in the second. So they apply them in the first. Only an identity in the request, which is a token, or a client that does not resend tells the runs apart.
+
+## A pipeline of `redis.asyncio`
+
+If the first error of a pipeline is `CLUSTERDOWN`, the client resends every command whose result is an error or is falsy. That includes a write that got `UNCERTAIN`, and a successful write that returned 0. `clients/asyncio_pipeline_resends_uncertain_write` shows it.
+
+A gateway could give a read an error that clients do not retry, if an uncertain write follows it on the same connection. That would pass the test and leave the bug: a pipeline has one connection for each shard, and the shard that refuses the read knows nothing of the write on another. The only complete remedy in the server is never to send `CLUSTERDOWN`. Every stock client needs that error to reload its topology and retry, so they would all fail requests in each failover.
+
+## What works
+
+Tokens, and the [documented settings](../docs/developers/clients.md#settings-for-at-most-once-writes-and-fast-failover), which the tests run with pipelines too.
