@@ -120,7 +120,7 @@ void Session::finish_turn(bool is_input_exhausted) {
   if ((closes_after_input_ && is_input_exhausted && !expects_callback() &&
        (has_input_ended_ || input_.get_size() == 0)) ||
       ((closes_after_input_ || is_end_of_input_pending_) &&
-       (is_blocked() || is_blocked_on_primary()))) {
+       (is_blocked() || is_blocked_on_primary() || has_abandoned_pop()))) {
     stop_blocking();
     is_closing_ = true;
   }
@@ -155,8 +155,10 @@ void Session::release_replies() {
 void Session::update_flow_control(bool is_input_exhausted) {
   // The socket then has so much of the output that only its progress lets the session continue.
   const bool is_output_stalled = is_output_full() && socket_queued_bytes_ > 0;
+  // The end of a blocked client's input can lie behind any number of further requests.
+  const bool must_read_on = is_output_stalled || is_blocked() || is_blocked_on_primary();
   const std::size_t max_input_bytes =
-      is_output_stalled && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
+      must_read_on && get_user() != nullptr ? kMaxStalledInputBytes : kMaxWaitingInputBytes;
   // A gateway's credits bound the input of a forwarded client.
   if (connection_)
     connection_->set_input_paused(!is_input_exhausted && input_.get_size() >= max_input_bytes);
@@ -257,6 +259,12 @@ void Session::abort() {
   is_closing_ = is_aborted_ = true;
   if (ForwardedClient* client = find_forwarded_client()) return client->abort();
   port_.schedule_session_destruction(get_id());
+}
+
+void Session::close_or_abort() {
+  const GatewayClient* const client = find_gateway_client();
+  const bool may_take_element = client != nullptr && client->is_blocking_request_first();
+  may_take_element&& socket_queued_bytes_ == 0 ? close_after_replies() : abort();
 }
 
 void Session::receive_message(const Message& message, const std::string* pattern) {

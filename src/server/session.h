@@ -36,7 +36,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // A subscriber with more unsent bytes is disconnected.
   static constexpr std::size_t kMaxSubscriberBytes = 32 * kMiB;
   // The socket is not read while this much input waits for execution. The second limit applies
-  // while output is stalled, because many clients send a whole pipeline before they read.
+  // while output is stalled, because many clients send a whole pipeline before they read, and
+  // while the client is blocked.
   static constexpr std::size_t kMaxWaitingInputBytes = 256 * kKiB;
   static constexpr std::size_t kMaxStalledInputBytes = 512 * kMiB;
   // Buffers above this size count toward the node's max_client_buffer_bytes.
@@ -60,7 +61,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   // Returns whether the last turn has left a complete request.
   bool has_waiting_requests() const { return has_waiting_requests_; }
   bool can_execute() const {
-    return !is_closing_ && !has_pending_request() && !is_output_full() &&
+    return !is_closing_ && !has_pending_request() && !is_output_full() && !has_abandoned_pop() &&
            (find_forwarded_client() == nullptr || find_forwarded_client()->can_execute());
   }
 
@@ -96,7 +97,10 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   void close_after_replies();
   // Discards the pending replies. The session is destroyed after the running callback.
   void abort() override;
-  // Aborts the connection, logs `cause`, and counts the disconnection.
+  // Works like abort(), unless a blocking command is on the primary. Only its reply can tell
+  // whether that has taken an element, so the session then closes after its replies.
+  void close_or_abort();
+  // Calls close_or_abort(), logs `cause`, and counts the disconnection.
   void abort_at_limit(std::string_view cause);
   // Call this for an idle session.
   void free_empty_buffers();

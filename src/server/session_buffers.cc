@@ -134,7 +134,8 @@ void Session::abort_at_limit(std::string_view cause) {
   if (is_aborted_) return;
   log_warning("disconnecting client {} at {}: {}", get_id(), get_info().address, cause);
   ++port_.get_statistics().buffer_limit_disconnection_count;
-  abort();
+  // A client that reaches a limit again while it is closing loses its replies.
+  is_closing_ ? abort() : close_or_abort();
 }
 
 // Several calls visit each session, because a forwarded one has to wait for its gateway's call.

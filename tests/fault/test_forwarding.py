@@ -16,7 +16,7 @@ from harness.large_values import fill_sorted_set
 from harness.limits import MIB, check_peak_memory, is_out_of_memory, record_write_failures
 from harness.local_cluster import SITES
 from harness.metrics import get_metrics_address, read_metrics
-from harness.paths import KEELKV_INSTRUMENTED
+from harness.paths import KEELKV, KEELKV_INSTRUMENTED, RELEASED_KEELKV
 from harness.resp import encode_command
 
 
@@ -256,6 +256,91 @@ def test_blocking_pop_of_a_closed_client_is_not_resent(cluster):
     cluster.heal_network()
     assert b"job" not in consumer.socket.recv(1000)
     assert producer.execute("LRANGE", "key", 0, -1) == ["job"]
+
+
+def test_unsent_blocking_pop_of_a_closed_client_is_not_sent(start_cluster):
+    cluster = start_cluster(settings={"server.write_timeout": "20s"})
+    site = list_replica_sites(cluster)[0]
+    consumer, observer = (Connection(find_gateway(cluster, site)) for _ in range(2))
+    producer = cluster.connect_to_primary()
+    observer.send_command("BLPOP", "other", 0)
+    wait_until(lambda: count_blocked_clients(consumer) == 1, "the observer blocks")
+    cluster.isolate_site(site)
+    wait_until(lambda: count_blocked_clients(consumer) == 0, "the stream ends")
+    consumer.send_command("BLPOP", "key", 0)
+    consumer.socket.shutdown(socket.SHUT_WR)
+    producer.execute("RPUSH", "key", "job")
+    cluster.heal_network()
+    assert consumer.socket.recv(1000) == b""
+    assert producer.execute("LRANGE", "key", 0, -1) == ["job"]
+
+
+@pytest.mark.parametrize("uses_gateway", [False, True])
+def test_paused_blocking_pop_of_a_closed_client_is_not_executed(connect, direct, key, uses_gateway):
+    consumer = connect() if uses_gateway else connect("%s:%d" % direct.socket.getpeername())
+    direct.execute("RPUSH", key, "job")
+    direct.execute("CLIENT", "PAUSE", 5000, "WRITE")
+    try:
+        consumer.send_command("BLPOP", key, 0)
+        consumer.socket.shutdown(socket.SHUT_WR)
+        assert consumer.socket.recv(1000) == b""
+    finally:
+        direct.execute("CLIENT", "UNPAUSE")
+    assert direct.execute("LRANGE", key, 0, -1) == ["job"]
+
+
+def test_killed_client_gets_the_element_that_was_popped_for_it(start_cluster):
+    cluster = start_cluster(site_delay_ms=20)
+    address = find_gateway(cluster, list_replica_sites(cluster)[0])
+    consumer, operator, producer = (
+        Connection(address),
+        Connection(address),
+        cluster.connect_to_primary(),
+    )
+    consumer_id = consumer.execute("CLIENT", "ID")
+    consumer.send_command("BLPOP", "key", 0)
+    wait_until(lambda: count_blocked_clients(operator) == 1, "the consumer blocks")
+    producer.send_command("RPUSH", "key", "job")
+    assert operator.execute("CLIENT", "KILL", "ID", consumer_id) == 1
+    assert producer.read_reply() == 1
+    assert (b"job" in consumer.socket.recv(1000)) + producer.execute("LLEN", "key") == 1
+
+
+def test_resent_stream_reads_keep_their_positions(cluster):
+    address = find_gateway(cluster, list_replica_sites(cluster)[0])
+    reader, writer = Connection(address), Connection(address)
+    commands = [("XREAD", "BLOCK", 0, "STREAMS", "key", "$"), ("XLEN", "key")]
+    writer.execute("XADD", "key", "1000000-1", "field", "old")
+    reader.socket.sendall(b"".join(encode_command(*command) for command in commands))
+    wait_until(lambda: count_blocked_clients(writer) == 1, "the reader blocks")
+    cluster.pause_nodes(cluster.wait_for_primary()["node"])
+    writer.execute("XADD", "key", "1000000-2", "field", "new")
+    assert reader.read_reply() == [["key", [["1000000-2", ["field", "new"]]]]]
+    assert reader.read_reply() == 2
+
+
+@pytest.mark.parametrize("upgraded_role", ["gateway", "primary"])
+def test_gateway_and_primary_of_different_releases_work_together(start_cluster, upgraded_role):
+    cluster = start_cluster(executable=RELEASED_KEELKV["0.3.0"])
+    primary_name = "data-b1"
+    cluster.executable = KEELKV
+    for name in [primary_name] if upgraded_role == "primary" else ["data-a1", "data-c1"]:
+        cluster.terminate_node(name)
+        cluster.start_nodes(name)
+        cluster.wait_until_healthy()
+    if cluster.wait_for_primary()["node"] != primary_name:
+        cluster.run_cluster("failover", "--shard", 0, "--to", primary_name)
+    wait_until(lambda: cluster.wait_for_primary()["node"] == primary_name, "the handover ends")
+    direct, value = cluster.connect_to_primary(), "x" * (5 * MIB)
+    for site in "ac":
+        client, consumer = (Connection(find_gateway(cluster, site)) for _ in range(2))
+        assert client.execute_pipeline([("SET", "key", value), ("GET", "key")]) == ["OK", value]
+        consumer.send_command("BLPOP", "queue", 0)
+        wait_until(lambda: count_blocked_clients(client) == 1, "the consumer blocks")
+        consumer.close()
+        wait_until(lambda: count_blocked_clients(direct) == 0, "the primary drops the command")
+        assert client.execute_pipeline([("RPUSH", "queue", site), ("LPOP", "queue")]) == [1, site]
+        assert read_gateway_counter(cluster, site, "resent_requests") == 0
 
 
 def test_terminated_gateway_loses_no_popped_element(start_cluster):

@@ -126,7 +126,7 @@ void execute_kill(Session& session, Arguments arguments, ReplyWriter& reply) {
                                              : select_sessions(session, {arguments, 2}, true);
   if (is_address_form && sessions.empty()) throw_error("ERR No such client");
   for (Session* selected : sessions) {
-    selected == &session ? selected->close_after_replies() : selected->abort();
+    selected == &session ? selected->close_after_replies() : selected->close_or_abort();
   }
   is_address_form ? reply.write_ok() : reply.write_integer(sessions.size());
 }

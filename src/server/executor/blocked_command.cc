@@ -26,7 +26,8 @@ BlockedCommand::BlockedCommand(RequestRunner& client, const commands::CommandSpe
                      ? OwnedArguments(arguments)
                      : OwnedArguments(request.replacement_arguments)),
       keys_(request.keys),
-      slot_(slot) {
+      slot_(slot),
+      has_replaced_arguments_(!request.replacement_arguments.empty()) {
   PortExecutor& port = client.get_port_executor();
   const bool has_timeout = request.timeout_ms > 0 && request.timeout_ms < kMaxTimeoutMilliseconds;
   position_ = port.get_blocked_commands().add_command(

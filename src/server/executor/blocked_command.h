@@ -26,6 +26,7 @@ class BlockedCommand {
   ~BlockedCommand();
 
   AtomicRequest get_request() const { return {.spec = &spec_, .arguments = arguments_.get()}; }
+  bool has_replaced_arguments() const { return has_replaced_arguments_; }
   std::optional<Slot> get_slot() const { return slot_; }
 
   // Executes the command again. After kFinished, this object no longer exists.
@@ -48,6 +49,7 @@ class BlockedCommand {
   const OwnedArguments arguments_;
   const OwnedArguments keys_;
   const std::optional<Slot> slot_;
+  const bool has_replaced_arguments_;
   BlockingRegistry::Position position_;
   bool has_timed_out_ = false;
   bool needs_retry_ = false;

@@ -41,6 +41,13 @@ std::string RequestLifecycle::describe_unconfirmed_users(std::optional<Slot> slo
   return "CLUSTERDOWN This node cannot confirm that its users are current; nothing was executed";
 }
 
+std::string RequestLifecycle::encode_resolved_request() const {
+  std::string bytes;
+  if (blocked_command_ && blocked_command_->has_replaced_arguments())
+    resp::ReplyWriter(bytes).write_bulk_string_array(blocked_command_->get_request().arguments);
+  return bytes;
+}
+
 void RequestLifecycle::discard_muted_reply(std::size_t reply_begin) {
   if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
     get_reply().truncate(reply_begin);
@@ -54,6 +61,7 @@ void RequestLifecycle::delegate_request() {
 
 void RequestLifecycle::finish_delegated_request(absl::FunctionRef<void()> write_reply) {
   state_.enter_state(kExecuting);
+  forget_arrival_round();
   const std::size_t reply_begin = get_reply().get_position();
   try {
     write_reply();

@@ -44,6 +44,16 @@ class RequestLifecycle : public ClientEnvironment {
   RequestState get_request_state() const { return state_.get_state(); }
   bool is_waiting() const { return state_.is_in(RequestState::kWaiting); }
   bool is_blocked() const { return state_.is_in(RequestState::kBlocked); }
+  // Returns whether a blocking pop has waited for its admission until its client left. Like a
+  // blocked one, it must not execute.
+  bool has_abandoned_pop() const {
+    return is_waiting() && last_command_ != nullptr &&
+           last_command_->has_flag(commands::kBlocking) &&
+           last_command_->has_flag(commands::kWrite) && is_leaving();
+  }
+  // Returns the RESP form of the blocked command if its handler has replaced an argument, such as
+  // the `$` of XREAD, and otherwise an empty string.
+  std::string encode_resolved_request() const;
   bool has_pending_request() const { return !state_.is_in(RequestState::kIdle) && !is_waiting(); }
   // Returns whether another thread or component has the request, and will call back.
   bool expects_callback() const {
@@ -101,6 +111,11 @@ class RequestLifecycle : public ClientEnvironment {
   // Returns whether the request, which has had no effect, may go on. Otherwise it has refused it.
   bool check_wait_limit();
   std::string describe_unconfirmed_users(std::optional<Slot> slot) const;
+  // Call this when a request that can wait for any time continues. Its reply, and those of the
+  // requests behind it, then need a confirmation of the leadership from after that wait.
+  void forget_arrival_round() {
+    get_output().get_gate().record_arrival(std::numeric_limits<ReadRound>::max());
+  }
   void finish_request(std::size_t reply_begin);
   void discard_muted_reply(std::size_t reply_begin);
 

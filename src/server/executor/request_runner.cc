@@ -137,6 +137,7 @@ void RequestRunner::start_blocking(const AtomicRequest& request, std::optional<S
 BlockedCommand::RetryResult RequestRunner::retry_blocked_command() {
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
+  forget_arrival_round();
   get_port_executor().refresh_shard_time();
   const AtomicRequest request = blocked_command_->get_request();
   const shard::Request shard_request =
@@ -191,6 +192,7 @@ void RequestRunner::unblock(std::string_view error) {
   if (gateway_client_) return gateway_client_->unblock(error);
   if (error.empty()) return blocked_command_->time_out();
   const std::size_t reply_begin = get_reply().get_position();
+  forget_arrival_round();
   get_reply().write_error(error);
   get_port_executor().get_statistics().record_error(error);
   stop_blocking();

@@ -186,9 +186,10 @@ void ForwardedClient::send_replies() {
   }
   if (!gate.is_empty()) return;
   if (backlog_.empty()) executor_->get_output().forget_released_replies();
-  if (executor_->is_blocked() &&
+  if ((executor_->is_blocked() || executor_->has_abandoned_pop()) &&
       std::exchange(blocked_sequence_, executing_sequence_) != executing_sequence_) [[unlikely]] {
-    send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U});
+    send_item({ItemType::kBlocked, index_, executing_sequence_, has_input_ended_ ? 1U : 0U,
+               executor_->encode_resolved_request()});
   }
 }
 

@@ -65,6 +65,8 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   // Only an active stream carries requests.
   bool is_active() const { return state_ == State::kActive; }
+  // Returns whether the stream's primary understands the items of ClusterVersion::k3.
+  bool has_version_3_primary() const { return has_version_3_primary_; }
   // Returns whether a new request may wait for an active stream, and starts the timeout if so.
   bool try_wait_for_stream();
   // These two require is_active(). After has_space() has returned false, the client is woken.
@@ -134,6 +136,7 @@ class Gateway final : public shard::ReceiptListener, private Link::Receiver {
 
   PortExecutor& port_;
   State state_ = State::kClosed;
+  bool has_version_3_primary_ = false;
   Link* link_ = nullptr;
   StreamNumber stream_number_ = 0;
   std::size_t max_request_count_ = kMaxForwardedRequestCount;

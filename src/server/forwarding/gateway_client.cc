@@ -224,12 +224,20 @@ void GatewayClient::flush(bool is_output_full) {
     send_requests(byte_count);
   }
   if (credited_reply_bytes_ - reported_reply_bytes_ >= kReplyWindowBytes / 4) send_requests(0);
-  if (has_sent_request() && client_.is_leaving() && !std::exchange(has_sent_end_of_input_, true))
-      [[unlikely]] {
-    gateway_.send_item({ItemType::kEndOfInput, index_});
+  if (has_sent_request() && client_.is_leaving()) [[unlikely]] {
+    report_end_of_input();
   }
   if (blocked_sequence_ == first_sequence_) [[unlikely]] {
     redirect_blocked_request();
+  }
+}
+
+// A primary of release 0.3 learns of it only when the session closes.
+void GatewayClient::report_end_of_input() {
+  if (!gateway_.has_version_3_primary()) {
+    if (blocked_sequence_ == first_sequence_) withheld_sequence_ = first_sequence_;
+  } else if (!std::exchange(has_sent_end_of_input_, true)) {
+    gateway_.send_item({ItemType::kEndOfInput, index_});
   }
 }
 
@@ -277,7 +285,16 @@ void GatewayClient::send_requests(std::size_t byte_count) {
 }
 
 void GatewayClient::unblock(std::string_view error) {
-  gateway_.send_item({ItemType::kUnblock, index_, std::exchange(blocked_sequence_, 0), 0, error});
+  // The primary would continue with the later requests of a client that has left.
+  if (is_abandoned()) return;
+  unblocked_sequence_ = first_sequence_;
+  unblock_error_ = error;
+  send_unblock();
+}
+
+void GatewayClient::send_unblock() {
+  gateway_.send_item(
+      {ItemType::kUnblock, index_, std::exchange(blocked_sequence_, 0), 0, unblock_error_});
 }
 
 // --- Replies from the stream ---
@@ -298,15 +315,9 @@ bool GatewayClient::handle_item(const Item& item) {
       handle_reply(item);
       return true;
     case ItemType::kReplyPart:
-      if (item.value > kMaxAnnouncedReplyBytes) return false;
-      handle_reply_part(item);
-      return true;
+      return handle_reply_part(item.payload, gateway_.has_version_3_primary() ? item.value : 0);
     case ItemType::kBlocked:
-      blocked_sequence_ = item.sequence;
-      if (item.value != 0) withheld_sequence_ = item.sequence;
-      resend_count_ = 0;
-      last_loss_ = {};
-      wake();
+      handle_blocking(item);
       return true;
     case ItemType::kMessages: {
       Result<std::vector<Message>> messages = decode<std::vector<Message>>(item.payload);
@@ -316,6 +327,30 @@ bool GatewayClient::handle_item(const Item& item) {
     default:
       return false;
   }
+}
+
+void GatewayClient::handle_blocking(const Item& item) {
+  blocked_sequence_ = item.sequence;
+  if (!item.payload.empty()) replace_sent_request(item.sequence, item.payload);
+  if (item.value != 0) {
+    withheld_sequence_ = item.sequence;
+  } else if (unblocked_sequence_ == item.sequence) {
+    send_unblock();  // The first one was lost with its stream.
+  }
+  resend_count_ = 0;
+  last_loss_ = {};
+  wake();
+}
+
+void GatewayClient::replace_sent_request(SequenceNumber sequence, std::string_view bytes) {
+  Request& request = requests_[sequence - first_sequence_];
+  const std::size_t begin = request.offset - requests_[0].offset;
+  const std::size_t previous_size = std::exchange(request.byte_count, bytes.size());
+  std::string buffer = request_bytes_.take_elements();
+  request_bytes_.get_tail() = std::move(buffer.replace(begin, previous_size, bytes));
+  sent_request_bytes_ += bytes.size() - previous_size;
+  while (++sequence < get_next_sequence())
+    requests_[sequence - first_sequence_].offset += bytes.size() - previous_size;
 }
 
 void GatewayClient::handle_reply(const Item& item) {
@@ -337,11 +372,12 @@ void GatewayClient::handle_reply(const Item& item) {
   if (received_reply_count_ == 1) release_durable_replies();
 }
 
-void GatewayClient::handle_reply_part(const Item& item) {
-  total_reply_bytes_ += item.payload.size();
-  if (is_discarding_reply_) return;
+bool GatewayClient::handle_reply_part(std::string_view part, std::uint64_t following_bytes) {
+  if (following_bytes > kMaxAnnouncedReplyBytes) return false;
+  total_reply_bytes_ += part.size();
+  if (is_discarding_reply_) return true;
   std::string& buffer = received_bytes_.get_tail();
-  const std::size_t missing_bytes = item.payload.size() + item.value;
+  const std::size_t missing_bytes = part.size() + following_bytes;
   MemoryBudget* const budget = client_.get_port_executor().get_context().memory_budget;
   if (budget != nullptr && partial_reply_bytes_ + missing_bytes > kReplyWindowBytes) {
     if (partial_reply_bytes_ == 0 &&
@@ -350,16 +386,17 @@ void GatewayClient::handle_reply_part(const Item& item) {
       is_discarding_reply_ = true;
       // Any other request may have had an effect, which an error would deny.
       if (!requests_[received_reply_count_].is_repeatable_read) client_.abort();
-      return;
+      return true;
     }
     // The surplus lets move_reply_to_output() add other replies without a reallocation.
     buffer.reserve(buffer.size() + missing_bytes + kReplyWindowBytes);
   }
   // The connection accounts for the whole reply when it wakes.
   if (partial_reply_bytes_ == 0) wake();
-  buffer.append(item.payload);
-  partial_reply_bytes_ += item.payload.size();
-  announced_reply_bytes_ = item.value;
+  buffer.append(part);
+  partial_reply_bytes_ += part.size();
+  announced_reply_bytes_ = following_bytes;
+  return true;
 }
 
 // The buffer holds exactly one reply, and becomes the output instead of being copied to it.
@@ -519,8 +556,8 @@ void GatewayClient::handle_stream_start() {
   } else if (has_sent_request()) {
     reach_injection_point("gateway_request_resent");
     gateway_.get_statistics().resent_request_count += first_unsent_sequence_ - first_sequence_;
-    if (client_.is_leaving()) withhold_blocking_request();
   }
+  if (client_.is_leaving()) withhold_blocking_request();
   first_unsent_sequence_ = first_sequence_;
   messages_.clear();
   if (has_unanswered_request()) wake();
@@ -529,8 +566,9 @@ void GatewayClient::handle_stream_start() {
 // An element popped for a client that has left would be lost. The request counts as blocked, so the
 // connection closes once the earlier ones are answered.
 void GatewayClient::withhold_blocking_request() {
-  for (SequenceNumber sequence = first_sequence_; sequence < first_unsent_sequence_; ++sequence) {
-    if (!requests_[sequence - first_sequence_].may_block) continue;
+  for (SequenceNumber sequence = first_sequence_; sequence < get_next_sequence(); ++sequence) {
+    const Request& request = requests_[sequence - first_sequence_];
+    if (!request.may_block || !request.may_write) continue;
     withheld_sequence_ = sequence;
     return;
   }

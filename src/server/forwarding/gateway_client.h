@@ -64,7 +64,11 @@ class GatewayClient {
   bool has_unanswered_request() const { return !requests_.empty(); }
   // Returns whether the oldest request waits for a key on the primary.
   bool is_blocked() const { return blocked_sequence_ == first_sequence_ || is_abandoned(); }
-  // Returns whether it is also certain that it will take no element, because the client is leaving.
+  // Returns whether the oldest request is a blocking command, which may have taken an element.
+  bool is_blocking_request_first() const {
+    return has_unanswered_request() && requests_[0].may_block;
+  }
+  // Returns whether it is certain that it will take no element, because the client is leaving.
   bool is_abandoned() const { return withheld_sequence_ == first_sequence_; }
   // See ClientExecutor::unblock(). Precondition: is_blocked().
   void unblock(std::string_view error);
@@ -135,8 +139,13 @@ class GatewayClient {
   std::size_t get_sendable_bytes() const;
   void withhold_blocking_request();
   void redirect_blocked_request();
+  void report_end_of_input();
+  void send_unblock();
+  void handle_blocking(const Item& item);
+  void replace_sent_request(SequenceNumber sequence, std::string_view bytes);
   void handle_reply(const Item& item);
-  void handle_reply_part(const Item& item);
+  // Returns false if `following_bytes` violates the protocol.
+  bool handle_reply_part(std::string_view part, std::uint64_t following_bytes);
   void move_reply_to_output();
   void answer_first_request(std::string_view reply);
   void answer_logged_requests(SequenceNumber end_sequence, SequenceNumber uncertain_end_sequence);
@@ -166,6 +175,9 @@ class GatewayClient {
   SequenceNumber first_unsent_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;
   SequenceNumber withheld_sequence_ = 0;  // Unless this is 0, no request is sent from it on.
+  // These two are from the last unblock(), and apply to each resend of that request too.
+  SequenceNumber unblocked_sequence_ = 0;
+  std::string unblock_error_;
   int resend_count_ = 0;  // This counts the resends since the oldest request made progress.
 
   // These count the reply bytes of the current stream.

@@ -75,7 +75,9 @@ void PrimaryStream::advance_fence() {
   if (fence_.term_id == 0) return tracker_.wait_for_state_change(*this);
   if (!tracker_.is_committed(fence_)) return tracker_.wait_for_commit(*this, fence_.lsn);
   is_open_ = true;
-  send_item({.type = ItemType::kStreamOpened, .value = fence_.lsn});
+  send_item({.type = ItemType::kStreamOpened,
+             .sequence = std::to_underlying(kNewestClusterVersion),
+             .value = fence_.lsn});
 }
 
 // The gateway's member may be slow or down, so the commit of every offered record is reported too.

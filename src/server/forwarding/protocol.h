@@ -30,7 +30,8 @@ inline constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxLoggedReplyBytes = kMiB;
 inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 
-// Each comment names the fields of Item that the type uses.
+// Each comment names the fields of Item that the type uses. The numbers of the types are released,
+// and release 0.3 closes a link on which it receives an unknown one.
 enum class ItemType : std::uint8_t {
   // --- From the gateway ---
   kOpenStream,    // `payload` is a StreamRequest.
@@ -38,26 +39,32 @@ enum class ItemType : std::uint8_t {
   // `payload` continues the session's RESP input. The client has the replies before `sequence`, and
   // `value` is the total size of the replies that no longer count toward the window.
   kRequests,
-  kUnblock,     // Ends the blocked request `sequence`, with the error in `payload` if there is one.
-  kEndOfInput,  // The client has closed its connection, or at least its sending side.
+  kUnblock,  // Ends the blocked request `sequence`, with the error in `payload` if there is one.
 
   // --- From either side ---
   kCloseSession,
   kCloseStream,
 
   // --- From the primary ---
-  kStreamOpened,  // The fence record has committed at the LSN `value`.
-  kReplyPart,     // `payload` is a part of the reply to `sequence`, and `value` bytes follow it.
+  // The fence record has committed at the LSN `value`. `sequence` is the newest ClusterVersion that
+  // the primary supports, or 0 from release 0.3.
+  kStreamOpened,
+  // `payload` is a part of the reply to `sequence`, and `value` bytes follow it. From release 0.3,
+  // `value` has another meaning.
+  kReplyPart,
   // `payload` ends the reply to `sequence`. It may leave once the LSN `value` is durable.
   kReply,
   kMessages,  // `payload` has the messages that the request `sequence` has published.
-  kBlocked,   // The request `sequence` waits for a key. If `value` is 1, it takes nothing any more.
-  kCommit,    // The term's records up to the LSN `value` have committed.
-  kOffer,     // `payload` is a log::Offer.
-  kEvent,     // `payload` is the Message of a keyspace event.
+  // The request `sequence` waits for a key. If `value` is 1, it takes nothing any more. Unless
+  // `payload` is empty, a resend must use these RESP bytes instead of the client's.
+  kBlocked,
+  kCommit,  // The term's records up to the LSN `value` have committed.
+  kOffer,   // `payload` is a log::Offer.
+  kEvent,   // `payload` is the Message of a keyspace event.
 
-  // --- From the gateway, and returned by the primary ---
-  kProbe,  // It follows `value` bytes of payload.
+  // --- From the gateway, to a primary that supports ClusterVersion::k3 ---
+  kProbe,       // It follows `value` bytes of payload. The primary returns it.
+  kEndOfInput,  // The client has closed its connection, or at least its sending side.
 };
 
 // Represents the unit that a link carries. Its encoding is the stream number and these fields, as

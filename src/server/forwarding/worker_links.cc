@@ -81,15 +81,13 @@ class WorkerLinks::NetworkLink : public QueuedLink {
 
  protected:
   Status dispatch_frame(std::string_view frame) {
-    if (!frame.starts_with(kPlacementPrefix)) return handle_frame(frame);
-    KEELKV_ASSIGN_OR_RETURN(Placement placement,
-                            decode<Placement>(frame.substr(kPlacementPrefix.size())));
-    apply_placement(std::move(placement));
-    return {};
+    return frame.starts_with(kPlacementPrefix)
+               ? apply_placement(frame.substr(kPlacementPrefix.size()))
+               : handle_frame(frame);
   }
 
  private:
-  virtual void apply_placement(Placement placement) = 0;
+  virtual Status apply_placement(std::string_view bytes) = 0;
 
   void flush() override {
     io::PeerChannel* const channel = find_channel();
@@ -119,10 +117,10 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
 
   // Returns whether the connecting worker has the copy of `shard_id` on `node_name`.
   bool leads_to_copy(const std::string& node_name, ShardId shard_id) const {
-    const auto entry = peer_placement_.worker_indexes.find(shard_id);
-    return peer_placement_.node_name == node_name &&
-           entry != peer_placement_.worker_indexes.end() &&
-           entry->second == peer_placement_.sender_index;
+    const auto entry = connector_.placement.worker_indexes.find(shard_id);
+    return connector_.node_name == node_name &&
+           entry != connector_.placement.worker_indexes.end() &&
+           entry->second == connector_.sender_index;
   }
 
  private:
@@ -135,10 +133,13 @@ class WorkerLinks::IncomingLink final : public NetworkLink {
     }
   }
 
-  void apply_placement(Placement placement) override { peer_placement_ = std::move(placement); }
+  Status apply_placement(std::string_view bytes) override {
+    KEELKV_ASSIGN_OR_RETURN(connector_, decode<ConnectorPlacement>(bytes));
+    return {};
+  }
 
   WorkerLinks& links_;
-  Placement peer_placement_;
+  ConnectorPlacement connector_;
   io::PeerChannel channel_;
 };
 
@@ -159,8 +160,12 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
   std::optional<MonotonicTime> get_outage_start_time() const { return outage_start_time_; }
 
   void send_placement() {
-    if (io::PeerChannel* channel = find_channel())
-      channel->send_frame(kPlacementPrefix, encode(worker_.get_links().placement_));
+    const WorkerLinks& links = worker_.get_links();
+    io::PeerChannel* const channel = find_channel();
+    if (channel == nullptr || !links.shares_connections_) return;
+    channel->send_frame(kPlacementPrefix,
+                        encode(ConnectorPlacement{worker_.get_node().self.name, worker_.get_index(),
+                                                  links.placement_}));
   }
 
  private:
@@ -196,8 +201,8 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
     connect();
   }
 
-  void apply_placement(Placement placement) override {
-    peer_.placement = std::move(placement);
+  Status apply_placement(std::string_view bytes) override {
+    KEELKV_ASSIGN_OR_RETURN(peer_.placement, decode<Placement>(bytes));
     const std::size_t end_index = std::max(peer_.placement.worker_count, worker_index_ + 1);
     peer_.links.erase(peer_.links.lower_bound(end_index), peer_.links.end());
     outage_start_time_.reset();
@@ -206,6 +211,7 @@ class WorkerLinks::OutgoingLink final : public NetworkLink {
       return index >= end_index || (!proxy_ && index == worker_index_);
     });
     worker_.get_links().connect_in_advance();
+    return {};
   }
 
   Worker& worker_;
@@ -249,7 +255,7 @@ void WorkerLinks::send_queued_items() {
 Link::Acceptor WorkerLinks::make_acceptor() {
   return [this](Link& link, StreamNumber number, ShardId shard_id, const StreamRequest& request) {
     ClientPort* const port = worker_.find_port(shard_id);
-    // Nodes of the previous release cannot read fences and receipts.
+    // Nodes of release 0.2 cannot read fences and receipts.
     return port != nullptr && port->get_topology().cluster_version >= ClusterVersion::k2 &&
            port->get_primary_streams().accept_stream(link, number, request);
   };
@@ -272,14 +278,14 @@ Link* WorkerLinks::find_link(const std::string& node_name, ShardId shard_id) {
 }
 
 void WorkerLinks::connect_in_advance() {
+  if (!shares_connections_) return;
   const control::Topology& topology = *worker_.get_state().topology;
-  if (topology.cluster_version < ClusterVersion::k2) return;
   for (const auto& [shard_id, worker_index] : placement_.worker_indexes) {
     const control::ShardRoute* const route = topology.find_shard(shard_id);
     if (worker_index != worker_.get_index() || route == nullptr) continue;
     for (const control::CopyAddress& copy : route->copies) {
       Peer* const peer =
-          placement_.node_name < copy.node_name ? find_peer(copy.node_name) : nullptr;
+          worker_.get_node().self.name < copy.node_name ? find_peer(copy.node_name) : nullptr;
       if (peer == nullptr) continue;
       get_direct_link(*peer, 0);
       const auto entry = peer->placement.worker_indexes.find(shard_id);
@@ -343,15 +349,16 @@ void WorkerLinks::apply_topology() {
     return std::ranges::count(topology.data_nodes, entry.second.address) == 0;
   });
   const NodeContext& node = worker_.get_node();
-  Placement placement{.node_name = node.self.name,
-                      .sender_index = worker_.get_index(),
-                      .worker_count = node.workers.size()};
+  Placement placement{.worker_count = node.workers.size()};
   for (const control::CopyAssignment& copy : topology.local_copies) {
     if (const auto worker_index = node.placement->find_worker_index(copy.shard_id)) {
       placement.worker_indexes[copy.shard_id] = *worker_index;
     }
   }
-  if (std::exchange(placement_, placement) != placement) {
+  const bool shared_connections =
+      std::exchange(shares_connections_, topology.cluster_version >= ClusterVersion::k3);
+  if (std::exchange(placement_, placement) != placement ||
+      shared_connections != shares_connections_) {
     for (const auto& [key, link] : incoming_links_) link->send_placement();
     for (const auto& [node_name, peer] : peers_) {
       for (const auto& [worker_index, link] : peer.links) link->send_placement();

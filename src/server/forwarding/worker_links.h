@@ -15,9 +15,10 @@ class Worker;
 struct NodeContext;
 
 // Carries the links of one worker: one to each worker of another node with which it shares a shard,
-// and one to itself. The node with the lesser name connects in advance, and both open their streams
-// on that connection, so that requests and replies share frames. The other connects only without
-// it. While a direct connection is down, the link leads through a LinkProxy in the third site.
+// and one to itself. From ClusterVersion::k3 on, the node with the lesser name connects in advance,
+// and both open their streams on that connection, so that requests and replies share frames. The
+// other connects only without it. While a direct connection is down, the link leads through a
+// LinkProxy in the third site.
 class WorkerLinks {
  public:
   explicit WorkerLinks(Worker& worker);
@@ -58,14 +59,20 @@ class WorkerLinks {
 
   using LinkList = boost::intrusive::list<QueuedLink, boost::intrusive::constant_time_size<false>>;
 
-  // A worker sends this on each new link, except to a proxy, and again after each change.
+  // The accepting worker sends this on each new link, and again after each change.
   struct Placement {
-    std::string node_name;
-    std::size_t sender_index = 0;
     std::size_t worker_count = 0;
     std::map<ShardId, std::size_t> worker_indexes;
 
     bool operator==(const Placement&) const = default;
+  };
+
+  // From ClusterVersion::k3 on, the connecting worker sends this at the same times, except to a
+  // proxy.
+  struct ConnectorPlacement {
+    std::string node_name;
+    std::size_t sender_index = 0;
+    Placement placement;
   };
 
   struct Peer {
@@ -90,6 +97,7 @@ class WorkerLinks {
   io::IterationHook flush_hook_;
   io::Timer deferred_flush_timer_;
   Placement placement_;
+  bool shares_connections_ = false;  // The cluster has ClusterVersion::k3.
   std::unique_ptr<LocalLink> local_gateway_end_;
   std::unique_ptr<LocalLink> local_primary_end_;
   std::map<std::string, Peer> peers_;

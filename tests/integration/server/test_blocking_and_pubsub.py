@@ -42,6 +42,17 @@ def test_waiter_with_unread_requests_is_closed_when_it_leaves(connect, client, t
     assert client.execute_pipeline([("RPUSH", tag, "job"), ("LLEN", tag)]) == [1, 1]
 
 
+def test_waiter_whose_requests_exceed_the_tcp_window_is_closed_when_it_leaves(connect, client, tag):
+    waiter = connect()
+    waiter.send_command("BLPOP", tag, 0)
+    for _ in range(200):
+        waiter.send_command("EXISTS", tag + "x" * 100_000)
+    waiter.socket.shutdown(socket.SHUT_WR)
+    with pytest.raises(ConnectionError):
+        waiter.read_reply()
+    assert client.execute_pipeline([("RPUSH", tag, "job"), ("LLEN", tag)]) == [1, 1]
+
+
 def test_disconnected_waiter_consumes_nothing(connect, client, tag):
     waiter = connect()
     waiter.send_command("BLPOP", tag, 0)

@@ -11,6 +11,7 @@ from test_blocking_and_pubsub import (
     test_message_does_not_overtake_the_preceding_write,
     test_requests_after_a_blocked_command_wait_for_its_timeout,
     test_shard_channel_is_routed_like_a_key,
+    test_waiter_whose_requests_exceed_the_tcp_window_is_closed_when_it_leaves,
 )
 from test_limits import (
     test_half_closed_connection_gets_its_replies,

@@ -12,8 +12,6 @@ import time
 from regression.clients.client_helpers import get_site_address, hand_over_shard, send_signal
 from regression.scenario import IS_CONTROL, NO_REPLY, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "client unblock lost in failover"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -17,8 +17,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, NO_REPLY, Cluster, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "xread dollar resend skips entries"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -20,7 +20,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "deposed primary times out blocked read"
 
 TIMEOUTS_MS = range(1000, 2500, 25)
 MARGIN_S = 0.05

@@ -1,0 +1,16 @@
+# Bug: a resent XREAD with `$` skipped entries
+
+**Found by** an independent model tester of clients and site addresses.
+
+**Symptom.** A client of a site address that was blocked in `XREAD BLOCK 0 STREAMS events $` missed the entries that were added during a failover, and saw no error.
+
+**Cause.** Only the primary knew to which ID it had resolved `$`. The gateway resent the client's bytes.
+
+**Fix.** `kBlocked` carries the resolved command, which replaces the request in the gateway's buffer. Release 0.3 ignores that payload.
+
+A request that no primary has reported as blocked is still resolved by the next one. It then starts later, like a request that waits for an election on a direct address.
+Resolving it on the gateway's copy was rejected, because a copy that lags would return entries from before the request.
+
+**Tests.** `tests/regression/clients/xread_dollar_resend_skips_entries.py` and `test_forwarding.py::test_resent_stream_reads_keep_their_positions`.
+
+**Cost.** Each blocked `XREAD` returns its arguments to the gateway.
