@@ -30,6 +30,7 @@ class RepairTarget final : public transfer::ClusterTarget {
     for (client::Request& request : requests) {
       const client::Command prefix = make_token_command(request.slot);
       request.command.insert(request.command.begin(), prefix.begin(), prefix.end());
+      request.is_fenced = false;
     }
     return ClusterTarget::execute_idempotent(std::move(requests));
   }
@@ -44,13 +45,11 @@ class RepairTarget final : public transfer::ClusterTarget {
   }
 
  private:
-  // UNLINK removes the destination even if the temporary key has expired.
   Result<resp::Reply> rename_key(const client::Request& request) {
     const Slot slot = request.slot;
     const std::vector<client::Request> transaction{{slot, {"MULTI"}},
                                                    {slot, make_token_command(slot)},
-                                                   {slot, {"UNLINK", request.command[2]}},
-                                                   request,
+                                                   {slot, request.command},
                                                    {slot, {"EXEC"}}};
     const Status status = retry_while_unavailable([&]() -> Status {
       for (const Result<resp::Reply>& reply : ClusterTarget::execute_once(transaction)) {
@@ -81,8 +80,7 @@ Result<KeyNames> list_selected_keys(const client::ClusterOptions& options,
     return Status();
   };
   KEELKV_RETURN_IF_ERROR(client.retry_while_unavailable([&]() -> Status {
-    const std::vector<io::Endpoint> primaries(client.get_primaries().begin(),
-                                              client.get_primaries().end());
+    const std::vector<io::Endpoint>& primaries = client.get_primaries();
     std::set<io::Endpoint> scanned_primaries;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (!selector.get_slots()[slot] || !scanned_primaries.insert(primaries[slot]).second)
@@ -90,9 +88,7 @@ Result<KeyNames> list_selected_keys(const client::ClusterOptions& options,
       KEELKV_RETURN_IF_ERROR(
           transfer::scan_shard(client, slot, collect_names, selector.get_pattern()));
     }
-    KEELKV_RETURN_IF_ERROR(client.refresh_topology());
-    if (client.get_primaries() == primaries) return {};
-    return make_error(ErrorCode::kUnavailable, "slots moved while the keys were being listed");
+    return {};
   }));
   return names;
 }
@@ -112,7 +108,7 @@ Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Req
 
 Result<RepairSummary> repair_keys(Archive& archive, const RepairOptions& options) {
   KeyNames new_keys;
-  if (options.restore.selector && !options.keeps_new_keys) {
+  if (options.restore.selector && !options.restore.keeps_new_keys) {
     KEELKV_ASSIGN_OR_RETURN(new_keys,
                             list_selected_keys(options.cluster, options.restore.selector.value()));
   }

@@ -9,7 +9,6 @@ struct RepairOptions {
   // The repair supplies the target.
   RestoreOptions restore;
   client::ClusterOptions cluster;
-  bool keeps_new_keys = false;
 };
 
 // The idempotency tokens that were used after the time of a repair, in the slots of its keys.

@@ -220,13 +220,14 @@ class Restore {
     for (const auto& [name, source] : libraries_) {
       KEELKV_RETURN_IF_ERROR(importer->add_function_library(source));
     }
-    for (const std::string& source : scripts_) KEELKV_RETURN_IF_ERROR(importer->add_script(source));
+    KEELKV_RETURN_IF_ERROR(importer->add_scripts(scripts_));
     return importer->finish();
   }
 
   Result<std::unique_ptr<transfer::ClusterImporter>> connect_importer() const {
     auto importer = std::make_unique<transfer::ClusterImporter>(options_.open_target());
     KEELKV_RETURN_IF_ERROR(importer->connect(/*allows_existing_keys=*/true));
+    if (options_.keeps_new_keys) importer->keep_keys_of_expired_values();
     return importer;
   }
 

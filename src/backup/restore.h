@@ -19,6 +19,8 @@ struct RestoreOptions {
   std::size_t concurrent_shard_count = 1;  // Each takes as much memory as the shard did.
   // Restores only these keys, and no functions or scripts.
   std::optional<KeySelector> selector;
+  // Deletes no selected key, not even one whose archived version has expired.
+  bool keeps_new_keys = false;
   // If set, it is called for each key that is written, by one thread at a time.
   std::function<void(std::string_view)> report_key;
   // If set, it is called from several threads, before any key of the slot is written.

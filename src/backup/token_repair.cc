@@ -43,7 +43,8 @@ std::vector<store::Entry*> list_archived_tokens(RebuiltShard& shard, Slot slot) 
 
 TokenRepair::TokenRepair(const RepairOptions& options, const std::set<std::string>& deletable_keys)
     : selector_(options.restore.selector), client_(options.cluster) {
-  if (const auto tag = selector_.and_then(&KeySelector::find_tag); tag && !options.keeps_new_keys) {
+  if (const auto tag = selector_.and_then(&KeySelector::find_tag);
+      tag && !options.restore.keeps_new_keys) {
     repaired_tag_hash_ = TokenScope::compute_hash(*tag);
   }
   for (const std::string& name : deletable_keys) {

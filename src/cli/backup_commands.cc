@@ -173,10 +173,9 @@ Status print_history(const HistoryArguments& arguments) {
 struct RestoreArguments {
   backup::ArchiveLocation location;
   ConnectionOptions connection;
-  std::string time;
+  std::optional<std::string> time;
   bool only_checks = false;
   SelectorArguments selector;
-  bool keeps_new_keys = false;
   backup::RestoreOptions options;
 };
 
@@ -211,19 +210,19 @@ Status run_repair(const backup::ArchiveLocation& location, const backup::RepairO
 Status run_restore(const RestoreArguments& arguments) {
   backup::RestoreOptions options = arguments.options;
   KEELKV_ASSIGN_OR_RETURN(options.selector, arguments.selector.make_selector());
-  if (arguments.keeps_new_keys && !options.selector) {
+  if (options.keeps_new_keys && !options.selector) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--keep-new-keys needs --key, --hash-tag or --match");
   }
-  if (!arguments.time.empty()) {
-    KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(arguments.time));
+  if (arguments.time) {
+    KEELKV_ASSIGN_OR_RETURN(options.time, backup::parse_timestamp(*arguments.time));
   }
   if (!arguments.only_checks) {
     KEELKV_ASSIGN_OR_RETURN(const client::ClusterOptions cluster, arguments.connection.load());
     if (cluster.seed_endpoints.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "either --address or --check is required");
     }
-    return run_repair(arguments.location, {options, cluster, arguments.keeps_new_keys});
+    return run_repair(arguments.location, {options, cluster});
   }
   options.open_target = [] { return backup::make_dry_run_target(); };
   KEELKV_ASSIGN_OR_RETURN(backup::Archive archive, open_archive(arguments.location));
@@ -286,12 +285,14 @@ void add_restore_command(CLI::App& application) {
   const auto arguments = std::make_shared<RestoreArguments>();
   add_archive_options(command, arguments->location);
   arguments->connection.add_to(command);
-  command.add_option("--time", arguments->time,
-                     "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
+  // An empty argument, as from an unset shell variable, must not select the latest time.
+  command.add_option_function<std::string>(
+      "--time", [arguments](const std::string& time) { arguments->time = time; },
+      "RFC 3339, such as 2027-01-07T23:05:54.315Z (default: the latest)");
   command.add_flag("--replace", arguments->options.allows_existing_keys,
                    "Accept a cluster that has keys, and overwrite those with the same names");
   arguments->selector.add_to(command);
-  command.add_flag("--keep-new-keys", arguments->keeps_new_keys,
+  command.add_flag("--keep-new-keys", arguments->options.keeps_new_keys,
                    "Do not delete the selected keys that did not exist at --time");
   command.add_flag("--check", arguments->only_checks,
                    "Run the restore's commands in this process instead of on a cluster");

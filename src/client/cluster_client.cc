@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "base/random.h"
+#include "base/slot_tags.h"
 #include "client/slot_map.h"
 
 namespace keelkv::client {
@@ -14,13 +16,17 @@ constexpr Duration kTopologyTimeout = 2s;
 // A primary that is silent for this long may have been replaced.
 constexpr Duration kReplyTimeout = 15s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr std::size_t kFenceIdLength = 24;
+constexpr const char* kFenceSeconds = "86400";
 
 bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnavailable; }
 
 }  // namespace
 
 ClusterClient::ClusterClient(ClusterOptions options)
-    : options_(std::move(options)), known_addresss_(options_.seed_endpoints) {}
+    : options_(std::move(options)),
+      known_addresss_(options_.seed_endpoints),
+      fence_id_(generate_random_hex(kFenceIdLength)) {}
 
 ClusterClient::~ClusterClient() = default;
 
@@ -123,13 +129,81 @@ std::vector<Slot> ClusterClient::list_first_slots() const {
   return slots;
 }
 
-std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Request> requests) {
+SlotSet ClusterClient::get_shard_slots(Slot slot) const {
+  SlotSet slots;
+  for (Slot other = 0; other < kSlotCount; ++other)
+    slots[other] = primaries_[other] == primaries_[slot];
+  return slots;
+}
+
+Status ClusterClient::confirm_primaries(const SlotSet& slots) {
+  if (is_standalone_) return {};
+  std::vector<Request> reads;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (slots[slot]) reads.push_back({slot, {"EXISTS", get_slot_tag(slot)}});
+  }
+  const Result<std::vector<resp::Reply>> replies = execute_all(reads);
+  if (replies) return {};
+  return make_error(replies.error().code, "EXISTS could not confirm the primary of a slot: {}",
+                    replies.error().message);
+}
+
+std::string ClusterClient::make_fence_token(Slot slot) const {
+  return get_slot_tag(slot) + fence_id_;
+}
+
+// Uses the tokens of the abandoned writes for a deletion that deletes nothing.
+Status ClusterClient::raise_fences() {
+  if (unfenced_slots_.none()) return {};
+  std::vector<Request> fences;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (!unfenced_slots_[slot]) continue;
+    const std::string token = make_fence_token(slot);
+    fences.push_back({slot, {"IDEMPOTENT", token, "EX", kFenceSeconds, "UNLINK", token}});
+  }
+  const std::vector<Result<resp::Reply>> replies = send_requests(fences);
+  Status status;
+  for (std::size_t index = 0; index < fences.size(); ++index) {
+    unfenced_slots_[fences[index].slot] = !replies[index];
+    if (!replies[index]) status = std::unexpected(replies[index].error());
+  }
+  if (status) fence_id_ = generate_random_hex(kFenceIdLength);
+  return status;
+}
+
+std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Request> requests) {
   std::vector<Result<resp::Reply>> replies(requests.size());
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const Request& request = requests[index];
-    get_connection(primaries_[request.slot]).send_command(request.command, replies[index]);
+    Command fenced_command;
+    if (request.is_fenced) {
+      fenced_command = {"IDEMPOTENT", make_fence_token(request.slot), "NOSTORE"};
+      fenced_command.insert(fenced_command.end(), request.command.begin(), request.command.end());
+    }
+    get_connection(primaries_[request.slot])
+        .send_command(request.is_fenced ? fenced_command : request.command, replies[index]);
   }
   wait_for_replies(std::min(kReplyTimeout, options_.timeout));
+  return replies;
+}
+
+std::vector<Result<resp::Reply>> ClusterClient::execute_once(std::span<const Request> requests) {
+  if (const Status status = raise_fences(); !status) {
+    return {requests.size(), std::unexpected(status.error())};
+  }
+  std::vector<Result<resp::Reply>> replies = send_requests(requests);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (replies[index] || !requests[index].is_fenced) continue;
+    Error& error = replies[index].error();
+    const Slot slot = requests[index].slot;
+    const std::string_view cause = get_cause(error, primaries_[slot]);
+    if (is_unavailable(error) && !cause.starts_with("MOVED ")) unfenced_slots_.set(slot);
+    if (cause.starts_with("ERR unknown command 'NOSTORE'")) {
+      error.message =
+          fmt::format("{} lacks IDEMPOTENT NOSTORE; upgrade every node to release 0.4 first",
+                      io::format_endpoint(primaries_[slot]));
+    }
+  }
   return replies;
 }
 
@@ -191,15 +265,33 @@ Result<std::vector<resp::Reply>> ClusterClient::execute_idempotent(std::vector<R
 }
 
 // A command without keys is not redirected, so a changed topology restarts it on all shards.
-Result<std::vector<resp::Reply>> ClusterClient::execute_on_all_shards(const Command& command) {
+Result<std::vector<resp::Reply>> ClusterClient::broadcast_commands(
+    std::span<const Command> commands, bool is_fenced) {
+  // A migration follows the topology of its source by itself.
+  const bool needs_confirmation = !options_.allows_standalone;
   std::vector<resp::Reply> replies;
   KEELKV_RETURN_IF_ERROR(retry_while_unavailable([&]() -> Status {
     std::vector<Request> requests;
-    for (const Slot slot : list_first_slots()) requests.push_back({slot, command});
+    SlotSet first_slots;
+    for (const Slot slot : list_first_slots()) {
+      first_slots.set(slot);
+      for (const Command& command : commands) requests.push_back({slot, command, is_fenced});
+    }
+    // Otherwise a replica could answer, and then become the primary.
+    if (needs_confirmation) KEELKV_RETURN_IF_ERROR(confirm_primaries(first_slots));
     KEELKV_ASSIGN_OR_RETURN(replies, execute_all(requests));
-    return {};
+    return needs_confirmation ? confirm_primaries(~SlotSet()) : Status();
   }));
   return replies;
+}
+
+Result<std::vector<resp::Reply>> ClusterClient::execute_on_all_shards(const Command& command) {
+  return broadcast_commands({&command, 1}, /*is_fenced=*/false);
+}
+
+Status ClusterClient::write_to_all_shards(std::span<const Command> commands) {
+  KEELKV_RETURN_IF_ERROR(broadcast_commands(commands, /*is_fenced=*/true));
+  return {};
 }
 
 Result<resp::Reply> ClusterClient::execute_on_key(Command command) {

@@ -32,6 +32,9 @@ struct ClusterOptions {
 struct Request {
   Slot slot = 0;
   Command command;
+  // If this write gets no definite reply, the client sends nothing else until the write can no
+  // longer execute. Only KeelKV supports it, and not in a transaction or with IDEMPOTENT.
+  bool is_fenced = false;
 };
 
 // Errors have the same meaning as those of a Connection.
@@ -48,6 +51,12 @@ class ClusterClient {
   // Returns the lowest slot of each primary.
   std::vector<Slot> list_first_slots() const;
 
+  // Returns the slots that have the same primary as `slot`.
+  SlotSet get_shard_slots(Slot slot) const;
+  // Returns kUnavailable unless each of `slots` is served by its primary in get_primaries(). A node
+  // that is cut off reports an old topology, and a command without keys is not redirected.
+  Status confirm_primaries(const SlotSet& slots);
+
   // Sends each request once. The requests for one primary execute in order. Precondition:
   // refresh_topology() has succeeded.
   std::vector<Result<resp::Reply>> execute_once(std::span<const Request> requests);
@@ -61,6 +70,8 @@ class ClusterClient {
   // Repeats `command` until all primaries have executed it. The replies are in the order of
   // list_first_slots().
   Result<std::vector<resp::Reply>> execute_on_all_shards(const Command& command);
+  // Works like execute_on_all_shards() for several writes, each of which is fenced.
+  Status write_to_all_shards(std::span<const Command> commands);
   // Executes one idempotent command, whose first argument is its key.
   Result<resp::Reply> execute_on_key(Command command);
 
@@ -71,6 +82,11 @@ class ClusterClient {
  private:
   Connection& get_connection(const io::Endpoint& endpoint);
   void wait_for_replies(Duration timeout);
+  std::vector<Result<resp::Reply>> send_requests(std::span<const Request> requests);
+  std::string make_fence_token(Slot slot) const;
+  Status raise_fences();
+  Result<std::vector<resp::Reply>> broadcast_commands(std::span<const Command> commands,
+                                                      bool is_fenced);
   Status fetch_topology(const io::Endpoint& endpoint);
   Status adopt_standalone_primary(const io::Endpoint& endpoint, std::string_view info);
 
@@ -81,6 +97,10 @@ class ClusterClient {
   std::vector<io::Endpoint> known_addresss_;
   std::vector<io::Endpoint> primaries_;
   bool is_standalone_ = false;
+  // A fenced write executes only while the token of its slot and this ID is unused.
+  std::string fence_id_;
+  // These slots have fenced writes with `fence_id_` that may still execute.
+  SlotSet unfenced_slots_;
 };
 
 }  // namespace keelkv::client

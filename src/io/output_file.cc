@@ -7,6 +7,18 @@
 #include "base/random.h"
 
 namespace keelkv::io {
+namespace {
+
+// Sets errno on failure. NFS lacks RENAME_NOREPLACE, and FAT lacks links.
+bool rename_without_replacing(const std::filesystem::path& source,
+                              const std::filesystem::path& destination) {
+  if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0)
+    return true;
+  return (errno == EINVAL || errno == ENOSYS) && link(source.c_str(), destination.c_str()) == 0 &&
+         unlink(source.c_str()) == 0;
+}
+
+}  // namespace
 
 OutputFile::OutputFile(std::filesystem::path path)
     : path_(std::move(path)),
@@ -50,7 +62,7 @@ Status OutputFile::write_at(std::uint64_t offset, std::string_view bytes) {
 Status OutputFile::publish() {
   const FileDescriptor directory(
       open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (fsync(file_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
+  if (fsync(file_.get()) != 0 || !rename_without_replacing(temporary_path_, path_) ||
       fsync(directory.get()) != 0) {
     return make_system_error(errno, "save " + path_.string());
   }

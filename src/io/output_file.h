@@ -22,6 +22,7 @@ class OutputFile {
   // Also starts writing `bytes` to the disk, because one large flush would delay other processes.
   Status append(std::string_view bytes);
   Status write_at(std::uint64_t offset, std::string_view bytes);
+  // Fails if a file has appeared at the path since create().
   Status publish();
 
  private:

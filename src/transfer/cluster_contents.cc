@@ -40,6 +40,8 @@ Result<std::vector<std::string>> read_libraries(client::ClusterClient& client) {
 Status scan_shard(client::ClusterClient& client, Slot slot,
                   const std::function<Status(std::span<const resp::Reply>)>& visit_names,
                   std::string_view pattern) {
+  const SlotSet slots = client.get_shard_slots(slot);
+  KEELKV_RETURN_IF_ERROR(client.confirm_primaries(slots));
   client::Request scan{slot, {"SCAN", "0", "COUNT", std::string(kScanCount)}};
   if (pattern != "*") scan.command.insert(scan.command.end(), {"MATCH", std::string(pattern)});
   do {
@@ -50,7 +52,7 @@ Status scan_shard(client::ClusterClient& client, Slot slot,
     KEELKV_RETURN_IF_ERROR(visit_names(page.elements[1].elements));
     scan.command[1] = page.elements[0].text;
   } while (scan.command[1] != "0");
-  return {};
+  return client.confirm_primaries(slots);
 }
 
 }  // namespace keelkv::transfer

@@ -11,6 +11,7 @@ namespace keelkv::transfer {
 Result<std::vector<std::string>> read_libraries(client::ClusterClient& client);
 
 // Passes the key names of the primary of `slot` that match `pattern` to `visit_names`, in pages.
+// Returns kUnavailable if it did not serve all its slots in the topology of `client` throughout.
 Status scan_shard(client::ClusterClient& client, Slot slot,
                   const std::function<Status(std::span<const resp::Reply>)>& visit_names,
                   std::string_view pattern = "*");

@@ -98,10 +98,10 @@ Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, cons
                                      const std::function<void(std::uint64_t)>& report_progress) {
   client::ClusterClient client(options);
   KEELKV_RETURN_IF_ERROR(client.refresh_topology());
-  const std::vector<io::Endpoint> primaries = client.get_primaries();
   KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries, read_libraries(client));
   for (const std::string& source : libraries) writer.add_function_library(source);
 
+  const std::vector<io::Endpoint>& primaries = client.get_primaries();
   std::uint64_t key_count = 0;
   std::set<io::Endpoint> scanned_primaries;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -116,11 +116,6 @@ Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, cons
           report_progress(key_count += count);
           return {};
         }));
-  }
-
-  KEELKV_RETURN_IF_ERROR(client.refresh_topology());
-  if (client.get_primaries() != primaries) {
-    return make_error(ErrorCode::kUnavailable, "a primary or a slot moved during the export");
   }
   return key_count;
 }

@@ -33,6 +33,14 @@ std::size_t get_memory_bytes(const rdb::ValueView& value) {
       value);
 }
 
+// A hash also ends with its last field.
+std::optional<UnixMilliseconds> find_final_deadline(const rdb::ValueView& value,
+                                                    std::optional<UnixMilliseconds> deadline) {
+  const auto* hash = std::get_if<const store::Hash*>(&value);
+  const auto field_deadline = hash != nullptr ? (*hash)->find_final_deadline() : std::nullopt;
+  return field_deadline && (!deadline || *field_deadline < *deadline) ? field_deadline : deadline;
+}
+
 std::string make_temporary_name(Slot slot) {
   return fmt::format("{}keelkv-import:{}", get_slot_tag(slot), generate_random_hex(16));
 }
@@ -125,7 +133,7 @@ class PieceWriter {
   bool add_command(std::string_view name, std::initializer_list<std::string_view> arguments) {
     if (batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes) flush();
     if (!status_) return false;
-    batch_.push_back({slot_, {std::string(name), key_}});
+    batch_.push_back({slot_, {std::string(name), key_}, /*is_fenced=*/true});
     piece_bytes_ = 0;
     for (const std::string_view argument : arguments) append_argument(argument);
     return true;
@@ -251,10 +259,13 @@ Status ClusterImporter::add_key(const store::Key& key) {
 
 Status ClusterImporter::add_key(std::string_view name, const rdb::ValueView& value,
                                 std::optional<UnixMilliseconds> deadline) {
-  if (!count_key(deadline)) return {};
-  if (get_memory_bytes(value) > kMaxRestoredMemoryBytes) {
+  const std::optional<UnixMilliseconds> final_deadline = find_final_deadline(value, deadline);
+  if (!count_key(final_deadline)) return {};
+  // RESTORE of an expired value would delete the key, and only the target's clock decides that.
+  if (get_memory_bytes(value) > kMaxRestoredMemoryBytes ||
+      (keeps_keys_of_expired_values_ && final_deadline)) {
     KEELKV_RETURN_IF_ERROR(finish());
-    const Status status = add_large_key(name, value, deadline);
+    const Status status = add_key_by_rename(name, value, deadline);
     if (status) return {};
     return make_error(status.error().code, "key {:?}: {}", name.substr(0, 200),
                       status.error().message);
@@ -268,42 +279,58 @@ Status ClusterImporter::add_payload(std::string_view name, std::string payload,
   client::Command command{"RESTORE", std::string(name), std::to_string(deadline.value_or(0)),
                           {},        "REPLACE",         "ABSTTL"};
   command[3] = std::move(payload);
-  batch_.push_back({get_key_slot(name), std::move(command)});
+  batch_.push_back({get_key_slot(name), std::move(command), /*is_fenced=*/true});
   return batch_.size() >= kMaxBatchCommandCount || batch_bytes_ >= kMaxBatchBytes ? finish()
                                                                                   : Status();
 }
 
 // Each attempt uses its own temporary key, so that a late command of an earlier one is harmless.
-Status ClusterImporter::add_large_key(std::string_view name, const rdb::ValueView& value,
-                                      std::optional<UnixMilliseconds> deadline) {
+Status ClusterImporter::add_key_by_rename(std::string_view name, const rdb::ValueView& value,
+                                          std::optional<UnixMilliseconds> deadline) {
   const Slot slot = get_key_slot(name);
-  const auto* hash = std::get_if<const store::Hash*>(&value);
-  const bool may_expire = deadline || (hash != nullptr && (*hash)->get_deadline_count() > 0);
+  const bool may_expire = find_final_deadline(value, deadline).has_value();
   return target_->retry_while_unavailable([&]() -> Status {
     const std::string temporary_name = make_temporary_name(slot);
     PieceWriter writer(*target_, slot, temporary_name);
-    std::visit([&](const auto& contents) { writer.write_value(contents); }, value);
+    if (get_memory_bytes(value) > kMaxRestoredMemoryBytes) {
+      std::visit([&](const auto& contents) { writer.write_value(contents); }, value);
+    } else {
+      writer.add_command("RESTORE", {"0", rdb::dump_value(value)});
+    }
     if (deadline) writer.add_command("PEXPIREAT", {std::to_string(*deadline)});
     // The rename must not follow a failed piece.
     if (writer.flush()) writer.add_command("RENAME", {name});
     const Status status = writer.flush();
     if (status) return {};
     // The key, or its last field, expired meanwhile.
-    if (may_expire && status.error().message.ends_with("ERR no such key")) return {};
+    if (may_expire && status.error().message.ends_with("ERR no such key")) {
+      --key_count_;
+      ++expired_key_count_;
+      return {};
+    }
     KEELKV_RETURN_IF_ERROR(target_->execute_idempotent({{slot, {"UNLINK", temporary_name}}}));
     return status;
   });
 }
 
 Status ClusterImporter::add_function_library(std::string_view source) {
-  KEELKV_RETURN_IF_ERROR(
-      target_->execute_on_all_shards({"FUNCTION", "LOAD", "REPLACE", std::string(source)}));
-  return {};
+  const client::Command command{"FUNCTION", "LOAD", "REPLACE", std::string(source)};
+  return target_->write_to_all_shards({&command, 1});
 }
 
-Status ClusterImporter::add_script(std::string_view source) {
-  KEELKV_RETURN_IF_ERROR(target_->execute_on_all_shards({"SCRIPT", "LOAD", std::string(source)}));
-  return {};
+Status ClusterImporter::add_scripts(const std::set<std::string>& sources) {
+  // Each batch costs a confirmation of all slots, and is copied for each shard.
+  constexpr std::size_t kMaxScriptBatchBytes = 64 * kKiB;
+  std::vector<client::Command> commands;
+  std::size_t size_bytes = 0;
+  for (const std::string& source : sources) {
+    commands.push_back({"SCRIPT", "LOAD", source});
+    size_bytes += source.size();
+    if (size_bytes < kMaxScriptBatchBytes) continue;
+    KEELKV_RETURN_IF_ERROR(target_->write_to_all_shards(std::exchange(commands, {})));
+    size_bytes = 0;
+  }
+  return commands.empty() ? Status() : target_->write_to_all_shards(commands);
 }
 
 Status ClusterImporter::finish() {

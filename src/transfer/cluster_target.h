@@ -25,6 +25,10 @@ class ClusterTarget : public ImportTarget {
     return client_.execute_on_all_shards(command);
   }
 
+  Status write_to_all_shards(std::span<const client::Command> commands) override {
+    return client_.write_to_all_shards(commands);
+  }
+
   Status retry_while_unavailable(const std::function<Status()>& attempt) override {
     return client_.retry_while_unavailable(attempt);
   }

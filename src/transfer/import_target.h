@@ -15,6 +15,11 @@ class ImportTarget {
   virtual Status execute_idempotent(std::vector<client::Request> requests) = 0;
   virtual Result<std::vector<resp::Reply>> execute_on_all_shards(
       const client::Command& command) = 0;
+  virtual Status write_to_all_shards(std::span<const client::Command> commands) {
+    for (const client::Command& command : commands)
+      KEELKV_RETURN_IF_ERROR(execute_on_all_shards(command));
+    return {};
+  }
   virtual Status retry_while_unavailable(const std::function<Status()>& attempt) = 0;
 };
 

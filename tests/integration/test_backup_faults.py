@@ -12,6 +12,7 @@ from harness import REPOSITORY_ROOT, run_keelkv, wait_until
 from harness.backup import (
     count_archived_keys,
     count_keys,
+    format_time,
     make_backup_arguments,
     read_restorable_range,
     restore_archive,
@@ -159,6 +160,25 @@ def test_wrong_clock_of_the_backup_expires_and_loses_nothing(cluster, archive, t
     assert count_archived_keys(archive, first_time) == 20
     assert count_archived_keys(archive) == 60
     assert first_time < read_restorable_range(archive)["latest"] <= time.time()
+
+
+def test_repair_with_a_clock_that_is_behind_keeps_new_keys(cluster, archive, tmp_path):
+    names = ["{p}string", "{p}hash", "{p}large"]
+    deadline_ms = int(time.time() * 1000) + 2000
+    with cluster.connect_to_primary() as primary:
+        primary.execute("SET", "{p}lasting", "old", "EX", HOUR_S)
+        primary.execute("SET", names[0], "old", "PXAT", deadline_ms)
+        primary.execute("HSETEX", names[1], "PXAT", deadline_ms, "FIELDS", 1, "field", "old")
+        primary.execute("SET", names[2], "x" * 2_000_000, "PXAT", deadline_ms)
+        wait_until(lambda: primary.execute("EXISTS", *names) == 0, "the keys expire")
+        primary.execute_pipeline([("SET", name, "new") for name in [*names, "{p}lasting"]])
+        run_backup_once(cluster, archive)
+        options = ["--time", format_time(deadline_ms / 1000 - 0.01), "--hash-tag", "p"]
+        options += ["--address", cluster.address, "--replace", "--keep-new-keys"]
+        environment = make_wrong_clock_environment(tmp_path / "clocks", -HOUR_S)
+        run_keelkv("restore", *archive, *options, environment=environment)
+        assert primary.execute("MGET", *names, "{p}lasting") == ["new", "new", "new", "old"]
+        assert primary.execute("DBSIZE") == 4 and primary.execute("TTL", "{p}lasting") > 0
 
 
 def test_wrong_clock_of_the_restore_skips_no_key(start_cluster, archive, tmp_path):

@@ -20,6 +20,7 @@ from harness import (
     wait_until,
 )
 from harness.peers import DEBIAN_REDIS, HAS_CURRENT_PEERS, HAS_FIELD_EXPIRY, REFERENCE_SERVER
+from harness.recording_proxy import RecordingProxy
 from harness.resp import is_listening
 from harness.values import convert_pairs, read_elements
 
@@ -304,3 +305,37 @@ def test_import_continues_through_a_failover(cluster: LocalCluster, tmp_path: Pa
     with cluster.connect_to_primary() as primary:
         assert primary.execute("LLEN", "list") == element_count
         assert primary.execute("DBSIZE") == key_count + 1
+
+
+class WithholdingProxy(RecordingProxy):
+    """Closes the first connection that sends `command_name`, and keeps its unforwarded bytes."""
+
+    def __init__(self, primary_address: str, command_name: bytes) -> None:
+        super().__init__(primary_address)
+        self.withheld_bytes = b""
+        self._command_name = command_name
+
+    def inspect_recording(self, recording: bytearray) -> None:
+        position = recording.find(self._command_name)
+        if position >= 0 and not self.withheld_bytes:
+            self.withheld_bytes = bytes(recording[recording.rindex(b"*", 0, position) :])
+            raise ConnectionError
+
+
+@pytest.mark.parametrize("command_name", [b"RESTORE", b"RENAME", b"FUNCTION"])
+def test_late_request_of_an_import_changes_nothing(cluster, tmp_path, command_name):
+    library = b"\xf5\x40" + bytes([len(LIBRARY)]) + LIBRARY.encode()
+    large_string = b"\0\5large\x80" + (2_000_000).to_bytes(4, "big") + b"x" * 2_000_000
+    path = tmp_path / "input.rdb"
+    path.write_bytes(encode_file(library + encode_string_key(b"small") + large_string))
+    with WithholdingProxy(cluster.wait_for_primary()["address"], command_name) as proxy:
+        run_keelkv("import", "--address", proxy.seed_addresses[0], path)
+        with cluster.connect_to_primary() as primary:
+            checks = [("DBSIZE",), ("STRLEN", "small"), ("STRLEN", "large"), ("FCALL", "answer", 0)]
+            assert primary.execute_pipeline(checks) == [2, 1, 2_000_000, 42]
+            primary.execute_pipeline([("SET", "small", "new"), ("SET", "large", "new")])
+            primary.execute("FUNCTION", "LOAD", "REPLACE", LIBRARY.replace("42", "43"))
+            with Connection(cluster.wait_for_primary()["address"]) as late_connection:
+                late_connection.socket.sendall(proxy.withheld_bytes)
+                assert "token was already used" in str(late_connection.read_reply())
+            assert primary.execute_pipeline(checks) == [2, 3, 3, 43]

@@ -362,6 +362,7 @@ def test_invalid_arguments_change_nothing(cluster, archive):
         ([*time_option, "--replace", "--hash-tag", ""], "between the braces"),
         ([*time_option, "--replace", "--hash-tag", "p", "--match", "*"], "excludes"),
         ([*time_option, "--replace", "--keep-new-keys"], "needs --key"),
+        (["--time", "", "--replace"], "is not like"),
         (["--time", "2100-01-01T00:00:00Z", "--replace", "--hash-tag", "p"], "archived only until"),
     ]:
         result = run_tool("restore", *archive, "--address", cluster.address, *options, check=False)

@@ -73,6 +73,8 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
   ArgumentReader reader(arguments, 2);
   if (reader.accept_keyword("ex", 1)) {
     request.lifetime_seconds = parse_integer_in_range(reader.read_next(), 1, kMaxTokenSeconds);
+  } else if (reader.accept_keyword("nostore")) {
+    request.stores_reply = false;
   }
   request.command = reader.get_remaining();
   return request;
@@ -125,7 +127,7 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
 }
 
 void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds deadline) const {
-  if (reach_injection_point("bug_forget_token")) return;
+  if (!request_.token->stores_reply || reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
   const std::uint8_t version = get_token_version(request_.token->cluster_version);
   const std::string scope = compute_scope(request_).encode();

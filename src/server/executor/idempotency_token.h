@@ -23,7 +23,9 @@ struct TokenRequest {
   std::string_view name;
   std::int64_t lifetime_seconds = kDefaultLifetimeSeconds;
   ClusterVersion cluster_version = ClusterVersion::k1;  // This selects the stored format.
-  commands::Arguments command;                          // This is empty inside MULTI.
+  // If false, the request is refused once the token is used, but does not use the token itself.
+  bool stores_reply = true;
+  commands::Arguments command;  // This is empty inside MULTI.
 };
 
 // Throws CommandError.

@@ -20,7 +20,8 @@ class OwnedRequest {
     token_name_ = request.token->name;
     token_ = {.name = token_name_,
               .lifetime_seconds = request.token->lifetime_seconds,
-              .cluster_version = request.token->cluster_version};
+              .cluster_version = request.token->cluster_version,
+              .stores_reply = request.token->stores_reply};
     request_.token = &token_;
   }
   OwnedRequest(const OwnedRequest&) = delete;

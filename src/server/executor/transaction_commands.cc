@@ -171,9 +171,9 @@ constexpr std::array kCommands{
     RowFactory{kKeyspaceCategory | kDangerousCategory}(
         "tokenset", -5, kWrite | kDenyOom | kNoScript | kNoMulti | kNoFork, kOneKey,
         execute_tokenset, "key name value unix-time-milliseconds [NX]"),
-    make_session_row<execute_idempotent>("idempotent", -2, kWrite | kNoScript | kHasToken,
-                                         kCategory, "token [EX seconds] [command [arg ...]]",
-                                         kOneKey),
+    make_session_row<execute_idempotent>(
+        "idempotent", -2, kWrite | kNoScript | kHasToken, kCategory,
+        "token [EX seconds | NOSTORE] [command [arg ...]]", kOneKey),
 };
 
 }  // namespace

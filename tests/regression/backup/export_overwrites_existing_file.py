@@ -13,7 +13,6 @@ from pathlib import Path
 from regression.backup.backup_helpers import run_pipeline
 from regression.scenario import EXECUTABLE, IS_CONTROL, Cluster, SetupError, run_main, wait_until
 
-KNOWN_ISSUE = "export overwrites existing file"
 
 CONTENTS = b"the only copy of other data"
 

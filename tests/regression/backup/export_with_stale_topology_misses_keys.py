@@ -25,7 +25,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "export with stale topology misses keys"
 
 FIRST_SLOT, LAST_SLOT, KEY_COUNT = 10000, 14000, 2000
 

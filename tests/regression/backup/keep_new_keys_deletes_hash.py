@@ -11,8 +11,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "keep new keys deletes hash"
-
 
 def main():
     with Cluster(1) as cluster, Archive(cluster) as archive:

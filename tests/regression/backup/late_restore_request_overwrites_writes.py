@@ -16,7 +16,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked, create_router
 from regression.scenario import IS_CONTROL, Cluster, SetupError, run_main
 
-KNOWN_ISSUE = "late restore request overwrites writes"
 
 TARGET_PORT, PROXY_PORT = 9000, 8999
 

@@ -22,7 +22,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "repair with stale topology keeps new keys"
 
 PAYMENT = (
     "IDEMPOTENT",

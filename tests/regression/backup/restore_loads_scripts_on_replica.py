@@ -13,8 +13,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked, create_router
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_keelkv, run_main
 
-KNOWN_ISSUE = "restore loads scripts on replica"
-
 
 def main():
     with Cluster(1) as cluster, Archive(cluster) as archive, Cluster(1, base_port=9000) as target:

@@ -13,8 +13,6 @@ import time
 from regression.scenario import EXECUTABLE, IS_CONTROL, run_main, wait_until
 from regression.migration.sources import Scenario, call_once
 
-KNOWN_ISSUE = "import leaves temporary keys"
-
 
 def main():
     with Scenario() as scenario:

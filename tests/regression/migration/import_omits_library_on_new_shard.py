@@ -13,8 +13,6 @@ import subprocess
 from regression.scenario import EXECUTABLE, IS_CONTROL, run_keelkv, run_main, wait_until
 from regression.migration.sources import LIBRARY, Scenario, call_once
 
-KNOWN_ISSUE = "import omits library on new shard"
-
 
 def main():
     with Scenario() as scenario:
