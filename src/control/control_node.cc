@@ -344,6 +344,7 @@ void ControlNode::run_tick() {
   local_status_.mark_stalled_copies(MonotonicClock::now());
   local_status_.set_path_delays(lease_table_.list_path_delays());
   report_pauses();
+  peers_.set_confirmed_cluster_id(is_map_confirmed() ? get_map().cluster.id : "");
   exchange_.run_tick();
   if (!view_.has_current_details) return;
   lag_monitor_.update_view(view_, MonotonicClock::now());
@@ -379,6 +380,7 @@ void ControlNode::publish_topology() {
   if (topology == *topology_) return;
   log_client_.get_client().set_log_nodes(topology.log_nodes);
   log_client_.get_client().set_cluster_version(topology.cluster_version);
+  log_client_.get_client().set_cluster_id(topology.cluster_id);
   local_status_.set_assignments(topology.local_copies);
   exchange_.set_topology(topology);
   lease_table_.set_probed_nodes(list_probed_nodes(topology.local_copies));

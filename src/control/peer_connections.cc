@@ -60,6 +60,11 @@ void PeerConnections::require_version(ClusterVersion version) {
   context_.versions->require_cluster_version(version);
 }
 
+void PeerConnections::set_confirmed_cluster_id(const std::string& cluster_id) {
+  if (std::exchange(cluster_id_, cluster_id) == cluster_id) return;
+  for (const auto& [name, peer] : peers_) poll_log_node(name);
+}
+
 void PeerConnections::send_request(const std::string& node, PeerRequest body, Duration timeout,
                                    RequestCallback callback) {
   if (is_connected(node))
@@ -254,7 +259,7 @@ void PeerConnections::finish_requests_to(const std::string& node,
 
 void PeerConnections::poll_log_node(const std::string& node) {
   if (io::PeerChannel* channel = find_channel(node, NodeRole::kLog)) {
-    channel->send_message(log::LogNodeStatusRequest{required_version_});
+    channel->send_message(log::LogNodeStatusRequest{required_version_, cluster_id_});
   }
 }
 

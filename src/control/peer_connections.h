@@ -24,6 +24,8 @@ class PeerConnections {
 
   // Makes this process, and each log node that it polls, refuse peers that lack `version`.
   void require_version(ClusterVersion version);
+  // See LogNodeStatusRequest::cluster_id.
+  void set_confirmed_cluster_id(const std::string& cluster_id);
 
   // See SystemShardHost::send_request. A log node answers any request with its fresh status.
   // Without a link to a data node, the request goes through a data node in a third site.
@@ -81,6 +83,7 @@ class PeerConnections {
   // This has the process ID and the sequence number of each node's latest broadcast.
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> latest_broadcasts_;
   ClusterVersion required_version_ = ClusterVersion::k1;
+  std::string cluster_id_;
 };
 
 }  // namespace keelkv::control

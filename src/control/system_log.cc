@@ -1,6 +1,9 @@
 #include "control/system_log.h"
 
+#include <cstdlib>
+
 #include "base/check.h"
+#include "base/logging.h"
 
 namespace keelkv::control {
 
@@ -130,6 +133,10 @@ void SystemLog::handle_snapshot_required(bool has_diverged) {
 
 void SystemLog::handle_status_changed() {
   const log::SessionStatus& status = session_->get_status();
+  if (status.has_misidentified_cluster) {
+    log_error("stopping, because the cluster map came from a log node of another cluster");
+    std::_Exit(EXIT_FAILURE);
+  }
   is_loaded_ |= !needs_snapshot_ && status.is_caught_up && status.has_live_leader &&
                 session_->get_commit_position().epoch >= status.leader_epoch;
   handle_change_();

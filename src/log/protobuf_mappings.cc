@@ -7,11 +7,11 @@
 
 namespace keelkv {
 
-KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_version);
+KEELKV_MAP_STRUCT(log::LogNodeStatusRequest, LogNodeStatusRequest, required_version, cluster_id);
 KEELKV_MAP_STRUCT(log::LogNodeStatus, LogNodeStatus, disk_used_bytes, disk_capacity_bytes,
                   is_disk_full, damaged_file_count, shards, held_shards, certificate_expiry_time,
                   quarantined_log_count, stored_bytes, release, supported_version, stored_version,
-                  outdated_peers);
+                  outdated_peers, cluster_id);
 
 KEELKV_MAP_STRUCT(log::SegmentDescriptor, SegmentDescriptor, file_id, first_lsn, last_lsn,
                   size_bytes);
@@ -24,7 +24,7 @@ KEELKV_MAP_STRUCT(log::NodeIdentity, NodeIdentity, owner, incarnation, run_numbe
 KEELKV_MAP_STRUCT(log::JournalLayout, JournalLayout, size_bytes, salt);
 KEELKV_MAP_PAIR(log::QuarantineId, log::LogManifest, QuarantinedLog, id, log);
 KEELKV_MAP_STRUCT(log::Manifest, Manifest, identity, checkpoint_number, sequence, journal_layout,
-                  journal_offset, logs, quarantined_logs, cluster_version);
+                  journal_offset, logs, quarantined_logs, cluster_version, cluster_id);
 
 template struct ProtobufCodec<log::AcceptorState>;
 template struct ProtobufCodec<log::Manifest>;

@@ -31,12 +31,12 @@ KEELKV_MAP_STRUCT(log::LeaseEvidence, LeaseEvidence, lapsed_renewal_ids, revoked
 KEELKV_MAP_STRUCT(log::LogStatus, LogStatus, incarnation, sequence, exists, state, start, end,
                   snapshot, commit_lsn, size_bytes, lease, leader_epoch, leader_name,
                   successor_name, latest_commit, synced_sequence, tie_breaker, space_level,
-                  watcher_epoch);
+                  watcher_epoch, cluster_id);
 KEELKV_MAP_STRUCT(log::StatusRequest, StatusRequest, request_id);
 KEELKV_MAP_STRUCT(log::StatusResult, StatusResult, request_id, status, node_time);
 KEELKV_MAP_STRUCT(log::SyncMark, SyncMark, incarnation, synced_sequence, nonce);
 KEELKV_MAP_STRUCT(log::Watch, Watch, feed_id, position, byte_limit, commit, sync_mark, is_member,
-                  tie_breaker, machine_id, needs_acknowledgements, leader_epoch);
+                  tie_breaker, machine_id, needs_acknowledgements, leader_epoch, cluster_id);
 KEELKV_MAP_STRUCT(log::Unwatch, Unwatch);
 KEELKV_MAP_STRUCT(log::Prepare, Prepare, epoch, proposer, known_membership, proposed_membership,
                   lease_evidence, exclusion, elected_epoch);
@@ -57,7 +57,7 @@ KEELKV_MAP_STRUCT(log::TrimLog, TrimLog, shard, lsn);
 KEELKV_MAP_STRUCT(log::OpenSnapshot, OpenSnapshot, shard, index_checksum);
 KEELKV_MAP_STRUCT(log::ReadSections, ReadSections, first_index, count);
 KEELKV_MAP_STRUCT(log::LogExtent, LogExtent, shard, trim_lsn, snapshot, is_snapshot_intact,
-                  commit_lsn, last_lsn, is_voting, last_epoch);
+                  commit_lsn, last_lsn, is_voting, last_epoch, cluster_id);
 KEELKV_MAP_STRUCT(log::ListLogs, ListLogs);
 KEELKV_MAP_STRUCT(log::ReadEntries, ReadEntries, shard, previous, last_lsn);
 KEELKV_MAP_PAIR(ShardId, Lsn, ShardLsn, shard, lsn);

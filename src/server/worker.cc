@@ -54,6 +54,7 @@ void Worker::apply_state(SharedState state, const std::vector<std::uint16_t>& ne
   if (state_.settings != previous.settings) settings_ = *state_.settings;
   get_log_client().set_log_nodes(state_.topology->log_nodes);
   get_log_client().set_cluster_version(state_.topology->cluster_version);
+  get_log_client().set_cluster_id(state_.topology->cluster_id);
   user_directory_.set_users(state_.users);
   links_.apply_topology();
   for (const std::uint16_t port_index : new_port_indexes) {

@@ -105,6 +105,10 @@ void SimulatedLogNode::request_poll() {
   if (is_running()) process_->environment.request_poll();
 }
 
+Status SimulatedLogNode::bind_to_cluster(const std::string& cluster_id) {
+  return process_->storage->bind_to_cluster(cluster_id);
+}
+
 void SimulatedLogNode::lose_power() {
   if (is_running()) process_->environment.go_silent();
   kill();

@@ -40,6 +40,9 @@ class SimulatedLogNode {
   // Runs the timers that a jump of the clock has made due.
   void request_poll();
 
+  // Stands in for a LogNodeStatusRequest. Precondition: the node is running.
+  Status bind_to_cluster(const std::string& cluster_id);
+
   // Stops the node and loses its unsynced writes, its restart proof and its clock.
   void lose_power();
   // Fails the disk in the middle of a later job, which stops the node as kill() or lose_power().

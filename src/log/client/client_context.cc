@@ -21,6 +21,11 @@ ClientContext::ClientContext(LogClientOptions options, Environment& environment,
       sender_(environment),
       random_(random_seed) {}
 
+bool ClientContext::is_from_other_cluster(const LogStatus& status) const {
+  return are_different_clusters(cluster_id_, status.cluster_id) &&
+         !reach_injection_point("bug_ignore_cluster_id");
+}
+
 std::uint64_t ClientContext::generate_id() { return random_() | 1; }
 
 Duration ClientContext::generate_delay(Duration max_delay) {

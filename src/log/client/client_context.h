@@ -24,6 +24,9 @@ class ClientContext {
   void set_log_nodes(const std::vector<NodeAddress>& nodes) { log_nodes_ = nodes; }
   ClusterVersion get_cluster_version() const { return cluster_version_; }
   void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
+  const std::string& get_cluster_id() const { return cluster_id_; }
+  void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
+  bool is_from_other_cluster(const LogStatus& status) const;
 
   void send(ConnectionId connection, ShardId shard_id, const MessageBody& body,
             std::string_view payload = {}) {
@@ -88,6 +91,7 @@ class ClientContext {
   LeaseTable& lease_table_;
   std::vector<NodeAddress> log_nodes_;
   ClusterVersion cluster_version_ = ClusterVersion::k1;
+  std::string cluster_id_;
   MessageSender sender_;
   std::mt19937_64 random_;
   std::map<ConnectionId, Connection> connections_;

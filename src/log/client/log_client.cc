@@ -40,6 +40,10 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     context_.set_cluster_version(version);
   }
 
+  void set_cluster_id(const std::string& cluster_id) override {
+    if (!cluster_id.empty()) context_.set_cluster_id(cluster_id);
+  }
+
   void create_log(ShardId shard_id, std::array<NodeAddress, kMemberCount> nodes,
                   StatusCallback callback) override {
     tasks_.emplace_back(context_, AdministrationTask::Kind::kCreate, shard_id, nodes,
@@ -78,6 +82,7 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     } else if (const auto* leases = std::get_if<LeaseResult>(&message->body)) {
       handle_lease_result(connection, *leases);
     } else if (const auto* result = std::get_if<StatusResult>(&message->body)) {
+      if (context_.is_from_other_cluster(result->status)) return;
       for (AdministrationTask& task : tasks_) task.handle_status_result(connection, *result);
       for (LogEndQuery& query : queries_) query.handle_status_result(connection, *result);
     } else if (QuorumSession* session = find_session(message->shard_id)) {

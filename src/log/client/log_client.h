@@ -67,6 +67,10 @@ class LogClient : public ProtocolHandler {
   // The client sends nothing that needs a later version. It starts with the oldest.
   virtual void set_cluster_version(ClusterVersion version) = 0;
 
+  // The client ignores the log nodes of any other cluster. An empty `cluster_id` changes nothing.
+  // Until it is set, the client takes the ID that the log nodes of most sites report.
+  virtual void set_cluster_id(const std::string& cluster_id) = 0;
+
   // Creates an empty log on `nodes`, one per site, which must all be reachable. Succeeds also if
   // the log exists already, so it can be repeated after kTimeout. Must not be called again once the
   // log is in use: it would recreate a log that all three nodes have lost.

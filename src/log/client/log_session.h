@@ -116,6 +116,8 @@ struct SessionStatus {
   Lsn known_commit_lsn = 0;           // This is the highest that a member has reported.
   std::uint64_t log_bytes = 0;        // The largest among the reachable members.
   CommitLoss commit_loss;
+  // The copy has read the log of one site, and the other two store that of another cluster.
+  bool has_misidentified_cluster = false;
   // The level of the two members with the most space. The leader must refuse writes accordingly.
   SpaceLevel space_level = SpaceLevel::kAvailable;
 

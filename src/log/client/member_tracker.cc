@@ -4,9 +4,15 @@
 #include <map>
 
 #include "base/injection.h"
+#include "base/logging.h"
 #include "log/client/exclusion_rules.h"
 
 namespace keelkv::log {
+namespace {
+
+constexpr Duration kSecondSiteTimeout = 1s;
+
+}  // namespace
 
 MemberTracker::MemberTracker(ClientContext& context, ShardId shard_id,
                              std::vector<NodeAddress> seeds)
@@ -34,6 +40,19 @@ void MemberTracker::consult_node(const NodeAddress& node) {
 void MemberTracker::record_status(ConnectionId connection, const LogStatus& status) {
   Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
+  const bool is_unidentified = context_.get_cluster_id().empty() && !status.cluster_id.empty();
+  if (is_unidentified || context_.is_from_other_cluster(status)) {
+    if (!is_unidentified && !peer->withheld_status) {
+      log_warning("shard {}: ignoring log node {:?}, whose directory has cluster ID {} and not {}",
+                  shard_id_, peer->node.name, status.cluster_id, context_.get_cluster_id());
+    }
+    peer->withheld_status = status;
+    peer->status.reset();
+    has_changed_ = true;
+    return;
+  }
+  if (status.exists && !status.cluster_id.empty()) own_cluster_sites_.insert(peer->node.site);
+  peer->withheld_status.reset();
   const bool is_outdated = peer->status && peer->status->incarnation == status.incarnation &&
                            peer->status->sequence >= status.sequence;
   if (is_outdated) return;
@@ -50,6 +69,7 @@ void MemberTracker::invalidate_status(ConnectionId connection) {
   Peer* peer = find_peer(connection);
   if (peer == nullptr) return;
   peer->status.reset();
+  peer->withheld_status.reset();
   has_changed_ = true;
   schedule_watch(connection);
 }
@@ -64,6 +84,40 @@ void MemberTracker::schedule_watch(ConnectionId connection) {
 
 void MemberTracker::schedule_watches() {
   for (Peer& peer : peers_) peer.is_watch_due = has_due_watch_ = true;
+}
+
+MonotonicTime MemberTracker::identify_cluster(MonotonicTime now) {
+  if (!context_.get_cluster_id().empty()) [[likely]]
+    return MonotonicTime::max();
+  const auto sites_by_id = list_withheld_sites();
+  if (sites_by_id.empty()) return identification_deadline_ = MonotonicTime::max();
+  identification_deadline_ = std::min(identification_deadline_, now + kSecondSiteTimeout);
+  const auto count_sites = [](const auto& entry) { return entry.second.size(); };
+  const auto& [cluster_id, sites] = *std::ranges::max_element(sites_by_id, {}, count_sites);
+  if (std::ranges::count(sites_by_id, sites.size(), count_sites) > 1) return MonotonicTime::max();
+  if (sites.size() < kQuorumSize && now < identification_deadline_) return identification_deadline_;
+  context_.set_cluster_id(cluster_id);
+  for (Peer& peer : peers_) {
+    if (const std::optional<LogStatus> status = std::exchange(peer.withheld_status, std::nullopt))
+      record_status(peer.connection.get_id(), *status);
+  }
+  return MonotonicTime::max();
+}
+
+bool MemberTracker::has_misidentified_cluster() const {
+  return !own_cluster_sites_.empty() && own_cluster_sites_.size() < kQuorumSize &&
+         std::ranges::any_of(
+             list_withheld_sites(),
+             [](const auto& entry) { return entry.second.size() >= kQuorumSize; });
+}
+
+std::map<std::string, std::set<std::string>> MemberTracker::list_withheld_sites() const {
+  std::map<std::string, std::set<std::string>> sites_by_id;
+  for (const Peer& peer : peers_) {
+    if (peer.withheld_status && peer.withheld_status->exists)
+      sites_by_id[peer.withheld_status->cluster_id].insert(peer.node.site);
+  }
+  return sites_by_id;
 }
 
 bool MemberTracker::update() {
@@ -147,6 +201,7 @@ SpaceLevel MemberTracker::compute_space_level() const {
 
 SessionStatus MemberTracker::summarize() const {
   SessionStatus summary;
+  summary.has_misidentified_cluster = has_misidentified_cluster();
   if (!membership_) return summary;
   const MemberReports reports = get_reports();
   std::optional<Lsn> trim_lsn;

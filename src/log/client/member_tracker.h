@@ -1,7 +1,9 @@
 // Finds a log's members from seed nodes, watches them, and keeps their latest statuses.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "log/client/client_context.h"
@@ -16,6 +18,8 @@ class MemberTracker {
     NodeAddress node;
     ConnectionHandle connection;
     std::optional<LogStatus> status;  // It is empty while the node is unreachable.
+    // This replaces `status` if it names a cluster that is not known to be the client's.
+    std::optional<LogStatus> withheld_status;
     bool is_watch_due = true;
     SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
   };
@@ -36,6 +40,13 @@ class MemberTracker {
   void schedule_watch(ConnectionId connection);
   void schedule_watches();
 
+  // Sets the client's cluster ID if it is unknown, to the one with which most sites report the log.
+  // Returns when to call it again.
+  MonotonicTime identify_cluster(MonotonicTime now);
+  // Returns true if two sites report the log of another cluster, and two have never reported it
+  // with the client's ID.
+  bool has_misidentified_cluster() const;
+
   // Recomputes the membership and the set of watched nodes. Returns whether anything has changed
   // since the last call. Invalidates the pointers that the methods below returned.
   bool update();
@@ -55,6 +66,7 @@ class MemberTracker {
       if (!std::exchange(peer.is_watch_due, false) || !context_.is_connected(connection)) continue;
       Watch watch = make_watch(peer);
       watch.is_member = membership_ && find_member_index(*membership_, peer.node.name);
+      watch.cluster_id = context_.get_cluster_id();
       watch.sync_mark = peer.sync_mark;
       context_.send(connection, shard_id_, watch);
     }
@@ -79,6 +91,8 @@ class MemberTracker {
 
  private:
   Peer* find_peer(ConnectionId connection);
+  // Returns the sites that report the log, for each cluster ID among the withheld statuses.
+  std::map<std::string, std::set<std::string>> list_withheld_sites() const;
   void update_membership();
   void update_peers();
   void summarize_leader(SessionStatus& summary) const;
@@ -96,6 +110,9 @@ class MemberTracker {
   Epoch elected_epoch_ = 0;
   LeaseObserver lease_observer_{context_, shard_id_};
   MonotonicTime next_observation_time_ = MonotonicTime::max();
+  // One site is enough to identify the cluster from this time on.
+  MonotonicTime identification_deadline_ = MonotonicTime::max();
+  std::set<std::string> own_cluster_sites_;  // They have reported the log with the client's ID.
   bool has_changed_ = true;
   bool has_due_watch_ = false;
 };

@@ -72,6 +72,7 @@ MonotonicTime QuorumSession::poll(MonotonicTime now) {
     members_.schedule_watches();
     if (replicator_ != nullptr) replicator_->run_maintenance();
   }
+  const MonotonicTime identification_time = members_.identify_cluster(now);
   if (members_.update()) [[unlikely]] {
     update_sampled_connections();
     is_status_stale_ = true;
@@ -89,8 +90,8 @@ MonotonicTime QuorumSession::poll(MonotonicTime now) {
 
   const MonotonicTime deadline = role_ == Role::kFollower ? poll_follower(now) : poll_proposer(now);
   members_.send_watches([this](const MemberTracker::Peer& peer) { return make_watch(peer); });
-  return std::min(
-      {deadline, next_watch_time_, next_clock_sample_time_, members_.get_next_observation_time()});
+  return std::min({deadline, next_watch_time_, next_clock_sample_time_,
+                   members_.get_next_observation_time(), identification_time});
 }
 
 void QuorumSession::request_clock_samples() {

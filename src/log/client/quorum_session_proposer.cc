@@ -46,6 +46,10 @@ MonotonicTime QuorumSession::poll_proposer(MonotonicTime now) {
 
 void QuorumSession::handle_prepare_result(ConnectionId connection, const PrepareResult& result) {
   members_.record_status(connection, result.status);
+  // A witness of another cluster knows nothing about this log, like one with an empty disk.
+  if (context_.is_from_other_cluster(result.status)) {
+    return handle_prepare_result(connection, PrepareResult{result.epoch});
+  }
   const MonotonicTime now = context_.get_environment().get_time();
   if (is_leader()) {
     leadership_->handle_prepare_result(connection, result, now);

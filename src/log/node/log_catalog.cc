@@ -59,7 +59,8 @@ LogExtent LogCatalog::get_extent(ShardId shard) const {
           .commit_lsn = log.get_commit_hint(),
           .last_lsn = log.get_end().lsn,
           .is_voting = service_.is_voting(shard),
-          .last_epoch = log.get_end().epoch};
+          .last_epoch = log.get_end().epoch,
+          .cluster_id = storage_.get_cluster_id()};
 }
 
 LogOverview LogCatalog::make_overview(ShardId shard) const {

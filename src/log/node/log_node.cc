@@ -235,11 +235,20 @@ class LogNode final : private ProtocolHandler {
 
   void answer_status_request(io::PeerChannel& channel, std::string_view frame) {
     const Result<LogNodeStatusRequest> request = decode<LogNodeStatusRequest>(frame);
+    if (request) bind_to_cluster(request->cluster_id);
     if (request && request->required_version <= kNewestClusterVersion) {
       context_.versions->require_cluster_version(request->required_version);
       storage_->raise_cluster_version(request->required_version);
     }
     if (channel.get_queued_bytes() < kMaxQueuedStatusBytes) channel.send_message(get_status());
+  }
+
+  void bind_to_cluster(const std::string& cluster_id) {
+    const Status status = storage_->bind_to_cluster(cluster_id);
+    if (status) return;
+    log_error("cannot use {:?}: {}; start the node on its own directory or on an empty one",
+              node_.directory.native(), status.error().message);
+    std::_Exit(EXIT_FAILURE);
   }
 
   std::uint64_t count_stored_bytes(bool is_disk_full) const {
@@ -266,6 +275,7 @@ class LogNode final : private ProtocolHandler {
         .certificate_expiry_time = io::get_earliest_expiry_time({context_.tls.get()})};
     status.quarantined_log_count = storage_->get_quarantined_logs().size();
     status.stored_bytes = count_stored_bytes(statistics.is_disk_full);
+    status.cluster_id = storage_->get_cluster_id();
     status.release = KEELKV_VERSION;
     status.stored_version = storage_->get_cluster_version();
     status.outdated_peers = context_.versions->list_outdated_peers(MonotonicClock::now());

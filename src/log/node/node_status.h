@@ -20,6 +20,9 @@ struct LogNodeStatusRequest {
   static constexpr bool kHasSchema = true;
   // The log node stores this version, and from then on refuses peers that lack it.
   ClusterVersion required_version = ClusterVersion::k1;
+  // This is the ID in the sender's confirmed cluster map, or empty. A log node stores it, and
+  // exits if its logs have another.
+  std::string cluster_id;
 };
 
 struct LogNodeStatus {
@@ -39,6 +42,7 @@ struct LogNodeStatus {
   ClusterVersion supported_version = kNewestClusterVersion;
   ClusterVersion stored_version = ClusterVersion::k1;  // This is the durable `required_version`.
   std::set<std::string> outdated_peers;                // See io::PeerVersions.
+  std::string cluster_id;                              // See LogStorage::get_cluster_id().
 };
 
 }  // namespace keelkv::log

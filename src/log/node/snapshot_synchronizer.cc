@@ -102,6 +102,7 @@ void SnapshotSynchronizer::synchronize_logs() {
 
 void SnapshotSynchronizer::synchronize_log(const LogExtent& log, const io::PeerAddress& peer,
                                            const LogExtent& peer_log) {
+  if (are_different_clusters(log.cluster_id, peer_log.cluster_id)) return;
   const Position snapshot = peer_log.snapshot;
   const bool can_trim = log.trim_lsn < log.snapshot.lsn && snapshot.lsn >= log.snapshot.lsn &&
                         peer_log.is_snapshot_intact;

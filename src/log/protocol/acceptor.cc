@@ -67,6 +67,7 @@ Status Acceptor::load(MonotonicTime now) {
 LogStatus Acceptor::get_status(MonotonicTime now) const {
   LogStatus status;
   status.incarnation = storage_.get_incarnation();
+  status.cluster_id = storage_.get_cluster_id();
   status.synced_sequence = storage_.get_synced_sequence();
   status.lease = lease_.get_status(now);
   status.lease.last_renewal_id = lease_.get_last_renewal_id();

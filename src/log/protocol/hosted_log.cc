@@ -214,6 +214,9 @@ void HostedLog::handle_prepare(ConnectionId connection, const Prepare& prepare) 
 }
 
 void HostedLog::handle_watch(ConnectionId connection, const Watch& watch) {
+  if (are_different_clusters(watch.cluster_id, context_.storage.get_cluster_id())) {
+    return context_.sender.send(connection, shard_id_, make_status());
+  }
   acceptor_.record_reported_commit(watch.commit);
   auto watcher = std::ranges::find(watchers_, connection, &Watcher::connection);
   if (watcher == watchers_.end()) watcher = watchers_.insert(watcher, {connection});

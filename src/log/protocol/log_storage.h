@@ -87,6 +87,10 @@ class LogStorage {
   // process repeats its random numbers, so `entropy` has to come from another machine.
   virtual void replace_incarnation(std::uint64_t entropy) = 0;
 
+  // Returns the ID of the cluster that the logs belong to. It is empty until a data node has sent
+  // it.
+  virtual const std::string& get_cluster_id() const = 0;
+
   virtual std::vector<ShardId> list_logs() const = 0;
   // Returns nullptr if the log does not exist. The pointer is valid until delete_log.
   virtual StoredLog* find_log(ShardId shard_id) = 0;

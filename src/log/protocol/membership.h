@@ -23,6 +23,11 @@ using Incarnation = std::uint64_t;
 // Identifies one LogSession. It is random, and never 0.
 using ProposerId = std::uint64_t;
 
+// An empty ID is unknown, and differs from no other.
+inline bool are_different_clusters(std::string_view cluster_id, std::string_view other_id) {
+  return !cluster_id.empty() && !other_id.empty() && cluster_id != other_id;
+}
+
 struct NodeAddress {
   std::string name;
   std::string site;

@@ -77,6 +77,7 @@ struct LogStatus {
   TieBreaker tie_breaker;  // This is one of the watchers that have offered to be one.
   SpaceLevel space_level = SpaceLevel::kAvailable;
   Epoch watcher_epoch = 0;  // This is the highest Watch::leader_epoch among its watchers.
+  std::string cluster_id;   // See LogStorage::get_cluster_id().
 };
 
 // Asks for the status once.
@@ -116,6 +117,7 @@ struct Watch {
   bool needs_acknowledgements = false;  // The copy asks for an AcknowledgementReport per sync.
   // The highest epoch that the copy knows to have been won. It recognizes no leader of a lower one.
   Epoch leader_epoch = 0;
+  std::string cluster_id;  // The copy belongs to this cluster. It is empty if that is unknown.
 };
 
 struct Unwatch {

@@ -88,6 +88,7 @@ struct LogExtent {
   Lsn last_lsn = 0;
   bool is_voting = false;
   Epoch last_epoch = 0;
+  std::string cluster_id;  // See LogStorage::get_cluster_id().
 };
 
 struct ListLogs {

@@ -51,6 +51,11 @@ class DiskStorage final : public LogStorage {
   void clear_damaged() override { write_mutation({.change = ClearDamage{}}); }
   void replace_incarnation(std::uint64_t entropy) override;
 
+  const std::string& get_cluster_id() const override { return state_->get_cluster_id(); }
+  // Has the next checkpoint store `cluster_id`. Once the directory has a log, its ID is final: the
+  // call fails for another ID, and ignores an empty one.
+  Status bind_to_cluster(const std::string& cluster_id);
+
   std::vector<ShardId> list_logs() const override;
   DiskLog* find_log(ShardId shard_id) override;
   DiskLog& create_log(ShardId shard_id, std::string_view state) override;

@@ -81,6 +81,7 @@ struct Manifest {
   std::vector<LogManifest> logs;
   std::map<QuarantineId, LogManifest> quarantined_logs;
   ClusterVersion cluster_version = ClusterVersion::k1;
+  std::string cluster_id;  // See LogStorage::get_cluster_id().
 };
 
 // Keeps two copies of the manifest and rewrites one after the other, so that one is always intact

@@ -182,7 +182,8 @@ class Recovery {
                                           .journal_layout = result_.journal_layout,
                                           .logs = state.begin_checkpoint(),
                                           .quarantined_logs = state.copy_quarantined_manifests(),
-                                          .cluster_version = state.get_cluster_version()}};
+                                          .cluster_version = state.get_cluster_version(),
+                                          .cluster_id = state.get_cluster_id()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
                                                        options_.journal_bytes,
                                                        options_.max_writeback_thread_count);

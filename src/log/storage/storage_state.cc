@@ -10,7 +10,8 @@ namespace keelkv::log {
 StorageState::StorageState(const StorageOptions& options, Manifest manifest)
     : context_{.options = options, .random = std::mt19937_64(options.seed)},
       identity_(std::move(manifest.identity)),
-      cluster_version_(manifest.cluster_version) {
+      cluster_version_(manifest.cluster_version),
+      cluster_id_(std::move(manifest.cluster_id)) {
   for (LogManifest& log : manifest.logs) {
     const ShardId shard = log.shard;
     logs_[shard] = std::make_unique<LogContents>(context_, std::move(log));

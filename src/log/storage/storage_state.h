@@ -28,6 +28,8 @@ class StorageState {
   void raise_cluster_version(ClusterVersion version) {
     cluster_version_ = std::max(cluster_version_, version);
   }
+  const std::string& get_cluster_id() const { return cluster_id_; }
+  void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
   const LogMap& get_logs() const { return logs_; }
   const QuarantineMap& get_quarantined_logs() const { return quarantined_logs_; }
   // Returns the logs of both maps.
@@ -64,6 +66,7 @@ class StorageState {
   LogContext context_;
   NodeIdentity identity_;
   ClusterVersion cluster_version_;
+  std::string cluster_id_;
   LogMap logs_;
   QuarantineMap quarantined_logs_;
 };

@@ -63,8 +63,10 @@ std::uint64_t WritebackScheduler::get_write_offset() const {
 
 bool WritebackScheduler::is_checkpoint_due() const {
   if (get_replay_bytes() >= journal_layout_.size_bytes / 2) return true;
-  if (is_checkpoint_requested() || checkpointed_version_ < state_.get_cluster_version())
+  if (is_checkpoint_requested() || checkpointed_version_ < state_.get_cluster_version() ||
+      checkpointed_cluster_id_ != state_.get_cluster_id()) {
     return true;
+  }
   if (!is_tick_pending_) return false;
   return state_.get_obsolete_files().size() > deletable_file_count_ ||
          (journal_.get_used_bytes() > 0 && ticks_since_checkpoint_ >= kMaxTicksBetweenCheckpoints);
@@ -83,7 +85,8 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .journal_offset = position.offset,
                             .logs = state_.begin_checkpoint(),
                             .quarantined_logs = state_.copy_quarantined_manifests(),
-                            .cluster_version = state_.get_cluster_version()};
+                            .cluster_version = state_.get_cluster_version(),
+                            .cluster_id = state_.get_cluster_id()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
     covered_large_entry_bytes_ = large_entries_.get_written_bytes();
   }
@@ -126,6 +129,7 @@ void WritebackScheduler::complete_job(const WritebackJob& job,
     deletable_file_count_ = checkpointed_file_count_;
     checkpointed_sequence_ = position.sequence;
     checkpointed_version_ = job.manifest->cluster_version;
+    checkpointed_cluster_id_ = job.manifest->cluster_id;
     ticks_since_checkpoint_ = 0;
   }
   update_space(outcome);

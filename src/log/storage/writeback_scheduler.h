@@ -81,6 +81,7 @@ class WritebackScheduler {
   std::uint64_t checkpoint_number_ = 0;
   std::uint64_t checkpointed_sequence_;
   ClusterVersion checkpointed_version_ = state_.get_cluster_version();
+  std::string checkpointed_cluster_id_ = state_.get_cluster_id();
   std::uint64_t requested_sequence_ = 0;
   std::uint64_t last_job_offset_ = 0;  // This is get_write_offset() when the last job began.
   // This prefix of the state's obsolete files is in neither manifest copy.

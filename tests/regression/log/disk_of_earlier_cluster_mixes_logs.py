@@ -11,8 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 
-KNOWN_ISSUE = "disk of earlier cluster mixes logs"
-
 
 def main():
     with LogCluster(1, "--set", "log.lease_duration=1s") as cluster:

@@ -12,9 +12,6 @@ import time
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 
-KNOWN_ISSUE = "disk of earlier cluster replaces log"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     with LogCluster() as cluster:

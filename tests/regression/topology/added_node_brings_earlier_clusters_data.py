@@ -17,8 +17,6 @@ from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, run_main
 from regression.topology.recreated_cluster import KEYS, count_values, recreate_cluster
 
-KNOWN_ISSUE = "added node brings earlier clusters data"
-
 
 def main():
     with Deployment(6, "--log-nodes", 2) as cluster:

@@ -54,6 +54,18 @@ TEST_F(StorageTest, MutationIsSyncedOnlyAfterTheJournalJobCompletes) {
   EXPECT_EQ(proof->synced_sequence, 1U);
 }
 
+TEST_F(StorageTest, ClusterIdIsFinalOnceTheDirectoryHasALog) {
+  EXPECT_TRUE(storage->bind_to_cluster("earlier"));
+  EXPECT_TRUE(storage->bind_to_cluster("current"));
+  append_entries(kShard, /*epoch=*/1, /*count=*/1);
+  EXPECT_TRUE(storage->bind_to_cluster(""));
+  lose_power();
+  start();
+  EXPECT_EQ(storage->get_cluster_id(), "current");
+  EXPECT_TRUE(storage->bind_to_cluster("current"));
+  EXPECT_FALSE(storage->bind_to_cluster("later"));
+}
+
 TEST_F(StorageTest, OneSyncCoversAllLogs) {
   for (ShardId shard = 0; shard < 64; ++shard) storage->create_log(shard, "state");
   storage->flush();

@@ -182,6 +182,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   bool send_confirmation_requests() override { return false; }
   void set_log_nodes(const std::vector<log::NodeAddress>& /*nodes*/) override {}
   void set_cluster_version(ClusterVersion /*version*/) override {}
+  void set_cluster_id(const std::string&) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
   void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
