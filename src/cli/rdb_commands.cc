@@ -36,7 +36,7 @@ class ProgressPrinter {
 struct ImportArguments {
   MigrationOptions migration;
   std::vector<std::string> paths;
-  std::string spool_directory = "/var/tmp";
+  std::string spool_directory = migration::Options().spool_directory;
   bool may_replace = false;
   bool only_checks = false;
   bool only_estimates = false;
@@ -62,12 +62,8 @@ Status check_files(const ImportArguments& arguments) {
   std::uint64_t key_count = 0;
   std::uint64_t library_count = 0;
   transfer::ParallelReadOptions options{.database = arguments.migration.database};
-  options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) -> Status {
-    for (rdb::EncodedKey& key : keys) {
-      KEELKV_RETURN_IF_ERROR(key.decode_value());
-      key.value.reset();
-    }
-    return {};
+  options.process_keys = [](std::size_t, std::span<rdb::EncodedKey> keys) {
+    return transfer::check_keys(keys);
   };
   options.process_library = [&](std::string_view) {
     ++library_count;

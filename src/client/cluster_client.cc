@@ -55,7 +55,7 @@ void ClusterClient::wait_for_replies(Duration timeout) {
   do {
     previous_bytes = count_bytes();
     loop_.run_until([&] { return is_idle() || count_bytes() != previous_bytes; },
-                    MonotonicClock::now() + timeout);
+                    std::min(MonotonicClock::now() + timeout, deadline_));
   } while (!is_idle() && count_bytes() != previous_bytes);
 
   for (const auto& [endpoint, connection] : connections_) {
@@ -227,7 +227,7 @@ Result<std::vector<resp::Reply>> ClusterClient::execute_all(std::span<const Requ
 
 Status ClusterClient::retry_while_unavailable(const std::function<Status()>& attempt) {
   Status status = attempt();
-  const MonotonicTime deadline = MonotonicClock::now() + options_.timeout;
+  const MonotonicTime deadline = std::min(MonotonicClock::now() + options_.timeout, deadline_);
   while (!status && is_unavailable(status.error()) && MonotonicClock::now() < deadline) {
     std::this_thread::sleep_for(kRetryDelay);
     status = refresh_topology();

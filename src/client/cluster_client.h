@@ -43,6 +43,9 @@ class ClusterClient {
   explicit ClusterClient(ClusterOptions options);
   ~ClusterClient();
 
+  // No later operation waits beyond `deadline`.
+  void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
+
   Status refresh_topology();
   bool is_standalone() const { return is_standalone_; }
   // Returns the primary of each slot.
@@ -101,6 +104,7 @@ class ClusterClient {
   std::string fence_id_;
   // These slots have fenced writes with `fence_id_` that may still execute.
   SlotSet unfenced_slots_;
+  MonotonicTime deadline_ = MonotonicTime::max();
 };
 
 }  // namespace keelkv::client

@@ -1,7 +1,9 @@
 #include "commands/command_context.h"
 
+#include "base/bytes.h"
 #include "commands/command_error.h"
 #include "commands/interruption.h"
+#include "store/migrating_slots.h"
 #include "store/transaction.h"
 
 namespace keelkv::commands {
@@ -39,6 +41,18 @@ class ScopedExpansionMeter final : public store::ExpansionMeter {
   ExpansionMeter* const outer_meter_;
 };
 
+// Such a slot lacks keys that the source has. Only an inline request can open the slot's entry.
+bool reads_incomplete_slot(const CommandSpec& spec, const CommandContext& context) {
+  const KeyIndexes indexes = get_key_indexes(spec, context.arguments);
+  if (indexes.empty() || !context.environment.is_inline()) return false;
+  const store::Key entry = context.transaction.open_token(
+      get_key_slot(context.arguments[indexes.front()]), store::kMigrationEntryName);
+  if (entry.get_string().size() <= store::kMigrationOriginOffset) return false;
+  ByteReader origin(entry.get_string().substr(store::kMigrationOriginOffset));
+  origin.read_varint();
+  return origin.read_varint() == 0;
+}
+
 }  // namespace
 
 void execute_command(const CommandSpec& spec, CommandContext& context) {
@@ -50,9 +64,11 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     return;
   }
   // The only administrative writes are those of MIGRATION.
-  if (context.transaction.is_migrating() && (spec.flags & (kWrite | kAdmin)) == kWrite &&
-      !context.is_replicated) [[unlikely]] {
-    return reply.write_error(kMigratingError);
+  if (context.transaction.is_migrating() && !spec.has_flag(kAdmin) && !context.is_replicated)
+      [[unlikely]] {
+    if (spec.has_flag(kWrite)) return reply.write_error(kMigratingError);
+    if (reads_incomplete_slot(spec, context))
+      return reply.write_error("LOADING The live migration is loading this slot");
   }
   context.add_work(kWorkPerArgument * context.arguments.size());
   const CommandSettings& settings = context.environment.get_settings();

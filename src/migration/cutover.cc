@@ -3,13 +3,16 @@
 #include <thread>
 
 #include "base/injection.h"
+#include "migration/cluster_nodes.h"
 #include "migration/operations.h"
 #include "migration/source_fence.h"
+#include "migration/source_writes.h"
 
 namespace keelkv::migration {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kReplyMargin = 200ms;
 // The lock outlasts the pause by this much, so that a failed cutover can still resume the source.
 constexpr Duration kLockMargin = 3s;
 
@@ -17,7 +20,7 @@ class Cutover {
  public:
   Cutover(const Options& options, const CutoverOptions& cutover_options,
           const std::atomic<bool>& is_interrupted)
-      : database_(options.source.database),
+      : migration_options_(options),
         options_(cutover_options),
         is_interrupted_(is_interrupted),
         source_(limit_timeout(options.source, options_.timeout)),
@@ -32,13 +35,17 @@ class Cutover {
     KEELKV_RETURN_IF_ERROR(find_source_nodes());
     // An earlier cutover may have been interrupted after its commit.
     const bool is_committed = control.phase == Phase::kFinishing;
-    if (!is_committed) KEELKV_RETURN_IF_ERROR(wait_for_short_lag());
+    KEELKV_RETURN_IF_ERROR(is_committed ? check_final_copy() : wait_for_short_lag());
 
     const MonotonicTime start_time = MonotonicClock::now();
     if (options_.is_dry_run) {
-      KEELKV_RETURN_IF_ERROR(simulate_pause());
+      if (!is_committed) KEELKV_RETURN_IF_ERROR(simulate_pause());
     } else {
-      if (!is_committed) {
+      if (is_committed) {
+        KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause));
+        KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause));
+        KEELKV_RETURN_IF_ERROR(add_pause_advice(check_final_copy()));
+      } else {
         KEELKV_RETURN_IF_ERROR(lock_.acquire());
         const MonotonicTime deadline = start_time + options_.timeout;
         if (const Status status = pause_and_commit(deadline); !status) {
@@ -48,9 +55,8 @@ class Cutover {
       }
       reach_injection_point("cutover_committed");
       fence_.disable_writes();
-      if (const Status status = end_migration(target_, control); !status) {
-        return make_error(status.error().code, "{}; {}", status.error().message, kRepeatAdvice);
-      }
+      KEELKV_RETURN_IF_ERROR(
+          add_pause_advice(end_migration(target_, control, list_checkpoint_slots())));
     }
     return CutoverResult{MonotonicClock::now() - start_time, fence_.get_warnings()};
   }
@@ -58,6 +64,41 @@ class Cutover {
  private:
   static constexpr std::string_view kRepeatAdvice =
       "the source stays paused; check `keelkv migration status`, and run the cutover again";
+
+  static Status add_pause_advice(const Status& status) {
+    if (status) return {};
+    return make_error(status.error().code, "{}; {}", status.error().message, kRepeatAdvice);
+  }
+
+  std::vector<Slot> list_checkpoint_slots() const {
+    std::vector<Slot> slots;
+    slots.reserve(shards_.size());
+    for (const SourceShard& shard : shards_) slots.push_back(shard.slots.front());
+    return slots;
+  }
+
+  // The pause of an earlier cutover may have ended, and `detach` never pauses the source.
+  Status check_final_copy() {
+    KEELKV_RETURN_IF_ERROR(check_topology());
+    KEELKV_ASSIGN_OR_RETURN(const auto infos, read_replication_info(source_, shards_));
+    KEELKV_RETURN_IF_ERROR(fence_.check_no_other_primary(infos));
+    KEELKV_ASSIGN_OR_RETURN(const auto slots, read_slots(target_, list_checkpoint_slots()));
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      const SourceShard& shard = shards_[index];
+      const auto checkpoint = find_shard_checkpoint(shard, {&slots[index], 1});
+      const Status status =
+          checkpoint
+              ? check_no_later_write(migration_options_, shard.primary, *checkpoint)
+              : make_error(ErrorCode::kAlreadyExists, "KeelKV has no final offset of source {}",
+                           io::format_endpoint(shard.primary));
+      if (status) continue;
+      return make_error(status.error().code,
+                        "{}; compare both sides with `keelkv migration verify`, and keep the copy "
+                        "as it is with `keelkv migration detach`",
+                        status.error().message);
+    }
+    return {};
+  }
 
   Status find_source_nodes() {
     if (const Status status = source_.refresh_topology(); !status) {
@@ -83,19 +124,34 @@ class Cutover {
 
   // Sends reads in place of the requests of a pause, which visits every slot twice.
   Status simulate_pause() {
-    KEELKV_RETURN_IF_ERROR(wait_for_import(MonotonicClock::now() + options_.timeout));
+    KEELKV_ASSIGN_OR_RETURN(const auto infos,
+                            wait_for_import(MonotonicClock::now() + options_.timeout));
+    KEELKV_RETURN_IF_ERROR(fence_.check_no_other_primary(infos));
     KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     KEELKV_RETURN_IF_ERROR(check_topology());
     KEELKV_RETURN_IF_ERROR(read_slots(target_, list_all_slots()));
     return {};
   }
 
-  // The first pause ends by itself after `deadline`, in case this process is killed.
+  // Without the deadline, a silent node would delay the rollback until the lock has expired.
   Status pause_and_commit(MonotonicTime deadline) {
+    source_.set_deadline(deadline);
+    target_.set_deadline(deadline);
+    const Status status = pause_and_check(deadline);
+    source_.set_deadline(MonotonicTime::max());
+    target_.set_deadline(MonotonicTime::max());
+    KEELKV_RETURN_IF_ERROR(status);
+    has_requested_commit_ = true;
+    return lock_.commit();
+  }
+
+  // The first pause ends by itself after `deadline`, in case this process is killed.
+  Status pause_and_check(MonotonicTime deadline) {
     KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(options_.timeout));
     KEELKV_ASSIGN_OR_RETURN(const std::vector<ReplicationInfo> infos, wait_for_import(deadline));
     KEELKV_RETURN_IF_ERROR(fence_.pause_primaries(kFinalPause));
-    KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause, infos));
+    KEELKV_RETURN_IF_ERROR(fence_.pause_replicas(kFinalPause));
+    KEELKV_RETURN_IF_ERROR(fence_.check_no_other_primary(infos));
     // These offsets are final even if the first pause has ended early.
     KEELKV_ASSIGN_OR_RETURN(const auto final_infos, wait_for_import(deadline));
     KEELKV_ASSIGN_OR_RETURN(const std::vector<SlotProgress> slots, lock_.seal_slots());
@@ -106,9 +162,7 @@ class Cutover {
     KEELKV_RETURN_IF_ERROR(check_slots(slots, final_infos));
     KEELKV_RETURN_IF_ERROR(copy_libraries(source_, target_, lock_.get_control()));
     KEELKV_RETURN_IF_ERROR(check_topology());
-    KEELKV_RETURN_IF_ERROR(check_interruption());
-    has_requested_commit_ = true;
-    return lock_.commit();
+    return check_interruption();
   }
 
   // Only the holder of the lock may resume the source, because another cutover relies on its pause.
@@ -138,23 +192,29 @@ class Cutover {
       return make_error(ErrorCode::kUnavailable, "a primary or a slot of the source has moved");
     }
     if (source_.is_standalone()) return {};
-    std::vector<client::Request> requests;
-    for (const Slot slot : source_.list_first_slots())
-      requests.push_back({slot, {"CLUSTER", "NODES"}});
-    for (const Result<resp::Reply>& nodes : source_.execute_once(requests)) {
-      if (!nodes) return std::unexpected(nodes.error());
-      if (nodes->text.contains("->-") || nodes->text.contains("-<-")) {
+    // Only a primary itself knows at once that it has received a slot.
+    for (const SourceShard& shard : shards_) {
+      KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, shard.primary));
+      const ClusterNode& primary = nodes.front();
+      if (primary.is_importing || primary.is_exporting ||
+          primary.slots.count() != shard.slots.size() ||
+          !std::ranges::all_of(shard.slots, [&](Slot slot) { return primary.slots[slot]; })) {
         return make_error(ErrorCode::kUnavailable, "the source is moving a slot");
       }
     }
     return {};
   }
 
+  std::optional<Origin> find_shard_checkpoint(const SourceShard& shard,
+                                              std::span<const SlotProgress> slots) const {
+    return find_checkpoint(slots, compute_scope(shard.slots, migration_options_.source.database));
+  }
+
   // Returns the offset that all of `slots` have reached in the history of `info`.
   std::optional<std::int64_t> find_applied_offset(const SourceShard& shard,
                                                   const ReplicationInfo& info,
                                                   std::span<const SlotProgress> slots) const {
-    const auto checkpoint = find_checkpoint(slots, compute_scope(shard.slots, database_));
+    const auto checkpoint = find_shard_checkpoint(shard, slots);
     if (!checkpoint || checkpoint->replication_id != info.id) return std::nullopt;
     return checkpoint->offset;
   }
@@ -162,9 +222,7 @@ class Cutover {
   // Returns the present position of each shard, once the import has reached it.
   Result<std::vector<ReplicationInfo>> wait_for_import(MonotonicTime deadline) {
     KEELKV_ASSIGN_OR_RETURN(auto infos, read_replication_info(source_, shards_));
-    std::vector<Slot> first_slots;
-    first_slots.reserve(shards_.size());
-    for (const SourceShard& shard : shards_) first_slots.push_back(shard.slots.front());
+    const std::vector<Slot> first_slots = list_checkpoint_slots();
     for (std::size_t index = 0;; std::this_thread::sleep_for(kPollInterval)) {
       KEELKV_RETURN_IF_ERROR(check_interruption());
       KEELKV_ASSIGN_OR_RETURN(const auto slots, read_slots(target_, first_slots));
@@ -174,7 +232,8 @@ class Cutover {
         if (offset < infos[index].offset) break;
       }
       if (index == shards_.size()) return infos;
-      if (MonotonicClock::now() < deadline) continue;
+      // The next request needs time for its reply, or its timeout would hide the cause.
+      if (MonotonicClock::now() + kReplyMargin < deadline) continue;
       return make_error(ErrorCode::kTimeout, "`keelkv import --follow` {} source {}",
                         offset ? fmt::format("is {} bytes behind", infos[index].offset - *offset)
                                : "has not loaded",
@@ -194,7 +253,7 @@ class Cutover {
     return {};
   }
 
-  const std::uint64_t database_;
+  const Options& migration_options_;
   const CutoverOptions options_;
   const std::atomic<bool>& is_interrupted_;
   client::ClusterClient source_;

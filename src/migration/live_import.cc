@@ -37,9 +37,11 @@ class LiveImport {
     }
     KEELKV_ASSIGN_OR_RETURN(const Control control, take_ownership());
     const Status status = follow_source(control);
-    if (status) return {};
     stop_followers();
-    return make_error(status.error().code, "{}{}", status.error().message, abort_if_unused());
+    if (status) return report_end(control);
+    const bool is_unused = control.phase == Phase::kStarting && !counters_.has_loaded_shard;
+    return make_error(status.error().code, "{}{}", status.error().message,
+                      abort_if_unused(is_unused));
   }
 
  private:
@@ -130,20 +132,24 @@ class LiveImport {
       print_progress();
       progress_time = MonotonicClock::now() + kProgressInterval;
     }
+    return {};
+  }
+
+  Status report_end(const Control& control) {
+    KEELKV_ASSIGN_OR_RETURN(const bool is_aborted, was_aborted(target_, control.migration_id));
+    if (is_aborted) {
+      return make_error(ErrorCode::kCancelled, "the migration was aborted, and its copy deleted");
+    }
     fmt::print("The migration has ended.\n");
     return {};
   }
 
-  // A migration that has no complete slot must not keep the cluster from other uses. Returns the
-  // text that follows the import's error.
-  std::string_view abort_if_unused() {
+  // A migration that never had a complete slot must not keep the cluster from other uses. Returns
+  // the text that follows the import's error.
+  std::string_view abort_if_unused(bool is_unused) {
     const Result<Control> control = read_control(target_);
     if (!control || control->owner_id != owner_id_) return "";
-    const auto slots = read_slots(target_, list_all_slots());
-    if (slots && std::ranges::none_of(*slots, &SlotProgress::is_complete) &&
-        abort_migration(target_, owner_id_)) {
-      return "";
-    }
+    if (is_unused && abort_migration(target_, owner_id_)) return "";
     return "\nKeelKV refuses writes until the migration ends. Run the import again to continue it, "
            "or `keelkv migration abort` to delete the copy";
   }

@@ -13,7 +13,7 @@ struct Options {
   client::ClusterOptions target;
   // Without a selection, a key outside database 0 is an error.
   std::optional<std::uint64_t> database;
-  std::string spool_directory;
+  std::string spool_directory = "/var/tmp";
   // The copy may be replaced with the data of a source that does not continue its history.
   bool may_replace_copy = false;
 };

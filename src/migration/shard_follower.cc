@@ -1,6 +1,7 @@
 #include "migration/shard_follower.h"
 
 #include "base/injection.h"
+#include "migration/cluster_nodes.h"
 #include "migration/replication_link.h"
 #include "migration/slot_writer.h"
 #include "migration/snapshot_loader.h"
@@ -15,6 +16,8 @@ constexpr Duration kReconnectDelay = 200ms;
 constexpr int kMaxUnfinishedSnapshotCount = 5;
 // This bounds the delay between the reloads that a recurring command causes.
 constexpr Duration kMaxReloadDelay = 60s;
+// A slot move of the source counts as abandoned after this time without one of its writes.
+constexpr Duration kSlotMoveTimeout = 5s;
 
 void sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
   std::mutex mutex;
@@ -28,8 +31,7 @@ bool can_resume(const Origin& checkpoint, std::span<const SlotProgress> slots,
                 const ReplicationInfo& info) {
   const std::int64_t highest_offset = std::max(
       checkpoint.offset, std::ranges::max_element(slots, {}, &SlotProgress::offset)->offset);
-  return checkpoint.replication_id == info.id ||
-         (checkpoint.replication_id == info.previous_id && highest_offset < info.branch_offset);
+  return has_offset(info, checkpoint.replication_id, highest_offset);
 }
 
 }  // namespace
@@ -125,7 +127,10 @@ Status ShardFollower::run_session() {
   origin.address = io::format_endpoint(shard_.primary);
   origin.run_id = info.run_id;
   origin.replication_id = start.replication_id;
-  if (start.has_snapshot) KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, slots, origin));
+  if (start.has_snapshot) {
+    KEELKV_RETURN_IF_ERROR(reload_slots(link, writer, slots, origin));
+    counters_.has_loaded_shard = true;
+  }
   // These blocks fence late duplicates of the load. They also name the history before any slot has
   // an offset of it.
   for (const Slot slot : shard_.slots) writer.add_origin(slot, origin);
@@ -145,6 +150,12 @@ Status ShardFollower::run_session() {
   return status;
 }
 
+Result<bool> ShardFollower::is_importing_slots() {
+  if (shard_.slots.size() == kSlotCount) return false;
+  KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, shard_.primary));
+  return nodes.front().is_importing;
+}
+
 // Resuming would reach the same command again.
 Status ShardFollower::mark_for_reload() {
   KEELKV_ASSIGN_OR_RETURN(const Control control, allocate_epoch());
@@ -156,14 +167,17 @@ Status ShardFollower::mark_for_reload() {
   return writer.flush();
 }
 
-// An old copy stays until the whole snapshot has arrived, because the source may be lost earlier.
+// An old copy stays until the whole snapshot has arrived and is valid, because the source may be
+// lost earlier.
 Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
                                    std::span<const SlotProgress> slots, Origin origin) {
   ++unfinished_snapshot_count_;
   origin.is_complete = false;
   return link.receive_snapshot([&](const rdb::GrowingFile& snapshot) -> Status {
     const auto has_copy = [](const SlotProgress& slot) { return slot.origin.has_value(); };
-    if (std::ranges::any_of(slots, has_copy)) KEELKV_RETURN_IF_ERROR(snapshot(SIZE_MAX));
+    if (std::ranges::any_of(slots, has_copy)) {
+      KEELKV_RETURN_IF_ERROR(check_snapshot(options_, snapshot, load_thread_count_));
+    }
     const MonotonicTime start_time = MonotonicClock::now();
     for (const Slot slot : shard_.slots) writer.add_reset(slot, origin);
     KEELKV_RETURN_IF_ERROR(writer.flush());
@@ -176,9 +190,17 @@ Status ShardFollower::reload_slots(ReplicationLink& link, SlotWriter& writer,
 }
 
 // The checkpoint of each batch commits with the next batch, or alone if no input is waiting.
+//
+// While the source moves a slot to this shard, the other shard's follower deletes the moved keys,
+// and this one cannot write them. The checkpoint is then incomplete until the next snapshot.
 Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint) {
   StreamReader reader;
-  for (bool has_queued_checkpoint = false;;) {
+  KEELKV_ASSIGN_OR_RETURN(bool has_queued_checkpoint, is_importing_slots());
+  if (has_queued_checkpoint) {
+    checkpoint.is_complete = false;
+    writer.add_origin(shard_.slots.front(), checkpoint);
+  }
+  for (MonotonicTime moved_key_time = MonotonicClock::now();;) {
     applied_offset_ = checkpoint.offset;
     link.acknowledge_offset(checkpoint.offset);
     KEELKV_RETURN_IF_ERROR(
@@ -186,7 +208,8 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
     const std::int64_t batch_offset = checkpoint.offset;
     std::uint64_t write_count = 0;
     Result<Translation> translation;
-    while (translation && translation->reload_cause.empty()) {
+    std::vector<SlotWriter::Write> transaction;
+    while (true) {
       KEELKV_ASSIGN_OR_RETURN(const std::optional<StreamReader::Command> command,
                               reader.read_command());
       if (!command) break;
@@ -194,17 +217,29 @@ Status ShardFollower::apply_stream(ReplicationLink& link, SlotWriter& writer, Or
       if (command->arguments.empty()) continue;
       translation =
           translate_command(command->arguments, options_.database, checkpoint.selected_database);
-      if (!translation) break;
+      if (!translation || !translation->reload_cause.empty()) break;
       if (translation->changes_libraries) ++counters_.library_change_count;
       write_count += translation->requests.empty() ? 0 : 1;
       for (client::Request& request : translation->requests) {
-        writer.add_write(std::move(request), checkpoint.offset, translation->has_large_result);
+        // The former owner of a slot may still delete its keys.
+        if (!writer.has_slot(request.slot) && request.command.front() != "UNLINK") {
+          checkpoint.is_complete = false;
+          moved_key_time = MonotonicClock::now();
+        }
+        transaction.push_back(
+            {std::move(request), checkpoint.offset, translation->has_large_result});
       }
+      if (!reader.is_in_transaction()) writer.add_transaction(std::exchange(transaction, {}));
     }
     KEELKV_RETURN_IF_ERROR(writer.flush());
     if (write_count > 0) reach_injection_point("migration_writes_applied");
     counters_.write_count += write_count;
     if (!translation) return std::unexpected(translation.error());
+    if (!checkpoint.is_complete && MonotonicClock::now() > moved_key_time + kSlotMoveTimeout) {
+      KEELKV_ASSIGN_OR_RETURN(const bool is_importing, is_importing_slots());
+      if (!is_importing) translation->reload_cause = "a slot move has ended";
+      moved_key_time = MonotonicClock::now();
+    }
     if (!translation->reload_cause.empty()) {
       print_event("reloading: " + translation->reload_cause);
       return {};

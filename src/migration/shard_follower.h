@@ -17,6 +17,7 @@ class SlotWriter;
 struct Counters {
   std::atomic<std::uint64_t> loaded_key_count = 0;
   std::atomic<std::uint64_t> write_count = 0;
+  std::atomic<bool> has_loaded_shard = false;
   // This increases whenever the source's function libraries may have changed.
   std::atomic<std::uint64_t> library_change_count = 1;
 };
@@ -44,6 +45,7 @@ class ShardFollower {
   Status reload_slots(ReplicationLink& link, SlotWriter& writer,
                       std::span<const SlotProgress> slots, Origin origin);
   Status apply_stream(ReplicationLink& link, SlotWriter& writer, Origin checkpoint);
+  Result<bool> is_importing_slots();
   Status mark_for_reload();
   void print_event(std::string_view text) const;
 

@@ -63,20 +63,23 @@ void SlotWriter::add_block(client::Request request) {
   append_nested_command(blocks_.back().command, std::move(request.command));
 }
 
-// The commands of one offset stay in one block, because an offset cannot describe a part of them.
-void SlotWriter::add_write(client::Request request, std::int64_t offset, bool has_large_result) {
-  SlotState& state = slots_[request.slot];
-  if (!state.is_acquired || offset <= state.initial_offset) return;
-  const bool is_new_write = std::exchange(state.offset, offset) != offset;
-  if (!state.block_index ||
-      (is_new_write && (has_large_result || state.block_bytes >= kMaxBlockBytes))) {
-    start_block("APPLY", request.slot, {});
-    state.block_index = blocks_.size() - 1;
+void SlotWriter::add_transaction(std::vector<Write> writes) {
+  const bool has_large_result = std::ranges::any_of(writes, &Write::has_large_result);
+  for (Write& write : writes) {
+    const Slot slot = write.request.slot;
+    SlotState& state = slots_[slot];
+    if (!state.is_acquired || write.offset <= state.initial_offset) continue;
+    const bool is_first_write = std::exchange(state.offset, write.offset) < writes.front().offset;
+    if (!state.block_index ||
+        (is_first_write && (has_large_result || state.block_bytes >= kMaxBlockBytes))) {
+      start_block("APPLY", slot, {});
+      state.block_index = blocks_.size() - 1;
+    }
+    client::Command& block = blocks_[*state.block_index].command;
+    block[kOffsetArgumentIndex] = std::to_string(write.offset);
+    state.block_bytes += append_nested_command(block, std::move(write.request.command));
+    if (has_large_result) state.block_bytes += kMaxBlockBytes;
   }
-  client::Command& block = blocks_[*state.block_index].command;
-  block[kOffsetArgumentIndex] = std::to_string(offset);
-  state.block_bytes += append_nested_command(block, std::move(request.command));
-  if (has_large_result) state.block_bytes += kMaxBlockBytes;
 }
 
 client::Request SlotWriter::make_load_request(client::Request request) const {

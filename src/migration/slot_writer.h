@@ -21,9 +21,17 @@ class SlotWriter {
   void add_origin(Slot slot, const Origin& origin);
   // Queues a command that leaves the offset of its slot unchanged.
   void add_block(client::Request request);
-  // Queues a part of the source's write that ends at `offset`. Ignores it if the slot was not
-  // acquired, or already had that write. With `has_large_result`, the write gets its own block.
-  void add_write(client::Request request, std::int64_t offset, bool has_large_result = false);
+
+  // Represents a part of the source's write that ends at `offset`.
+  struct Write {
+    client::Request request;
+    std::int64_t offset = 0;
+    // Its transaction gets a block of its own.
+    bool has_large_result = false;
+  };
+  // Queues `writes` in one block for each slot. Ignores a write if its slot was not acquired, or
+  // already had it.
+  void add_transaction(std::vector<Write> writes);
 
   // Returns a request that executes `request` unless its slot has had another block since this
   // call. Several threads may call this while nothing is being queued.

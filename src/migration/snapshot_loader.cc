@@ -8,6 +8,27 @@
 #include "transfer/parallel_reader.h"
 
 namespace keelkv::migration {
+namespace {
+
+transfer::ParallelReadOptions make_read_options(const Options& options, std::size_t thread_count) {
+  return {
+      .database = options.database,
+      .thread_count = thread_count,
+      // The slots that the source is importing are not among those of the writer.
+      .allows_slot_imports = true,
+      .process_keys = [](std::size_t,
+                         std::span<rdb::EncodedKey> keys) { return transfer::check_keys(keys); },
+      // copy_libraries() transfers the libraries.
+      .process_library = [](std::string_view) { return Status(); },
+      .report_batch = [](std::size_t) {}};
+}
+
+}  // namespace
+
+Status check_snapshot(const Options& options, const rdb::GrowingFile& snapshot,
+                      std::size_t thread_count) {
+  return transfer::read_in_parallel(snapshot, make_read_options(options, thread_count));
+}
 
 Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, SlotWriter& writer,
                      std::size_t thread_count, const std::stop_token& stop_token,
@@ -20,8 +41,7 @@ Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, S
     KEELKV_RETURN_IF_ERROR(target->refresh_topology());
     importers.emplace_back(std::move(target));
   }
-  transfer::ParallelReadOptions read_options{.database = options.database,
-                                             .thread_count = thread_count};
+  transfer::ParallelReadOptions read_options = make_read_options(options, thread_count);
   read_options.process_keys = [&](std::size_t thread_index,
                                   std::span<rdb::EncodedKey> keys) -> Status {
     if (stop_token.stop_requested())
@@ -32,8 +52,6 @@ Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, S
     }
     return importers[thread_index].finish();
   };
-  // copy_libraries() transfers the libraries.
-  read_options.process_library = [](std::string_view) { return Status(); };
   read_options.report_batch = [&](std::size_t count) { key_count += count; };
   KEELKV_RETURN_IF_ERROR(transfer::read_in_parallel(snapshot, read_options));
   // A late piece may have recreated an abandoned key. These blocks also fence all further ones.

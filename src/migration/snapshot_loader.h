@@ -10,6 +10,10 @@
 
 namespace keelkv::migration {
 
+// Waits for all of `snapshot`, and fails if load_snapshot() could not decode it.
+Status check_snapshot(const Options& options, const rdb::GrowingFile& snapshot,
+                      std::size_t thread_count);
+
 // Writes the keys of `snapshot` that are in the slots of `writer`, and adds the number of keys to
 // `key_count` as it proceeds.
 Status load_snapshot(const Options& options, const rdb::GrowingFile& snapshot, SlotWriter& writer,

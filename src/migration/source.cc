@@ -1,5 +1,8 @@
 #include "migration/source.h"
 
+#include <set>
+
+#include "migration/cluster_nodes.h"
 #include "resp/numbers.h"
 #include "transfer/cluster_contents.h"
 
@@ -8,15 +11,33 @@ namespace {
 
 // A failover may lose the last writes. A restart from an old snapshot also branches the history,
 // but may lose any number of them, so it counts only if it has everything that `slot` has.
-bool continues_history(const io::Endpoint& primary, const ReplicationInfo& info,
-                       const SlotProgress& slot) {
+bool continues_history(const ReplicationInfo& info, const SlotProgress& slot) {
   const Origin& origin = *slot.origin;
-  if (origin.run_id == info.run_id || origin.replication_id == info.id) return true;
-  return origin.replication_id == info.previous_id &&
-         (origin.address != io::format_endpoint(primary) || slot.offset < info.branch_offset);
+  return origin.run_id == info.run_id || has_offset(info, origin.replication_id, slot.offset) ||
+         (origin.replication_id == info.previous_id && info.was_replica);
+}
+
+// A primary that has given all its slots away is no shard, and may have become a replica.
+Result<bool> has_process(client::ClusterClient& source, const io::Endpoint& primary,
+                         std::string_view run_id) {
+  if (source.is_standalone()) return false;
+  KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source, primary));
+  std::vector<io::Endpoint> endpoints;
+  for (const ClusterNode& node : nodes) {
+    if (node.is_connected && !node.is_myself) endpoints.push_back(node.endpoint);
+  }
+  return std::ranges::any_of(source.execute_on_nodes(endpoints, {"INFO", "server"}),
+                             [&](const Result<resp::Reply>& info) {
+                               return info && find_info_field(info->text, "run_id") == run_id;
+                             });
 }
 
 }  // namespace
+
+bool has_offset(const ReplicationInfo& info, std::string_view replication_id, std::int64_t offset) {
+  return replication_id == info.id ||
+         (replication_id == info.previous_id && offset < info.branch_offset);
+}
 
 std::vector<SourceShard> list_shards(const client::ClusterClient& source) {
   std::vector<SourceShard> shards;
@@ -45,19 +66,26 @@ Result<ReplicationInfo> parse_replication_info(std::string_view info,
     return make_error(ErrorCode::kUnavailable, "{} is not a primary",
                       io::format_endpoint(endpoint));
   }
+  // The replication IDs of a snapshot appear only after its load.
+  if (find_info_field(info, "loading") == "1") {
+    return make_error(ErrorCode::kUnavailable, "{} is loading its data",
+                      io::format_endpoint(endpoint));
+  }
   return ReplicationInfo{
       .id = std::string(find_info_field(info, "master_replid")),
       .offset = *offset,
       .previous_id = std::string(find_info_field(info, "master_replid2")),
       .branch_offset = resp::parse_int64(find_info_field(info, "second_repl_offset")).value_or(0),
-      .run_id = std::string(find_info_field(info, "run_id"))};
+      .run_id = std::string(find_info_field(info, "run_id")),
+      .was_replica = resp::parse_int64(find_info_field(info, "total_net_repl_input_bytes")) > 0};
 }
 
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,
                                                            std::span<const SourceShard> shards) {
   std::vector<client::Request> requests;
   for (const SourceShard& shard : shards) {
-    requests.push_back({shard.slots.front(), {"INFO", "server", "replication"}});
+    requests.push_back(
+        {shard.slots.front(), {"INFO", "server", "persistence", "stats", "replication"}});
   }
   KEELKV_ASSIGN_OR_RETURN(const std::vector<resp::Reply> replies, source.execute_all(requests));
   std::vector<ReplicationInfo> infos;
@@ -72,12 +100,13 @@ Status check_history(client::ClusterClient& source, const SourceShard& shard,
                      const ReplicationInfo& info, std::span<const SlotProgress> slots) {
   std::vector<SourceShard> shards;
   std::vector<ReplicationInfo> infos;
+  std::set<std::string> found_run_ids;
   for (const SlotProgress& slot : slots) {
-    if (!slot.is_complete() || continues_history(shard.primary, info, slot)) continue;
+    if (!slot.is_complete() || continues_history(info, slot)) continue;
     // The slot may have moved here from another shard of the source, which may no longer exist.
     const auto is_own_slot = [&](const SlotProgress& other) {
       return other.origin && other.origin->replication_id != slot.origin->replication_id &&
-             continues_history(shard.primary, info, other);
+             continues_history(info, other);
     };
     if (shards.empty()) {
       if (std::ranges::any_of(slots, is_own_slot)) return {};
@@ -85,11 +114,17 @@ Status check_history(client::ClusterClient& source, const SourceShard& shard,
       shards = list_shards(source);
       KEELKV_ASSIGN_OR_RETURN(infos, read_replication_info(source, shards));
     }
-    std::size_t index = 0;
-    while (index < shards.size() && !continues_history(shards[index].primary, infos[index], slot)) {
-      ++index;
+    const auto has_slot = [&](const ReplicationInfo& other) {
+      return continues_history(other, slot);
+    };
+    if (found_run_ids.contains(slot.origin->run_id) || std::ranges::any_of(infos, has_slot))
+      continue;
+    KEELKV_ASSIGN_OR_RETURN(const bool is_found,
+                            has_process(source, shard.primary, slot.origin->run_id));
+    if (is_found) {
+      found_run_ids.insert(slot.origin->run_id);
+      continue;
     }
-    if (index < shards.size()) continue;
     return make_error(
         ErrorCode::kAlreadyExists,
         "{} lacks the history that KeelKV has copied from {}: it has restarted, or is another "

@@ -25,11 +25,16 @@ struct ReplicationInfo {
   std::int64_t branch_offset = 0;
   // This identifies the process.
   std::string run_id;
+  // The process has been a replica, so a failover has made it a primary, and not a restart.
+  bool was_replica = false;
 };
+
+// Returns whether the primary with `info` has the history `replication_id` up to `offset`.
+bool has_offset(const ReplicationInfo& info, std::string_view replication_id, std::int64_t offset);
 
 // Returns the value of a field in the reply of INFO, or an empty string.
 std::string_view find_info_field(std::string_view info, std::string_view name);
-// Fails with ErrorCode::kUnavailable unless `info` is from a primary.
+// Fails with ErrorCode::kUnavailable unless `info` is from a primary that has loaded its data.
 Result<ReplicationInfo> parse_replication_info(std::string_view info, const io::Endpoint& endpoint);
 // Asks the primary of each shard once.
 Result<std::vector<ReplicationInfo>> read_replication_info(client::ClusterClient& source,

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "migration/cluster_nodes.h"
 #include "resp/numbers.h"
 
 namespace keelkv::migration {
@@ -31,6 +32,9 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
   for (const SourceShard& shard : shards) primaries_.push_back(shard.primary);
   std::map<io::Endpoint, Status> visited;
   std::set<io::Endpoint> connected;
+  // A node can be listed under another address than the one at which it has answered.
+  std::map<std::string, ClusterNode> listed_nodes_by_id;
+  std::set<std::string> answered_ids;
   std::set<io::Endpoint> pending(source_.get_known_addresss().begin(),
                                  source_.get_known_addresss().end());
   while (!pending.empty()) {
@@ -42,8 +46,17 @@ Status SourceFence::find_nodes(std::span<const SourceShard> shards, bool may_ski
       for (const io::Endpoint& replica : list_connected_replicas(infos[index]->text)) {
         connected.insert(replica);
       }
+      if (source_.is_standalone()) continue;
+      KEELKV_ASSIGN_OR_RETURN(const auto listed_nodes, read_cluster_nodes(source_, nodes[index]));
+      answered_ids.insert(listed_nodes.front().id);
+      for (const ClusterNode& node : listed_nodes) listed_nodes_by_id.try_emplace(node.id, node);
     }
     pending = connected;
+    for (const auto& [id, node] : listed_nodes_by_id) {
+      if (answered_ids.contains(id) || node.endpoint.port == 0) continue;
+      pending.insert(node.endpoint);
+      if (node.is_connected) connected.insert(node.endpoint);
+    }
     std::erase_if(pending, [&](const io::Endpoint& node) { return visited.contains(node); });
   }
   for (const auto& [node, status] : visited) {
@@ -83,16 +96,28 @@ Status SourceFence::pause_primaries(Duration duration) {
   return {};
 }
 
-Status SourceFence::pause_replicas(Duration duration, std::span<const ReplicationInfo> infos) {
+Status SourceFence::pause_replicas(Duration duration) {
   KEELKV_RETURN_IF_ERROR(execute_on_all(replicas_, make_pause_command(duration)));
-  KEELKV_ASSIGN_OR_RETURN(const auto replies, execute_on_all(replicas_, {"INFO", "replication"}));
+  return {};
+}
+
+// A followed primary may be listed a second time, under another address.
+Status SourceFence::check_no_other_primary(std::span<const ReplicationInfo> infos) {
+  KEELKV_ASSIGN_OR_RETURN(const auto replies,
+                          execute_on_all(replicas_, {"INFO", "server", "replication"}));
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    const auto promoted = parse_replication_info(replies[index].text, replicas_[index]);
-    if (promoted && std::ranges::count(infos, promoted->previous_id, &ReplicationInfo::id) > 0) {
-      return make_error(ErrorCode::kUnavailable,
-                        "replica {} has become a primary, and may have writes that KeelKV lacks",
-                        io::format_endpoint(replicas_[index]));
+    const std::string_view info = replies[index].text;
+    if (find_info_field(info, "role") != "master" ||
+        std::ranges::count(infos, find_info_field(info, "run_id"), &ReplicationInfo::run_id) > 0) {
+      continue;
     }
+    if (!source_.is_standalone()) {
+      KEELKV_ASSIGN_OR_RETURN(const auto nodes, read_cluster_nodes(source_, replicas_[index]));
+      if (nodes.front().slots.none() && !nodes.front().is_importing) continue;
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "replica {} has become a primary, and may have writes that KeelKV lacks",
+                      io::format_endpoint(replicas_[index]));
   }
   return {};
 }

@@ -13,13 +13,14 @@ class SourceFence {
   explicit SourceFence(client::ClusterClient& source) : source_(source) {}
 
   // Finds the primaries of `shards`, the other known nodes, and the replicas of all of them. Unless
-  // `may_skip_replicas`, it fails if a replica that is connected to one of them does not answer.
+  // `may_skip_replicas`, it fails if a node that is connected to one of them does not answer.
   Status find_nodes(std::span<const SourceShard> shards, bool may_skip_replicas);
 
   Status pause_primaries(Duration duration);
-  // A paused replica also stops applying its primary's writes. Fails if a replica has replaced one
-  // of the primaries, which have `infos`.
-  Status pause_replicas(Duration duration, std::span<const ReplicationInfo> infos);
+  // A paused replica also stops applying its primary's writes.
+  Status pause_replicas(Duration duration);
+  // Fails if any node accepts writes, apart from the primaries, which have `infos`.
+  Status check_no_other_primary(std::span<const ReplicationInfo> infos);
   Status resume_writes();
 
   // Makes the nodes refuse writes also after the pause and after a restart, as far as they permit.
@@ -35,6 +36,7 @@ class SourceFence {
 
   client::ClusterClient& source_;
   std::vector<io::Endpoint> primaries_;
+  // These are all other nodes, also the primaries of a cluster that have no slots.
   std::vector<io::Endpoint> replicas_;
   std::vector<std::string> warnings_;
 };

@@ -23,6 +23,8 @@ class StreamReader {
   std::string& get_buffer();
   // Returns nullopt if more bytes are needed.
   Result<std::optional<Command>> read_command();
+  // Returns whether further commands belong to the transaction of the last one.
+  bool is_in_transaction() const { return read_position_ != scan_position_; }
 
  private:
   // Parses the command at `position` into `arguments_`. Returns its size, or 0 if it is incomplete.

@@ -1,9 +1,11 @@
 #include "migration/target_state.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/injection.h"
 #include "base/random.h"
 #include "base/slot_tags.h"
 #include "rdb/dump_payload.h"
@@ -13,13 +15,15 @@ namespace keelkv::migration {
 namespace {
 
 constexpr Slot kControlSlot = 0;
+// The control entry of this slot holds the ID of the last migration that was aborted.
+constexpr Slot kAbortedIdSlot = 1;
 constexpr Duration kFirstWaitReportDelay = 1s;
 constexpr Duration kWaitReportInterval = 10s;
 
 // Returns the stored value after the request.
 Result<std::string> swap_control(client::ClusterClient& target, std::string expected,
-                                 std::string next) {
-  client::Request request = make_slot_request("SWAP", kControlSlot);
+                                 std::string next, Slot slot = kControlSlot) {
+  client::Request request = make_slot_request("SWAP", slot);
   request.command.insert(request.command.end(), {std::move(expected), std::move(next)});
   KEELKV_ASSIGN_OR_RETURN(auto replies, target.execute_idempotent({std::move(request)}));
   return std::move(replies.front().text);
@@ -141,13 +145,28 @@ Status replace_libraries(client::ClusterClient& target, const Control& control,
   });
 }
 
-Status end_migration(client::ClusterClient& target, const Control& control) {
-  std::vector<client::Request> requests =
-      make_slot_requests("END", list_all_slots(), {control.migration_id});
-  for (client::Request& request : requests) {
-    request.command.emplace_back(control.phase == Phase::kAborting ? "DISCARD" : "KEEP");
+Result<bool> was_aborted(client::ClusterClient& target, std::uint64_t migration_id) {
+  KEELKV_ASSIGN_OR_RETURN(const std::string stored, swap_control(target, "", "", kAbortedIdSlot));
+  return stored == std::to_string(migration_id);
+}
+
+Status end_migration(client::ClusterClient& target, const Control& control,
+                     std::span<const Slot> last_slots) {
+  const std::string id = std::to_string(control.migration_id);
+  for (std::string stored; is_aborted(control.phase) && stored != id;) {
+    KEELKV_ASSIGN_OR_RETURN(stored, swap_control(target, stored, id, kAbortedIdSlot));
   }
-  KEELKV_RETURN_IF_ERROR(target.execute_idempotent(std::move(requests)));
+  std::vector<Slot> first_slots;
+  std::ranges::set_difference(list_all_slots(), last_slots, std::back_inserter(first_slots));
+  for (const std::span<const Slot> slots : {std::span<const Slot>(first_slots), last_slots}) {
+    std::vector<client::Request> requests =
+        make_slot_requests("END", slots, {control.migration_id});
+    for (client::Request& request : requests) {
+      request.command.emplace_back(control.phase == Phase::kAborting ? "DISCARD" : "KEEP");
+    }
+    KEELKV_RETURN_IF_ERROR(target.execute_idempotent(std::move(requests)));
+    reach_injection_point("migration_slots_ended");
+  }
   KEELKV_RETURN_IF_ERROR(update_control(target, [&](Control& current) {
     if (current.migration_id == control.migration_id) current = {};
     return Status();

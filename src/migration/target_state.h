@@ -39,7 +39,8 @@ struct Control {
 };
 
 // Describes where the data of a slot came from. The origin in the first slot of a source shard is
-// also the shard's checkpoint: all of its slots have reached `offset`.
+// also the shard's checkpoint: all of its slots have reached `offset`. The target reads the first
+// two members, and refuses reads of an incomplete slot.
 struct Origin {
   // This is the epoch that loaded the snapshot.
   std::uint64_t generation = 0;
@@ -95,8 +96,12 @@ Result<std::vector<SlotProgress>> acquire_slots(client::ClusterClient& target,
 // Replaces the function libraries of every shard, unless a later epoch has acquired its first slot.
 Status replace_libraries(client::ClusterClient& target, const Control& control,
                          std::span<const std::string> libraries);
-// Completes one of the last three phases. Any process may do that.
-Status end_migration(client::ClusterClient& target, const Control& control);
+// Completes one of the last three phases. Any process may do that. `last_slots`, which ascend, keep
+// their progress until all others have left the migration.
+Status end_migration(client::ClusterClient& target, const Control& control,
+                     std::span<const Slot> last_slots = {});
+// Returns whether `migration_id` is the last migration that was aborted.
+Result<bool> was_aborted(client::ClusterClient& target, std::uint64_t migration_id);
 
 // Returns the checkpoint of a source shard with `scope`, if all of its `slots` continue from that.
 std::optional<Origin> find_checkpoint(std::span<const SlotProgress> slots, std::uint64_t scope);

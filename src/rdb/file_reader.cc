@@ -31,6 +31,7 @@ struct ReadPosition {
   std::size_t offset = kHeaderBytes;
   std::uint64_t database = 0;
   HashTemplates hash_templates;
+  bool allows_slot_imports = false;
 };
 
 template <typename Visitor>
@@ -40,7 +41,9 @@ class FileReader {
       : contents_(contents), decoder_(contents, max_decoded_bytes), visitor_(visitor) {}
 
   bool is_at_end() const { return is_at_end_; }
-  ReadPosition get_position() const { return {get_offset(), database_, hash_templates_}; }
+  ReadPosition get_position() const {
+    return {get_offset(), database_, hash_templates_, allows_slot_imports_};
+  }
 
   // Reads from `start` until a key ends at or after `end_offset`, or the file ends.
   Status read_range(const ReadPosition& start, std::size_t end_offset, bool verifies_end) try {
@@ -48,6 +51,7 @@ class FileReader {
     decoder_.read_bytes(start.offset - get_offset());
     database_ = start.database;
     hash_templates_ = start.hash_templates;
+    allows_slot_imports_ = start.allows_slot_imports;
     for (std::uint8_t code = 0; Opcode{code = decoder_.read_byte()} != Opcode::kEnd;) {
       KEELKV_RETURN_IF_ERROR(read_item(code));
       if (std::exchange(has_read_key_, false) && get_offset() >= end_offset) return {};
@@ -109,7 +113,11 @@ class FileReader {
         if (!is_valkey_version(version_))
           throw_format_error("module key metadata is not supported");
         // The keys of those slots may be incomplete, or older than the owner's.
-        throw_format_error("the file was saved while the server was importing slots");
+        if (!allows_slot_imports_)
+          throw_format_error("the file was saved while the server was importing slots");
+        decoder_.read_string();  // This is the name of the import, and its slot ranges follow.
+        skip_lengths(2 * decoder_.read_length());
+        break;
       case Opcode::kModuleData:
         read_value(decoder_, Type::kModule, version_);  // Throws, naming the module type.
         break;
@@ -168,6 +176,7 @@ class FileReader {
   int version_ = 0;
   std::uint64_t database_ = 0;
   HashTemplates hash_templates_;
+  bool allows_slot_imports_ = false;
   // These describe the key that is being read.
   std::optional<UnixMilliseconds> deadline_;
   std::optional<std::string> key_name_;
@@ -191,11 +200,12 @@ Status read_file(std::string_view contents, FileVisitor& visitor, std::size_t ma
 }
 
 Result<std::vector<std::string>> divide_file(const GrowingFile& file, std::size_t min_part_bytes,
-                                             const std::function<void(FilePart)>& handle_part) {
+                                             const std::function<void(FilePart)>& handle_part,
+                                             bool allows_slot_imports) {
   // Each part has a copy of the hash templates, so the parts grow with their offset.
   constexpr std::size_t kOffsetPerPartByte = 64;
   std::vector<std::string> libraries;
-  ReadPosition start;
+  ReadPosition start{.allows_slot_imports = allows_slot_imports};
   for (std::size_t margin_bytes = min_part_bytes;;) {
     const std::size_t end_offset =
         start.offset + std::max(min_part_bytes, start.offset / kOffsetPerPartByte);

@@ -60,6 +60,7 @@ using GrowingFile = std::function<Result<FilePrefix>(std::size_t min_bytes)>;
 // Divides the file into parts of at least `min_part_bytes`, except the last, and passes each to
 // `handle_part` once it has arrived. Verifies the checksum, and returns the function libraries.
 Result<std::vector<std::string>> divide_file(const GrowingFile& file, std::size_t min_part_bytes,
-                                             const std::function<void(FilePart)>& handle_part);
+                                             const std::function<void(FilePart)>& handle_part,
+                                             bool allows_slot_imports = false);
 
 }  // namespace keelkv::rdb

@@ -125,6 +125,14 @@ class PartQueue {
 
 }  // namespace
 
+Status check_keys(std::span<rdb::EncodedKey> keys) {
+  for (rdb::EncodedKey& key : keys) {
+    KEELKV_RETURN_IF_ERROR(key.decode_value());
+    key.value.reset();
+  }
+  return {};
+}
+
 Status read_in_parallel(const rdb::GrowingFile& file, const ParallelReadOptions& options) {
   SharedProgress progress;
   PartQueue queue;
@@ -141,11 +149,14 @@ Status read_in_parallel(const rdb::GrowingFile& file, const ParallelReadOptions&
     is_cancelled = progress.has_failed;
     return is_cancelled ? make_cancellation_error() : file(min_bytes);
   };
-  const auto libraries = rdb::divide_file(wait_for_prefix, kMaxBatchBytes, [&](rdb::FilePart part) {
-    queue.add_part(std::move(part));
-    if (threads.size() < options.thread_count)
-      threads.push_back(std::async(std::launch::async, read_parts, threads.size()));
-  });
+  const auto libraries = rdb::divide_file(
+      wait_for_prefix, kMaxBatchBytes,
+      [&](rdb::FilePart part) {
+        queue.add_part(std::move(part));
+        if (threads.size() < options.thread_count)
+          threads.push_back(std::async(std::launch::async, read_parts, threads.size()));
+      },
+      options.allows_slot_imports);
   queue.close();
   if (!libraries && !is_cancelled) {
     progress.has_failed = true;

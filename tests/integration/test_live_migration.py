@@ -422,9 +422,9 @@ def test_flush_and_lost_backlog_cause_a_reload(cluster, standalone, start_migrat
     migration = start_migration(cluster, [standalone.address], *options)
     migration.wait_until_following()
     execute_all(standalone, [("FLUSHALL",), ("SET", "deleted", 1)])
-    with cluster.connect_to_primary() as primary:
-        wait_until(lambda: primary.execute("EXISTS", "deleted"), "the key is copied")
-        assert not primary.execute("EXISTS", "flushed")
+    with cluster.connect_to_primary() as primary, cluster.create_client() as client:
+        wait_until(lambda: client.execute("EXISTS", "deleted"), "the key is copied")
+        assert not client.execute("EXISTS", "flushed")
         migration.kill_import()
         execute_all(standalone, [("DEL", "deleted"), *[("SET", "kept", "x" * 10_000)] * 500])
         migration.start_import()
@@ -478,6 +478,34 @@ def test_slot_move_on_the_source_is_followed(cluster, start_migration, tmp_path)
         migration.cut_over()
     with ClusterClient(cluster.seed_addresses) as client:
         assert client.execute("MGET", "{b}1", "{b}2") == ["1", "3"]
+
+
+def test_copy_is_incomplete_until_a_slot_move_is_abandoned(cluster, start_migration, tmp_path):
+    with ValkeyCluster(tmp_path / "valkey", shard_count=2) as valkey, ExitStack() as cleanup:
+        old, new = (cleanup.enter_context(Connection(address)) for address in valkey.addresses)
+        slot = compute_slot("b")
+        old.execute("SET", "{b}1", 1)
+        new.execute("CONFIG", "SET", "repl-ping-replica-period", 1)
+        new.execute("CLUSTER", "SETSLOT", slot, "IMPORTING", old.execute("CLUSTER", "MYID"))
+        migration = start_migration(cluster, valkey.addresses)
+        migration.wait_until_following()
+        wait_until(
+            lambda: "1 slots have not" in migration.run_command("status").stdout, "status reports"
+        )
+        assert "--allow-incomplete" in migration.run_command("detach", check=False).stderr
+        new.execute("CLUSTER", "SETSLOT", slot, "STABLE")
+        migration.wait_for_output("a slot move has ended")
+        migration.cut_over()
+
+
+def test_transaction_that_stops_the_import_leaves_no_part(cluster, standalone, start_migration):
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    execute_all(standalone, [("MULTI",), ("SET", "a", 1), ("RENAME", "a", "b"), ("EXEC",)])
+    migration.assert_import_fails('key "b" is in another slot')
+    migration.run_command("detach")
+    with cluster.create_client() as client:
+        assert client.execute("GET", "a") is None
 
 
 def test_unreproducible_write_stops_the_import(cluster, standalone, start_migration):

@@ -138,6 +138,31 @@ def test_interrupted_and_killed_cutovers_lose_nothing(cluster, standalone, start
     assert migration.read_log().count("snapshot") == 1
 
 
+@pytest.mark.parametrize("crash_point", ["cutover_committed", "migration_slots_ended"])
+def test_repeated_cutover_ignores_pings(cluster, standalone, start_migration, crash_point):
+    def read_offset():
+        return standalone.execute("ROLE")[1]
+
+    execute_all(standalone, [("SET", "key", 1), ("CONFIG", "SET", "repl-ping-replica-period", 1)])
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    assert migration.start_cutover(crash_point=crash_point).wait(60) == -signal.SIGKILL
+    final_offset = read_offset()
+    standalone.execute("CLIENT", "UNPAUSE")
+    wait_until(lambda: read_offset() > final_offset, "the source sends PING")
+    migration.cut_over()
+
+
+def test_repeated_cutover_reports_a_later_write(cluster, standalone, start_migration):
+    migration = start_migration(cluster, [standalone.address])
+    migration.wait_until_following()
+    assert migration.start_cutover(crash_point="cutover_committed").wait(60) == -signal.SIGKILL
+    migration.kill_import()
+    execute_all(standalone, [("CLIENT", "UNPAUSE"), ("SET", "later", 1)])
+    assert "has accepted writes" in migration.run_command("cutover", check=False).stderr
+    assert not is_paused(standalone)
+
+
 def test_interrupt_resumes_the_source(cluster, standalone, start_standalone, start_migration):
     replica = start_standalone()
     replica.follow_primary(standalone)

@@ -9,8 +9,6 @@
 from regression.scenario import IS_CONTROL, run_main
 from regression.migration.sources import Scenario, fill_server
 
-KNOWN_ISSUE = "aborted import exits with zero"
-
 
 def main():
     with Scenario() as scenario:

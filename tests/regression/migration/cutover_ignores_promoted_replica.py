@@ -11,8 +11,6 @@
 from regression.scenario import IS_CONTROL, run_main
 from regression.migration.sources import Scenario, fill_server
 
-KNOWN_ISSUE = "cutover ignores promoted replica"
-
 
 def main():
     with Scenario() as scenario:

@@ -11,7 +11,6 @@ writes.
 from regression.scenario import IS_CONTROL, poll_until, run_main, wait_until
 from regression.migration.sources import Scenario
 
-KNOWN_ISSUE = "cutover omits failed cluster replica"
 
 KEY = "{b}late"  # Slot 3300, which the first primary owns.
 

@@ -12,7 +12,6 @@ never gets.
 from regression.scenario import IS_CONTROL, Router, poll_until, run_main, wait_until
 from regression.migration.sources import Scenario, join_nodes
 
-KNOWN_ISSUE = "cutover omits new source primary"
 
 KEY = "{b}gold"  # Slot 3300.
 

@@ -17,8 +17,6 @@ import time
 from regression.scenario import IS_CONTROL, run_main
 from regression.migration.sources import Proxy, Scenario, fill_server
 
-KNOWN_ISSUE = "cutover pause exceeds timeout"
-
 
 def main():
     with Scenario(6) as scenario:

@@ -16,8 +16,6 @@ import signal
 from regression.scenario import IS_CONTROL, poll_until, run_main
 from regression.migration.sources import Proxy, Scenario, fill_server
 
-KNOWN_ISSUE = "failed cutover leaves source paused"
-
 
 def main():
     with Scenario() as scenario:

@@ -9,8 +9,6 @@
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.migration.sources import Scenario, fill_server
 
-KNOWN_ISSUE = "failed reload deletes every key"
-
 
 def main():
     with Scenario() as scenario:

@@ -10,8 +10,6 @@ is loading.
 from regression.scenario import IS_CONTROL, poll_until, run_main
 from regression.migration.sources import Scenario
 
-KNOWN_ISSUE = "loading source stops import"
-
 
 def main():
     with Scenario() as scenario:

@@ -14,7 +14,6 @@ import threading
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.migration.sources import Scenario
 
-KNOWN_ISSUE = "reload answers nil for copied keys"
 
 KEY_COUNT = 200_000
 

@@ -13,8 +13,6 @@ import subprocess
 from regression.scenario import EXECUTABLE, IS_CONTROL, run_main
 from regression.migration.sources import Proxy, Scenario, fill_server
 
-KNOWN_ISSUE = "repeated cutover skips its checks"
-
 
 def main():
     with Scenario() as scenario:

@@ -11,8 +11,6 @@
 from regression.scenario import IS_CONTROL, run_main, wait_until
 from regression.migration.sources import Scenario, fill_server
 
-KNOWN_ISSUE = "restart at new address replaces copy"
-
 
 def main():
     with Scenario() as scenario:

@@ -9,8 +9,6 @@ Control: the slots move to the second shard.
 from regression.scenario import IS_CONTROL, Router, poll_until, run_main, wait_until
 from regression.migration.sources import Scenario, join_nodes
 
-KNOWN_ISSUE = "slot move to new shard stops import"
-
 
 def main():
     with Scenario() as scenario:

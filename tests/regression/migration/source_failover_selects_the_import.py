@@ -12,8 +12,6 @@ import time
 from regression.scenario import IS_CONTROL, poll_until, run_main
 from regression.migration.sources import Scenario, fill_server
 
-KNOWN_ISSUE = "source failover selects the import"
-
 
 def main():
     with Scenario() as scenario:

@@ -11,8 +11,6 @@
 from regression.scenario import IS_CONTROL, Router, poll_until, run_main, wait_until
 from regression.migration.sources import Scenario
 
-KNOWN_ISSUE = "source scale out stops import"
-
 
 def main():
     with Scenario() as scenario:

@@ -12,7 +12,6 @@ import subprocess
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.migration.sources import VALKEY_CLI, Scenario, call_pipelined
 
-KNOWN_ISSUE = "source slot move deletes copied keys"
 
 KEY_COUNT = 20_000
 

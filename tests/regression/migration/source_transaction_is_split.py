@@ -15,8 +15,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, run_main
 from regression.migration.sources import Scenario, call_pipelined
 
-KNOWN_ISSUE = "source transaction is split"
-
 
 def make_trade(amount, origin, destination):
     moves = (
