@@ -45,7 +45,7 @@ Status write_object(ObjectStore& store, const std::string& name, std::string_vie
   writer.write_bytes(payload);
   // The name is the seed, so that an object under another name is invalid.
   writer.write_fixed(compute_checksum(bytes, compute_checksum(name)));
-  return store.put_object(name, bytes);
+  return name == kCatalogName ? store.replace_object(name, bytes) : store.put_object(name, bytes);
 }
 
 Result<std::string> decompress(const std::string& name, std::string_view bytes) {
@@ -192,7 +192,7 @@ LogCoverage find_coverage(std::span<const LogObject> objects, Lsn base_lsn, Lsn 
     }
     coverage.objects.push_back(object);
     covered_lsn = object.last_lsn;
-    if (object.window) not_before = object.window->earliest;
+    if (object.has_valid_window()) not_before = object.window->earliest;
   }
   if (covered_lsn < last_lsn) {
     coverage.lost_entries.push_back({covered_lsn + 1, last_lsn, not_before});
@@ -233,6 +233,8 @@ Result<Catalog> Archive::read_catalog() {
 Status Archive::write_catalog(const Catalog& catalog) {
   return write_object(*store_, kCatalogName, encode(catalog), Compression::kZstd);
 }
+
+Result<bool> Archive::has_shard_objects() { return store_->has_object_with_prefix("shard-"); }
 
 Result<std::vector<LogObject>> Archive::list_log_objects(ShardId shard) {
   KEELKV_ASSIGN_OR_RETURN(const auto names, store_->list_objects(get_directory(shard, "log")));

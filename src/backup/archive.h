@@ -2,6 +2,7 @@
 // docs/contributors/formats/backup-archive.md.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <span>
 #include <stop_token>
@@ -21,7 +22,10 @@ struct LogObject {
   // holds whatever their timestamps are. An object of format version 1 has no window.
   std::optional<TimeRange> window;
 
+  // A window is inverted if a wrong clock has set one of its ends, and then says nothing.
+  bool has_valid_window() const { return window && window->earliest <= window->latest; }
   TimeRange get_window(const Catalog& catalog) const {
+    if (window && !has_valid_window()) return {0, std::numeric_limits<UnixMilliseconds>::max() / 2};
     return window.value_or(TimeRange{0, catalog.version1_end_time});
   }
   bool operator==(const LogObject&) const = default;
@@ -50,6 +54,8 @@ class Archive {
   Result<Catalog> read_catalog();
   Status write_catalog(const Catalog& catalog);
 
+  Result<bool> has_shard_objects();
+
   // Objects can overlap after an interrupted round.
   Result<std::vector<LogObject>> list_log_objects(ShardId shard);
   Result<std::string> read_entries(ShardId shard, const LogObject& object);
@@ -76,9 +82,11 @@ class Archive {
   std::unique_ptr<ObjectStore> store_;
 };
 
-// Returns whether `error` is a property of the object, which a retry does not change.
+// Returns whether `error` is a property of the object, which a retry does not change. A bad
+// sector, and a checksum error of the file system, are kIo.
 inline bool is_damage(const Error& error) {
-  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption;
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption ||
+         error.code == ErrorCode::kIo;
 }
 
 }  // namespace keelkv::backup

@@ -55,7 +55,7 @@ Archiver::Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions option
 
 Archiver::~Archiver() {
   stop_source_.request_stop();
-  if (!trim_hold_) return;
+  if (!trim_hold_ || !options_.releases_trim_hold) return;
   send_trim_hold(log_nodes_, list_log_nodes(), {.reader_id = id_, .is_released = true});
 }
 
@@ -69,6 +69,22 @@ void Archiver::renew_trim_hold() {
 }
 
 Status Archiver::run_round() {
+  KEELKV_RETURN_IF_ERROR(run_round_ignoring_damage());
+  return check_no_damage(catalog_, DamageScope::kAfterNewestSnapshot);
+}
+
+Status Archiver::verify_shards() {
+  verification_.wait_until_finished();
+  collect_background_results();
+  for (auto& [id, shard] : catalog_.shards) {
+    KEELKV_ASSIGN_OR_RETURN(shard.damage, verifier_.verify_shard(catalog_, id));
+  }
+  // The unfinished turn would report older findings.
+  verifier_.abandon_turn();
+  return {};
+}
+
+Status Archiver::run_round_ignoring_damage() {
   KEELKV_RETURN_IF_ERROR(check_stored_catalog());
   collect_background_results();
   const Status cluster_status = archive_cluster();
@@ -76,24 +92,23 @@ Status Archiver::run_round() {
   // Verification continues while the cluster is unavailable, which is when the archive matters.
   const Status background_status = start_background_work();
   KEELKV_RETURN_IF_ERROR(cluster_status);
-  KEELKV_RETURN_IF_ERROR(background_status);
-  return check_no_damage(catalog_, DamageScope::kAfterNewestSnapshot);
+  return background_status;
 }
 
 Status Archiver::archive_cluster() {
-  const std::optional<log::HoldTrimming> hold = make_trim_hold();
+  const std::optional<log::HoldTrimming> hold = make_trim_hold(durable_catalog_);
   if (hold) {
     const std::lock_guard lock(hold_mutex_);
     trim_hold_ = hold;
     holding_nodes_ = list_log_nodes();
   }
   KEELKV_ASSIGN_OR_RETURN(ClusterExtents cluster,
-                          query_extents(log_nodes_, list_log_nodes(), hold));
+                          query_extents(log_nodes_, list_log_nodes(), hold, catalog_.cluster_id));
   round_time_ = cluster.start_time;
   if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
   KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));
   Status status = archive_shards(cluster);
-  apply_retention(cluster.confirmed_time);
+  apply_retention(cluster.start_time);
   return status;
 }
 
@@ -109,7 +124,8 @@ void Archiver::wait_for_background_work() const {
 
 // Writing to an archive that was moved or replaced would claim objects that it does not have.
 Status Archiver::check_stored_catalog() {
-  const bool is_first_read = expected_writer_ids_.empty();
+  // A location that was empty may be a file system that is mounted later.
+  const bool is_first_read = durable_catalog_.cluster_id.empty();
   const Result<Catalog> stored =
       is_first_read ? read_verified_catalog(archive_) : archive_.read_catalog();
   if (!stored && stored.error().code == ErrorCode::kCorruption && durable_catalog_.writer_id != 0) {
@@ -128,12 +144,41 @@ Status Archiver::check_stored_catalog() {
   if (expected_writer_ids_.contains(writer_id)) return {};
   if (!stored) {
     return make_error(ErrorCode::kNotFound,
-                      "the archive's catalog has disappeared; move the archive back, or restart "
-                      "the backup to begin a new one");
+                      "the archive's catalog has disappeared; move the archive back, or begin a "
+                      "new one in an empty location");
   }
-  return make_error(ErrorCode::kCorruption,
+  return report_other_writer(*stored);
+}
+
+// Exiting while the other process runs would make two supervised backups take turns.
+Status Archiver::report_other_writer(const Catalog& stored) {
+  const MonotonicTime now = MonotonicClock::now();
+  if (!other_writer_progress_ || other_writer_progress_->first != stored.complete_until) {
+    other_writer_progress_ = {stored.complete_until, now};
+    // Only the entries that the stored catalog lacks need to stay.
+    if (stored.cluster_id == catalog_.cluster_id) {
+      const std::lock_guard lock(hold_mutex_);
+      trim_hold_ = make_trim_hold(stored);
+    }
+  }
+  const bool has_stopped = now - other_writer_progress_->second > log::kTrimHoldDuration;
+  return make_error(has_stopped ? ErrorCode::kAlreadyExists : ErrorCode::kCorruption,
                     "another process has replaced the archive's catalog; an archive takes one "
                     "backup at a time");
+}
+
+// An object does not name its cluster, so the catalog precedes all others and is never replaced.
+Status Archiver::begin_archive(UnixMilliseconds now) {
+  KEELKV_ASSIGN_OR_RETURN(const bool has_objects, archive_.has_shard_objects());
+  if (has_objects) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "the archive has objects but no catalog; put the catalog back, or begin a new "
+        "archive in an empty location");
+  }
+  catalog_.cluster_id = map_.cluster.id;
+  catalog_.creation_time = creation_time_ <= now ? creation_time_ : 0;
+  return write_catalog();
 }
 
 Status Archiver::write_catalog() {
@@ -166,11 +211,11 @@ std::set<io::PeerAddress> Archiver::list_log_nodes() const {
   return nodes;
 }
 
-std::optional<log::HoldTrimming> Archiver::make_trim_hold() const {
+std::optional<log::HoldTrimming> Archiver::make_trim_hold(const Catalog& catalog) const {
   if (!is_archive_writable_) return std::nullopt;
   log::HoldTrimming hold{.reader_id = id_};
-  for (const auto& [id, shard] : durable_catalog_.shards) {
-    hold.archived_lsns[id] = is_log_needed(shard, durable_catalog_.complete_until)
+  for (const auto& [id, shard] : catalog.shards) {
+    hold.archived_lsns[id] = is_log_needed(shard, catalog.complete_until)
                                  ? shard.spans.back().end.lsn
                                  : log::HoldTrimming::kWholeLog;
   }
@@ -178,6 +223,12 @@ std::optional<log::HoldTrimming> Archiver::make_trim_hold() const {
 }
 
 Status Archiver::follow_system_log(const LogExtents& extents) {
+  // The log is that of a new cluster or of a forced recovery, so the map must identify it again.
+  if (!extents.may_contain(map_position_)) {
+    map_ = {};
+    map_position_ = {};
+    map_watermark_ = {};
+  }
   if (extents.is_trimmed(map_position_.lsn + 1)) {
     KEELKV_ASSIGN_OR_RETURN(const auto download,
                             log_nodes_.open_snapshot(extents.list_nodes(), kSystemShardId,
@@ -203,10 +254,7 @@ Status Archiver::follow_cluster_map(ClusterExtents& cluster) {
   const LogExtents& extents = cluster.logs[kSystemShardId];
   Status log_status = follow_system_log(extents);
   if (!map_.is_initialized()) return log_status;
-  if (catalog_.cluster_id.empty()) {
-    catalog_.cluster_id = map_.cluster.id;
-    catalog_.creation_time = creation_time_ <= cluster.end_time ? creation_time_ : 0;
-  }
+  if (catalog_.cluster_id.empty()) KEELKV_RETURN_IF_ERROR(begin_archive(cluster.end_time));
   if (catalog_.cluster_id != map_.cluster.id) {
     return make_error(ErrorCode::kAlreadyExists, "the archive is of cluster {:?}, not of {:?}",
                       catalog_.cluster_id, map_.cluster.id);

@@ -14,6 +14,8 @@ struct ArchiverOptions {
   // A newer snapshot is archived only this long after the previous one, unless a gap needs it.
   Duration snapshot_interval{};
   Duration retention{};  // Zero keeps everything.
+  // If false, the hold outlasts the archiver until it expires, so that a restart leaves no gap.
+  bool releases_trim_hold = true;
 };
 
 // Copies a cluster's committed entries and its snapshots to an archive. It reads only from the log
@@ -22,12 +24,17 @@ class Archiver {
  public:
   Archiver(Archive& archive, LogNodes& log_nodes, ArchiverOptions options);
 
-  // Lets the log nodes trim again, and abandons the snapshot copies.
+  // Abandons the snapshot copies.
   ~Archiver();
 
   // Archives what is committed now, and updates the catalog. Snapshot copies and verification run
   // in the background and enter the catalog in a later round. A failed round can be repeated.
   Status run_round();
+  // Works like run_round(), but does not fail for damage that the catalog records.
+  Status run_round_ignoring_damage();
+
+  // Verifies some objects of every shard. The next round records the damage.
+  Status verify_shards();
 
   // Thread-safe. Repeats the last trim hold, which rounds do not while the archive fails or hangs.
   void renew_trim_hold();
@@ -44,11 +51,13 @@ class Archiver {
 
  private:
   Status check_stored_catalog();
+  Status report_other_writer(const Catalog& stored);
+  Status begin_archive(UnixMilliseconds now);
   Status write_catalog();
   Status archive_cluster();
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
-  std::optional<log::HoldTrimming> make_trim_hold() const;
+  std::optional<log::HoldTrimming> make_trim_hold(const Catalog& catalog) const;
   Status follow_system_log(const LogExtents& extents);
   Status follow_cluster_map(ClusterExtents& cluster);
   Status archive_shards(const ClusterExtents& cluster);
@@ -65,6 +74,8 @@ class Archiver {
   // The writers that the stored catalog may have: a write that failed may still have happened.
   // std::nullopt stands for no catalog. The set is empty until the catalog is loaded.
   std::set<std::optional<std::uint64_t>> expected_writer_ids_;
+  // This is the progress of another process's catalog, and the time at which it was first read.
+  std::optional<std::pair<UnixMilliseconds, MonotonicTime>> other_writer_progress_;
   bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
   // The mutex guards the last hold and the nodes to which it was sent.

@@ -12,7 +12,8 @@ namespace keelkv::backup {
 namespace {
 
 constexpr Duration kOnceRoundInterval = 200ms;
-constexpr Duration kHoldRenewalInterval = log::kTrimHoldDuration / 4;
+// A log node that restarts has lost the hold.
+constexpr Duration kHoldRenewalInterval = log::kRestartTrimDelay / 5;
 
 // This is how long a log may keep an uncommitted tail before a single backup gives up.
 constexpr Duration kCommitTimeout = 60s;
@@ -153,11 +154,19 @@ class ContinuousBackup {
 
 Status run_backup_once(Archiver& archiver) {
   std::optional<UnixMilliseconds> start_time;
+  bool has_verified = false;
   for (Duration idle_time{}; idle_time < kCommitTimeout;) {
-    KEELKV_RETURN_IF_ERROR(archiver.run_round());
+    // A snapshot copy may still make the damage irrelevant for the present.
+    KEELKV_RETURN_IF_ERROR(archiver.run_round_ignoring_damage());
     if (!start_time) start_time = archiver.get_round_time();
+    if (!std::exchange(has_verified, true)) {
+      KEELKV_RETURN_IF_ERROR(archiver.verify_shards());
+      continue;
+    }
     const std::vector<TimeRange> ranges = list_restorable_ranges(archiver.get_catalog());
     if (!archiver.has_background_work()) {
+      KEELKV_RETURN_IF_ERROR(
+          check_no_damage(archiver.get_catalog(), DamageScope::kAfterNewestSnapshot));
       if (!ranges.empty() && ranges.back().latest >= start_time) return {};
       idle_time += kOnceRoundInterval;
     }

@@ -54,6 +54,21 @@ class DirectoryStore final : public ObjectStore {
     return names;
   }
 
+  Result<bool> has_object_with_prefix(const std::string& prefix) override {
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(root_, error), end;
+         !error && entry != end; entry.increment(error)) {
+      if (entry.depth() == 0 && !entry->path().filename().native().starts_with(prefix)) {
+        entry.disable_recursion_pending();
+      } else if (entry->is_regular_file(error) &&
+                 entry->path().extension() != kTemporaryExtension) {
+        return true;
+      }
+    }
+    if (!error || error == std::errc::no_such_file_or_directory) return false;
+    return make_system_error(error.value(), "list " + root_.native());
+  }
+
   Status delete_object(const std::string& name) override {
     std::error_code error;
     std::filesystem::remove(root_ / name, error);

@@ -5,9 +5,13 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "log/protocol/membership.h"
 
 namespace keelkv::backup {
 namespace {
+
+// A wider range would delay the recorded removal of a shard beyond the trim hold on its log.
+constexpr Duration kMaxClockDifference = 10s;
 
 struct NodeQuery {
   io::PeerAddress address;
@@ -47,34 +51,73 @@ std::vector<NodeQuery> start_queries(LogNodes& nodes, const std::set<io::PeerAdd
   return queries;
 }
 
-// Returns the lower median. `local_time` votes only to decide between exactly two nodes.
-UnixMilliseconds find_median_time(const std::vector<NodeQuery>& queries,
-                                  UnixMilliseconds NodeQuery::* reading,
-                                  std::optional<UnixMilliseconds> local_time) {
-  std::vector<UnixMilliseconds> times(queries.size());
-  std::ranges::transform(queries, times.begin(), reading);
-  if (local_time && times.size() == 2) times.push_back(*local_time);
-  std::ranges::sort(times);
+// Returns the lower median in the order of `compare`.
+UnixMilliseconds find_median(std::vector<UnixMilliseconds> times, auto compare) {
+  std::ranges::sort(times, compare);
   return times[(times.size() - 1) / 2];
+}
+
+// Each site has one vote, because its log nodes may share a machine. So may the archiver, whose
+// clock has no vote.
+UnixMilliseconds find_median_time(const std::vector<NodeQuery>& queries,
+                                  UnixMilliseconds NodeQuery::* reading, auto compare) {
+  std::map<std::string_view, std::vector<UnixMilliseconds>> times_by_site;
+  for (const NodeQuery& query : queries)
+    times_by_site[query.address.site].push_back(query.*reading);
+  std::vector<UnixMilliseconds> site_times;
+  site_times.reserve(times_by_site.size());
+  for (const auto& [site, times] : times_by_site) site_times.push_back(find_median(times, compare));
+  return find_median(std::move(site_times), compare);
+}
+
+Status remove_other_clusters(std::vector<NodeQuery>& queries, std::string_view cluster_id) {
+  std::set<std::string> other_sites;
+  std::string other_id;
+  std::erase_if(queries, [&](const NodeQuery& query) {
+    const auto other = std::ranges::find_if(query.extents, [&](const log::LogExtent& extent) {
+      return log::are_different_clusters(cluster_id, extent.cluster_id);
+    });
+    if (other == query.extents.end()) return false;
+    other_id = other->cluster_id;
+    other_sites.insert(query.address.site);
+    log_warning("node {:?} belongs to cluster {:?}", query.address.node, other_id);
+    return true;
+  });
+  if (other_sites.size() < log::kQuorumSize) return {};
+  return make_error(ErrorCode::kAlreadyExists, "the archive is of cluster {:?}, not of {:?}",
+                    cluster_id, other_id);
+}
+
+log::Position get_end_position(const MemberExtent& member) {
+  return {member.extent.last_epoch, member.extent.last_lsn};
 }
 
 }  // namespace
 
+// The member with the highest position has every committed entry. A longer log of an older epoch
+// ends with entries that will be truncated. Release 0.2 reports no epoch.
 std::optional<Lsn> LogExtents::find_acknowledged_bound() const {
   std::set<std::string_view> sites;
-  Lsn bound = 0;
+  for (const MemberExtent& member : members) sites.insert(member.node.site);
+  if (sites.size() < log::kQuorumSize) return std::nullopt;
+  Lsn bound = std::ranges::max_element(members, {}, get_end_position)->extent.last_lsn;
   for (const MemberExtent& member : members) {
-    sites.insert(member.node.site);
-    bound = std::max(bound, member.extent.last_lsn);
+    if (member.extent.last_epoch == 0) bound = std::max(bound, member.extent.last_lsn);
   }
-  return sites.size() >= log::kQuorumSize ? std::optional(bound) : std::nullopt;
+  return bound;
+}
+
+bool LogExtents::may_contain(log::Position position) const {
+  const std::optional<Lsn> bound = find_acknowledged_bound();
+  if (!bound || *bound > position.lsn) return true;
+  const log::Position end =
+      get_end_position(*std::ranges::max_element(members, {}, get_end_position));
+  return *bound == position.lsn && (end.epoch == 0 || end.lsn != *bound || end == position);
 }
 
 void LogExtents::adopt_latest_log() {
   if (!find_acknowledged_bound()) return;
-  log::LogExtent& latest = std::ranges::max_element(members, {}, [](const MemberExtent& member) {
-                             return log::Position{member.extent.last_epoch, member.extent.last_lsn};
-                           })->extent;
+  log::LogExtent& latest = std::ranges::max_element(members, {}, get_end_position)->extent;
   latest.commit_lsn = latest.last_lsn;
   for (MemberExtent& member : members) {
     member.extent.last_lsn = std::min(member.extent.last_lsn, latest.last_lsn);
@@ -106,14 +149,14 @@ std::vector<io::PeerAddress> LogExtents::list_nodes() const {
 }
 
 Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                                     const std::optional<log::HoldTrimming>& hold) {
+                                     const std::optional<log::HoldTrimming>& hold,
+                                     std::string_view cluster_id) {
   // The steps are separate, so that every node's readings enclose every node's list.
   std::vector<NodeQuery> queries = start_queries(nodes, addresses, hold);
   run_step(queries, [](NodeQuery& query) -> Status {
     KEELKV_ASSIGN_OR_RETURN(query.start_time, query.connection->read_clock());
     return {};
   });
-  const UnixMilliseconds local_start_time = nodes.read_local_clock();
   run_step(queries, [](NodeQuery& query) -> Status {
     KEELKV_ASSIGN_OR_RETURN(query.extents, query.connection->list_logs());
     return {};
@@ -122,6 +165,7 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
     KEELKV_ASSIGN_OR_RETURN(query.end_time, query.connection->read_clock());
     return {};
   });
+  KEELKV_RETURN_IF_ERROR(remove_other_clusters(queries, cluster_id));
 
   ClusterExtents cluster;
   std::set<std::string_view> sites;
@@ -134,18 +178,31 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
   if (sites.size() < log::kQuorumSize) {
     return make_error(ErrorCode::kUnavailable, "fewer than two sites answer");
   }
-  cluster.start_time = find_median_time(queries, &NodeQuery::start_time, local_start_time);
-  cluster.end_time = find_median_time(queries, &NodeQuery::end_time, nodes.read_local_clock());
-  cluster.confirmed_time = find_median_time(queries, &NodeQuery::start_time, std::nullopt);
+  cluster.start_time = find_median_time(queries, &NodeQuery::start_time, std::less());
+  cluster.end_time = find_median_time(queries, &NodeQuery::end_time, std::greater());
+  const Duration difference =
+      1ms *
+      (find_median_time(queries, &NodeQuery::start_time, std::greater()) - cluster.start_time);
+  if (difference > kMaxClockDifference) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the log nodes' clocks differ by {:g} s, and too few answer to tell which is right",
+        to_seconds(difference));
+  }
   if (reach_injection_point("bug_trust_archiver_clock")) {
-    cluster.start_time = cluster.end_time = cluster.confirmed_time = local_start_time;
+    cluster.start_time = cluster.end_time = nodes.read_local_clock();
   }
   return cluster;
 }
 
 void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
                     const log::HoldTrimming& hold) {
-  start_queries(nodes, addresses, hold);
+  std::vector<NodeQuery> queries = start_queries(nodes, addresses, std::nullopt);
+  // The rounds report the nodes that do not answer.
+  run_step(queries, [&](NodeQuery& query) {
+    std::ignore = query.connection->hold_trimming(hold);
+    return Status();
+  });
 }
 
 CommittedReader::CommittedReader(LogNodes& nodes, ShardId shard, const LogExtents& extents,

@@ -24,6 +24,10 @@ struct LogExtents {
   // write is in two sites, so one of any two sites has it. Returns nothing without two sites.
   std::optional<Lsn> find_acknowledged_bound() const;
 
+  // Returns false if the log is known to lack the entry at `position`, which was committed. A
+  // longer log is checked when its entries are read.
+  bool may_contain(log::Position position) const;
+
   // Makes the whole log of the member with the highest position readable. That log has every
   // committed entry, and may end with uncommitted ones. Does nothing without two sites.
   void adopt_latest_log();
@@ -38,17 +42,18 @@ struct LogExtents {
 
 struct ClusterExtents {
   std::map<ShardId, LogExtents> logs;
-  // The median of the log nodes' clocks before and after they listed their logs.
+  // The median of the sites' clocks before and after they listed their logs. Of two sites, they are
+  // the earlier and the later clock, so that one wrong clock only widens the range.
   UnixMilliseconds start_time = 0;
   UnixMilliseconds end_time = 0;
-  // A time that the clocks of two log nodes have reached. Only this one may expire data.
-  UnixMilliseconds confirmed_time = 0;
 };
 
 // Asks `addresses` in parallel, and passes `hold` to each. Leaves out the nodes that do not answer,
-// and fails unless two sites do.
+// and those of another cluster than `cluster_id`, which is empty if it is unknown. Fails unless two
+// sites remain, with kAlreadyExists if two sites have another cluster.
 Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
-                                     const std::optional<log::HoldTrimming>& hold);
+                                     const std::optional<log::HoldTrimming>& hold,
+                                     std::string_view cluster_id);
 
 // A node that does not answer keeps its previous hold until that expires.
 void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,

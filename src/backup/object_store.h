@@ -18,6 +18,15 @@ class ObjectStore {
   // Creates or replaces the object, atomically and durably.
   virtual Status put_object(const std::string& name, std::string_view bytes) = 0;
 
+  // Works like put_object(), for a name whose contents change. If the store has conditional writes,
+  // a request of this call cannot take effect after a later call has succeeded.
+  virtual Status replace_object(const std::string& name, std::string_view bytes) {
+    return put_object(name, bytes);
+  }
+
+  // Returns whether the name of any object starts with `prefix`, which has no '/'.
+  virtual Result<bool> has_object_with_prefix(const std::string& prefix) = 0;
+
   // Fails with kNotFound if there is no such object.
   virtual Result<std::string> get_object(const std::string& name) = 0;
 

@@ -37,6 +37,7 @@ HeaderList make_headers(const S3Credentials& credentials, const S3Request& reque
   // S3 requires this header. libcurl 7.88 signs its value, but does not add it.
   add_header("x-amz-content-sha256: " + compute_sha256_hex(request.body));
   if (!request.body.empty()) add_header("content-type: application/octet-stream");
+  if (!request.condition_header.empty()) add_header(request.condition_header);
   if (!credentials.session_token.empty()) {
     add_header("x-amz-security-token: " + credentials.session_token);
   }
@@ -101,6 +102,10 @@ Result<S3Reply> S3Connection::send_request(const ArchiveLocation& location,
   }
   const CURLcode code = curl_easy_perform(handle_.get());
   curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &reply.status_code);
+  if (curl_header* etag = nullptr;
+      curl_easy_header(handle_.get(), "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
+    reply.etag = etag->value;
+  }
   // This clears the pointers to local variables, and keeps the connection.
   curl_easy_reset(handle_.get());
   if (code == CURLE_OK) return reply;

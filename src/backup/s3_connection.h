@@ -12,11 +12,13 @@ struct S3Request {
   // Signature Version 4: encoded by encode_uri_component(), with the parameters sorted by name.
   std::string url;
   std::string_view body;  // Only a PUT has one.
+  std::string condition_header = {};
 };
 
 struct S3Reply {
   long status_code = 0;
   std::string body;
+  std::string etag;
 };
 
 // Percent-encodes every byte except letters, digits and "-._~".

@@ -37,14 +37,18 @@ XmlTree parse_xml(const std::string& text) {
 
 ErrorCode classify_failure(long status_code, std::string_view code) {
   if (code == "NoSuchKey") return ErrorCode::kNotFound;
+  // The object is in a storage class that cannot be read.
+  if (code == "InvalidObjectState") return ErrorCode::kIo;
+  // A condition does not hold, or the store lacks the feature.
+  if (status_code == 412 || status_code == 501) return ErrorCode::kCancelled;
   if (status_code == 401 || status_code == 403 || code == "ExpiredToken" ||
       code == "InvalidToken" || code == "TokenRefreshRequired") {
     return ErrorCode::kPermissionDenied;
   }
-  const bool is_transient = (status_code >= 500 && status_code != 501) || status_code == 408 ||
-                            status_code == 429 || code == "RequestTimeout" || code == "SlowDown" ||
-                            code == "OperationAborted" || code == "IncompleteBody" ||
-                            code == "XAmzContentSHA256Mismatch";
+  const bool is_transient = status_code >= 500 || status_code == 408 || status_code == 429 ||
+                            code == "RequestTimeout" || code == "SlowDown" ||
+                            code == "OperationAborted" || code == "ConditionalRequestConflict" ||
+                            code == "IncompleteBody" || code == "XAmzContentSHA256Mismatch";
   return is_transient ? ErrorCode::kUnavailable : ErrorCode::kIo;
 }
 
@@ -71,7 +75,32 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::string> get_object(const std::string& name) override {
-    return send_request({"GET", get_url(name)});
+    KEELKV_ASSIGN_OR_RETURN(S3Reply reply, send_request({"GET", get_url(name)}));
+    return std::move(reply.body);
+  }
+
+  Status replace_object(const std::string& name, std::string_view bytes) override {
+    KEELKV_ASSIGN_OR_RETURN(const StoredVersion previous, read_version(name));
+    const Result<S3Reply> reply =
+        send_request({"PUT", get_url(name), bytes, previous.condition_header});
+    if (reply) return {};
+    if (reply.error().code != ErrorCode::kCancelled) return std::unexpected(reply.error());
+    KEELKV_ASSIGN_OR_RETURN(const StoredVersion current, read_version(name));
+    // An earlier attempt has succeeded, and its reply was lost.
+    if (current.bytes == bytes) return {};
+    // The store has refused a condition that holds, so it lacks conditional writes.
+    if (current.condition_header == previous.condition_header) return put_object(name, bytes);
+    return make_error(ErrorCode::kUnavailable, "object {} changed while it was being replaced",
+                      name);
+  }
+
+  Result<bool> has_object_with_prefix(const std::string& prefix) override {
+    std::vector<std::string> names;
+    std::string token;
+    do {
+      KEELKV_ASSIGN_OR_RETURN(token, list_page(prefix, token, names));
+    } while (names.empty() && !token.empty());
+    return !names.empty();
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
@@ -85,8 +114,8 @@ class S3Store final : public ObjectStore {
   }
 
   Status delete_object(const std::string& name) override {
-    const Result<std::string> body = send_request({"DELETE", get_url(name)});
-    if (!body && body.error().code != ErrorCode::kNotFound) return std::unexpected(body.error());
+    const Result<S3Reply> reply = send_request({"DELETE", get_url(name)});
+    if (!reply && reply.error().code != ErrorCode::kNotFound) return std::unexpected(reply.error());
     return {};
   }
 
@@ -100,6 +129,21 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  struct StoredVersion {
+    std::string bytes;
+    // This holds only for this version. It is empty if the store reports no ETag.
+    std::string condition_header;
+  };
+
+  Result<StoredVersion> read_version(const std::string& name) {
+    Result<S3Reply> reply = send_request({"GET", get_url(name)});
+    if (!reply && reply.error().code == ErrorCode::kNotFound)
+      return StoredVersion{{}, "if-none-match: *"};
+    if (!reply) return std::unexpected(reply.error());
+    return StoredVersion{std::move(reply->body),
+                         reply->etag.empty() ? "" : "if-match: " + reply->etag};
+  }
+
   std::string get_url(const std::string& name) const {
     return bucket_url_ + "/" +
            absl::StrReplaceAll(encode_uri_component(prefix_ + name), {{"%2F", "/"}});
@@ -111,9 +155,8 @@ class S3Store final : public ObjectStore {
     std::string query =
         token.empty() ? "" : "continuation-token=" + encode_uri_component(token) + "&";
     query += "list-type=2&prefix=" + encode_uri_component(prefix_ + directory);
-    KEELKV_ASSIGN_OR_RETURN(const std::string body,
-                            send_request({"GET", bucket_url_ + "?" + query}));
-    const XmlTree tree = parse_xml(body);
+    KEELKV_ASSIGN_OR_RETURN(const S3Reply reply, send_request({"GET", bucket_url_ + "?" + query}));
+    const XmlTree tree = parse_xml(reply.body);
     const auto page = tree.get_child_optional("ListBucketResult");
     if (!page) return make_error(ErrorCode::kIo, "the listing of {:?} is malformed", directory);
     for (const auto& [tag, element] : *page) {
@@ -150,13 +193,13 @@ class S3Store final : public ObjectStore {
     idle_connections_.push_back(std::move(connection));
   }
 
-  Result<std::string> send_once(const S3Request& request, const S3Credentials& credentials) {
+  Result<S3Reply> send_once(const S3Request& request, const S3Credentials& credentials) {
     S3Connection connection = take_connection();
     KEELKV_ASSIGN_OR_RETURN(S3Reply reply,
                             connection.send_request(location_, credentials, request));
     return_connection(std::move(connection));
     if (reply.status_code / 100 != 2) return describe_failure(reply);
-    return std::move(reply.body);
+    return reply;
   }
 
   // Returns whether there are other credentials than `rejected_credentials` now.
@@ -168,14 +211,14 @@ class S3Store final : public ObjectStore {
   }
 
   // Every request is idempotent, so one with an unknown outcome is repeated too.
-  Result<std::string> send_request(const S3Request& request) {
+  Result<S3Reply> send_request(const S3Request& request) {
     const MonotonicTime deadline = MonotonicClock::now() + kRetryTimeout;
     Duration max_delay = kFirstRetryDelay;
     for (int attempt = 1;; ++attempt, max_delay *= 2) {
       const S3Credentials credentials = get_credentials();
-      Result<std::string> body = send_once(request, credentials);
-      if (body) return body;
-      const auto& [code, message] = body.error();
+      Result<S3Reply> reply = send_once(request, credentials);
+      if (reply) return reply;
+      const auto& [code, message] = reply.error();
       const bool is_retryable =
           code == ErrorCode::kUnavailable ||
           (code == ErrorCode::kPermissionDenied && refresh_credentials(credentials));

@@ -39,10 +39,9 @@ Status ShardArchiver::run_round(const ClusterExtents& cluster, MonotonicTime dea
     extents.adopt_latest_log();
   }
   const Lsn archived_lsn = state.spans.back().end.lsn;
-  if (extents.find_acknowledged_bound().value_or(archived_lsn) < archived_lsn) {
+  if (!extents.may_contain(state.spans.back().end)) {
     return make_error(ErrorCode::kCorruption,
-                      "the log ends before archived lsn {}; after a forced recovery, start a new "
-                      "archive",
+                      "the log lacks archived lsn {}; after a forced recovery, start a new archive",
                       archived_lsn);
   }
   if (extents.is_trimmed(archived_lsn + 1)) skip_trimmed_entries(extents, state);

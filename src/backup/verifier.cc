@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/injection.h"
 #include "base/parallel.h"
 
@@ -38,96 +39,144 @@ bool overlaps_lost_entries(const ShardDamage& damage, const LogObject& object) {
   });
 }
 
-void merge_damage(ShardDamage& damage, const ShardDamage& addition) {
-  damage.snapshot_lsns.insert(addition.snapshot_lsns.begin(), addition.snapshot_lsns.end());
-  for (const LostEntries& lost : addition.entries) {
-    const bool is_known = std::ranges::any_of(damage.entries, [&](const LostEntries& known) {
-      return known.first_lsn <= lost.first_lsn && lost.last_lsn <= known.last_lsn;
-    });
-    if (!is_known) damage.entries.push_back(lost);
-  }
-}
-
-Status add_missing_objects(Archive& archive, Catalog& catalog) {
-  return run_in_parallel(
-      catalog.shards.size(), kConcurrentListingCount, [&](std::size_t index) -> Status {
-        auto& [id, state] = *std::next(catalog.shards.begin(), static_cast<std::ptrdiff_t>(index));
-        KEELKV_ASSIGN_OR_RETURN(const auto log_objects, archive.list_log_objects(id));
-        KEELKV_ASSIGN_OR_RETURN(const auto snapshot_names, archive.list_snapshot_objects(id));
-        merge_damage(state.damage, find_missing_objects(id, state, log_objects, snapshot_names));
-        return {};
-      });
+// Appends the name after `cursor` to `sampled_names`. A new process starts at a name that `seed`
+// selects, so that runs of a single backup do not all read the same objects.
+void sample_name(const std::set<std::string>& names, std::uint64_t seed, std::string& cursor,
+                 std::deque<std::string>& sampled_names) {
+  const auto name = cursor.empty()
+                        ? std::next(names.begin(), static_cast<std::ptrdiff_t>(seed % names.size()))
+                        : names.upper_bound(cursor);
+  cursor = name == names.end() ? *names.begin() : *name;
+  sampled_names.push_back(cursor);
 }
 
 }  // namespace
 
 Result<Catalog> read_verified_catalog(Archive& archive) {
   KEELKV_ASSIGN_OR_RETURN(Catalog catalog, archive.read_catalog());
-  KEELKV_RETURN_IF_ERROR(add_missing_objects(archive, catalog));
+  KEELKV_RETURN_IF_ERROR(run_in_parallel(
+      catalog.shards.size(), kConcurrentListingCount, [&](std::size_t index) -> Status {
+        auto& [id, state] = *std::next(catalog.shards.begin(), static_cast<std::ptrdiff_t>(index));
+        KEELKV_ASSIGN_OR_RETURN(state.damage, Verifier::confirm_damage(archive, id, state));
+        return {};
+      }));
   if (check_no_damage(catalog)) return catalog;
   // An object is not missing if a running backup has expired it during the listing.
   KEELKV_ASSIGN_OR_RETURN(Catalog newer_catalog, archive.read_catalog());
   for (auto& [id, state] : newer_catalog.shards) {
-    merge_damage(state.damage, catalog.shards[id].damage);
+    state.damage = catalog.shards[id].damage;
     state.damage.erase_expired(state.pruned_lsn);
   }
   return newer_catalog;
 }
 
-Result<std::optional<Verifier::Report>> Verifier::run_step(const Catalog& catalog) {
-  if (!turn_) KEELKV_RETURN_IF_ERROR(start_turn(catalog));
-  Turn& turn = turn_.value();
-  for (std::size_t object_count = 0, byte_count = 0; !turn.unread_names.empty(); ++object_count) {
-    if (object_count == kMaxStepObjectCount || byte_count >= kMaxStepBytes) return std::nullopt;
-    const std::string& name = turn.unread_names.front();
-    const Result<std::size_t> size = archive_.verify_object(name);
-    if (!size && !is_damage(size.error())) return std::unexpected(size.error());
-    if (!size) {
-      std::erase(turn.snapshot_names, name);
-      std::erase_if(turn.log_objects, [&](const LogObject& object) {
-        return get_object_name(shard_, object) == name;
-      });
-    }
-    byte_count += size.value_or(0);
-    turn.unread_names.pop_front();
+Result<Verifier::Turn> Verifier::Turn::list_objects(Archive& archive, ShardId shard,
+                                                    const ShardArchive& state) {
+  Turn turn{shard, state};
+  KEELKV_ASSIGN_OR_RETURN(turn.log_objects, archive.list_log_objects(shard));
+  KEELKV_ASSIGN_OR_RETURN(turn.snapshot_names, archive.list_snapshot_objects(shard));
+  const auto add_name = [&](std::string name, bool was_damaged,
+                            std::set<std::string>& intact_names) {
+    if (was_damaged) return turn.damaged_names.push_back(std::move(name));
+    intact_names.insert(std::move(name));
+  };
+  for (const LogObject& object : turn.log_objects) {
+    add_name(get_object_name(shard, object), overlaps_lost_entries(state.damage, object),
+             turn.intact_log_names);
   }
-  Report report{shard_,
-                find_missing_objects(shard_, turn.state, turn.log_objects, turn.snapshot_names)};
+  for (const ArchivedSnapshot& snapshot : state.snapshots) {
+    for (std::string& name : list_object_names(shard, snapshot)) {
+      add_name(std::move(name), state.damage.snapshot_lsns.contains(snapshot.lsn),
+               turn.intact_snapshot_names);
+    }
+  }
+  return turn;
+}
+
+Result<std::size_t> Verifier::Turn::read_next_object(Archive& archive) {
+  const bool was_damaged = !damaged_names.empty();
+  std::deque<std::string>& names = was_damaged ? damaged_names : sampled_names;
+  const std::string name = std::move(names.front());
+  names.pop_front();
+  Result<std::size_t> size = archive.verify_object(name);
+  if (size) return size;
+  // A refusal concerns only this object if the credentials still give access to the catalog.
+  const bool is_damaged =
+      is_damage(size.error()) || (size.error().code == ErrorCode::kPermissionDenied &&
+                                  archive.read_catalog() && !archive.verify_object(name));
+  if (is_damaged || was_damaged) {
+    std::erase(snapshot_names, name);
+    std::erase_if(log_objects,
+                  [&](const LogObject& object) { return get_object_name(shard, object) == name; });
+  }
+  return is_damaged ? 0 : size;
+}
+
+Status Verifier::Turn::read_damaged_objects(Archive& archive) {
+  while (!damaged_names.empty()) KEELKV_RETURN_IF_ERROR(read_next_object(archive));
+  return {};
+}
+
+Status Verifier::Turn::read_objects(Archive& archive) {
+  for (std::size_t object_count = 0, byte_count = 0;
+       !is_finished() && object_count < kMaxStepObjectCount && byte_count < kMaxStepBytes;
+       ++object_count) {
+    KEELKV_ASSIGN_OR_RETURN(const std::size_t size, read_next_object(archive));
+    byte_count += size;
+  }
+  return {};
+}
+
+ShardDamage Verifier::Turn::find_damage() const {
+  return find_missing_objects(shard, state, log_objects, snapshot_names);
+}
+
+Result<ShardDamage> Verifier::confirm_damage(Archive& archive, ShardId shard,
+                                             const ShardArchive& state) {
+  KEELKV_ASSIGN_OR_RETURN(Turn turn, Turn::list_objects(archive, shard, state));
+  KEELKV_RETURN_IF_ERROR(turn.read_damaged_objects(archive));
+  return turn.find_damage();
+}
+
+Result<ShardDamage> Verifier::verify_shard(const Catalog& catalog, ShardId shard) {
+  KEELKV_ASSIGN_OR_RETURN(Turn turn, start_turn(catalog, shard));
+  KEELKV_RETURN_IF_ERROR(turn.read_damaged_objects(archive_));
+  KEELKV_RETURN_IF_ERROR(turn.read_objects(archive_));
+  return turn.find_damage();
+}
+
+Result<std::optional<Verifier::Report>> Verifier::run_step(const Catalog& catalog) {
+  if (!turn_) {
+    const auto next = catalog.shards.upper_bound(shard_);
+    shard_ = (next == catalog.shards.end() ? catalog.shards.begin() : next)->first;
+    KEELKV_ASSIGN_OR_RETURN(turn_, start_turn(catalog, shard_));
+  }
+  Turn& turn = turn_.value();
+  KEELKV_RETURN_IF_ERROR(turn.read_objects(archive_));
+  if (!turn.is_finished()) return std::nullopt;
+  Report report{shard_, turn.find_damage()};
   turn_.reset();
   return report;
 }
 
-Status Verifier::start_turn(const Catalog& catalog) {
-  const auto next = catalog.shards.upper_bound(shard_);
-  const auto& [id, state] = next == catalog.shards.end() ? *catalog.shards.begin() : *next;
-  Turn turn{state};
-  KEELKV_ASSIGN_OR_RETURN(turn.log_objects, archive_.list_log_objects(id));
-  KEELKV_ASSIGN_OR_RETURN(turn.snapshot_names, archive_.list_snapshot_objects(id));
-
-  std::set<std::string> intact_names;
-  const auto add_name = [&](std::string name, bool was_damaged) {
-    if (was_damaged) return turn.unread_names.push_back(std::move(name));
-    intact_names.insert(std::move(name));
-  };
-  for (const LogObject& object : turn.log_objects) {
-    add_name(get_object_name(id, object), overlaps_lost_entries(state.damage, object));
-  }
-  for (const ArchivedSnapshot& snapshot : state.snapshots) {
-    for (std::string& name : list_object_names(id, snapshot)) {
-      add_name(std::move(name), state.damage.snapshot_lsns.contains(snapshot.lsn));
+Result<Verifier::Turn> Verifier::start_turn(const Catalog& catalog, ShardId shard) {
+  KEELKV_ASSIGN_OR_RETURN(Turn turn, Turn::list_objects(archive_, shard, catalog.shards.at(shard)));
+  std::size_t log_count = turn.intact_log_names.size();
+  std::size_t snapshot_count = turn.intact_snapshot_names.size();
+  const std::size_t sample_count =
+      std::max(kMaxStepObjectCount, (log_count + snapshot_count) / kSamplingRatio);
+  const std::uint64_t seed = compute_checksum(std::to_string(catalog.complete_until));
+  SamplingCursors& cursors = cursors_[shard];
+  while (turn.sampled_names.size() < sample_count && log_count + snapshot_count > 0) {
+    if (log_count == 0 || (snapshot_count > 0 && turn.sampled_names.size() % 2 == 1)) {
+      sample_name(turn.intact_snapshot_names, seed, cursors.snapshot_name, turn.sampled_names);
+      --snapshot_count;
+    } else {
+      sample_name(turn.intact_log_names, seed, cursors.log_name, turn.sampled_names);
+      --log_count;
     }
   }
-  const std::size_t sample_count = std::min(
-      intact_names.size(), std::max(kMaxStepObjectCount, intact_names.size() / kSamplingRatio));
-  std::string& last_name = last_sampled_names_[id];
-  for (std::size_t index = 0; index < sample_count; ++index) {
-    const auto name = intact_names.upper_bound(last_name);
-    last_name = name == intact_names.end() ? *intact_names.begin() : *name;
-    turn.unread_names.push_back(last_name);
-  }
-  shard_ = id;
-  turn_ = std::move(turn);
-  return {};
+  return turn;
 }
 
 }  // namespace keelkv::backup

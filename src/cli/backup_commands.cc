@@ -54,6 +54,7 @@ struct BackupArguments {
 Result<backup::ArchiverOptions> make_archiver_options(const BackupArguments& arguments,
                                                       const config::Configuration& configuration) {
   backup::ArchiverOptions options;
+  options.releases_trim_hold = arguments.runs_once;
   for (const config::NodeConfiguration& node : configuration.nodes) {
     if (node.role != config::NodeRole::kLog) continue;
     options.log_nodes.insert({node.name, node.site, {node.host, node.peer_port}});

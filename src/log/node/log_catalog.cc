@@ -27,7 +27,9 @@ LogCatalog::LogCatalog(io::EventLoop& loop, DiskStorage& storage, LogService& se
       storage_(storage),
       service_(service),
       site_(std::move(site)),
-      request_poll_(std::move(request_poll)) {}
+      request_poll_(std::move(request_poll)) {
+  if (!service_.list_logs().empty()) trim_holds_.record_restart(MonotonicClock::now());
+}
 
 template <typename Function>
 std::invoke_result_t<Function> LogCatalog::run_on_loop(Function function) {

@@ -21,12 +21,16 @@ Status TrimHolds::update_hold(const HoldTrimming& request, MonotonicTime now) {
 }
 
 bool TrimHolds::is_held(ShardId shard, Lsn lsn, MonotonicTime now) const {
-  return shard != kSystemShardId && std::ranges::any_of(holds_by_reader_, [&](const auto& item) {
-           const Hold& hold = item.second;
-           const auto archived = hold.archived_lsns.find(shard);
-           return now < hold.deadline &&
-                  (archived == hold.archived_lsns.end() || archived->second < lsn);
-         });
+  if (shard == kSystemShardId) return false;
+  return now < restart_deadline_ ||
+         std::ranges::any_of(
+             holds_by_reader_,
+             [&](const auto& item) {
+               const Hold& hold = item.second;
+               const auto archived = hold.archived_lsns.find(shard);
+               return now < hold.deadline &&
+                      (archived == hold.archived_lsns.end() || archived->second < lsn);
+             });
 }
 
 }  // namespace keelkv::log

@@ -14,6 +14,9 @@ class TrimHolds {
   // Fails if there are kMaxReaderCount other readers.
   Status update_hold(const HoldTrimming& request, MonotonicTime now);
 
+  // Holds every data shard for the readers whose holds a restart has lost.
+  void record_restart(MonotonicTime now) { restart_deadline_ = now + kRestartTrimDelay; }
+
   // Returns whether a reader has yet to read `lsn` of `shard`.
   bool is_held(ShardId shard, Lsn lsn, MonotonicTime now) const;
 
@@ -24,6 +27,7 @@ class TrimHolds {
   };
 
   std::map<std::uint64_t, Hold> holds_by_reader_;
+  MonotonicTime restart_deadline_ = MonotonicTime::min();
 };
 
 }  // namespace keelkv::log

@@ -122,6 +122,8 @@ struct HoldTrimming {
 };
 
 inline constexpr Duration kTrimHoldDuration = 60s;
+// A node that restarts trims nothing for this long, so that running backups can renew their holds.
+inline constexpr Duration kRestartTrimDelay = 5s;
 
 struct ReadWallClock {
   static constexpr bool kHasSchema = true;

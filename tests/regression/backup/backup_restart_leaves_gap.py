@@ -19,8 +19,6 @@ from regression.backup.backup_helpers import (
 )
 from regression.scenario import EXECUTABLE, IS_CONTROL, Cluster, run_keelkv, run_main, wait_until
 
-KNOWN_ISSUE = "backup restart leaves gap"
-
 
 def main():
     with Cluster(1) as cluster, Archive(cluster) as archive:

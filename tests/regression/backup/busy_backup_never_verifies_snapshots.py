@@ -14,7 +14,6 @@ import time
 from regression.backup.backup_helpers import Archive
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_keelkv, run_main
 
-KNOWN_ISSUE = "busy backup never verifies snapshots"
 
 SHARD_COUNT = 32
 

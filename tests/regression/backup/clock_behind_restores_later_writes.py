@@ -21,8 +21,6 @@ from regression.backup.backup_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "clock behind restores later writes"
-
 
 def main():
     with WallClocks() as clocks:

@@ -16,8 +16,6 @@ from regression.backup.backup_helpers import Archive, call_checked, create_route
 from regression.scenario import IS_CONTROL, Cluster, SetupError, run_main
 from regression.backup.s3_mock import CREDENTIALS, S3Mock
 
-KNOWN_ISSUE = "late s3 put reverts catalog"
-
 
 def main():
     server, has_stalled, may_complete = S3Mock(), threading.Event(), threading.Event()

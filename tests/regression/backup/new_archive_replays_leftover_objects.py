@@ -12,8 +12,6 @@ import shutil
 from regression.backup.backup_helpers import Archive, call_checked, create_router, list_keys
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "new archive replays leftover objects"
-
 
 def write_keys(cluster, prefix, key_count):
     router = create_router(cluster)

@@ -12,8 +12,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked, create_router
 from regression.scenario import IS_CONTROL, Cluster, run_keelkv, run_main
 
-KNOWN_ISSUE = "object put back stays withdrawn"
-
 
 def main():
     with Cluster(1) as cluster, Archive(cluster) as archive:

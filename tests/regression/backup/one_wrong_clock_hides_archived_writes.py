@@ -20,8 +20,6 @@ from regression.backup.backup_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "one wrong clock hides archived writes"
-
 
 def main():
     with WallClocks() as clocks:

@@ -14,8 +14,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked, create_router, list_keys
 from regression.scenario import IS_CONTROL, Cluster, run_keelkv, run_main, wait_until
 
-KNOWN_ISSUE = "running backup mixes two clusters"
-
 
 def write_keys(cluster, prefix, key_count):
     router = create_router(cluster)

@@ -13,8 +13,6 @@ import time
 from regression.backup.backup_helpers import Archive, call_checked
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, poll_until, run_main
 
-KNOWN_ISSUE = "stale log tail stalls backup"
-
 
 def send_writes(address, is_stopped):
     connection = Connection(address)

@@ -15,8 +15,6 @@ from pathlib import Path
 from regression.dependencies.archive_files import get_latest_time, make_backup_arguments, run_backup
 from regression.scenario import IS_CONTROL, Cluster, Router, poll_until, run_keelkv, run_main
 
-KNOWN_ISSUE = "backup started before mount never recovers"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -15,8 +15,6 @@ from regression.dependencies.archive_files import make_backup_arguments, run_bac
 from regression.dependencies.error_shim import make_shim_environment
 from regression.scenario import IS_CONTROL, Cluster, Router, run_keelkv, run_main
 
-KNOWN_ISSUE = "unreadable archive object stays restorable"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

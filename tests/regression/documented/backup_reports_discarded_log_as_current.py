@@ -24,8 +24,6 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, Router, SetupError, run_main
 
-KNOWN_ISSUE = "backup reports discarded log as current"
-
 
 def write_keys(prefix, indexes):
     """Returns the time of each key's acknowledgement."""

@@ -48,6 +48,11 @@ class MemoryStore final : public ObjectStore {
     return names;
   }
 
+  Result<bool> has_object_with_prefix(const std::string& prefix) override {
+    KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_objects(prefix));
+    return !names.empty();
+  }
+
   Status delete_object(const std::string& name) override {
     const std::lock_guard lock(bucket_.mutex);
     KEELKV_RETURN_IF_ERROR(inject_failure("delete " + name));

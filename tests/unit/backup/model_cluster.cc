@@ -278,6 +278,12 @@ void ModelCluster::set_wrong_clock(std::size_t clock_index, UnixMilliseconds off
   clock_offsets_.at(clock_index) = offset_ms;
 }
 
+void ModelCluster::restore_clock_majority() {
+  for (std::size_t index = 0; index < kNodeCount && stopped_node_ < kNodeCount; ++index) {
+    if (index != stopped_node_) clock_offsets_[index] = 0;
+  }
+}
+
 std::unique_ptr<LogNodeConnection> ModelCluster::open_connection(const io::PeerAddress& node) {
   return std::make_unique<Connection>(*this, std::stoul(node.node));
 }

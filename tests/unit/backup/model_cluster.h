@@ -64,13 +64,18 @@ class ModelCluster final : public LogNodes {
   // The index kNodeCount stops no node.
   void set_stopped_node(std::size_t node_index) { stopped_node_ = node_index; }
   void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
-  // Only one clock is wrong at a time. The index kNodeCount selects the archiver's.
+  // Only one clock is wrong at a time. The index kNodeCount selects the archiver's, which also
+  // follows that of node 0, as if they shared a machine.
   void set_wrong_clock(std::size_t clock_index, UnixMilliseconds offset_ms);
+  // Corrects a log node's clock if another node is stopped, because two clocks have no majority.
+  void restore_clock_majority();
 
   std::unique_ptr<LogNodeConnection> open_connection(const io::PeerAddress& node) override;
   Result<std::unique_ptr<log::SnapshotDownload>> open_snapshot(
       const std::vector<io::PeerAddress>& members, ShardId shard, Lsn min_lsn) override;
-  UnixMilliseconds read_local_clock() override { return now_ + clock_offsets_[kNodeCount]; }
+  UnixMilliseconds read_local_clock() override {
+    return now_ + clock_offsets_[kNodeCount] + clock_offsets_[0];
+  }
 
  private:
   class Connection;

@@ -63,6 +63,7 @@ class CheckedBackup {
 
   // Once the faults have ended, the present must become restorable.
   Status check_recovery() {
+    cluster_.restore_clock_majority();
     cluster_.replicate_logs();
     Status status;
     for (int round = 0; round < 4; ++round) {
@@ -329,6 +330,28 @@ TEST(LogExtentsTest, LatestEpochIsAdoptedRatherThanLongestLog) {
   EXPECT_EQ(extents.members[0].extent.commit_lsn, 3U);
   EXPECT_EQ(extents.get_commit_lsn(), 7U);
   EXPECT_EQ(extents.find_acknowledged_bound(), 7U);
+}
+
+TEST(LogExtentsTest, TailOfAnOlderEpochIsNotAwaited) {
+  LogExtents extents{{{{"0", "a"}, {.last_lsn = 9, .last_epoch = 1}},
+                      {{"1", "b"}, {.last_lsn = 7, .last_epoch = 2}}}};
+  EXPECT_EQ(extents.find_acknowledged_bound(), 7U);
+  extents.members[0].extent.last_epoch = 0;
+  EXPECT_EQ(extents.find_acknowledged_bound(), 9U);
+}
+
+TEST(LogExtentsTest, ArchivedPositionIsComparedWithItsEpoch) {
+  const LogExtents extents{{{{"0", "a"}, {.last_lsn = 9, .last_epoch = 1}},
+                            {{"1", "b"}, {.last_lsn = 7, .last_epoch = 2}}}};
+  EXPECT_TRUE(extents.may_contain({2, 7}));
+  EXPECT_TRUE(extents.may_contain({1, 6}));
+  EXPECT_FALSE(extents.may_contain({1, 7}));
+  EXPECT_FALSE(extents.may_contain({1, 9}));
+}
+
+TEST(LogObjectTest, InvertedWindowExcludesNoTime) {
+  const TimeRange window = LogObject{1, 2, TimeRange{9000, 5000}}.get_window({});
+  EXPECT_TRUE(window.contains(1) && window.contains(7000) && window.contains(2'000'000'000'000));
 }
 
 struct DeliberateBug {

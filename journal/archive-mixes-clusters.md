@@ -1,0 +1,28 @@
+# An archive mixed the data of two clusters
+
+Found by an independent model tester of backup and restore.
+
+## Symptom
+
+A restore gave keys of two clusters, with exit status 0. It took a backup that kept running while the cluster was
+created again, or a new archive in a location that had lost only its catalog.
+
+## Cause
+
+The archiver compared the cluster ID of its cached map, which a shorter system log never replaced. Objects name no
+cluster, and a restore uses whatever the listing has.
+
+## Fix
+
+Each round compares the cluster ID that the log nodes report. A node of another cluster is ignored, and two such sites
+end the process. If the system log lacks the cached position, the map is read again, which also covers nodes that report
+no ID. The first catalog is written before any other object, and a location with objects but no catalog is refused.
+
+## Tests
+
+The regression tests `running_backup_mixes_two_clusters` and `new_archive_replays_leftover_objects`.
+
+## Cost
+
+One more catalog write for a new archive. The objects of a first backup that release 0.3 left without a catalog must be
+removed by hand.
