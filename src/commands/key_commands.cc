@@ -290,8 +290,8 @@ constexpr CommandSpec kCommands[] = {
         make_dangerous_row("flushall", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
     mark_as_deleting(
         make_dangerous_row("flushdb", -1, kWrite, kNoKeys, execute_flushall, "[ASYNC | SYNC]")),
-    make_dangerous_row("flushtokens", 1, kWrite | kNoScript | kNoMulti, kNoKeys,
-                       execute_flushtokens, {}),
+    mark_as_deleting(make_dangerous_row("flushtokens", 1, kWrite | kNoScript | kNoMulti, kNoKeys,
+                                        execute_flushtokens, {})),
     make_dangerous_row("keys", 2, kReadOnly, kNoKeys, execute_keys, "pattern"),
     make_dangerous_row("memory|patterns", 2, kReadOnly | kNoScript, kNoKeys,
                        execute_memory_patterns),

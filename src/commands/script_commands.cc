@@ -5,6 +5,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/families.h"
 #include "commands/help.h"
+#include "commands/log_space.h"
 #include "commands/script_engine.h"
 #include "commands/scripting/stored_code.h"
 
@@ -39,7 +40,8 @@ void execute_eval(CommandContext& context) {
   CompiledScript& script = engine.compile_script(context.environment, context.arguments[1]);
   if (!scripting::find_stored_script(context.transaction, script.sha)) {
     if (kIsReadOnly || context.transaction.is_read_only() ||
-        context.environment.is_memory_limit_reached()) {
+        context.environment.is_memory_limit_reached() ||
+        context.environment.get_log_space_level() != SpaceLevel::kAvailable) {
       script.is_local = true;
     } else {
       const store::Transaction::Savepoint savepoint = context.transaction.get_savepoint();
@@ -65,6 +67,10 @@ void execute_script_load(CommandContext& context) {
   if (context.transaction.is_read_only()) {
     script.is_local = true;
   } else {
+    if (context.environment.get_log_space_level() != SpaceLevel::kAvailable &&
+        !scripting::find_stored_script(context.transaction, script.sha)) {
+      throw_error("{}", kLogSpaceError);
+    }
     scripting::store_loaded_script(context.transaction, script);
   }
   context.reply.write_bulk_string(script.sha);
@@ -113,8 +119,8 @@ constexpr CommandSpec kCommands[] = {
     make_row("function|kill", 2, kNoScript, kNoKeys, execute_kill),
     make_row("script|exists", -3, kNoScript | kAllowReplica, kNoKeys, execute_script_exists,
              "sha1 ..."),
-    make_row("script|flush", -2, kNoScript | kAllowReplica | kMayWrite, kNoKeys,
-             execute_script_flush, "[ASYNC | SYNC]"),
+    mark_as_deleting(make_row("script|flush", -2, kNoScript | kAllowReplica | kMayWrite, kNoKeys,
+                              execute_script_flush, "[ASYNC | SYNC]")),
     make_row("script|kill", 2, kNoScript | kAllowReplica, kNoKeys, execute_kill),
     make_row("script|load", 3, kNoScript | kAllowReplica | kMayWrite, kNoKeys, execute_script_load,
              "script"),

@@ -94,6 +94,10 @@ Selection select_range(CommandContext& context, Arguments name_and_limits, Range
     ranks = {view.count_below_score(low.score, low.is_exclusive),
              view.count_below_score(high.score, !high.is_exclusive)};
   } else {
+    if (context.is_replicated &&
+        sorted_set->get_at_rank(0).score != sorted_set->get_at_rank(sorted_set->size() - 1).score) {
+      throw_error("AMBIGUOUS only the source knows a range of members with different scores");
+    }
     ranks = {count_before_member(*sorted_set, low, low.is_exclusive),
              count_before_member(*sorted_set, high, !high.is_exclusive)};
   }
@@ -145,6 +149,9 @@ Selection select_page(CommandContext& context, Arguments name_and_limits,
                       const RangeOptions& options) {
   auto [view, ranks] = select_range(context, name_and_limits, *options.type, *options.is_reversed);
   if (options.type == kRank) return {view, ranks};
+  // Valkey counts a negative offset from the end, in one of its encodings.
+  if (context.is_replicated && options.offset < 0 && !ranks.empty())
+    throw_error("AMBIGUOUS only the source knows what a negative offset has selected");
   const std::size_t offset = std::min<std::size_t>(options.offset, ranks.size());
   const std::size_t count = std::min<std::size_t>(options.max_count, ranks.size() - offset);
   const std::size_t begin =

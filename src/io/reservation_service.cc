@@ -23,8 +23,14 @@ struct ReservationService {
       channels.erase(node);
       return;
     }
-    const ReservationDecision decision =
-        ledger.handle_request(*request, get_capacity(), MonotonicClock::now());
+    const auto decide = [&] {
+      return ledger.handle_request(*request, get_capacity(), MonotonicClock::now());
+    };
+    ReservationDecision decision = decide();
+    if (reclaim_pages && decision == ReservationDecision::kRefused) {
+      reclaim_pages();
+      decision = decide();
+    }
     channel.send_message(ReservationReply{request->id, request->total_bytes, decision});
     if (free_memory && decision == ReservationDecision::kContended)
       free_memory(request->total_bytes);
@@ -32,6 +38,7 @@ struct ReservationService {
 
   std::function<ReservationLedger::Capacity()> get_capacity;
   std::function<void(std::uint64_t)> free_memory;
+  std::function<void()> reclaim_pages;
   ReservationLedger ledger;
   std::map<std::string, std::unique_ptr<PeerChannel>> channels;
 };
@@ -40,10 +47,11 @@ struct ReservationService {
 
 PeerListener::Service make_reservation_service(
     std::function<ReservationLedger::Capacity()> get_capacity,
-    std::function<void(std::uint64_t)> free_memory) {
+    std::function<void(std::uint64_t)> free_memory, std::function<void()> reclaim_pages) {
   auto service = std::make_shared<ReservationService>();
   service->get_capacity = std::move(get_capacity);
   service->free_memory = std::move(free_memory);
+  service->reclaim_pages = std::move(reclaim_pages);
   return [service](const PeerHello& hello, std::unique_ptr<PeerChannel> channel) {
     service->accept_channel(hello.source_node, std::move(channel));
   };

@@ -17,10 +17,12 @@ struct ReservationReply {
   ReservationDecision decision = ReservationDecision::kGranted;
 };
 
-// Both functions run on the event loop of the listener. `free_memory` gets the bytes that a write
+// The functions run on the event loop of the listener. `free_memory` gets the bytes that a write
 // is about to need.
+// `reclaim_pages` runs before a refusal, and may raise the capacity.
 PeerListener::Service make_reservation_service(
     std::function<ReservationLedger::Capacity()> get_capacity,
-    std::function<void(std::uint64_t)> free_memory = nullptr);
+    std::function<void(std::uint64_t)> free_memory = nullptr,
+    std::function<void()> reclaim_pages = nullptr);
 
 }  // namespace keelkv::io

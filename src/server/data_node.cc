@@ -19,6 +19,7 @@
 #include "io/watcher.h"
 #include "server/client_port.h"
 #include "server/commands/session_commands.h"
+#include "server/memory/buffer_reclaim.h"
 #include "server/memory/memory_monitor.h"
 #include "server/monitoring.h"
 #include "server/port_placement.h"
@@ -208,9 +209,11 @@ class DataNode final : public control::DataNodeHost {
 
   std::map<std::string, io::PeerListener::Service> make_peer_services() override {
     auto services = make_forwarding_services(node_);
-    services.emplace(io::kReservationServiceName,
-                     io::make_reservation_service([this] { return get_reservable_memory(); },
-                                                  std::bind_front(&DataNode::free_memory, this)));
+    services.emplace(
+        io::kReservationServiceName,
+        io::make_reservation_service([this] { return get_reservable_memory(); },
+                                     std::bind_front(&DataNode::free_memory, this),
+                                     [this] { reclaim_buffer_pages(node_.memory_budget); }));
     return services;
   }
 

@@ -180,7 +180,11 @@ RuntimeSettings make_runtime_settings(const config::Configuration& configuration
   values["maxmemory"] = fmt::to_string(settings.max_memory_bytes);
 
   apply_event_flags(settings, values.at("notify-keyspace-events"));
-  settings.commands.max_string_bytes = get_integer("proto-max-bulk-len");
+  // A node with release 0.3 cannot replay the writes to a longer string.
+  constexpr std::uint64_t kMaxStringBytes = 4 * kGiB;
+  settings.commands.max_string_bytes =
+      std::min<std::uint64_t>(get_integer("proto-max-bulk-len"), kMaxStringBytes);
+  values["proto-max-bulk-len"] = fmt::to_string(settings.commands.max_string_bytes);
   settings.commands.max_reply_bytes = configuration.server.max_output_bytes;
   settings.commands.script_timeout = get_integer("script-timeout") * 1ms;
   settings.large_command_timeout = get_integer("large-command-timeout") * 1ms;

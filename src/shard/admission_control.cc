@@ -116,7 +116,11 @@ void AdmissionControl::handle_commit(Lsn commit_lsn) {
         context_.host.read_monotonic_clock() - context_.latency_sample->executed_at;
     commit_latency_.record(latency.count());
     backlog_limit_.record_commit_latency(latency);
-    context_.session->set_backlog_limit(backlog_limit_.get_bytes());
+    // The members must take the whole backlog, however little space it leaves them.
+    constexpr std::uint64_t kMaxBacklogBytesOnFullDisks = 256 * kKiB;
+    const bool has_space = context_.session->get_status().space_level == SpaceLevel::kAvailable;
+    context_.session->set_backlog_limit(std::min<std::uint64_t>(
+        backlog_limit_.get_bytes(), has_space ? UINT64_MAX : kMaxBacklogBytesOnFullDisks));
     context_.latency_sample.reset();
   }
 }

@@ -69,9 +69,12 @@ bool ExpiryScheduler::run_step() {
 
 // Returns whether more keys are likely to have expired.
 bool ExpiryScheduler::delete_expired_keys() {
+  const SpaceLevel level = context_.get_log_space_level();
+  // The last space is kept for a flush. Reads still hide or delete the expired keys that they find.
+  if (level == SpaceLevel::kExhausted) return is_due_ = false;
   const Dependency dependency = context_.execute_internal(
-      [this](store::Transaction& transaction) {
-        is_due_ = store::KeyExpirer(transaction).expire_keys();
+      [this, level](store::Transaction& transaction) {
+        is_due_ = store::KeyExpirer(transaction).expire_keys(level == SpaceLevel::kCritical);
       },
       nullptr);
   if (dependency.wrote_record) context_.host.handle_expiry(dependency);

@@ -118,6 +118,9 @@ class Shard final {
   const std::string& get_primary_node() const { return context_.primary_node; }
   // Returns the shard's time now, for a timestamp.
   UnixMilliseconds read_unix_time() const { return context_.read_unix_time(); }
+  // Returns the level that limits writes. After each snapshot, kCritical counts as kLow until the
+  // shard has logged an allowance, so that small deletions and deadlines proceed in portions.
+  SpaceLevel get_log_space_level() const { return context_.get_log_space_level(); }
   bool is_local_clock_stopped() const { return context_.time.is_local_clock_stopped; }
 
   // --- Parts ---

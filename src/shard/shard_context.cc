@@ -71,6 +71,34 @@ Dependency ShardContext::execute_internal(absl::FunctionRef<void(store::Transact
   return dependency;
 }
 
+SpaceLevel ShardContext::get_log_space_level() const {
+  const log::SessionStatus& status = session->get_status();
+  if (status.space_level != SpaceLevel::kCritical) [[likely]] {
+    return status.space_level;
+  }
+  const bool is_used_up = log_allowance && log_allowance->snapshot_lsn == status.snapshot.lsn &&
+                          log_allowance->remaining_bytes == 0;
+  return is_used_up ? SpaceLevel::kCritical : SpaceLevel::kLow;
+}
+
+// These records take the space of the next snapshot, so they must stay a small part of it.
+void ShardContext::count_logged_bytes(std::size_t byte_count) {
+  constexpr std::uint64_t kMinAllowanceBytes = 128 * kKiB;
+  constexpr std::uint64_t kDataBytesPerAllowedByte = 64;
+  constexpr std::uint64_t kEntryHeaderBytes = 32;
+  const log::SessionStatus& status = session->get_status();
+  if (status.space_level != SpaceLevel::kCritical) [[likely]] {
+    return;
+  }
+  if (!log_allowance || log_allowance->snapshot_lsn != status.snapshot.lsn) {
+    const std::uint64_t data_bytes = is_offloaded() ? 0 : database->get_memory_bytes();
+    log_allowance = {status.snapshot.lsn,
+                     std::max(kMinAllowanceBytes, data_bytes / kDataBytesPerAllowedByte)};
+  }
+  std::uint64_t& remaining_bytes = log_allowance->remaining_bytes;
+  remaining_bytes -= std::min(remaining_bytes, kEntryHeaderBytes + byte_count);
+}
+
 void ShardContext::hand_over(std::string successor_node) {
   if (std::exchange(is_accepting_commands, false)) {
     session->release_leadership(std::move(successor_node));

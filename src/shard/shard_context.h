@@ -38,6 +38,12 @@ struct ShardContext {
     MonotonicTime executed_at;
   };
 
+  // The primary may log this much more at SpaceLevel::kCritical, until its next snapshot.
+  struct LogAllowance {
+    Lsn snapshot_lsn = 0;
+    std::uint64_t remaining_bytes = 0;
+  };
+
   ShardContext(ShardOptions shard_options, ShardHost& shard_host);
 
   ShardId get_id() const { return options.session.shard_id; }
@@ -63,8 +69,13 @@ struct ShardContext {
     if (result.effects.empty()) return;
     dependency.lsn = session->append(result.effects);
     dependency.wrote_record = true;
+    count_logged_bytes(result.effects.size());
     if (!latency_sample) latency_sample = {dependency.lsn, now};
   }
+
+  // See Shard::get_log_space_level().
+  SpaceLevel get_log_space_level() const;
+  void count_logged_bytes(std::size_t byte_count);
 
   // See Shard::hand_over().
   void hand_over(std::string successor_node);
@@ -93,6 +104,7 @@ struct ShardContext {
   log::ShardTime time;
   store::TimeBounds time_bounds;
   std::optional<LatencySample> latency_sample;
+  std::optional<LogAllowance> log_allowance;
 
   GatedActions gated_actions;
   SlotOwnership slots;

@@ -9,8 +9,9 @@
 namespace keelkv::store {
 namespace {
 
-// Bounds on what one effect can make a database allocate.
-constexpr std::uint64_t kMaxStringBytes = 4 * kGiB;
+// Bounds on what one effect can make a database allocate. The first is far above the limit of the
+// string commands, because release 0.3 could log longer strings, and a token stores any reply.
+constexpr std::uint64_t kMaxStringBytes = 512 * kGiB;
 constexpr std::uint64_t kMaxSnapshotReservedCount = 256 * kMiB;
 // Reserving initializes the whole table at once, which on a worker must not take over a
 // millisecond.

@@ -33,6 +33,17 @@ void check_range(const Entry* entry, std::size_t first, std::size_t count) {
                size);
 }
 
+// The inverse of a change holds the elements that it has removed or replaced.
+void measure_change(const Value& value, std::size_t old_bytes, std::size_t inverse_bytes,
+                    bool is_removal, SizeChange& size_change) {
+  auto growth_bytes = static_cast<std::int64_t>(value.get_memory_bytes() - old_bytes);
+  // A layered value keeps those elements until it is merged.
+  if (value.is_layered())
+    growth_bytes = (is_removal ? 0 : growth_bytes) - static_cast<std::int64_t>(inverse_bytes);
+  size_change.growth_bytes += growth_bytes;
+  if (is_removal) size_change.removed_bytes += inverse_bytes;
+}
+
 }  // namespace
 
 template <typename AnyChange>
@@ -49,6 +60,8 @@ auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
   const std::size_t effects_bytes = state_.effects.get_size();
   log_effect(key, change);
   EffectWriter* inverse = is_replaying_ ? nullptr : &state_.undo_log.get_inverse_writer();
+  const Value& value = *key.entry_->get_value();
+  const std::size_t old_bytes = is_measuring_size_ ? value.get_memory_bytes() : 0;
   const Value::Outcome outcome = state_.change_value(key.location_, *key.entry_, change, inverse);
   if (!outcome.is_changed) {
     state_.effects.truncate(effects_bytes);
@@ -59,6 +72,10 @@ auto ElementWriter::change_value(Key& key, ValueType type, AnyChange change) {
         state_.undo_log.push(UndoRecord::Kind::kChangeValue, lsn_, key.location_, key.entry_);
     record.new_score = std::numeric_limits<double>::quiet_NaN();
     if constexpr (std::is_same_v<AnyChange, effect::SetScore>) record.new_score = change.score;
+    if (is_measuring_size_) [[unlikely]] {
+      measure_change(value, old_bytes, state_.undo_log.get_inverse(record).size(),
+                     kIsRemoval<AnyChange>, size_change_);
+    }
   }
   if (kIsRemoval<AnyChange> && key.get_type() != ValueType::kStream &&
       key.entry_->get_value()->get_size() == 0) {

@@ -3,18 +3,27 @@
 #include <jemalloc/jemalloc.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <vector>
 
 #include "base/check.h"
 #include "base/types.h"
 #include "store/huge_page_pool.h"
+
+void keelkv::store::discard_pages(char* bytes, std::size_t size) {
+  const std::size_t page_bytes = getpagesize();
+  void* first_page = bytes;
+  if (std::align(page_bytes, page_bytes, first_page, size) != nullptr)
+    madvise(first_page, size / page_bytes * page_bytes, MADV_DONTNEED);
+}
 
 #if KEELKV_USE_JEMALLOC
 

@@ -17,6 +17,10 @@ void free_bytes(void* bytes);
 // It is faster: passing the size spares the allocator a lookup that usually misses the cache.
 void free_bytes(void* bytes, std::size_t size);
 
+// Returns the whole pages within the `size` bytes at `bytes` to the kernel. The range stays
+// allocated, and its contents become undefined.
+void discard_pages(char* bytes, std::size_t size);
+
 // Represents a base class whose instances are allocated with allocate_bytes(). Its size classes
 // align an object to any power of two, up to the page size, that divides the object's size.
 struct DataAllocated {

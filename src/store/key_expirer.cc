@@ -12,6 +12,9 @@ namespace {
 constexpr Threshold kMaxInlineDeletionCount{"inline_deletions", 64, 0, 4};
 // This is the number of hash fields that one call of expire_keys() deletes.
 constexpr Threshold kMaxExpiredFieldCount{"expired_fields_per_step", 256, 1, 8};
+// A deletion logs a name. A request deletes at most this much of names that it did not ask for, and
+// a call of expire_keys() ends once it has logged this much.
+constexpr std::size_t kMaxDeletedNameBytes = 128 * kKiB;
 
 bool has_deadline_in_range(const Hash& hash, UnixMilliseconds first_ms, UnixMilliseconds end_ms) {
   const std::optional<HashField> field = hash.find_earliest_deadline(first_ms);
@@ -84,21 +87,25 @@ void KeyExpirer::apply_deadlines(Key& key) {
     return;
   }
   const std::size_t field_count = hash->count_deadlines_before(time_.passed_before_ms);
-  if (is_written_by_fork || try_reserve_inline_deletions(field_count)) {
-    delete_expired_fields(key, field_count);
-  } else {
-    rely_on_watermark(
-        has_deadline_in_range(*hash, state_.expiry_watermark, time_.passed_before_ms));
-    key.hidden_before_ms_ = time_.passed_before_ms;
+  if (is_written_by_fork || try_reserve_inline_deletions(field_count, key.get_name().size())) {
+    delete_expired_fields(key, [&](const HashField& field) {
+      return is_written_by_fork || try_reserve_inline_deletions(0, field.name.size());
+    });
+    hash = key.get_hash();
+    if (!has_deadline_in_range(*hash, 1, time_.passed_before_ms)) return;
   }
+  rely_on_watermark(has_deadline_in_range(*hash, state_.expiry_watermark, time_.passed_before_ms));
+  key.hidden_before_ms_ = time_.passed_before_ms;
 }
 
-bool KeyExpirer::try_reserve_inline_deletions(std::size_t count) {
+bool KeyExpirer::try_reserve_inline_deletions(std::size_t count, std::size_t name_bytes) {
   if (transaction_.inline_deletion_count_ + count > kMaxInlineDeletionCount.get() ||
+      transaction_.inline_deletion_bytes_ + name_bytes > kMaxDeletedNameBytes ||
       !prepare_expiry_write()) {
     return false;
   }
   transaction_.inline_deletion_count_ += count;
+  transaction_.inline_deletion_bytes_ += name_bytes;
   return true;
 }
 
@@ -146,13 +153,14 @@ void KeyExpirer::delete_expired_key(Key& key) {
   }
 }
 
-// Returns the number of deleted fields. Precondition: some field of `key` has not expired.
-std::size_t KeyExpirer::delete_expired_fields(Key& key, std::size_t max_field_count) {
+// Precondition: some field of `key` has not expired.
+void KeyExpirer::delete_expired_fields(Key& key,
+                                       absl::FunctionRef<bool(const HashField&)> may_delete) {
   const Transaction::Savepoint savepoint = transaction_.get_savepoint();
   std::size_t field_count = 0;
-  for (; field_count < max_field_count; ++field_count) {
+  for (;; ++field_count) {
     const std::optional<HashField> field = key.get_hash()->find_earliest_deadline();
-    if (!field || field->deadline_ms >= time_.passed_before_ms) break;
+    if (!field || field->deadline_ms >= time_.passed_before_ms || !may_delete(*field)) break;
     transaction_.record_passed_deadline(field->deadline_ms);
     transaction_.delete_field(key, field->name);
   }
@@ -161,27 +169,45 @@ std::size_t KeyExpirer::delete_expired_fields(Key& key, std::size_t max_field_co
   if (field_count > 0 && state_.observer != nullptr) {
     state_.observer->on_hash_fields_expired(key.get_name(), /*is_key_deleted=*/false);
   }
-  return field_count;
 }
 
-bool KeyExpirer::expire_keys() {
+bool KeyExpirer::expire_keys(bool is_log_full) {
   const UnixMilliseconds passed_before_ms = time_.passed_before_ms;
   Keyspace& keyspace = state_.keyspace;
   std::vector<std::string>& unfinished_names = state_.partly_expired_hash_names;
   std::size_t field_budget = kMaxExpiredFieldCount.get();
+  bool has_skipped_deletion = false;
+  const auto may_delete = [&](std::size_t removed_bytes, std::size_t name_bytes) {
+    const bool is_allowed = transaction_.get_effects_bytes() < kMaxDeletedNameBytes &&
+                            (!is_log_full || frees_disk_space(removed_bytes, name_bytes));
+    has_skipped_deletion |= !is_allowed;
+    return is_allowed;
+  };
   const auto expire_key = [&](Key key) {
     if (state_.key_locks.is_locked(key.location_))
       return keyspace.register_deadline(key.location_, *key.entry_);
-    if (key.entry_->has_deadline() && key.get_deadline() < passed_before_ms)
-      return delete_expired_key(key);
-    if (key.get_type() != ValueType::kHash) return;
     // Compressed hashes are expanded by later calls, one at a time.
-    if (!key.entry_->is_compressed()) {
-      if (get_final_deadline(*key.entry_) < passed_before_ms) return delete_expired_key(key);
-      field_budget -= delete_expired_fields(key, field_budget);
+    const bool has_fields = key.get_type() == ValueType::kHash && !key.entry_->is_compressed();
+    if ((key.entry_->has_deadline() && key.get_deadline() < passed_before_ms) ||
+        (has_fields && get_final_deadline(*key.entry_) < passed_before_ms)) {
+      return may_delete(get_entry_memory_bytes(*key.entry_), key.get_name().size())
+                 ? delete_expired_key(key)
+                 : keyspace.register_deadline(key.location_, *key.entry_);
+    }
+    if (key.get_type() != ValueType::kHash) return;
+    if (has_fields) {
+      delete_expired_fields(key, [&](const HashField& field) {
+        if (field_budget == 0 || !may_delete(field.name.size() + field.value.size(),
+                                             key.get_name().size() + field.name.size())) {
+          return false;
+        }
+        --field_budget;
+        return true;
+      });
     }
     keyspace.register_deadline(key.location_, *key.entry_);
-    if (get_earliest_deadline(*key.entry_) < passed_before_ms) {
+    // On a full log, the hash would keep the sweep from the keys that it can delete.
+    if (get_earliest_deadline(*key.entry_) < passed_before_ms && !is_log_full) {
       unfinished_names.emplace_back(key.get_name());
     }
   };
@@ -206,11 +232,11 @@ bool KeyExpirer::expire_keys() {
   const Keyspace::KeyCounts counts = keyspace.get_counts();
   const bool may_have_backlog = counts.deadline_count + counts.field_deadline_count > 0 &&
                                 keyspace.may_have_expired_keys(passed_before_ms);
-  if (passed_before_ms > state_.expiry_watermark &&
-      (may_have_backlog || transaction_.get_effects_bytes() > 0)) {
+  const bool has_deleted = transaction_.get_effects_bytes() > 0;
+  if (passed_before_ms > state_.expiry_watermark && (may_have_backlog || has_deleted))
     set_expiry_watermark(passed_before_ms);
-  }
-  return has_more || !unfinished_names.empty();
+  if (is_log_full) return has_more && has_deleted;
+  return has_more || has_skipped_deletion || !unfinished_names.empty();
 }
 
 }  // namespace keelkv::store

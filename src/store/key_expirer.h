@@ -18,8 +18,9 @@ class KeyExpirer {
   explicit KeyExpirer(Transaction& transaction) : transaction_(transaction) {}
 
   // Deletes a bounded number of expired keys, tokens and hash fields, and raises the expiry
-  // watermark. Returns whether calling again at once is likely to find more.
-  bool expire_keys();
+  // watermark. Returns whether calling again at once is likely to find more. If `is_log_full`, it
+  // leaves the deletions that would take more disk space than they free.
+  bool expire_keys(bool is_log_full = false);
   // Raises the watermark if the transaction's writes depend on a deadline that it does not cover.
   // A replica could otherwise show those writes together with data that had expired before them.
   void log_passed_deadlines();
@@ -37,10 +38,11 @@ class KeyExpirer {
 
   void apply_deadlines(Key& key);
   bool prepare_expiry_write();
-  bool try_reserve_inline_deletions(std::size_t count);
+  bool try_reserve_inline_deletions(std::size_t count, std::size_t name_bytes);
   void rely_on_watermark(bool must_raise);
   void delete_expired_key(Key& key);
-  std::size_t delete_expired_fields(Key& key, std::size_t max_field_count);
+  // `may_delete` is asked before each field, and ends the deletions by returning false.
+  void delete_expired_fields(Key& key, absl::FunctionRef<bool(const HashField&)> may_delete);
 
   Transaction& transaction_;
   DatabaseState& state_ = transaction_.state_;

@@ -7,6 +7,9 @@
 namespace keelkv::store {
 namespace {
 
+// A key takes about this much of its table.
+constexpr std::size_t kTableBytesPerKey = 12;
+
 // Builds a sorted set, and also writes its members to `stream` unless that is null.
 std::unique_ptr<Value> collect_members(std::size_t count, MemberProducer produce,
                                        ValueStream* stream) {
@@ -31,8 +34,20 @@ std::unique_ptr<Value> collect_members(std::size_t count, MemberProducer produce
 
 }  // namespace
 
+void KeyWriter::measure_replacement(const Entry* old_entry, const Entry* new_entry) {
+  const auto get_size_bytes = [](const Entry* entry) -> std::int64_t {
+    return entry == nullptr ? 0 : kTableBytesPerKey + get_entry_memory_bytes(*entry);
+  };
+  const std::int64_t growth_bytes = get_size_bytes(new_entry) - get_size_bytes(old_entry);
+  size_change_.growth_bytes += growth_bytes;
+  if (growth_bytes < 0) size_change_.removed_bytes += -growth_bytes;
+}
+
 void KeyWriter::replace_entry(Key& key, Entry* new_entry) {
   Entry* old_entry = std::exchange(key.entry_, new_entry);
+  if (is_measuring_size_) [[unlikely]] {
+    measure_replacement(old_entry, new_entry);
+  }
   state_.replace_entry(key.location_, old_entry, new_entry);
   key.version_ = state_.keyspace.get_version();
   notify_change(key);
@@ -137,6 +152,13 @@ void KeyWriter::clear_tables(TableId first, TableId last) {
   if (must_wait() && !is_replaying_) return;
   DetachedTables tables = state_.detach_tables(first, last);
   if (tables.empty()) return;
+  if (is_measuring_size_) {
+    // This is a lower bound, because visiting the entries would take too long.
+    for (const auto& [id, table] : tables) {
+      size_change_.growth_bytes -= static_cast<std::int64_t>(table.keys.get_memory_bytes());
+      size_change_.removed_bytes += table.keys.get_memory_bytes();
+    }
+  }
   if (is_replaying_) {
     state_.allocator.release(std::move(tables));
   } else {
@@ -246,7 +268,7 @@ std::string_view KeyWriter::get_effects() const { return state_.effects.get_byte
 std::size_t KeyWriter::get_effects_bytes() const { return state_.effects.get_size(); }
 
 KeyWriter::Savepoint KeyWriter::get_savepoint() const {
-  return {get_effects_bytes(), state_.undo_log.get_end_sequence()};
+  return {get_effects_bytes(), state_.undo_log.get_end_sequence(), size_change_};
 }
 
 void KeyWriter::mark_incidental(const Savepoint& savepoint) {
@@ -267,6 +289,7 @@ bool KeyWriter::has_requested_write(const Savepoint& savepoint) const {
 void KeyWriter::roll_back(const Savepoint& savepoint) {
   while (state_.undo_log.get_end_sequence() > savepoint.undo_sequence) state_.undo_newest();
   state_.effects.truncate(savepoint.effects_bytes);
+  size_change_ = savepoint.size_change;
   std::erase_if(state_.deferred_values, [&](const DeferredValue& deferred) {
     return deferred.effects_offset > savepoint.effects_bytes;
   });

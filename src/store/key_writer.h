@@ -8,6 +8,7 @@
 
 #include "store/dependency_tracker.h"
 #include "store/key.h"
+#include "store/size_change.h"
 #include "store/transaction_clock.h"
 
 namespace keelkv::store {
@@ -26,6 +27,7 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   struct Savepoint {
     std::size_t effects_bytes = 0;
     std::uint64_t undo_sequence = 0;
+    SizeChange size_change = {};
   };
 
   // Returns whether the key existed.
@@ -61,11 +63,17 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
 
   std::string_view get_effects() const;
   std::size_t get_effects_bytes() const;
+  // Call this before the transaction's first write. Otherwise get_size_change() stays zero.
+  void measure_size_change() { is_measuring_size_ = true; }
+  const SizeChange& get_size_change() const { return size_change_; }
   Savepoint get_savepoint() const;
   // The writes since `savepoint` were not asked for, like the deletion of an expired key.
   void mark_incidental(const Savepoint& savepoint);
   // Returns whether any other write has followed `savepoint`.
   bool has_requested_write(const Savepoint& savepoint) const;
+  bool has_requested_write() const {
+    return has_requested_write({.undo_sequence = first_undo_sequence_});
+  }
   // Undoes the writes since `savepoint` and invalidates every Key. Dependencies remain.
   void roll_back(const Savepoint& savepoint);
   // Undoes all writes of this transaction.
@@ -91,8 +99,11 @@ class KeyWriter : public TransactionClock, public DependencyTracker {
   Lsn lsn_ = 0;
   std::uint64_t first_undo_sequence_ = 0;  // The undo log ended here when the transaction began.
   bool is_replaying_ = false;  // Committed records need neither effects nor undo records.
+  bool is_measuring_size_ = false;
+  SizeChange size_change_;
 
  private:
+  [[gnu::cold]] void measure_replacement(const Entry* old_entry, const Entry* new_entry);
   void put_value(Key& key, std::unique_ptr<Value> value, UnixMilliseconds deadline);
   void track_inherited_deadline(const Key& key);
 };

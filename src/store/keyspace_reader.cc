@@ -160,7 +160,7 @@ void KeyspaceReader::append_live_keys(std::span<Entry* const> entries,
     if (deadline >= time_.passed_before_ms) {
       keys.push_back({entry->get_name(), entry->get_type()});
       if (deadline < time_.future_from_ms) transaction_.wait_reason_ = WaitReason::kTime;
-    } else if (KeyExpirer(transaction_).try_reserve_inline_deletions(1)) {
+    } else if (KeyExpirer(transaction_).try_reserve_inline_deletions(1, entry->get_name().size())) {
       Key key = transaction_.find_without_value(locate_key(entry->get_name()));
       KeyExpirer(transaction_).delete_expired_key(key);
     } else {

@@ -19,9 +19,11 @@ void Transaction::reset_progress() {
   previous_lsn_ = undo_log.is_empty() ? Lsn() : undo_log.get_newest().lsn;
   first_undo_sequence_ = undo_log.get_end_sequence();
   is_replaying_ = false;
+  is_measuring_size_ = false;
+  size_change_ = {};
   has_read_old_version_ = false;
   must_retry_ = false;
-  inline_deletion_count_ = 0;
+  inline_deletion_count_ = inline_deletion_bytes_ = 0;
   // A replayed record, or a transaction that was not finished, has left these.
   if (state_.key_expander.has_expansions()) [[unlikely]] {
     state_.key_expander.keep_expansions();

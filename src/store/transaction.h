@@ -148,6 +148,7 @@ class Transaction : public ElementWriter {
   const KeyLocation* located_key_ = nullptr;
   ExpansionMeter* expansion_meter_ = nullptr;
   std::size_t inline_deletion_count_ = 0;
+  std::size_t inline_deletion_bytes_ = 0;
   std::uint64_t lookup_count_ = 0;
   std::uint64_t miss_count_ = 0;
   std::size_t replay_work_ = 0;  // The EffectApplier carries this from one record to the next.

@@ -154,6 +154,20 @@ bool Value::relocate_contents(RelocationCursor& cursor, Relocator& relocator) {
   return std::visit(Overloaded{relocate_buffer, relocate_container}, container_);
 }
 
+// A large string moves in steps, so that it is never resident twice.
+void Value::grow_buffer(Bytes& buffer, std::size_t capacity_bytes) {
+  constexpr std::size_t kStepBytes = kMiB;
+  if (buffer.size() < kStepBytes) return buffer.reserve(capacity_bytes);
+  Bytes grown;
+  grown.reserve(capacity_bytes);
+  for (std::size_t offset = 0; offset < buffer.size(); offset += kStepBytes) {
+    const std::size_t size = std::min(kStepBytes, buffer.size() - offset);
+    grown.insert(grown.end(), buffer.data() + offset, buffer.data() + offset + size);
+    discard_pages(buffer.data() + offset, size);
+  }
+  buffer.swap(grown);
+}
+
 Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inverse) {
   Buffer& buffer = get_exclusive_buffer();
   const std::size_t old_size = buffer.size();
@@ -165,7 +179,7 @@ Value::Outcome Value::apply(const effect::WriteRange& change, EffectWriter* inve
   if (end > old_size) write_inverse(inverse, effect::TruncateString{old_size});
 
   digest_ -= compute_range_digest(get_string(), first, end);
-  if (end > buffer.capacity()) buffer.reserve(get_size_class(std::max(end, old_size * 3 / 2)));
+  if (end > buffer.capacity()) grow_buffer(buffer, get_size_class(std::max(end, old_size * 3 / 2)));
   if (end > old_size) buffer.resize(end);
   store_bytes(buffer.data() + change.offset, change.bytes);
   digest_ += compute_range_digest(get_string(), first, end);

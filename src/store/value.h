@@ -154,6 +154,7 @@ class Value : public DataAllocated {
 
   const Buffer& get_buffer() const { return *std::get<BufferPointer>(container_); }
   Buffer& get_exclusive_buffer();
+  static void grow_buffer(Bytes& buffer, std::size_t capacity_bytes);
   // Returns a value with this type and digest, for the caller to assign its container.
   std::unique_ptr<Value> copy_header() const;
   std::uint64_t compute_digest() const;

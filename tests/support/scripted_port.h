@@ -49,6 +49,7 @@ class ScriptedPort final : private TestWorker {
   std::multimap<MonotonicTime, std::function<void()>> actions;
   std::vector<std::string> published_payloads;
   Link* link_to_primary = nullptr;
+  std::unique_ptr<RemoteReservation> next_log_reservation;
   shard::ScriptedCopy copy;
   TestPort port;
 
@@ -58,6 +59,9 @@ class ScriptedPort final : private TestWorker {
     actions.emplace(time, std::move(action));
   }
   Link* find_link(const std::string& /*node_name*/) override { return link_to_primary; }
+  std::unique_ptr<RemoteReservation> open_log_reservation() override {
+    return std::move(next_log_reservation);
+  }
   void schedule_offload_step(std::function<void()> /*action*/) override {}
   void handle_message(const Message& message) override {
     published_payloads.push_back(message.payload);

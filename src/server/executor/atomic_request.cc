@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "commands/command_context.h"
 #include "commands/command_error.h"
@@ -14,6 +15,15 @@ namespace keelkv::server {
 namespace {
 
 using commands::throw_error;
+
+// Returns whether `reply` says that a script did not run, or could not write, for a reason that is
+// outside the data. A resend may then succeed.
+bool is_refusal(std::string_view reply) {
+  constexpr std::array<std::string_view, 5> kPrefixes{
+      "-NOSCRIPT", "-OOM ", "-MIGRATING ", "-ERR Function not found", "-ERR ACL failure in script"};
+  return std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return reply.starts_with(prefix); });
+}
 
 // The methods throw CommandError only before they have written a reply.
 struct RequestRun {
@@ -38,7 +48,8 @@ struct RequestRun {
       return;
     }
     if (is_refused_for_memory(request.spec->flags)) throw_error("{}", kOutOfMemoryError);
-    if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level())) {
+    if (commands::is_refused_for_space(*request.spec, environment.get_log_space_level()) ||
+        is_stored_read_refused(request.spec->flags)) {
       throw_error("{}", commands::kLogSpaceError);
     }
     run_and_store_reply(token);
@@ -51,8 +62,8 @@ struct RequestRun {
     const auto execute = [&](const commands::CommandSpec& spec, commands::Arguments arguments) {
       const std::size_t position = reply.get_position();
       environment.execute_nested_command(spec, arguments, &transaction);
-      has_error |=
-          reply.get_bytes_since(position).starts_with(request.is_block() ? "-NOSCRIPT" : "-");
+      const std::string_view result = reply.get_bytes_since(position);
+      has_error |= request.is_block() ? is_refusal(result) : result.starts_with('-');
     };
     if (!request.is_block()) execute(*request.spec, request.arguments);
     for (const QueuedCommand& command : request.block)
@@ -100,7 +111,7 @@ struct RequestRun {
                                  environment.get_log_space_level()](const QueuedCommand& command) {
       return commands::is_refused_for_space(*command.spec, level);
     };
-    if (std::ranges::any_of(request.block, is_refused)) {
+    if (std::ranges::any_of(request.block, is_refused) || is_stored_read_refused(flags)) {
       throw_error("{}", describe_discarded_block(commands::kLogSpaceError));
     }
     return true;
@@ -111,6 +122,12 @@ struct RequestRun {
     const bool is_growing = (flags & commands::kDenyOom) != 0 ||
                             (request.token != nullptr && (flags & kWriteFlags) == 0);
     return is_growing && environment.is_memory_limit_reached();
+  }
+
+  // On full disks, a script can only read.
+  bool is_stored_read_refused(std::uint32_t flags) const {
+    return request.token != nullptr && (flags & commands::kWrite) == 0 &&
+           environment.get_log_space_level() != SpaceLevel::kAvailable;
   }
 
   void run_block_commands() const {

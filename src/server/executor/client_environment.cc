@@ -111,13 +111,7 @@ void ClientEnvironment::log_command(std::string_view name) {
 }
 
 SpaceLevel ClientEnvironment::get_log_space_level() const {
-  // After each snapshot, this many records are allowed for writes such as EXPIRE.
-  constexpr std::uint64_t kAllowedRecordCount = 50'000;
-  const log::LogSession& session = get_shard().get_log_session();
-  const log::SessionStatus& status = session.get_status();
-  const bool has_allowance = status.space_level == SpaceLevel::kCritical &&
-                             session.get_last_lsn() < status.snapshot.lsn + kAllowedRecordCount;
-  return has_allowance ? SpaceLevel::kLow : status.space_level;
+  return get_shard().get_log_space_level();
 }
 
 void ClientEnvironment::discard_command_messages() {

@@ -97,8 +97,12 @@ void DetachedEnvironment::check_limits(Duration expected_duration) {
   if (expected_duration > Duration::zero()) check_time_limit(expected_duration);
 }
 
-void DetachedEnvironment::check_time_limit(Duration expected_duration) {
+void DetachedEnvironment::check_cancellation() const {
   if (is_cancelled_) throw RequestStopped();
+}
+
+void DetachedEnvironment::check_time_limit(Duration expected_duration) {
+  check_cancellation();
   if (!has_time_limit_) {
     resources_.check_timeout();
     return;

@@ -48,6 +48,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
 
   // Executes `request`. Throws RequestStopped, after which the caller undoes the transaction.
   void run_request(const AtomicRequest& request, store::Transaction& transaction);
+  // Stops the request if it is cancelled.
+  void check_cancellation() const;
   // Stops the request if it is cancelled, or its time limit passes within `expected_duration`.
   void check_time_limit(Duration expected_duration = {});
   resp::ReplyWriter& get_reply() { return reply_; }

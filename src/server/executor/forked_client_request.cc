@@ -102,6 +102,7 @@ ForkedClientRequest::ForkedClientRequest(RequestRunner& client, const shard::Req
       client_id_(client.get_id()),
       is_forwarded_(client.find_forwarded_client() != nullptr),
       shard_request_{.access = shard_request.access, .slot = shard_request.slot},
+      limits_(port_.get_write_limiter().sample_limits(port_)),
       request_(request),
       settings_(client.get_settings()),
       command_table_(client.get_command_table()),
@@ -112,11 +113,17 @@ ForkedClientRequest::ForkedClientRequest(RequestRunner& client, const shard::Req
 
 void ForkedClientRequest::execute(store::Transaction& transaction) {
   const AtomicRequest& request = request_.get();
+  if (limits_.is_active()) transaction.measure_size_change();
   try {
     resources_.run_monitored([&] { run_atomic_request(request, transaction, reply_, *this); });
   } catch (const commands::RequestInterruption&) {
     return;
   }
+  if (limits_.undo_if_exceeded(request, transaction, reply_, 0)) {
+    events_.clear();
+    nested_calls_.clear();
+  }
+  growth_bytes_ = transaction.get_size_change().growth_bytes;
 }
 
 void ForkedClientRequest::execute_nested_command(const CommandSpec& spec, Arguments arguments,
@@ -176,6 +183,7 @@ void ForkedClientRequest::write_receipt(std::string& output) {
 }
 
 void ForkedClientRequest::report_execution() {
+  port_.get_write_limiter().record_growth(limits_, growth_bytes_);
   for (const KeyspaceEvent& event : events_)
     port_.get_outbox().add_keyspace_event(event.name, event.key);
   PortStatistics& statistics = port_.get_statistics();

@@ -7,6 +7,7 @@
 #include "commands/unchecked_environment.h"
 #include "server/executor/owned_request.h"
 #include "server/executor/request_resources.h"
+#include "server/executor/write_limits.h"
 #include "shard/shard.h"
 
 namespace keelkv::server {
@@ -75,6 +76,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   const std::uint64_t client_id_;
   const bool is_forwarded_;
   const shard::Request shard_request_;
+  const WriteLimits limits_;
   const OwnedRequest request_;
   const commands::CommandSettings settings_;
   const commands::CommandTable& command_table_;
@@ -88,6 +90,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   std::size_t first_command_event_index_ = 0;
   std::vector<NestedCall> nested_calls_;
   bool has_replayed_token_ = false;
+  std::int64_t growth_bytes_ = 0;
 };
 
 }  // namespace keelkv::server

@@ -22,6 +22,7 @@
 #include "server/executor/router.h"
 #include "server/executor/tracking_registry.h"
 #include "server/executor/watch_registry.h"
+#include "server/executor/write_limits.h"
 #include "server/forwarding/gateway.h"
 #include "server/forwarding/primary_stream.h"
 #include "server/hot_keys.h"
@@ -75,6 +76,7 @@ class PortExecutor : private store::KeyObserver {
   // Each second, a shard may grow by its share of the available memory without asking the other
   // copies. Returns false if `byte_count` exceeds what is left of that.
   bool try_use_growth_allowance(std::uint64_t byte_count);
+  WriteLimiter& get_write_limiter() { return write_limiter_; }
   // These two return null if the cluster does not support reservations. Each decision schedules the
   // shard's background work.
   virtual std::unique_ptr<RemoteReservation> open_memory_reservation(bool /*is_removal*/) {
@@ -194,6 +196,7 @@ class PortExecutor : private store::KeyObserver {
   std::uint64_t memory_headroom_bytes_ = UINT64_MAX;
   std::uint64_t used_allowance_bytes_ = 0;
   MonotonicTime allowance_renewal_time_ = MonotonicTime::min();
+  WriteLimiter write_limiter_;
   Router router_;
   ClientPause pause_;
   SubscriptionRegistry subscriptions_;

@@ -31,6 +31,7 @@ class RequestOffloader::Execution {
         shard_(*port_.find_shard()),
         shard_request_{.access = shard_request.access, .slot = shard_request.slot},
         resources_(port_, request),
+        limits_(port_.get_write_limiter().sample_limits(port_)),
         request_(request),
         environment_(client, thread_, resources_),
         client_description_(client.describe_for_log()),
@@ -43,6 +44,7 @@ class RequestOffloader::Execution {
   // This is the only method that runs on the other thread. It undoes the transaction there too,
   // because that can take as long as the request.
   void run() {
+    transaction_.measure_size_change();
     try {
       resources_.run_monitored(
           [&] {
@@ -57,6 +59,8 @@ class RequestOffloader::Execution {
       is_oversized_ = shard::exceeds_record(transaction_);
       if (is_oversized_)
         shard::refuse_oversized_transaction(transaction_, environment_.get_reply_buffer(), 0);
+      is_refused_ =
+          limits_.undo_if_exceeded(request_.get(), transaction_, environment_.get_reply(), 0);
       if (transaction_.get_effects_bytes() > 0) wait_for_reservations();
     } catch (const RequestStopped& stop) {
       if (!reach_injection_point("bug_keep_writes_of_stopped_request")) transaction_.roll_back();
@@ -72,14 +76,17 @@ class RequestOffloader::Execution {
   }
 
  private:
-  // Throws a RequestInterruption if a copy has no room for the result.
+  // Throws a RequestInterruption if a copy or the log has no room for the result.
   void wait_for_reservations() {
+    resources_.set_result_size(transaction_.get_size_change().growth_bytes,
+                               transaction_.get_effects_bytes());
     if (!resources_.has_large_result()) return;
     shard::SpaceDecision decision = shard::SpaceDecision::kPending;
     while (true) {
       thread_.call_on_worker([&] { decision = resources_.reserve_space({}); });
       if (decision == shard::SpaceDecision::kGranted) return;
       if (decision != shard::SpaceDecision::kPending) throw commands::RequestInterruption();
+      environment_.check_cancellation();
       std::this_thread::sleep_for(kReservationPollInterval);
     }
   }
@@ -99,7 +106,8 @@ class RequestOffloader::Execution {
       environment_.get_reply().write_error(resources_.get_error());
     } else {
       resources_.mark_committed();
-      if (!is_oversized_) port_.get_outbox().set_messages(std::move(messages));
+      port_.get_write_limiter().record_growth(limits_, transaction_.get_size_change().growth_bytes);
+      if (!is_oversized_ && !is_refused_) port_.get_outbox().set_messages(std::move(messages));
       if (duration >= kMinLoggedDuration) {
         log_warning("shard {}: {} of {} delayed the shard for {} ms", shard_.get_id(),
                     describe_request(request_.get()), client_description_, duration / 1ms);
@@ -143,6 +151,7 @@ class RequestOffloader::Execution {
   shard::Shard& shard_;
   const shard::Request shard_request_;
   RequestResources resources_;
+  const WriteLimits limits_;
   const OwnedRequest request_;
   DetachedEnvironment environment_;
   const std::string client_description_;
@@ -150,6 +159,7 @@ class RequestOffloader::Execution {
   store::Transaction& transaction_;
   std::optional<std::string> stop_cause_;
   bool is_oversized_ = false;
+  bool is_refused_ = false;
 };
 
 bool RequestOffloader::try_start(RequestRunner& client, const shard::Request& shard_request,

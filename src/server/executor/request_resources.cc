@@ -8,6 +8,7 @@
 #include "commands/interruption.h"
 #include "server/executor/access_policy.h"
 #include "server/executor/port_executor.h"
+#include "server/memory/buffer_reclaim.h"
 #include "store/heap.h"
 
 namespace keelkv::server {
@@ -51,6 +52,14 @@ bool is_removal(std::uint32_t flags) {
   return (flags & (kWriteFlags | commands::kDenyOom)) == commands::kWrite;
 }
 
+// The last reports of the copies' nodes can include freed pages, so reservations decide instead.
+std::uint64_t get_max_result_bytes(const PortExecutor& port) {
+  const bool has_reservations = port.get_topology().cluster_version >= ClusterVersion::k2;
+  return has_reservations && port.get_available_memory_bytes() > 0
+             ? port.get_available_data_bytes()
+             : port.get_available_memory_bytes();
+}
+
 SpaceDecision get_decision(const RemoteReservation& reservation, std::uint64_t needed_bytes,
                            SpaceDecision refusal) {
   if (reservation.is_refused()) return refusal;
@@ -80,7 +89,7 @@ RequestResources::RequestResources(PortExecutor& port, const AtomicRequest& requ
       argument_sizes_(request),
       timeout_(port.get_settings().large_command_timeout),
       last_check_time_(port.read_clock()),
-      max_result_bytes_(is_removal(flags_) ? UINT64_MAX : port.get_available_memory_bytes()),
+      max_result_bytes_(is_removal(flags_) ? UINT64_MAX : get_max_result_bytes(port)),
       local_memory_(budget_, (flags_ & kWriteFlags) != 0 ? MemoryUse::kWrite : MemoryUse::kRead) {}
 
 RequestResources::~RequestResources() {
@@ -127,6 +136,8 @@ void RequestResources::check_work(std::size_t byte_count) {
   shrink_reservation(needed_bytes);
   if (budget_ == nullptr || needed_bytes == 0) return;
   const std::uint64_t size_bytes = std::max(needed_bytes, local_memory_.get_size_bytes());
+  if (try_reserve(size_bytes)) return;
+  reclaim_buffer_pages(*budget_);
   if (try_reserve(size_bytes) ||
       (local_memory_.get_use() == MemoryUse::kWrite && preempt_other_uses(size_bytes))) {
     return;
@@ -174,7 +185,15 @@ void RequestResources::reserve_result_memory(std::size_t byte_count) {
   check_work(byte_count);
 }
 
-bool RequestResources::has_large_result() const { return !is_exempt(result_bytes_, kStepBytes); }
+// A script does not announce its result, because it is not known before the script has ended.
+void RequestResources::set_result_size(std::int64_t growth_bytes, std::uint64_t record_bytes) {
+  if (std::cmp_greater(growth_bytes, result_bytes_.load())) result_bytes_ = growth_bytes;
+  record_bytes_ = record_bytes;
+}
+
+bool RequestResources::has_large_result() const {
+  return !is_exempt(result_bytes_, kStepBytes) || record_bytes_ > kUnreservedLogBytes;
+}
 
 void RequestResources::record_refusal(SpaceDecision refusal) {
   SpaceDecision no_refusal = SpaceDecision::kGranted;
@@ -256,6 +275,8 @@ SpaceDecision RequestResources::reserve_copy_memory(std::uint64_t needed_bytes) 
 // usually halves a result, so its memory is the first estimate of both.
 SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
                                                   std::uint64_t result_bytes) {
+  const std::uint64_t appended_bytes = logged_bytes;
+  if (record_bytes_ > kUnreservedLogBytes) logged_bytes += record_bytes_;
   const std::uint64_t estimated_bytes =
       std::max(is_removal(flags_) ? 0 : result_bytes, 2 * logged_bytes);
   if (logged_bytes == 0 || is_exempt(estimated_bytes, kUnreservedLogBytes) ||
@@ -269,7 +290,7 @@ SpaceDecision RequestResources::reserve_log_space(std::uint64_t logged_bytes,
   }
   if (!log_space_) log_space_ = port_.open_log_reservation();
   if (!log_space_) return SpaceDecision::kGranted;
-  log_space_->set_used_bytes(logged_bytes);
+  log_space_->set_used_bytes(appended_bytes);
   // An extension is requested early, so that it is granted before the fragments need it.
   const std::uint64_t surplus_bytes = 4 * kUnreservedLogBytes + estimated_bytes / 32;
   if (estimated_bytes + surplus_bytes > log_space_->get_requested_bytes()) {

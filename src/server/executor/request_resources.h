@@ -37,6 +37,8 @@ class RequestResources final : private WorkMonitor {
   void run_monitored(absl::FunctionRef<void()> execute, std::function<void()> check_limits = [] {});
   // See commands::Environment::reserve_result_memory().
   void reserve_result_memory(std::size_t byte_count);
+  // A request that logs its writes as one record calls this once it has executed.
+  void set_result_size(std::int64_t growth_bytes, std::uint64_t record_bytes);
   // Returns false if reserve_space() would grant an empty SpaceUsage in any case.
   bool has_large_result() const;
 
@@ -93,6 +95,7 @@ class RequestResources final : private WorkMonitor {
   MemoryReservation local_memory_;
   std::int64_t initial_allocated_bytes_ = 0;
   std::function<void()> check_limits_;
+  std::uint64_t record_bytes_ = 0;
 
   // These belong to the worker.
   std::uint64_t built_bytes_ = 0;

@@ -12,11 +12,19 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
       [[unlikely]] {
     return run_slow_request(shard_request, request);
   }
+  WriteLimiter& limiter = get_port_executor().get_write_limiter();
+  const WriteLimits limits = shard_request.access == shard::Access::kWrite
+                                 ? limiter.sample_limits(get_port_executor())
+                                 : WriteLimits();
+  std::int64_t growth_bytes = 0;
   bool is_too_slow = false;
   const auto run_request = [&](store::Transaction& transaction) {
     const std::size_t reply_begin = get_reply().get_position();
     is_too_slow = false;
     set_remaining_work(has_large_arguments_ || is_block_slow_ ? 0 : get_settings().max_inline_work);
+    if (limits.is_active()) [[unlikely]] {
+      transaction.measure_size_change();
+    }
     try {
       if (request.is_single_command()) [[likely]] {
         run_handler(*request.spec, request.arguments, transaction);
@@ -30,6 +38,11 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
       is_too_slow = true;
       is_block_slow_ = request.is_block();
     }
+    if (limits.is_active()) [[unlikely]] {
+      if (limits.undo_if_exceeded(request, transaction, get_reply(), reply_begin))
+        discard_attempt();
+      growth_bytes = transaction.get_size_change().growth_bytes;
+    }
     if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
       discard_muted_reply(reply_begin);
     }
@@ -37,6 +50,9 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
   shard::Dependency dependency;
   get_shard().get_command_runner().execute(get_output().get_gate(), shard_request, run_request,
                                            dependency);
+  if (growth_bytes != 0 && dependency.wrote_record) [[unlikely]] {
+    limiter.record_growth(limits, growth_bytes);
+  }
   if (finish_transaction(dependency) && is_too_slow) [[unlikely]] {
     run_slow_request(shard_request, request);
   }
@@ -79,6 +95,8 @@ void RequestRunner::finish_slow_request(const SlowResult& result) {
   shard::ReplyGate& gate = get_output().get_gate();
   std::string& buffer = gate.get_buffer();
   const std::size_t reply_begin = buffer.size();
+  // A command that wanted to block has a reply only if it was undone with an error.
+  if (!result.reply.empty()) blocking_request_.reset();
   buffer.empty() ? buffer.swap(result.reply) : void(buffer += result.reply);
   if (get_output().get_mode() != ReplyMode::kOn) discard_muted_reply(reply_begin);
   if (result.fork_dependency) {

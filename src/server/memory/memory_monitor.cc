@@ -2,6 +2,7 @@
 
 #include "base/buffer_retention.h"
 #include "io/process_memory.h"
+#include "server/memory/buffer_reclaim.h"
 #include "server/worker.h"
 
 namespace keelkv::server {
@@ -49,6 +50,8 @@ void MemoryMonitor::sample_memory() {
   // Most of a sanitizer build's resident memory is the sanitizer's.
   const std::uint64_t resident_bytes = KEELKV_USE_JEMALLOC ? io::read_resident_bytes() : 0;
   node_.memory_budget.record_resident_bytes(resident_bytes);
+  if (node_.memory_budget.get_used_bytes() >= limit_bytes && reported_bytes_ < limit_bytes)
+    reclaim_buffer_pages(node_.memory_budget);
   const std::uint64_t used_bytes = std::max<std::uint64_t>(node_.memory_budget.get_used_bytes(), 1);
   const std::uint64_t change_bytes =
       std::max(used_bytes, reported_bytes_) - std::min(used_bytes, reported_bytes_);

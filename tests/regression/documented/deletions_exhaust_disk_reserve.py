@@ -13,7 +13,6 @@ import time
 from regression.documented.cluster_helpers import SmallCluster
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, SetupError, poll_until, run_main
 
-KNOWN_ISSUE = "deletions exhaust disk reserve"
 
 BATCH_SIZE = 500
 

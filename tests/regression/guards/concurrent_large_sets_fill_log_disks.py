@@ -14,7 +14,6 @@ import os
 from regression.guards.guard_support import try_flush_and_write
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, poll_until, run_main
 
-KNOWN_ISSUE = "concurrent large sets fill log disks"
 
 HASH_TAGS = ["b", "c", "d", "a"]  # The tag at index i belongs to shard i of 4.
 

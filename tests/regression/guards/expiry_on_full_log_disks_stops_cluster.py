@@ -23,7 +23,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "expiry on full log disks stops cluster"
 
 HASH_TAGS = ["b", "c", "d", "a"]  # The tag at index i belongs to shard i of 4.
 

@@ -24,7 +24,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "full log disks admit scripts and tokens"
 
 CASES = {
     "EVAL": lambda index: ["EVAL", f"return #'{os.urandom(5000).hex()}'", 0],

@@ -16,8 +16,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "growing string makes other writes fail"
-
 
 def main():
     with Cluster(1, "--workers", 2, "--set", "data_nodes.max_memory=512MiB") as cluster:

@@ -20,8 +20,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "rebuild with large string exceeds memory limit"
-
 
 def main():
     with Cluster(

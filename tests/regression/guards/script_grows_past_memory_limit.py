@@ -16,7 +16,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "script grows past memory limit"
 
 CALLS = ["redis.call('DEL', KEYS[2])", "redis.call('SET', KEYS[1], ARGV[1])"]
 SCRIPT = " ".join(reversed(CALLS) if IS_CONTROL else CALLS)

@@ -15,8 +15,6 @@ import time
 from regression.guards.guard_support import get_data_node_pids, require_reply, send_until_refused
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, run_main
 
-KNOWN_ISSUE = "script growth empties replicas and stops shard"
-IS_RACE_DEPENDENT = True
 
 CALLS = ["redis.call('DEL', KEYS[2])", "redis.call('SET', KEYS[1], ARGV[1])"]
 SCRIPT = " ".join(reversed(CALLS) if IS_CONTROL else CALLS)

@@ -21,7 +21,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "writes without growth flag exceed memory limit"
 
 STREAM_SETUP = [["XADD", "stream", "*", "field", 1]] * 50_000 + [
     ["XGROUP", "CREATE", "stream", group, 0] for group in range(20)

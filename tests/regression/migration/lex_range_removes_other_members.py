@@ -11,8 +11,6 @@ reload.
 from regression.scenario import IS_CONTROL, run_main
 from regression.migration.sources import Scenario
 
-KNOWN_ISSUE = "lex range removes other members"
-
 
 def main():
     with Scenario() as scenario:

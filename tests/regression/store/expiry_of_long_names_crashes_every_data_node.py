@@ -22,7 +22,6 @@ from regression.scenario import (
 )
 from regression.store.store_helpers import call_checked, find_hash_tag, list_stopped_data_nodes
 
-KNOWN_ISSUE = "expiry of long names crashes every data node"
 
 NAME_COUNT = 140
 NAME_BYTES = 1 << 20

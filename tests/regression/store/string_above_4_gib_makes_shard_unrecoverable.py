@@ -13,7 +13,6 @@ from pathlib import Path
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, run_main
 from regression.store.store_helpers import call_checked
 
-KNOWN_ISSUE = "string above 4 gib makes shard unrecoverable"
 
 BYTE_OFFSET = 64 << 20 if IS_CONTROL else (4 << 30) + 1
 

@@ -10,7 +10,6 @@ The control's block has INCRBY instead of the script.
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_main, wait_until
 from regression.store.store_helpers import call_checked, call_pipeline
 
-KNOWN_ISSUE = "token of block stores oom refusal"
 
 PAYMENT = (
     ("INCRBY", "{p}gold", 100)

@@ -374,5 +374,23 @@ TEST_F(ExecutorTest, PauseAndBlockingOutlastTheWaitLimit) {
   EXPECT_THAT(other_.take_replies(), ElementsAre(HasSubstr(R"("a")")));
 }
 
+TEST_F(ExecutorTest, MigrationRefusesRangesThatOnlyTheSourceKnows) {
+  client_.execute({{"MIGRATION", "BEGIN", "k", "1"}, {"MIGRATION", "ACQUIRE", "k", "1", "1"}});
+  const auto load = [&](Command command) {
+    command.insert(command.begin(),
+                   {"MIGRATION", "LOAD", "k", "1", "1", "0", std::to_string(command.size())});
+    return client_.execute({command}).at(0);
+  };
+  EXPECT_EQ(load({"ZADD", "k", "0", "b", "0", "c"}), "OK");
+  EXPECT_EQ(load({"ZRANGESTORE", "{k}copy", "k", "[a", "[b", "BYLEX"}), "OK");
+  EXPECT_EQ(load({"ZADD", "k", "1", "a"}), "OK");
+  for (const Command& command :
+       {Command{"ZREMRANGEBYLEX", "k", "[a", "[b"},
+        {"ZRANGESTORE", "{k}copy", "k", "[a", "[b", "BYLEX"},
+        {"ZRANGESTORE", "{k}copy", "k", "0", "1", "BYSCORE", "LIMIT", "-1", "1"}}) {
+    EXPECT_THAT(load(command), HasSubstr("AMBIGUOUS"));
+  }
+}
+
 }  // namespace
 }  // namespace keelkv::server

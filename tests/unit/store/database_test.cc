@@ -391,5 +391,15 @@ TEST_F(DatabaseTest, DamagedEffectsAreRefusedOrAppliedButNeverAbort) {
   }
 }
 
+// Release 0.3 could log such a record. The slow-record list spares the test its allocation.
+TEST_F(DatabaseTest, WriteBeyondFourGibibytesIsNotCorruption) {
+  EffectWriter writer;
+  writer.write(get_key_slot("bits"), "bits", effect::WriteRange{5 * kGiB, "x"});
+  std::vector<std::string> slow_records;
+  const std::string_view record = writer.get_bytes();
+  EXPECT_TRUE(database_.apply_records({&record, 1}, &slow_records));
+  EXPECT_EQ(slow_records.size(), 1);
+}
+
 }  // namespace
 }  // namespace keelkv::store

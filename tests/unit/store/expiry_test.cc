@@ -221,5 +221,53 @@ TEST(FieldExpiryIndex, AgreesWithAFullScanWhileTheHashChanges) {
   }
 }
 
+TEST_F(ExpiryTest, LongNamesAreDeletedInBoundedRecords) {
+  const std::string prefix = "{t}" + std::string(100 * kKiB, 'n');
+  for (int index = 0; index < 40; ++index) {
+    const std::string name = prefix + fmt::to_string(index);
+    set_string(name, kDeadline);
+    execute([&](Transaction& transaction) {
+      Key key = transaction.open("hash");
+      transaction.set_field(key, "persistent", "1", kNoDeadline);
+      transaction.set_field(key, name, "1", kDeadline);
+    });
+  }
+  now_ms_ = kDeadline + 1;
+  const auto expect_bounded_record = [&](auto body) {
+    EXPECT_LT(execute(body).effects.size(), 256 * kKiB);
+    commit();
+  };
+  expect_bounded_record([](Transaction& transaction) {
+    EXPECT_EQ(transaction.open("hash").get_live_fields().get_size(), 1);
+  });
+  expect_bounded_record([](Transaction& transaction) {
+    std::vector<ScannedKey> keys;
+    KeyspaceReader(transaction).scan_keys(0, 100, keys);
+    EXPECT_EQ(keys.size(), 1);
+  });
+  while (primary_.may_have_expired_keys(now_ms_))
+    expect_bounded_record([](Transaction& transaction) { KeyExpirer(transaction).expire_keys(); });
+  EXPECT_EQ(primary_.get_statistics().expired_key_count, 40);
+  EXPECT_EQ(primary_.get_statistics().expired_field_count, 40);
+}
+
+TEST_F(ExpiryTest, FullLogDefersTheDeletionsThatFreeNoDiskSpace) {
+  set_string(std::string(200, 'n'), kDeadline);
+  execute([](Transaction& transaction) {
+    Key key = transaction.open("large");
+    transaction.set_string(key, std::string(1000, 'v'), kDeadline);
+  });
+  now_ms_ = kDeadline + 1;
+  for (int count = 0; count < 3; ++count) {
+    execute([](Transaction& transaction) {
+      KeyExpirer(transaction).expire_keys(/*is_log_full=*/true);
+    });
+  }
+  EXPECT_EQ(primary_.get_statistics().key_count, 1);
+  EXPECT_EQ(primary_.get_expiry_watermark(), now_ms_);
+  delete_expired_keys();
+  EXPECT_EQ(primary_.get_statistics().key_count, 0);
+}
+
 }  // namespace
 }  // namespace keelkv::store

@@ -1,0 +1,47 @@
+// Applies the limits of memory and disk space to what a request has written. The flags of a command
+// refuse most writes before they execute, but not a script, a token or a command that rarely grows.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/space_level.h"
+#include "server/executor/atomic_request.h"
+
+namespace keelkv::server {
+
+class PortExecutor;
+
+// Holds the limits at the start of one request. It can be used on any thread.
+struct WriteLimits {
+  struct MemoryMargin {
+    std::int64_t size_bytes = 0;
+    std::int64_t used_bytes = 0;
+  };
+
+  bool is_active() const { return memory_margin || space_level != SpaceLevel::kAvailable; }
+
+  // If the writes of `request` exceed a limit, undoes `transaction`, replaces the reply that starts
+  // at `reply_begin` with an error, and returns true. Precondition: `transaction` has measured its
+  // size change.
+  bool undo_if_exceeded(const AtomicRequest& request, store::Transaction& transaction,
+                        resp::ReplyWriter& reply, std::size_t reply_begin) const;
+
+  // It is set only at the memory limit.
+  std::optional<MemoryMargin> memory_margin;
+  SpaceLevel space_level = SpaceLevel::kAvailable;
+};
+
+// Counts how much one shard has grown since it reached the memory limit.
+class WriteLimiter {
+ public:
+  // Precondition: `port` has a shard.
+  WriteLimits sample_limits(const PortExecutor& port);
+  // Call this once a request that ran under `limits` has logged its writes.
+  void record_growth(const WriteLimits& limits, std::int64_t growth_bytes);
+
+ private:
+  std::int64_t used_margin_bytes_ = 0;
+};
+
+}  // namespace keelkv::server
