@@ -5,6 +5,7 @@
 
 #include "base/injection.h"
 #include "base/logging.h"
+#include "base/thread_start.h"
 #include "log/protocol/membership.h"
 
 namespace keelkv::backup {
@@ -26,7 +27,7 @@ void run_step(std::vector<NodeQuery>& queries, const std::function<Status(NodeQu
   std::vector<std::future<Status>> results;
   results.reserve(queries.size());
   for (NodeQuery& query : queries) {
-    results.push_back(std::async(std::launch::async, step, std::ref(query)));
+    results.push_back(start_async([&] { return step(query); }));
   }
   std::vector<NodeQuery> remaining_queries;
   for (std::size_t index = 0; index < queries.size(); ++index) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/thread_start.h"
 
 namespace keelkv {
 
@@ -32,7 +33,7 @@ inline Status run_in_parallel(std::size_t count, std::size_t thread_count,
     return {};
   };
   std::vector<std::future<Status>> threads(std::min(count, thread_count));
-  for (std::future<Status>& thread : threads) thread = std::async(std::launch::async, run_calls);
+  for (std::future<Status>& thread : threads) thread = start_async(run_calls);
   for (std::future<Status>& thread : threads) KEELKV_RETURN_IF_ERROR(thread.get());
   return {};
 }
@@ -47,7 +48,7 @@ class ReadAhead {
   ReadAhead(std::size_t count, std::size_t window, Read read)
       : count_(count), read_(std::move(read)), readers_(std::min(count, window)) {
     for (std::size_t index = 0; index < readers_.size(); ++index) {
-      readers_[index].thread = std::jthread(
+      readers_[index].thread = start_thread(
           [this, index](const std::stop_token& stop_token) { run_reader(index, stop_token); });
     }
   }

@@ -70,6 +70,7 @@ void execute_command(const CommandSpec& spec, CommandContext& context) {
     if (reads_incomplete_slot(spec, context))
       return reply.write_error("LOADING The live migration is loading this slot");
   }
+  context.transaction.end_provisional_lifetime();
   context.add_work(kWorkPerArgument * context.arguments.size());
   const CommandSettings& settings = context.environment.get_settings();
   const std::size_t max_reply_bytes =

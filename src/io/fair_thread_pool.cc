@@ -1,5 +1,6 @@
 #include "io/fair_thread_pool.h"
 
+#include "base/thread_start.h"
 #include "io/thread_pool.h"
 
 namespace keelkv::io {
@@ -27,10 +28,13 @@ void FairThreadPool::submit(std::uint64_t queue_id, Task task) {
 }
 
 void FairThreadPool::add_thread() {
-  threads_.emplace_back([this] {
+  const auto run_thread = [this] {
     configure_new_thread(name_, ThreadPriority::kBackground);
     run_tasks();
-  });
+  };
+  if (threads_.empty()) return threads_.push_back(start_thread(run_thread));
+  // Waiting would hold the mutex. The next task tries again.
+  if (auto thread = try_start_thread(run_thread)) threads_.push_back(*std::move(thread));
 }
 
 // Prefers the queue with the fewest running tasks.

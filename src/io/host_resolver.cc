@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "base/thread_start.h"
 #include "io/endpoint.h"
 #include "io/thread_pool.h"
 
@@ -65,7 +66,7 @@ void HostResolver::start_lookup(const std::string& host, Entry& entry) {
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread([this, host, &entry] {
+  start_thread([this, host, &entry] {
     configure_new_thread("resolver", ThreadPriority::kNormal);
     run_lookup(host, entry);
   }).detach();

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/thread_start.h"
 #include "io/thread_confiner.h"
 
 namespace keelkv::io {
@@ -53,10 +54,10 @@ void configure_new_thread(std::string_view name, ThreadPriority priority) {
 
 ThreadPool::ThreadPool(const std::string& name, std::size_t thread_count, ThreadPriority priority) {
   for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, name, priority] {
+    threads_.push_back(start_thread([this, name, priority] {
       configure_new_thread(name, priority);
       run_tasks();
-    });
+    }));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/injection.h"
 #include "base/parallel.h"
+#include "base/thread_start.h"
 
 namespace keelkv::shard {
 namespace {
@@ -65,8 +66,7 @@ class ParallelLoader {
     std::vector<std::future<Status>> results;
     results.reserve(parts.size());
     for (store::Database& part : parts) {
-      results.push_back(
-          std::async(std::launch::async, [this, &part] { return load_partitions(part); }));
+      results.push_back(start_async([this, &part] { return load_partitions(part); }));
     }
     for (std::future<Status>& result : results) KEELKV_RETURN_IF_ERROR(result.get());
     if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");

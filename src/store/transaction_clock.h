@@ -24,6 +24,9 @@ class TransactionClock {
   // Returns the time to which `lifetime_ms` is added to give a deadline. The deadline of a lifetime
   // that is not positive has been reached.
   UnixMilliseconds get_lifetime_start(std::int64_t lifetime_ms);
+  // A clock sample may extend the deadlines that are set between get_lifetime_start() and this
+  // call.
+  void end_provisional_lifetime() { has_provisional_lifetime_ = false; }
   bool has_reached(UnixMilliseconds deadline);
   bool has_observed_passed_deadline() const { return latest_passed_deadline_ != 0; }
 

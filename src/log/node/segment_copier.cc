@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/random.h"
+#include "base/thread_start.h"
 #include "log/snapshot/bulk_client.h"
 
 namespace keelkv::log {
@@ -60,9 +61,9 @@ class SegmentCopy {
     for (const SegmentRange& range : ranges) {
       if (!downloads_.empty() && range.previous.lsn < downloads_.back().last_lsn) continue;
       const std::uint64_t file_id = generate_random_integer();
-      downloads_.push_back(
-          {file_id, range.end.lsn,
-           std::async(std::launch::async, &SegmentCopy::download_segment, this, file_id, range)});
+      downloads_.push_back({file_id, range.end.lsn, start_async([this, file_id, range] {
+                              return download_segment(file_id, range);
+                            })});
     }
     return {};
   }

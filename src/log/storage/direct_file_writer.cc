@@ -1,5 +1,6 @@
 #include "log/storage/direct_file_writer.h"
 
+#include "base/thread_start.h"
 #include "base/types.h"
 
 namespace keelkv::log {
@@ -36,12 +37,11 @@ Status DirectFileWriter::finish() {
 Status DirectFileWriter::start_write() {
   KEELKV_ASSIGN_OR_RETURN(AlignedBuffer next_buffer, wait_for_write());
   next_buffer.resize(0);
-  write_ = std::async(std::launch::async,
-                      [file = file_, offset = buffer_offset_,
-                       buffer = std::move(buffer_)]() mutable -> Result<AlignedBuffer> {
-                        KEELKV_RETURN_IF_ERROR(file->write(offset, buffer.get_view()));
-                        return std::move(buffer);
-                      });
+  write_ = start_async([file = file_, offset = buffer_offset_,
+                        buffer = std::move(buffer_)]() mutable -> Result<AlignedBuffer> {
+    KEELKV_RETURN_IF_ERROR(file->write(offset, buffer.get_view()));
+    return std::move(buffer);
+  });
   buffer_ = std::move(next_buffer);
   buffer_offset_ += kBufferBytes;
   return {};

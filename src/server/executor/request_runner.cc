@@ -84,7 +84,7 @@ void RequestRunner::run_slow_request(const shard::Request& shard_request,
                                      const AtomicRequest& request) {
   // This check also ends a request that is interrupted again and again.
   if (!check_wait_limit()) return;
-  const SlowStart start = start_slow_request(*this, shard_request, request);
+  const SlowStart start = start_slow_request(*this, shard_request, request, !is_request_slow_);
   if (!finish_transaction(start.dependency)) return;
   is_request_slow_ = !start.is_running;
   state_.enter_state(start.is_running ? kRunning : kWaiting);

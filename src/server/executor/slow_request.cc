@@ -6,10 +6,9 @@
 namespace keelkv::server {
 
 SlowStart start_slow_request(RequestRunner& client, const shard::Request& shard_request,
-                             const AtomicRequest& request) {
+                             const AtomicRequest& request, bool may_fork) {
   PortExecutor& port = client.get_port_executor();
-  // A fork always follows an attempt on the worker, which has checked the watches.
-  const std::optional<shard::ForkKeys> keys = find_fork_keys(request);
+  const std::optional<shard::ForkKeys> keys = may_fork ? find_fork_keys(request) : std::nullopt;
   if (!keys || !store::Fork::can_share_keys(port.find_shard()->get_database(), keys->shared)) {
     return {port.get_offloader().try_start(client, shard_request, request)};
   }

@@ -22,9 +22,10 @@ struct SlowStart {
 
 // Starts `request`, which the shard has just admitted, on another thread. It runs on a fork if its
 // keys are known, and otherwise takes the shard's database. If it runs, the client gets one
-// call of finish_slow_request() or repeat_slow_request() if it still exists.
+// call of finish_slow_request() or repeat_slow_request() if it still exists. A fork checks neither
+// watches nor limits, so `may_fork` requires an attempt on the worker directly before.
 SlowStart start_slow_request(RequestRunner& client, const shard::Request& shard_request,
-                             const AtomicRequest& request);
+                             const AtomicRequest& request, bool may_fork);
 
 struct SlowResult {
   const shard::Request& shard_request;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/injection.h"
+#include "base/thread_start.h"
 #include "io/thread_pool.h"
 #include "shard/snapshot_format.h"
 #include "store/snapshot/snapshot_verifier.h"
@@ -15,11 +16,13 @@ namespace {
 
 // Threads that `body` starts inherit its priority.
 template <typename Body>
-void start_background_thread(const char* name, Body body) {
-  std::thread([name, body = std::move(body)] {
-    io::configure_new_thread(name, io::ThreadPriority::kBackground);
-    body();
-  }).detach();
+Status start_background_thread(const char* name, Body body) {
+  KEELKV_ASSIGN_OR_RETURN(std::jthread thread, try_start_thread([name, body = std::move(body)] {
+                            io::configure_new_thread(name, io::ThreadPriority::kBackground);
+                            body();
+                          }));
+  thread.detach();
+  return {};
 }
 
 Result<LoadedSnapshot> download_and_load(const TransferOptions& options, Lsn min_lsn,
@@ -104,8 +107,9 @@ class SnapshotUploader::SharedState {
 
 SnapshotUploader::SnapshotUploader(TransferOptions options)
     : state_(std::make_shared<SharedState>()) {
-  start_background_thread("snapshot-upload",
-                          [state = state_, options = std::move(options)] { state->run(options); });
+  const Status status = start_background_thread(
+      "snapshot-upload", [state = state_, options = std::move(options)] { state->run(options); });
+  if (!status) state_->result = std::unexpected(status.error());
 }
 
 SnapshotUploader::~SnapshotUploader() {
@@ -145,12 +149,15 @@ struct SnapshotLoader::SharedState {
 
 SnapshotLoader::SnapshotLoader(TransferOptions options, Lsn min_lsn, std::size_t thread_count)
     : state_(std::make_shared<SharedState>()) {
-  start_background_thread(
+  const Status status = start_background_thread(
       "snapshot-load", [state = state_, options = std::move(options), min_lsn, thread_count] {
         state->result = download_and_load(options, min_lsn, thread_count, state->percent,
                                           state->stop_source.get_token());
         state->is_finished = true;
       });
+  if (status) return;
+  state_->result = std::unexpected(status.error());
+  state_->is_finished = true;
 }
 
 SnapshotLoader::~SnapshotLoader() { state_->stop_source.request_stop(); }

@@ -161,7 +161,9 @@ StreamId StreamReader::get_last_id() const {
 
 StreamMetadata StreamReader::get_metadata() const {
   const StreamMetadata stored = get_stored_metadata();
-  return {get_last_id(), stored.max_deleted_id, stored.added_count + count_entries()};
+  // Commands take and report the count as a signed integer.
+  return {get_last_id(), stored.max_deleted_id,
+          std::min<std::uint64_t>(stored.added_count + count_entries(), INT64_MAX)};
 }
 
 std::size_t StreamReader::count_entries(StreamIdRange range) const {

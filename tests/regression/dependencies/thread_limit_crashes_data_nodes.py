@@ -13,8 +13,6 @@ from pathlib import Path
 from regression.dependencies.error_shim import get_pid, make_shim_environment, read_output_tail
 from regression.scenario import IS_CONTROL, Cluster, Router, run_keelkv, run_main
 
-KNOWN_ISSUE = "thread limit crashes data nodes"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:
