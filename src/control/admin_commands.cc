@@ -206,26 +206,44 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
                         "this node cannot confirm its users; recover the system shard first");
     }
   }
-  const std::optional<LocatedCopy> copy = node.get_view().find_newest_copy(id);
+  const ClusterView& view = node.get_view();
+  const std::optional<LocatedCopy> copy = view.find_newest_copy(id);
   if (!copy || copy->status->role == CopyRole::kPrimary) {
     return make_error(ErrorCode::kInvalidArgument, "shard {} has {}", call.arguments[0],
                       copy ? "a primary, and needs no recovery" : "no reachable copy");
   }
-  node.send_command(
-      {copy->node, id, ForceRecover{{call.arguments.begin() + 1, call.arguments.end()}}});
-  call.reply(nlohmann::json{{"node", copy->node}}.dump());
+  // The requester was authorized by this node's users, which the newer map may have replaced.
+  if (id == kSystemShardId && view.is_copy_outdated(node.get_name(), id)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "node {} has a newer cluster map and newer users; address that node",
+                      copy->node);
+  }
+  // A forced election adopts the most recent log or snapshot, and every copy beyond it rebuilds.
+  const std::optional<LocatedCopy> replica = view.find_unsaved_replica(id);
+  const CopyCommand command =
+      replica ? CopyCommand{replica->node, id, TakeSnapshot{}}
+              : CopyCommand{copy->node, id,
+                            ForceRecover{{call.arguments.begin() + 1, call.arguments.end()}}};
+  node.send_command(command);
+  call.reply(
+      nlohmann::json{{"node", command.node}, {"is_saving_replica", replica.has_value()}}.dump());
   return {};
 }
 
 template <Handler handler>
-Status run_with_current_view(ControlNode& node, const AdminCall& call) {
-  if (node.get_view().has_current_details) return handler(node, call);
+Status run_with_refreshed_view(ControlNode& node, const AdminCall& call) {
   node.refresh_view([&node, call] {
     if (const Status status = handler(node, call); !status) {
       call.reply(std::unexpected(status.error()));
     }
   });
   return {};
+}
+
+template <Handler handler>
+Status run_with_current_view(ControlNode& node, const AdminCall& call) {
+  return node.get_view().has_current_details ? handler(node, call)
+                                             : run_with_refreshed_view<handler>(node, call);
 }
 
 constexpr std::pair<std::string_view, Handler> kHandlers[] = {
@@ -239,7 +257,7 @@ constexpr std::pair<std::string_view, Handler> kHandlers[] = {
     {"keelkv|failover-shard", run_with_current_view<fail_over_shard>},
     {"keelkv|failover-node", run_with_current_view<fail_over_node>},
     {"keelkv|snapshot", run_with_current_view<take_snapshot>},
-    {"keelkv|force-recover", run_with_current_view<force_recover>},
+    {"keelkv|force-recover", run_with_refreshed_view<force_recover>},
 };
 
 }  // namespace

@@ -19,6 +19,32 @@ std::uint64_t compute_max_handover_lag(const CopyStatus& primary) {
           static_cast<std::uint64_t>(kReportSkewSeconds * primary.commands_per_second));
 }
 
+// Orders the positions of one shard's log. If one of `copies` reports no epochs, only LSNs count.
+class PositionOrder {
+ public:
+  explicit PositionOrder(const std::vector<LocatedCopy>& copies)
+      : uses_epochs_(std::ranges::all_of(copies, [](const LocatedCopy& copy) {
+          return copy.status->commit_epoch != 0 || copy.status->commit_lsn == 0;
+        })) {}
+
+  log::Position make_key(log::Position position) const {
+    return {uses_epochs_ ? position.epoch : Epoch(), position.lsn};
+  }
+  log::Position make_commit_key(const CopyStatus& copy) const {
+    return make_key({copy.commit_epoch, copy.commit_lsn});
+  }
+  // Precondition: `copies` is not empty.
+  LocatedCopy select_newest(const std::vector<LocatedCopy>& copies) const {
+    return std::ranges::max(copies, {}, [this](const LocatedCopy& copy) {
+      return std::tuple(make_commit_key(*copy.status), !copy.status->is_stalled,
+                        count_voting_members(*copy.status));
+    });
+  }
+
+ private:
+  bool uses_epochs_;
+};
+
 }  // namespace
 
 std::uint64_t NodeView::get_used_bytes() const {
@@ -105,9 +131,35 @@ std::optional<LocatedCopy> ClusterView::find_newest_copy(ShardId shard_id) const
   if (auto primary = find_primary(shard_id)) return primary;
   const std::vector<LocatedCopy> copies = list_copies(shard_id);
   if (copies.empty()) return std::nullopt;
-  return std::ranges::max(copies, {}, [](const LocatedCopy& copy) {
-    return std::pair(copy.status->commit_lsn, count_voting_members(*copy.status));
+  return PositionOrder(copies).select_newest(copies);
+}
+
+bool ClusterView::is_copy_outdated(std::string_view node, ShardId shard_id) const {
+  const CopyStatus* const copy = find_copy(node, shard_id);
+  const std::optional<LocatedCopy> newest = find_newest_copy(shard_id);
+  if (copy == nullptr || !newest) return newest.has_value();
+  const PositionOrder order(list_copies(shard_id));
+  return order.make_commit_key(*copy) < order.make_commit_key(*newest->status);
+}
+
+std::optional<LocatedCopy> ClusterView::find_unsaved_replica(ShardId shard_id) const {
+  std::vector<LocatedCopy> copies = list_copies(shard_id);
+  const PositionOrder order(copies);
+  log::Position stored_end;
+  for (const auto& [node, copy] : copies) {
+    if (copy->is_stalled) continue;
+    for (const log::MemberStatus& member : copy->log_members) {
+      if (!is_available(member.node.name)) continue;
+      stored_end = std::max(stored_end, order.make_key(member.end));
+      if (member.snapshot_lsn != copy->snapshot_lsn) continue;
+      stored_end = std::max(stored_end, order.make_key({copy->snapshot_epoch, copy->snapshot_lsn}));
+    }
+  }
+  std::erase_if(copies, [&](const LocatedCopy& copy) {
+    return copy.status->role == CopyRole::kLoading ||
+           order.make_commit_key(*copy.status) <= stored_end;
   });
+  return copies.empty() ? std::nullopt : std::optional(order.select_newest(copies));
 }
 
 bool ClusterView::can_take_over(std::string_view node, const CopyStatus& primary) const {

@@ -95,8 +95,12 @@ struct ClusterView {
   std::optional<LocatedCopy> find_primary(ShardId shard_id) const;
   // The result is the same for every shard that has a primary.
   std::map<ShardId, const CopyStatus*> find_primaries() const;
-  // Returns the primary, or else the copy that has applied the most.
+  // Returns the primary, or else the copy with the most recent committed position.
   std::optional<LocatedCopy> find_newest_copy(ShardId shard_id) const;
+  // Returns whether find_newest_copy() has a later committed position than the copy on `node`.
+  bool is_copy_outdated(std::string_view node, ShardId shard_id) const;
+  // Returns the newest loaded copy, if no available log member has a log or snapshot as recent.
+  std::optional<LocatedCopy> find_unsaved_replica(ShardId shard_id) const;
   // Returns the memory that a copy with the data of `source` needs. Each copy compresses by itself,
   // and a full node compresses everything, so the copy that saves the most shows what is possible.
   std::uint64_t estimate_copy_bytes(const CopyStatus& source) const;

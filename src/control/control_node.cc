@@ -396,12 +396,12 @@ void ControlNode::publish_memory_headroom() {
 }
 
 void ControlNode::execute_command(CopyCommand command) {
-  if (command.shard_id == kSystemShardId) {
-    return operate_on_session(system_log_.get_session(), command.operation);
-  }
+  const bool is_system_shard = command.shard_id == kSystemShardId;
   if (std::holds_alternative<TakeSnapshot>(command.operation)) {
-    return host_.request_snapshot(command.shard_id);
+    return is_system_shard ? system_log_.request_snapshot()
+                           : host_.request_snapshot(command.shard_id);
   }
+  if (is_system_shard) return operate_on_session(system_log_.get_session(), command.operation);
   host_.run_on_copy(command.shard_id,
                     [operation = std::move(command.operation)](shard::Shard* copy) {
                       if (copy != nullptr) operate_on_copy(*copy, operation);

@@ -59,6 +59,9 @@ struct CopyStatus {
   // The copy takes requests of site clients, or has yet to answer some.
   bool is_forwarding = false;
   std::uint64_t saved_bytes = 0;  // Compression saves this much memory.
+  // These are the epochs at `commit_lsn` and `snapshot_lsn`. Release 0.3 reports 0 for both.
+  Epoch commit_epoch = 0;
+  Epoch snapshot_epoch = 0;
 
   // Unlike `memory_bytes`, this is about equal in all copies that have the same data.
   std::uint64_t get_uncompressed_bytes() const { return memory_bytes + saved_bytes; }

@@ -137,7 +137,7 @@ struct Request {
   std::uint64_t id = 0;
   PeerRequest body;
   // If this is not empty, the receiver passes the request to that node and returns its answer. It
-  // needs ClusterVersion::k2, because an earlier release would answer by itself.
+  // needs ClusterVersion::k3, because an earlier release would answer by itself.
   std::string target_node = {};
 };
 

@@ -95,7 +95,7 @@ std::string PeerConnections::get_next_hop(const std::string& node) const {
 
 const NodeRecord* PeerConnections::find_proxy(const std::string& node) const {
   const auto target = peers_.find(node);
-  if (target == peers_.end() || required_version_ < ClusterVersion::k2) return nullptr;
+  if (target == peers_.end() || required_version_ < ClusterVersion::k3) return nullptr;
   for (const auto& [name, peer] : peers_) {
     const NodeRecord& record = peer.record;
     if (record.role == NodeRole::kData && record.site != context_.site &&
@@ -139,7 +139,7 @@ void PeerConnections::broadcast(std::string payload, std::size_t max_queued_byte
   const std::size_t node_count = std::ranges::count(
       peers_, NodeRole::kData, [](const auto& entry) { return entry.second.record.role; });
   Broadcast message{.payload = std::move(payload)};
-  if (required_version_ >= ClusterVersion::k2) {
+  if (required_version_ >= ClusterVersion::k3) {
     message.source_node = context_.node;
     message.process_id = process_id_;
     message.sequence = ++broadcast_count_;

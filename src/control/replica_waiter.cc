@@ -21,7 +21,8 @@ bool ReplicaWaiter::try_finish(const ReplicaWait& wait,
     const auto copy = node.copies.find(wait.shard_id);
     if (!node.is_reachable || copy == node.copies.end() || copy->second.role == CopyRole::kLoading)
       continue;
-    if (copy->second.applied_lsn >= wait.lsn) {
+    // The applied_lsn of a deposed primary includes records that it will undo.
+    if (copy->second.commit_lsn >= wait.lsn) {
       ++applied_count;
     } else {
       lagging.push_back(name);

@@ -130,6 +130,8 @@ Json describe_shard(const ClusterState& state, const ShardRecord& shard) {
 Json describe_cluster(const ClusterState& state) {
   const ClusterMap& map = state.map;
   const std::optional<LocatedCopy> controller = state.view.find_primary(kSystemShardId);
+  const std::optional<LocatedCopy> newest = state.view.find_newest_copy(kSystemShardId);
+  const bool is_outdated = state.view.is_copy_outdated(state.reporting_node, kSystemShardId);
   return {{"name", state.configuration.cluster.name},
           {"reported_by", state.reporting_node},
           {"is_initialized", map.is_initialized()},
@@ -138,6 +140,8 @@ Json describe_cluster(const ClusterState& state) {
           {"controller", controller ? Json(controller->node) : Json()},
           {"log_members", describe_log_members(state.view, kSystemShardId)},
           {"needs_forced_recovery", needs_forced_recovery(state, kSystemShardId)},
+          {"is_taking_snapshot", summarize_copies(state.view, kSystemShardId).is_taking_snapshot},
+          {"newest_map_node", is_outdated ? newest->node : state.reporting_node},
           {"target_shard_count", map.cluster.target_shard_count},
           {"is_resharding", is_resharding(map)},
           {"slots_to_move", count_misplaced_slots(map)},

@@ -34,9 +34,11 @@ MonotonicTime SystemLog::poll(MonotonicTime now) {
     if (is_loaded_) handle_change_();
   }
   if (snapshots_.is_busy()) return next_transfer_time_;
+  const bool is_upload_requested = std::exchange(is_snapshot_requested_, false);
   if (needs_snapshot_) {
     snapshots_.download(status, std::bind_front(&SystemLog::install_snapshot, this));
-  } else if (session_->is_leader() && bytes_since_snapshot_ >= options_.snapshot_after_bytes) {
+  } else if (is_upload_requested ||
+             (session_->is_leader() && bytes_since_snapshot_ >= options_.snapshot_after_bytes)) {
     bytes_since_snapshot_ = 0;
     snapshots_.upload(status, {session_->get_commit_position(), map_});
   }
@@ -88,8 +90,11 @@ CopyStatus SystemLog::make_status() const {
           .commit_lsn = session_->get_commit_lsn(),
           .snapshot_lsn = status.snapshot.lsn,
           .log_bytes = status.log_bytes,
+          .is_taking_snapshot = is_snapshot_requested_ || snapshots_.is_busy(),
           .log_members = status.members,
-          .commit_loss = status.commit_loss};
+          .commit_loss = status.commit_loss,
+          .commit_epoch = session_->get_commit_position().epoch,
+          .snapshot_epoch = status.snapshot.epoch};
 }
 
 void SystemLog::apply_entry(const log::EntryView& entry, bool /*is_own*/) {

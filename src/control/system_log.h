@@ -52,6 +52,9 @@ class SystemLog final : private log::SessionListener {
   // then still commit. Precondition: can_propose().
   void propose(const std::vector<MapChange>& changes, CommitCallback callback);
 
+  // Makes poll() store a snapshot, also on a follower.
+  void request_snapshot() { is_snapshot_requested_ = true; }
+
   // An ineligible copy gives up its leadership and never campaigns.
   void set_eligible(bool is_eligible);
 
@@ -87,6 +90,7 @@ class SystemLog final : private log::SessionListener {
   bool is_loaded_ = false;
   std::optional<MonotonicTime> caught_up_time_;
   bool needs_snapshot_ = false;
+  bool is_snapshot_requested_ = false;
   std::uint64_t bytes_since_snapshot_ = 0;
   bool is_stepping_down_ = false;
   std::optional<Proposal> proposal_;

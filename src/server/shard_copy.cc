@@ -115,7 +115,9 @@ control::CopyStatus ShardCopy::get_status() {
   status.epoch = shard_.get_epoch();
   status.applied_lsn = shard_.get_applied_lsn();
   status.commit_lsn = shard_.get_commit_lsn();
+  status.commit_epoch = shard_.get_log_session().get_commit_position().epoch;
   status.snapshot_lsn = log_status.snapshot.lsn;
+  status.snapshot_epoch = log_status.snapshot.epoch;
   status.trim_lsn = log_status.trim_lsn;
   status.log_bytes = log_status.log_bytes;
   status.last_change_lsn = find_last_change_lsn();

@@ -65,6 +65,11 @@ Result<Json> AdminClient::execute_command(const std::vector<std::string>& argume
 
 void AdminClient::switch_node() { std::ranges::rotate(endpoints_, endpoints_.begin() + 1); }
 
+void AdminClient::prefer_endpoint(const io::Endpoint& endpoint) {
+  std::erase(endpoints_, endpoint);
+  endpoints_.insert(endpoints_.begin(), endpoint);
+}
+
 void AdminClient::learn_endpoints(const Json& status) {
   for (const Json& node : status.at("nodes")) {
     const Result<io::Endpoint> endpoint = io::parse_endpoint(node.value("address", ""));

@@ -33,6 +33,8 @@ class AdminClient {
 
   // Makes the next call begin with another node.
   void switch_node();
+  // Makes the next call begin with `endpoint`.
+  void prefer_endpoint(const io::Endpoint& endpoint);
 
  private:
   void learn_endpoints(const Json& status);

@@ -42,6 +42,17 @@ const Json* find_element(const Json& array, const char* key, const Json& value) 
 
 bool has_primary(const Json& shard) { return !shard.at("primary").is_null(); }
 
+// Returns the object that describes the log of the shard `name`, or nullptr.
+const Json* find_log_status(const Json& status, const std::string& name) {
+  return name == kSystemShardName ? &status.at("cluster")
+                                  : find_shard_status(status, std::stoul(name));
+}
+
+bool lacks_primary(const Json& status, const std::string& name) {
+  const Json* log = find_log_status(status, name);
+  return log != nullptr && log->at(name == kSystemShardName ? "controller" : "primary").is_null();
+}
+
 std::string describe_pending(std::size_t count, std::string_view what) {
   return count == 0 ? std::string() : fmt::format("{} {}", count, what);
 }
@@ -131,12 +142,72 @@ class SnapshotRun {
   std::map<ShardId, Target> targets_;
 };
 
-// Returns the highest `field` of the objects in `array`, or 0.
-Lsn find_max_lsn(const Json& array, const char* field) {
-  Lsn lsn = 0;
-  for (const Json& object : array) lsn = std::max(lsn, object.at(field).get<Lsn>());
-  return lsn;
-}
+// Forces the election of shards. A node first has a replica saved that is newer than every log,
+// and has to be asked again after that.
+class RecoveryRun {
+ public:
+  RecoveryRun(AdminClient& client, const RequiredNodes& required_nodes) : client_(client) {
+    for (const auto& [name, nodes] : required_nodes) targets_[name].required_nodes = nodes;
+  }
+
+  Result<std::string> advance(const Json& status) {
+    std::vector<std::string> saving_names;
+    for (auto& [name, target] : targets_) {
+      if (target.is_started || !lacks_primary(status, name)) {
+        target.is_started = true;
+      } else if (target.save_count <= kMaxSaveCount &&
+                 saving_names.size() < kMaxConcurrentSnapshots) {
+        KEELKV_RETURN_IF_ERROR(advance_target(status, name, target));
+        if (!target.is_started && target.save_count <= kMaxSaveCount) saving_names.push_back(name);
+      }
+    }
+    if (saving_names.empty()) return "";
+    return fmt::format("saving a replica of shard {}", fmt::join(saving_names, ", "));
+  }
+
+  std::vector<std::string> list_shards(bool is_started) const {
+    std::vector<std::string> names;
+    for (const auto& [name, target] : targets_) {
+      if (target.is_started == is_started) names.push_back(name);
+    }
+    return names;
+  }
+
+ private:
+  static constexpr int kMaxSaveCount = 3;
+
+  struct Target {
+    std::vector<std::string> required_nodes;
+    bool is_started = false;
+    int save_count = 0;
+    MonotonicTime retry_time;
+  };
+
+  Status advance_target(const Json& status, const std::string& name, Target& target) {
+    const bool is_saving =
+        target.save_count > 0 && find_log_status(status, name)->at("is_taking_snapshot");
+    // A copy learns of a stored snapshot up to a second later.
+    if (is_saving) target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval / 2;
+    if (MonotonicClock::now() < target.retry_time) return {};
+    // A node of release 0.3 would start the election without saving the replica.
+    if (!status.at("cluster").contains("newest_map_node")) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "node {} runs an earlier release; address an upgraded node, or use the "
+                        "keelkv of that release",
+                        status.at("cluster").at("reported_by").get<std::string>());
+    }
+    std::vector<std::string> arguments = {"FORCE-RECOVER", name};
+    arguments.insert(arguments.end(), target.required_nodes.begin(), target.required_nodes.end());
+    KEELKV_ASSIGN_OR_RETURN(const Json reply, client_.execute_command(arguments));
+    target.is_started = !reply.at("is_saving_replica");
+    ++target.save_count;
+    target.retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
+    return {};
+  }
+
+  AdminClient& client_;
+  std::map<std::string, Target> targets_;
+};
 
 std::string describe_possible_loss(const std::string& shard_name, const Json& members) {
   std::vector<std::string> parts;
@@ -200,21 +271,43 @@ Status ClusterOperations::take_snapshots(std::optional<ShardId> shard_id) {
 }
 
 Status ClusterOperations::force_recover(std::optional<ShardId> shard_id, bool accepts_data_loss) {
-  KEELKV_ASSIGN_OR_RETURN(const bool has_recovered, recover_selection(shard_id, accepts_data_loss));
+  KEELKV_ASSIGN_OR_RETURN(const Json status, fetch_status_with_newest_map());
+  KEELKV_ASSIGN_OR_RETURN(const bool has_recovered,
+                          recover_selection(status, status, shard_id, accepts_data_loss));
   if (!has_recovered) print_text("No selected shard needs a forced recovery.\n");
   return {};
 }
 
-Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_id,
+// Only a node with the newest cluster map recovers the system shard.
+Result<Json> ClusterOperations::fetch_status_with_newest_map() {
+  KEELKV_ASSIGN_OR_RETURN(Json status, client_.fetch_status());
+  const Json& cluster = status.at("cluster");
+  const Json* node = find_element(status.at("nodes"), "name", cluster.value("newest_map_node", ""));
+  if (!cluster.at("needs_forced_recovery") || node == nullptr ||
+      node->at("name") == cluster.at("reported_by")) {
+    return status;
+  }
+  KEELKV_ASSIGN_OR_RETURN(const io::Endpoint endpoint,
+                          io::parse_endpoint(node->at("address").get<std::string>()));
+  client_.prefer_endpoint(endpoint);
+  return client_.fetch_status();
+}
+
+Result<bool> ClusterOperations::recover_selection(const Json& status, const Json& first_status,
+                                                  std::optional<ShardId> shard_id,
                                                   bool accepts_data_loss) {
-  KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
   KEELKV_ASSIGN_OR_RETURN(const std::vector<Json> shards, select_shards(status, shard_id));
   const Json& cluster = status.at("cluster");
-  std::vector<std::string> shard_names;
-  Json log_members;
+  RequiredNodes required_nodes;
   const auto add_shard = [&](const std::string& name, const Json& members) {
-    log_members[name] = members;
-    shard_names.push_back(name);
+    std::vector<std::string>& nodes = required_nodes[name];
+    for (const Json& member : members) {
+      // The operator has accepted only the loss of the nodes that were unreachable at first.
+      const Json* node = find_element(first_status.at("nodes"), "name", member.at("node"));
+      const bool was_reachable =
+          &status != &first_status && node != nullptr && node->at("is_reachable");
+      if (was_reachable || member.at("health") != "unreachable") nodes.push_back(member.at("node"));
+    }
     print_text(describe_possible_loss(name, members));
   };
   const bool recovers_system = !shard_id && cluster.at("needs_forced_recovery");
@@ -224,7 +317,7 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
       add_shard(shard.at("id").dump(), shard.at("log_members"));
     }
   }
-  if (shard_names.empty()) return false;
+  if (required_nodes.empty()) return false;
   print_text(kDataLossWarning);
   if (!accepts_data_loss) {
     if (shards.empty())
@@ -233,16 +326,14 @@ Result<bool> ClusterOperations::recover_selection(std::optional<ShardId> shard_i
                       "nothing was changed; repeat with --accept-data-loss to proceed");
   }
   // The other shards follow once the nodes can confirm their users again.
-  if (recovers_system) {
-    shard_names = {kSystemShardName};
-  } else {
-    for (const Json& shard : shards) KEELKV_RETURN_IF_ERROR(save_replica_state(shard));
-  }
-  KEELKV_RETURN_IF_ERROR(recover_shards(shard_names, log_members));
+  if (recovers_system) required_nodes = {{kSystemShardName, required_nodes.at(kSystemShardName)}};
+  KEELKV_RETURN_IF_ERROR(recover_shards(required_nodes));
   if (!recovers_system) return true;
   // The map may only now be readable, and the copies of its shards are then just starting.
   KEELKV_RETURN_IF_ERROR(wait_until_done(describe_undiagnosed_shards, kElectionTimeout));
-  KEELKV_RETURN_IF_ERROR(recover_selection(std::nullopt, accepts_data_loss));
+  KEELKV_ASSIGN_OR_RETURN(const Json later_status, client_.fetch_status());
+  KEELKV_RETURN_IF_ERROR(
+      recover_selection(later_status, first_status, std::nullopt, accepts_data_loss));
   return true;
 }
 
@@ -375,62 +466,27 @@ Status ClusterOperations::wait_for_handovers(const Json& reply) {
   return {};
 }
 
-// A forced recovery adopts a snapshot that is newer than every log, so this keeps the committed
-// writes that only a replica's memory holds.
-Status ClusterOperations::save_replica_state(const Json& shard) {
-  const Lsn applied_lsn = find_max_lsn(shard.at("replicas"), "applied_lsn");
-  if (has_primary(shard) || applied_lsn <= find_max_lsn(shard.at("log_members"), "last_lsn")) {
-    return {};
-  }
-  const ShardId id = shard.at("id");
-  constexpr int kMaxAttemptCount = 3;
-  int attempt_count = 0;
-  MonotonicTime retry_time;
-  return wait_until_done([&](const Json& status) -> Result<std::string> {
-    const Json* current = find_shard_status(status, id);
-    if (current == nullptr || has_primary(*current) || current->at("snapshot_lsn") >= applied_lsn ||
-        find_max_lsn(current->at("replicas"), "applied_lsn") < applied_lsn) {
-      return {};
-    }
-    if (!current->at("is_taking_snapshot") && MonotonicClock::now() >= retry_time) {
-      if (attempt_count++ == kMaxAttemptCount) {
-        print_text(fmt::format("The log nodes did not store the replica of shard {}.\n", id));
-        return {};
-      }
-      retry_time = MonotonicClock::now() + kSnapshotRetryInterval;
-      // Any other failure is retried, and its cause is among the problems in the status.
-      const Result<Json> reply = client_.execute_command({"SNAPSHOT", std::to_string(id)});
-      if (!reply && reply.error().code == ErrorCode::kPermissionDenied) {
-        return std::unexpected(reply.error());
-      }
-    }
-    return fmt::format("saving a replica of shard {}", id);
-  });
-}
-
-Status ClusterOperations::recover_shards(const std::vector<std::string>& shard_names,
-                                         const Json& log_members) {
-  for (const std::string& name : shard_names) {
-    std::vector<std::string> arguments = {"FORCE-RECOVER", name};
-    for (const Json& member : log_members.at(name)) {
-      if (member.at("health") != "unreachable") arguments.push_back(member.at("node"));
-    }
-    KEELKV_RETURN_IF_ERROR(client_.execute_command(arguments));
-  }
+Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
+  RecoveryRun run(client_, required_nodes);
+  KEELKV_RETURN_IF_ERROR(wait_until_done(std::bind_front(&RecoveryRun::advance, &run)));
+  const std::vector<std::string> names = run.list_shards(/*is_started=*/true);
   KEELKV_RETURN_IF_ERROR(wait_until_done(
-      [&shard_names](const Json& status) {
-        const auto is_pending = [&status](const std::string& name) {
-          if (name == kSystemShardName) return status.at("cluster").at("controller").is_null();
-          const Json* shard = find_shard_status(status, std::stoul(name));
-          return shard != nullptr && !has_primary(*shard);
-        };
-        return describe_pending(std::ranges::count_if(shard_names, is_pending),
-                                "shards have no primary; each needs two log members, and all that "
-                                "were listed as reachable");
+      [&names](const Json& status) {
+        return describe_pending(
+            std::ranges::count_if(names, std::bind_front(lacks_primary, std::cref(status))),
+            "shards have no primary; each needs two log members, and all that "
+            "were listed as reachable");
       },
       kElectionTimeout));
-  print_text(fmt::format("Recovered shards: {}.\n", fmt::join(shard_names, ", ")));
-  return {};
+  if (!names.empty()) print_text(fmt::format("Recovered shards: {}.\n", fmt::join(names, ", ")));
+  const std::vector<std::string> unsaved_names = run.list_shards(/*is_started=*/false);
+  if (unsaved_names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "shard {} was not recovered: a replica has writes that no reachable log node "
+                    "has or accepts. Keep the data nodes running, start a member that has the "
+                    "shard's log and free disk space, and repeat the command. Restarting the data "
+                    "nodes discards those writes",
+                    fmt::join(unsaved_names, ", "));
 }
 
 const Json* find_shard_status(const Json& status, ShardId id) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -11,6 +12,9 @@
 #include "cli/cluster/admin_client.h"
 
 namespace keelkv::cli {
+
+// Maps a shard's name to the log members that its forced election must not leave out.
+using RequiredNodes = std::map<std::string, std::vector<std::string>>;
 
 class ClusterOperations {
  public:
@@ -41,11 +45,12 @@ class ClusterOperations {
   Status wait_until_done(const ProgressCheck& check,
                          std::optional<Duration> default_timeout = std::nullopt);
   Status wait_for_handovers(const Json& reply);
-  // Returns whether any selected shard needed it.
-  Result<bool> recover_selection(std::optional<ShardId> shard_id, bool accepts_data_loss);
-  Status save_replica_state(const Json& shard);
-  // `log_members` has each shard's members, by its name, as they were shown to the operator.
-  Status recover_shards(const std::vector<std::string>& shard_names, const Json& log_members);
+  Result<Json> fetch_status_with_newest_map();
+  // Returns whether any selected shard of `status` needed it. `first_status` is the one with which
+  // the command began.
+  Result<bool> recover_selection(const Json& status, const Json& first_status,
+                                 std::optional<ShardId> shard_id, bool accepts_data_loss);
+  Status recover_shards(const RequiredNodes& required_nodes);
 
   AdminClient client_;
   MonotonicTime deadline_;

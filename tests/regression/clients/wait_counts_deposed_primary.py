@@ -20,8 +20,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "wait counts deposed primary"
-
 
 def send_writes(connection, stop_event):
     while not stop_event.wait(0.005):

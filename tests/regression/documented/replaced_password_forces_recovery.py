@@ -19,8 +19,6 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, run_main
 
-KNOWN_ISSUE = "replaced password forces recovery"
-
 
 def main():
     with tempfile.TemporaryDirectory() as directory:

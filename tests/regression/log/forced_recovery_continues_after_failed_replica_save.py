@@ -12,8 +12,6 @@
 from regression.scenario import IS_CONTROL, ErrorReply, SetupError, run_main
 from regression.log.log_faults import LOG_NODES, LogCluster
 
-KNOWN_ISSUE = "forced recovery continues after failed replica save"
-
 
 def main():
     with LogCluster(2, "--log-nodes", 2) as cluster:

@@ -11,8 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, SetupError, run_main
 from regression.log.log_faults import LOG_NODES, LogCluster
 
-KNOWN_ISSUE = "forced recovery forgets added shard"
-
 
 def main():
     with LogCluster(1, "--log-nodes", 2) as cluster:

@@ -11,8 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main, wait_until
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "forced recovery prefers uncommitted tail to replica"
-
 
 def main():
     with LogCluster(1, "--set", "log.lease_duration=1s") as cluster:

@@ -11,8 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "forced recovery rolls back cluster map"
-
 
 def authenticate_user(cluster):
     return [Connection(address).call("AUTH", "former", "secret") for address in cluster.seeds]

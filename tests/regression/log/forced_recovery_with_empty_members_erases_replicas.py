@@ -11,8 +11,6 @@ members.
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "forced recovery with empty members erases replicas"
-
 
 def main():
     with LogCluster() as cluster:

@@ -149,6 +149,70 @@ TEST(Diagnosis, ForcedRecoveryIsNeededOnlyIfNoElectionCanSucceed) {
   EXPECT_TRUE(is_needed({kVoting, kDamaged, kDamaged}));
 }
 
+// Has a shard without a primary, whose copies and members all end at {2, 100}.
+class UnsavedReplica : public testing::Test {
+ protected:
+  UnsavedReplica() {
+    for (const char* node : kNodes) {
+      CopyStatus& copy = get_copy(node);
+      copy.role = CopyRole::kReplica;
+      copy.commit_epoch = 2;
+      copy.commit_lsn = 100;
+    }
+    set_member_ends({2, 100});
+  }
+
+  CopyStatus& get_copy(const std::string& node) {
+    return cluster_.view.nodes.at(node).copies.at(0);
+  }
+  void set_member_ends(log::Position end) {
+    for (const char* node : kNodes) {
+      for (log::MemberStatus& member : get_copy(node).log_members) member.end = end;
+    }
+  }
+  std::string find_unsaved_node() const {
+    return cluster_.view.find_unsaved_replica(0).value_or(LocatedCopy()).node;
+  }
+
+  static constexpr std::array kNodes = {"data-a1", "data-b1", "data-c1"};
+  ModelCluster cluster_{1, 1};
+};
+
+TEST_F(UnsavedReplica, OutranksLongerLogOfEarlierEpoch) {
+  EXPECT_EQ(find_unsaved_node(), "");
+  set_member_ends({1, 2000});
+  get_copy("data-b1").commit_lsn = 101;
+  EXPECT_EQ(find_unsaved_node(), "data-b1");
+}
+
+TEST_F(UnsavedReplica, IsSavedOnlyBySnapshotOnAvailableMember) {
+  set_member_ends({2, 50});
+  CopyStatus& copy = get_copy("data-a1");
+  copy.log_members[2].snapshot_lsn = copy.snapshot_lsn = 100;
+  copy.snapshot_epoch = 1;
+  EXPECT_NE(find_unsaved_node(), "");
+  copy.snapshot_epoch = 2;
+  EXPECT_EQ(find_unsaved_node(), "");
+  cluster_.set_reachable("log-c1", false);
+  EXPECT_NE(find_unsaved_node(), "");
+}
+
+TEST_F(UnsavedReplica, IsNoCopyOfDiscardedBranch) {
+  get_copy("data-a1").commit_epoch = 1;
+  get_copy("data-a1").commit_lsn = 500;
+  EXPECT_EQ(find_unsaved_node(), "");
+  EXPECT_NE(cluster_.view.find_newest_copy(0)->node, "data-a1");
+  EXPECT_TRUE(cluster_.view.is_copy_outdated("data-a1", 0));
+  EXPECT_FALSE(cluster_.view.is_copy_outdated("data-c1", 0));
+}
+
+TEST_F(UnsavedReplica, IsComparedByLsnIfItReportsNoEpoch) {
+  get_copy("data-c1").commit_epoch = 0;
+  EXPECT_EQ(find_unsaved_node(), "");
+  get_copy("data-c1").commit_lsn = 101;
+  EXPECT_EQ(find_unsaved_node(), "data-c1");
+}
+
 TEST(Diagnosis, DamagedMemberNeedsEveryLogNodeOfTwoSites) {
   using enum log::MemberHealth;
   ModelCluster cluster(1, 1);
