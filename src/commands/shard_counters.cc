@@ -34,6 +34,11 @@ void count_shard_event(store::Transaction& transaction, ShardEvent event) {
   transaction.set_string(key, value);
 }
 
+void reset_shard_counter(store::Transaction& transaction, ShardEvent event) {
+  store::Key key = open_counter(transaction, event);
+  transaction.delete_key(key);
+}
+
 void check_keyspace_read(store::Transaction& transaction) {
   const UnixMilliseconds change_time_ms =
       read_shard_counter(transaction, ShardEvent::kSlotChangeDuringRead).last_time_ms;

@@ -30,6 +30,7 @@ struct ShardCounter {
 
 ShardCounter read_shard_counter(store::Transaction& transaction, ShardEvent event);
 void count_shard_event(store::Transaction& transaction, ShardEvent event);
+void reset_shard_counter(store::Transaction& transaction, ShardEvent event);
 
 // Returns whether a command that ran at `time_ms` may still be on its way to other shards.
 inline bool is_within_fan_out(const store::Transaction& transaction, UnixMilliseconds time_ms) {

@@ -91,8 +91,13 @@ void operate_on_copy(shard::Shard& copy, const CopyOperation& operation) {
   const auto deliver = [&copy](const DeliverMoveMessage& delivery) {
     copy.handle_move_message(delivery.message);
   };
+  const auto correct_slots = [&copy](const CorrectSlots& correction) {
+    if (copy.get_epoch() == correction.epoch) {
+      copy.correct_slots(correction.finished_move_id, correction.owned_slots);
+    }
+  };
   const auto pass_on = [&](const auto&) { operate_on_session(copy.get_log_session(), operation); };
-  std::visit(Overloaded{hand_over, start_move, deliver, pass_on}, operation);
+  std::visit(Overloaded{hand_over, start_move, deliver, correct_slots, pass_on}, operation);
 }
 
 // Returns one log node of each site, for a new system log.

@@ -8,6 +8,7 @@
 
 #include "config/quantity.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 
 namespace keelkv::control {
 namespace {
@@ -69,6 +70,7 @@ class Diagnosis {
       check_reporting_node();
       for (const auto& [id, shard] : state_.map.shards) check_shard(shard);
       check_log(kSystemShardId);
+      check_slot_owners();
       for (const std::string& node : list_nodes_blocking_moves(state_.map, view_)) {
         add_node_problem(node, "resharding waits for memory",
                          "add a data node to its site, or run `keelkv cluster rebalance`");
@@ -98,6 +100,20 @@ class Diagnosis {
   void add_groups(std::string_view noun, const ProblemGroups& groups) {
     for (const auto& [problem, names] : groups) {
       add_problem(describe_group(noun, names) + ": " + problem.first, problem.second);
+    }
+  }
+
+  void check_slot_owners() {
+    // During a resharding, the map and the primaries' reports are not from the same moment.
+    if (is_resharding(state_.map)) return;
+    for (const ShardId id : list_unknown_logs(state_.map, view_)) {
+      add_shard_problem(id, "a log node stores its log, but the cluster map does not know it",
+                        "if a forced recovery has lost the shard, restore a backup");
+    }
+    for (const ShardId id : list_shards_with_wrong_slots(state_.map, view_)) {
+      add_shard_problem(id, "its slots differ from those in the cluster map",
+                        "the controller corrects that once every shard has a primary and any "
+                        "upgrade is finalized");
     }
   }
 

@@ -121,8 +121,16 @@ struct ForceRecover {
   std::vector<std::string> required_nodes;  // The recovery does not proceed without these.
 };
 
+// Repairs the ownership of a shard whose log has lost moves. Needs ClusterVersion::k3. Only the
+// primary of `epoch` acts, and only if its last move is still `finished_move_id`.
+struct CorrectSlots {
+  Epoch epoch = 0;
+  std::uint64_t finished_move_id = 0;
+  std::vector<SlotRange> owned_slots;
+};
+
 using CopyOperation = std::variant<HandOver, ReplaceLogMember, StartSlotMove, DeliverMoveMessage,
-                                   TakeSnapshot, ForceRecover, DiscardLogMember>;
+                                   TakeSnapshot, ForceRecover, DiscardLogMember, CorrectSlots>;
 
 struct CopyCommand {
   static constexpr bool kHasSchema = true;

@@ -50,9 +50,10 @@ KEELKV_MAP_STRUCT(control::StartSlotMove, StartSlotMove, move);
 KEELKV_MAP_STRUCT(control::DeliverMoveMessage, DeliverMoveMessage, message);
 KEELKV_MAP_STRUCT(control::TakeSnapshot, TakeSnapshot);
 KEELKV_MAP_STRUCT(control::ForceRecover, ForceRecover, required_nodes);
+KEELKV_MAP_STRUCT(control::CorrectSlots, CorrectSlots, epoch, finished_move_id, owned_slots);
 KEELKV_MAP_VARIANT(control::CopyOperation, CopyOperation, hand_over, replace_log_member,
                    start_slot_move, deliver_move_message, take_snapshot, force_recover,
-                   discard_log_member);
+                   discard_log_member, correct_slots);
 KEELKV_MAP_STRUCT(control::CopyCommand, CopyCommand, node, shard_id, operation);
 KEELKV_MAP_STRUCT(control::Request, Request, id, body, target_node);
 KEELKV_MAP_STRUCT(control::Broadcast, Broadcast, payload, target_nodes, source_node, process_id,

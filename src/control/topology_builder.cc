@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "control/election_order.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 #include "control/site_views.h"
 
 namespace keelkv::control {
@@ -131,6 +132,8 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
                                      list_log_addresses(map, map.logs.at(id)),
                                      shard.initial_slots});
   }
+  topology.next_move_id = map.cluster.next_move_id;
+  topology.moving_slots = list_moving_slots(map);
   topology.growing_shards = list_growing_shards(map);
   list_new_shards(map, view, topology);
   topology.site_views = build_site_views(map, view, topology, election_orders, self.name);

@@ -27,6 +27,7 @@ Admission AdmissionControl::admit_slow_path(ReplyGate& gate, const Request& requ
   }
   if (is_replica_read) return Admission::kExecute;
   if (!context_.slots.is_admitted(request.slot, request.access == Access::kWrite)) {
+    has_paused_keyless_command_ |= !request.slot;
     return wait_for_admission(gate, frozen_since_);
   }
   return context_.is_accepting_commands ? wait_for_backlog(gate)
@@ -99,6 +100,8 @@ void AdmissionControl::pause_writes(const SlotSet& slots) {
 }
 
 void AdmissionControl::pause_keyless_commands(bool is_paused) {
+  // A command that has waited for an earlier move does not count.
+  has_paused_keyless_command_ &= context_.slots.is_keyless_paused();
   context_.slots.pause_keyless_commands(is_paused);
   if (!is_paused) wake_slot_waiters();
 }

@@ -60,6 +60,8 @@ class AdmissionControl {
   // Both make requests wait for a slot move, until the next call lifts the pause.
   void pause_writes(const SlotSet& slots);
   void pause_keyless_commands(bool is_paused);
+  // Returns whether a command without keys has had to wait during the current pause.
+  bool has_paused_keyless_command() const { return has_paused_keyless_command_; }
 
   // These events end waits.
   void begin_term();
@@ -82,6 +84,7 @@ class AdmissionControl {
   ShardContext& context_;
   ForkCoordinator& forks_;
   bool is_backlog_blocking_ = false;
+  bool has_paused_keyless_command_ = false;
   bool is_waiting_for_clock_sample_ = false;
   std::optional<MonotonicTime> unavailable_since_;
   std::optional<MonotonicTime> frozen_since_;

@@ -28,6 +28,34 @@ void MoveCoordinator::start_move(SlotMove move) {
   context_.host.schedule_background_work();
 }
 
+void MoveCoordinator::correct_slots(MoveId finished_move_id, const std::vector<SlotRange>& slots) {
+  const SlotOwnership& ownership = context_.slots;
+  if (!context_.is_accepting_commands || context_.is_offloaded() ||
+      ownership.has_uncommitted_state())
+    return;
+  SlotState state = ownership.get_state();
+  SlotSet changed_slots = make_slot_set(slots) ^ ownership.get_owned_slots();
+  if (state.frozen || state.finished.attempt.move_id != finished_move_id || changed_slots.none() ||
+      forks_.has_locked_key_in(changed_slots)) {
+    return;
+  }
+  log_warning("shard {}: correcting the ownership of {} slots, whose moves a log has lost",
+              context_.get_id(), changed_slots.count());
+  // Both sides start their moves again, as after a failover.
+  end_term();
+  if (const std::optional<SlotTransfer> import = std::exchange(state.importing, std::nullopt)) {
+    changed_slots |= make_slot_set(import->slots);
+  }
+  state.owned_slots = slots;
+  context_.execute_internal(
+      [&](store::Transaction& transaction) {
+        for (const SlotRange range : make_slot_ranges(changed_slots))
+          transaction.delete_slots(range);
+        commands::count_shard_event(transaction, commands::ShardEvent::kSlotChange);
+      },
+      &state);
+}
+
 void MoveCoordinator::handle_message(std::string_view bytes) {
   messages_.emplace_back(bytes);
   context_.host.schedule_background_work();

@@ -12,9 +12,13 @@ namespace keelkv::shard {
 class MoveCoordinator {
  public:
   MoveCoordinator(ShardContext& context, AdmissionControl& admission, const ForkCoordinator& forks)
-      : context_(context), source_(context, admission, forks), target_(context, admission) {}
+      : context_(context),
+        forks_(forks),
+        source_(context, admission, forks),
+        target_(context, admission) {}
 
   void start_move(SlotMove move);
+  void correct_slots(MoveId finished_move_id, const std::vector<SlotRange>& slots);
   void handle_message(std::string_view bytes);
 
   void begin_term();
@@ -31,6 +35,7 @@ class MoveCoordinator {
   void process_message(std::string_view bytes, MonotonicTime now);
 
   ShardContext& context_;
+  const ForkCoordinator& forks_;
   MoveSource source_;
   MoveTarget target_;
   // One is processed per background step, so that clients do not wait for a whole window of chunks.

@@ -20,7 +20,14 @@ constexpr Duration kMaxKeylessPause = 250ms;
 
 void MoveTarget::tick(MonotonicTime now) {
   reads_.record_sample(context_.database->get_statistics().keyspace_read_count, now);
-  if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_) resume_keyless_commands();
+  if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_) abandon_keyless_pause(now);
+}
+
+// The source has not used its permission, usually because a client has just read it. A command that
+// waits here may be that client's next read, which must run before the slots move.
+void MoveTarget::abandon_keyless_pause(MonotonicTime now) {
+  if (admission_.has_paused_keyless_command()) reads_.record_read(now);
+  resume_keyless_commands();
 }
 
 void MoveTarget::end_term() {
@@ -95,6 +102,9 @@ void MoveTarget::merge_code(const commands::scripting::ExportedCode& code, bool 
 // From here on, commands without keys wait on both shards, so that each sees the same owner.
 bool MoveTarget::grant_freeze(const FreezeRequest& request, MonotonicTime now) {
   tick(now);
+  if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_ - kMaxKeylessPause / 2) {
+    abandon_keyless_pause(now);
+  }
   const bool is_newly_listed = context_.slots.get_owned_slots().none() &&
                                now - *first_import_time_ < kMinListedDuration &&
                                !reach_injection_point("bug_take_slots_before_listed");
@@ -131,6 +141,10 @@ bool MoveTarget::start_import(const ImportChunk& chunk, MonotonicTime now) {
       transfer.attempt.move_id <= state.finished.attempt.move_id ||
       (make_slot_set(transfer.slots) & make_slot_set(state.owned_slots)).any()) {
     return false;
+  }
+  // The topology has not listed a shard without slots, so its code has missed the clients' changes.
+  if (state.owned_slots.empty() && state.latest_import.move_id < transfer.attempt.move_id) {
+    context_.execute_internal(commands::scripting::reset_code, nullptr);
   }
   // The code precedes the record that makes the topology list a new shard.
   if (chunk.code) merge_code(*chunk.code, /*is_final=*/false);

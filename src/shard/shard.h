@@ -88,6 +88,11 @@ class Shard final {
   // Call this on the source's primary. The move is complete once get_slot_ownership() lists it as
   // finished. Until then, call this again after every change of primary.
   void start_slot_move(SlotMove move) { moves_.start_move(std::move(move)); }
+  // Makes a primary own exactly `slots`, and deletes the keys of the others. It does nothing while
+  // slots are frozen, or if a move other than `finished_move_id` was the last.
+  void correct_slots(MoveId finished_move_id, const std::vector<SlotRange>& slots) {
+    moves_.correct_slots(finished_move_id, slots);
+  }
   // Takes what another shard passed to ShardHost::send_to_shard().
   void handle_move_message(std::string_view bytes) { moves_.handle_message(bytes); }
   // Returns why the move from this shard makes no progress, or an empty string.

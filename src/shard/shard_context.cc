@@ -44,6 +44,8 @@ void ShardContext::refresh_time() {
   time = session->get_clock().compute_time(now, wall_time);
   time_bounds = compute_time_bounds(time, role == Role::kPrimary);
   time_bounds.clock_offset_ms = compute_clock_offset(time.now_ms, now);
+  // The target of a move may own the frozen slots already, and may have extended their deadlines.
+  time_bounds.trusts_watermark = !slots.get_state().frozen;
 }
 
 UnixMilliseconds ShardContext::read_unix_time() const {

@@ -39,7 +39,10 @@ void SlotOwnership::write(store::Transaction& transaction, const SlotState& stat
   store::Key key = transaction.open_metadata(kSlotStateName);
   transaction.set_string(key, uncommitted_state_);
   if (state.frozen) stop_serving(state.frozen);
-  is_changing_ = is_changing_ || state.owned_slots != state_.owned_slots;
+  if (state.owned_slots == state_.owned_slots) return;
+  is_changing_ = true;
+  served_slots_ &= make_slot_set(state.owned_slots);
+  writable_slots_ &= served_slots_;
 }
 
 bool SlotOwnership::commit(Lsn commit_lsn) {

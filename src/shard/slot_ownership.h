@@ -64,6 +64,7 @@ class SlotOwnership {
   // Pauses are not logged. Each call replaces the previous one.
   void pause_writes(const SlotSet& slots);
   void pause_keyless_commands(bool is_paused) { is_keyless_paused_ = is_paused; }
+  bool is_keyless_paused() const { return is_keyless_paused_; }
 
   const SlotSet& get_owned_slots() const { return owned_slots_; }
   bool is_owned(Slot slot) const { return owned_slots_[slot]; }
@@ -78,7 +79,7 @@ class SlotOwnership {
   // Reads the state from a database without uncommitted writes. Returns whether it changed.
   bool load(store::Transaction& transaction);
 
-  // Writes `state`, whose frozen slots stop being served at once. The rest takes effect in
+  // Writes `state`, whose frozen and lost slots stop being served at once. The rest takes effect in
   // commit(). Precondition: !has_uncommitted_state().
   void write(store::Transaction& transaction, const SlotState& state, Lsn lsn);
   bool has_uncommitted_state() const { return uncommitted_lsn_ != 0; }

@@ -23,6 +23,8 @@ struct TimeBounds {
   bool is_known = true;
   // See ProvisionalDeadlines, which needs it only if `min_lifetime_ms` is positive.
   std::int64_t clock_offset_ms = 0;
+  // If this is false, a replica treats no deadline as passed, and waits instead.
+  bool trusts_watermark = true;
 };
 
 // Describes why a transaction could not complete.

@@ -13,6 +13,8 @@ void TransactionClock::reset_time(const DatabaseState& state, bool is_replica,
   // Only the log tells a replica that the primary has not extended a deadline.
   time_.passed_before_ms = is_replica ? watermark : std::max(time_.passed_before_ms, watermark);
   time_.future_from_ms = std::max(time_.future_from_ms, time_.passed_before_ms);
+  if (is_replica && !time_.trusts_watermark) [[unlikely]]
+    time_.passed_before_ms = 0;
   is_migrating_ = state.migrating_slots.has_served_slot();
   if (is_migrating_ && !reach_injection_point("bug_expire_during_migration")) [[unlikely]] {
     time_ = {};

@@ -3,12 +3,14 @@
 Each `time.sleep` is a slow client's pause between its commands to two primaries.
 """
 
+import contextlib
 import itertools
 import time
 
 import pytest
 
 from harness import KEELKV_INSTRUMENTED, Connection, ReplyError, find_key_in_slots, wait_until
+from harness.client_sites import get_site_addresses
 
 DATA_NODES = ("data-a1", "data-b1", "data-c1")
 KEYS = [f"key{index}" for index in range(2000)]
@@ -150,6 +152,26 @@ def test_scan_that_continues_after_slots_have_moved_fails(cluster):
         assert (cursor, len(first_keys + other_keys)) == ("0", primary.execute("DBSIZE"))
 
 
+def test_older_connection_is_told_once_that_slots_have_moved(cluster):
+    commands = [("DBSIZE",), ("KEYS", "*"), ("SCAN", 0), ("FLUSHALL",), ("FLUSHDB",)]
+    addresses = [list_primaries(cluster)[0], get_site_addresses(cluster, "b")[0]]
+    with contextlib.ExitStack() as stack:
+        connections = [
+            (stack.enter_context(Connection(address)), command)
+            for address in addresses
+            for command in commands
+        ]
+        informed = stack.enter_context(Connection(addresses[0]))
+        cluster.run_cluster("reshard", "--shards", 2)
+        cluster.wait_until_replicated()
+        for connection, command in connections:
+            with pytest.raises(ReplyError, match="slots have moved since this connection"):
+                connection.execute(*command)
+            connection.execute(*command)
+        informed.execute("CLUSTER", "SLOTS")
+        assert informed.execute("DBSIZE") == 0
+
+
 SERVED_KEY = find_key_in_slots(range(0, 512))
 FROZEN_KEY = find_key_in_slots(range(16384 - 512, 16384))
 
@@ -184,6 +206,34 @@ def test_replica_counts_the_keys_of_a_frozen_slot(frozen_cluster):
         ]
         replies = replica.execute_pipeline([("MULTI",), *queries, ("EXEC",)])[-1]
     assert replies == [1, [SERVED_KEY, FROZEN_KEY], ["0", [SERVED_KEY, FROZEN_KEY]], 2, 1]
+
+
+def test_replica_expires_no_key_of_a_frozen_slot(start_cluster):
+    """The target may own the slot already, and may have removed the deadlines."""
+    cluster = start_cluster(
+        executable=KEELKV_INSTRUMENTED, environment={"KEELKV_ENABLE": "move_target_ignores_finish"}
+    )
+    hash_key = f"{{{FROZEN_KEY}}}hash"
+    with cluster.connect_to_primary() as primary, cluster.connect_to_replica() as replica:
+        primary.execute("SET", FROZEN_KEY, 1)
+        primary.execute("HSET", hash_key, "expiring", 1, "lasting", 1)
+        primary.execute("KEELKV", "RESHARD", 2)
+        # The deadlines are renewed until the freeze refuses that.
+        renewal = [
+            ("PEXPIRE", FROZEN_KEY, 3000),
+            ("HPEXPIRE", hash_key, 3000, "FIELDS", 1, "expiring"),
+        ]
+        wait_until(
+            lambda: isinstance(primary.execute_pipeline(renewal)[0], ReplyError),
+            "the slot is frozen",
+        )
+        # The expiry of this key raises the watermark above both deadlines.
+        primary.execute("SET", SERVED_KEY, 1, "PX", 2000)
+        wait_until(lambda: primary.execute("GET", SERVED_KEY) is None, "the served key expires")
+        cluster.wait_until_replicated()
+        for query in (("GET", FROZEN_KEY), ("HGETALL", hash_key), ("KEYS", "*"), ("DBSIZE",)):
+            with pytest.raises(ReplyError):
+                replica.execute(*query)
 
 
 def test_script_that_needs_a_frozen_slot_changes_nothing(frozen_cluster):

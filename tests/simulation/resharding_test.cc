@@ -92,13 +92,17 @@ class ModelClient {
     const Duration start_time = cluster_.get_time();
     const std::vector<ShardId> listed_ids = cluster_.list_shards();
     std::vector<resp::Reply> replies;
+    Duration last_send_time = start_time;
     for (std::vector<ShardId> ids = listed_ids; !ids.empty(); ids.pop_back()) {
       std::swap(ids[cluster_.draw(ids.size())], ids.back());
       pause_up_to(max_pause);
+      last_send_time = cluster_.get_time();
       replies.push_back(cluster_.execute_on_primary(ids.back(), {command}));
     }
     const bool is_list_complete = listed_ids.back() >= cluster_.get_newest_target_since(start_time);
-    const Duration duration = cluster_.get_time() - start_time;
+    // Without faults, the time for which a move delays the last reply does not count.
+    const Duration duration =
+        (cluster_.has_faults() ? cluster_.get_time() : last_send_time) - start_time;
     if (duration > max_duration || (duration > kMaxTopologyAge && !is_list_complete))
       return std::nullopt;
     return replies;

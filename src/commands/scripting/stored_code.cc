@@ -132,6 +132,18 @@ bool erase_library(Transaction& transaction, std::string_view name) {
   return true;
 }
 
+void erase_libraries(Transaction& transaction) {
+  for (const std::string_view prefix : {kLibraryPrefix, kFunctionPrefix, kVersionPrefix}) {
+    delete_with_prefix(transaction, prefix);
+  }
+}
+
+void erase_scripts(Transaction& transaction) {
+  delete_with_prefix(transaction, kScriptPrefix);
+  delete_metadata(transaction, kEvaluatedScriptsName, "");
+  delete_metadata(transaction, kInheritedScriptsName, "");
+}
+
 bool supersedes_stored_library(Transaction& transaction, std::string_view name,
                                const ExportedLibrary& library, ShardId origin_shard) {
   const std::optional<std::string_view> stored = find_stored_library(transaction, name);
@@ -222,9 +234,7 @@ void store_evaluated_script(Transaction& transaction, const CompiledScript& scri
 }
 
 void delete_stored_scripts(Transaction& transaction) {
-  delete_with_prefix(transaction, kScriptPrefix);
-  delete_metadata(transaction, kEvaluatedScriptsName, "");
-  delete_metadata(transaction, kInheritedScriptsName, "");
+  erase_scripts(transaction);
   count_shard_event(transaction, ShardEvent::kScriptFlush);
 }
 
@@ -282,10 +292,14 @@ bool delete_stored_library(Transaction& transaction, std::string_view name) {
 }
 
 void delete_stored_libraries(Transaction& transaction) {
-  for (const std::string_view prefix : {kLibraryPrefix, kFunctionPrefix, kVersionPrefix}) {
-    delete_with_prefix(transaction, prefix);
-  }
+  erase_libraries(transaction);
   count_shard_event(transaction, ShardEvent::kLibraryFlush);
+}
+
+void reset_code(Transaction& transaction) {
+  erase_scripts(transaction);
+  erase_libraries(transaction);
+  reset_shard_counter(transaction, ShardEvent::kLibraryFlush);
 }
 
 std::size_t ExportedCode::count_source_bytes() const {

@@ -85,6 +85,9 @@ struct ExportedCode {
 
 ExportedCode export_code(store::Transaction& transaction, ShardId shard_id);
 
+// Leaves the shard as if it had never had a script or a library. This does not count as a flush.
+void reset_code(store::Transaction& transaction);
+
 // Runs its argument as one transaction. A merge needs many, because the code can exceed a record.
 using TransactionRunner = absl::FunctionRef<void(absl::FunctionRef<void(store::Transaction&)>)>;
 

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 #include "control/planning/upgrading.h"
 
 namespace keelkv::control {
@@ -119,6 +120,12 @@ Status apply_request(MapEditor& editor, const ClusterView& view, const SetShardC
   KEELKV_RETURN_IF_ERROR(set_target_shard_count(editor, request.shard_count));
   const ClusterMap& map = editor.get_map();
   if (request.shard_count <= map.shards.size()) return {};
+  if (const std::set<ShardId> ids = list_unknown_logs(map, view); !ids.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a new shard would reuse log {}, which the cluster map does not know; see "
+                      "`keelkv cluster status`",
+                      *ids.begin());
+  }
   KEELKV_ASSIGN_OR_RETURN(const std::vector<ShardLayout> layouts,
                           plan_shard_layouts(map, view, request.shard_count - map.shards.size()));
   Placement placement(editor, view);

@@ -5,6 +5,7 @@
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
+#include "control/planning/slot_repair.h"
 #include "control/planning/trimming.h"
 #include "control/planning/upgrading.h"
 
@@ -73,6 +74,7 @@ std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInp
   MapEditor editor(map);
   plan_finalization(editor, input.view);
   plan_repairs(editor, input);
+  plan_slot_map_repair(editor, input);
   plan_resharding(editor, input);
   plan_rebalancing(editor, input);
   return editor.get_changes();
@@ -106,6 +108,7 @@ std::vector<CopyCommand> plan_copy_commands(const ClusterMap& map, const Plannin
     }
   }
   for (const auto& [id, move] : map.slot_moves) send_to_primary(move.source, StartSlotMove{move});
+  plan_slot_corrections(map, input, commands);
   plan_trimming(map, input, commands);
   return commands;
 }

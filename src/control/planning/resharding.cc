@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "control/planning/slot_repair.h"
+
 namespace keelkv::control {
 namespace {
 
@@ -140,15 +142,17 @@ void start_moves(MapEditor& editor, const ClusterView& view) {
   }
 }
 
-void delete_empty_shards(MapEditor& editor) {
+void delete_empty_shards(MapEditor& editor, const ClusterView& view) {
   const ClusterMap& map = editor.get_map();
   const std::set<ShardId> moving_shards = list_moving_shards(map);
   std::vector<ShardId> empty_shards;
   std::size_t index = 0;
   for (const auto& [id, shard] : map.shards) {
     const bool is_surplus = index++ >= map.cluster.target_shard_count;
-    if (is_surplus && shard.slots.empty() && !moving_shards.contains(id))
-      empty_shards.push_back(id);
+    // After a forced recovery, a shard can own slots that the map does not show yet.
+    const std::optional<LocatedCopy> primary = view.find_primary(id);
+    const bool is_empty = shard.slots.empty() && (!primary || primary->status->owned_slots.empty());
+    if (is_surplus && is_empty && !moving_shards.contains(id)) empty_shards.push_back(id);
   }
   for (const ShardId id : empty_shards) {
     editor.apply_change(EraseShard{id});
@@ -190,12 +194,13 @@ std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const Clu
 }
 
 void plan_resharding(MapEditor& editor, const PlanningInput& input) {
-  if (!is_resharding(editor.get_map())) return;
+  // A new move must not reuse the ID of one that a forced recovery has lost.
+  if (!is_resharding(editor.get_map()) || has_unknown_moves(editor.get_map(), input.view)) return;
   const bool is_idle = editor.get_map().slot_moves.empty();
   finish_moves(editor, input.view);
   start_moves(editor, input.view);
   if (is_idle && input.now - input.last_change_time >= kEmptyShardLifetime) {
-    delete_empty_shards(editor);
+    delete_empty_shards(editor, input.view);
   }
 }
 

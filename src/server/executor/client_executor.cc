@@ -25,6 +25,16 @@ std::size_t get_max_argument_count(const CommandSpec& session_command) {
                                                      : kMaxSessionArgumentCount;
 }
 
+constexpr std::string_view kMissedMoveError =
+    "ERR slots have moved since this connection last saw the shard; nothing was executed. Fetch "
+    "the topology, and flush or read every shard again";
+
+// Returns the last move that changed the slots of the port's shard, or nothing while it is unknown.
+std::optional<shard::MoveId> find_last_move_id(const PortExecutor& port) {
+  if (port.get_role() == shard::Role::kLoading) return std::nullopt;
+  return port.find_shard()->get_slot_ownership().get_state().finished.attempt.move_id;
+}
+
 }  // namespace
 
 bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional<Slot>& slot) {
@@ -46,6 +56,7 @@ bool merge_key_slots(const CommandSpec& spec, Arguments arguments, std::optional
 
 ClientExecutor::ClientExecutor(PortExecutor& port, std::uint64_t id) : RequestRunner(port, id) {
   port.clients_.emplace_hint(port.clients_.end(), id, this);
+  known_move_id_ = find_last_move_id(port);
 }
 
 ClientExecutor::~ClientExecutor() {
@@ -105,6 +116,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (tracker_ && spec != nullptr) [[unlikely]] {
     tracker_->begin_request(*spec, arguments);
   }
+  has_checked_moves_ &= is_waiting();
   state_.enter_state(kExecuting);
   const std::size_t reply_begin = get_reply().get_position();
   set_last_request_time(now);
@@ -181,6 +193,7 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
                           fmt::format("ERR '{}' has {} arguments, the limit is {}", spec.name,
                                       arguments.size(), get_max_argument_count(spec)));
   }
+  if (!slot && report_missed_move(spec)) return reject_request(&spec, kMissedMoveError);
   if (find_command_queue() != nullptr && !spec.has_flag(kNotQueued))
     return queue_command(spec, arguments, slot);
   if (gateway_client_ && gateway_client_->try_forward(spec, arguments, slot, request_bytes)) {
@@ -196,6 +209,25 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
         get_port_executor().publish_messages(get_output().get_last_dependency()));
   }
   return true;
+}
+
+// A client sends a command for the whole keyspace to each shard that it knows. After a move, it may
+// not know the new owner, or may have passed that shard already.
+bool ClientExecutor::report_missed_move(const CommandSpec& spec) {
+  constexpr auto kKeyspaceCommands =
+      std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "scan"});
+  constexpr auto kTopologyCommands =
+      std::to_array<std::string_view>({"cluster|nodes", "cluster|shards", "cluster|slots"});
+  // The move for which a request waits takes it into account. A gateway checks its own clients.
+  if (std::exchange(has_checked_moves_, true) || forwarded_client_ != nullptr) return false;
+  const std::optional<shard::MoveId> move_id = find_last_move_id(get_port_executor());
+  if (!move_id || move_id == known_move_id_) return false;
+  const bool covers_keyspace = std::ranges::count(kKeyspaceCommands, spec.name) > 0;
+  const bool has_missed_move = covers_keyspace && known_move_id_.has_value();
+  if (!known_move_id_ || covers_keyspace || std::ranges::count(kTopologyCommands, spec.name) > 0) {
+    known_move_id_ = move_id;
+  }
+  return has_missed_move;
 }
 
 bool ClientExecutor::try_shed_request(const CommandSpec* spec, Arguments arguments) {

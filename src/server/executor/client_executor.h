@@ -56,10 +56,15 @@ class ClientExecutor : public RequestRunner {
   bool require_current_users(const commands::CommandSpec& spec, commands::Arguments arguments);
   std::optional<std::string> check_client_state(const commands::CommandSpec& spec,
                                                 commands::Arguments arguments);
+  // Returns true once after each change of the shard's slots, if `spec` covers the whole keyspace.
+  bool report_missed_move(const commands::CommandSpec& spec);
   [[gnu::cold]] void report_to_monitors(const commands::CommandSpec& spec,
                                         commands::Arguments arguments);
 
   bool has_used_key_ = false;
+  // This is the shard's last slot move that the client has been able to take into account.
+  std::optional<shard::MoveId> known_move_id_;
+  bool has_checked_moves_ = false;  // This describes the current request.
 };
 
 inline constexpr std::string_view kCrossSlotError =

@@ -33,6 +33,12 @@ const control::ShardRoute* Router::find_route(std::optional<Slot> slot) const {
   return recipient_route != nullptr ? recipient_route : route;
 }
 
+bool Router::has_missed_move_of(Slot slot) const {
+  return !get_topology().moving_slots[slot] &&
+         shard_->get_slot_ownership().get_state().finished.attempt.move_id <
+             get_topology().next_move_id;
+}
+
 const control::CopyAddress* Router::find_redirection_target(std::optional<Slot> slot) const {
   const control::ShardRoute* const route = find_route(slot);
   if (route == nullptr) return nullptr;

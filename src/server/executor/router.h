@@ -32,7 +32,9 @@ class Router {
   void set_self(const control::CopyAddress& self) { self_ = self; }
 
   bool owns_slot(Slot slot) const {
-    return shard_ != nullptr && shard_->get_slot_ownership().is_owned(slot);
+    if (shard_ == nullptr || !shard_->get_slot_ownership().is_owned(slot)) return false;
+    const control::ShardRoute* const owner = get_topology().find_slot_owner(slot);
+    return owner == nullptr || owner->id == shard_->get_id() || !has_missed_move_of(slot);
   }
   // Returns whether the request is for this port's shard, which then decides on its admission.
   bool may_serve_slot(const std::optional<Slot>& slot) const {
@@ -61,6 +63,9 @@ class Router {
 
  private:
   const control::Topology& get_topology() const { return *state_.topology; }
+  // Returns whether the map, which has another owner for `slot`, is more recent than the shard. A
+  // forced recovery can bring back slots that have moved away.
+  [[gnu::cold]] bool has_missed_move_of(Slot slot) const;
   const control::CopyAddress* find_redirection_target(std::optional<Slot> slot) const;
   // Returns whether this port is a former gateway that `view` still lists with `slot`.
   [[gnu::cold]] bool is_draining_with(std::optional<Slot> slot, control::ViewId view) const;

@@ -20,8 +20,6 @@ from regression.documented.resharding_helpers import (
     start_filled_cluster,
 )
 
-KNOWN_ISSUE = "flushall with old topology leaves keys"
-
 
 def main():
     with start_filled_cluster() as (cluster, source_address, source):

@@ -18,8 +18,6 @@ from regression.documented.resharding_helpers import (
     wait_for_new_primary,
 )
 
-KNOWN_ISSUE = "slow flushall leaves moved keys"
-
 
 def main():
     with start_filled_cluster() as (cluster, source_address, source):

@@ -17,8 +17,6 @@ from regression.documented.resharding_helpers import (
     wait_for_new_primary,
 )
 
-KNOWN_ISSUE = "slow key listing misses moved keys"
-
 
 def scan_keys(connection):
     """Returns the keys of one shard, or the error of a page."""

@@ -18,7 +18,6 @@ import time
 
 from regression.scenario import EXECUTABLE, IS_CONTROL, Cluster, Connection, run_keelkv, run_main
 
-KNOWN_ISSUE = "replica expires key renewed after slot move"
 
 LIFETIME_MS = 4000
 # Each range of 64 slots has one key.

@@ -12,8 +12,6 @@ from regression.scenario import Connection, ErrorReply, run_main
 from regression.log.log_faults import LogCluster
 from regression.log.reshard_recovery import lose_two_members, reshard_without_member
 
-KNOWN_ISSUE = "forced recovery of move source gives slots two owners"
-
 
 def main():
     with LogCluster(2, "--log-nodes", 2) as cluster:

@@ -11,8 +11,6 @@ from regression.scenario import poll_until, run_main
 from regression.log.log_faults import LogCluster
 from regression.log.reshard_recovery import lose_two_members, reshard_without_member
 
-KNOWN_ISSUE = "forced recovery of move target leaves slots unserved"
-
 
 def main():
     with LogCluster(3, "--log-nodes", 2) as cluster:

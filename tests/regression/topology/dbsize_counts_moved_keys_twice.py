@@ -16,7 +16,6 @@ import time
 from regression.topology.deployment import Deployment, get_slot
 from regression.scenario import IS_CONTROL, Connection, run_main
 
-KNOWN_ISSUE = "dbsize counts moved keys twice"
 
 KEY_COUNT = 4000
 

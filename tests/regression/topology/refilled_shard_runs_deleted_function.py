@@ -12,7 +12,6 @@ same code.
 from regression.topology.deployment import Deployment, SlotClient
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "refilled shard runs deleted function"
 
 LIBRARY = (
     "#!lua name={}\nredis.register_function('reward', function(keys) return redis.call('incrby',"

@@ -52,12 +52,21 @@ void ModelCluster::set_reachable(const std::string& node, bool is_reachable) {
   view.nodes[node].capacity_bytes = kCapacityBytes;
 }
 
+void ModelCluster::set_owned_slots(ShardId id, const SlotSet& slots,
+                                   std::uint64_t finished_move_id) {
+  Shard& shard = shards_.at(id);
+  shard.owned_slots = slots;
+  shard.owned_ranges = make_slot_ranges(slots);
+  shard.finished_move_id = finished_move_id;
+}
+
 void ModelCluster::run_step() {
   now += kStepInterval;
   for (auto& [name, node] : view.nodes) node.copies.clear();
   for (auto& [id, shard] : map.shards) {
     if (std::exchange(shard.state, ShardState::kActive) == ShardState::kCreating) {
-      shards_[id] = {.members = map.logs.at(id).nodes, .owned_slots = make_slot_set(shard.slots)};
+      shards_[id] = {.members = map.logs.at(id).nodes};
+      set_owned_slots(id, make_slot_set(shard.slots), 0);
     }
     std::vector<std::string> nodes = {shard.preferred_node};
     for (const CopyRecord& copy : shard.copies) {
@@ -149,7 +158,7 @@ void ModelCluster::report_copy(ShardId id, const std::string& node) {
                     .memory_bytes = memory_bytes[id],
                     .finished_move_id = shard.finished_move_id,
                     .commands_per_second = commands_per_second[id]};
-  if (!map.slot_moves.empty()) status.owned_slots = make_slot_ranges(shard.owned_slots);
+  status.owned_slots = shard.owned_ranges;
   if (shard.copy_ages.at(node) < kLoadStepCount) status.role = CopyRole::kLoading;
   for (const std::string& member : shard.members) {
     const Lsn lag = shard.member_lags.at(status.log_members.size());
@@ -179,12 +188,18 @@ void ModelCluster::execute_command(const CopyCommand& command) {
     Shard& target = shards_.at(start.move.target);
     if (start.move.id <= shard.finished_move_id || target.primary.empty()) return;
     const SlotSet slots = make_slot_set(start.move.slots);
-    KEELKV_CHECK((slots & ~shard.owned_slots).none(), "the source does not own the slots");
-    shard.owned_slots &= ~slots;
-    target.owned_slots |= slots;
-    shard.finished_move_id = start.move.id;
+    const bool is_possible =
+        (slots & ~shard.owned_slots).none() && (slots & target.owned_slots).none();
+    KEELKV_CHECK(is_possible || has_lost_moves, "the source is not the only owner of the slots");
+    if (!is_possible) return;
+    set_owned_slots(start.move.source, shard.owned_slots & ~slots, start.move.id);
+    set_owned_slots(start.move.target, target.owned_slots | slots, start.move.id);
   };
-  std::visit(Overloaded{hand_over, replace_member, move_slots, [](const auto&) {}},
+  const auto correct_slots = [&](const CorrectSlots& correction) {
+    set_owned_slots(command.shard_id, make_slot_set(correction.owned_slots),
+                    shard.finished_move_id);
+  };
+  std::visit(Overloaded{hand_over, replace_member, move_slots, correct_slots, [](const auto&) {}},
              command.operation);
 }
 

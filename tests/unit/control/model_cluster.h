@@ -24,6 +24,7 @@ class ModelCluster {
   Status submit_request(const MapRequest& request);
   void execute_command(const CopyCommand& command);
   void set_reachable(const std::string& node, bool is_reachable);
+  void set_owned_slots(ShardId id, const SlotSet& slots, std::uint64_t finished_move_id);
 
   // Advances time by one planning interval: the nodes act, then the controller does.
   void run_step();
@@ -46,6 +47,7 @@ class ModelCluster {
   // By log node: the records that each of its members stores per step, if not kRecordsPerStep.
   std::map<std::string, Lsn> log_node_speeds;
   std::uint64_t record_bytes = 0;  // Each log is trimmed to one record.
+  bool has_lost_moves = false;     // Permits moves that the shards' ownership contradicts.
   MonotonicTime now{1h};
 
  private:
@@ -56,6 +58,7 @@ class ModelCluster {
     std::array<Lsn, log::kMemberCount> member_lags{};
     Lsn last_lsn = 0;
     SlotSet owned_slots;
+    std::vector<SlotRange> owned_ranges;
     std::uint64_t finished_move_id = 0;
     std::map<std::string, int> copy_ages;  // Ages count steps. A young copy is loading.
   };

@@ -68,6 +68,64 @@ TEST(Planner, InitialPlacementIsEven) {
   }
 }
 
+// Reshards from two shards to three, and lets each test roll one log back.
+class LostSlotMoves : public testing::Test {
+ protected:
+  LostSlotMoves() {
+    EXPECT_TRUE(cluster_.submit_request(SetShardCount{3}));
+    while (cluster_.map.slot_moves.empty()) cluster_.run_step();
+    early_map_ = cluster_.map;
+    expect_converged(cluster_);
+    final_map_ = cluster_.map;
+    cluster_.has_lost_moves = true;
+  }
+
+  void roll_back_shard(ShardId id) {
+    cluster_.set_owned_slots(id, make_slot_set(early_map_.shards.at(id).slots), 0);
+  }
+
+  ModelCluster cluster_{2, 1};
+  ClusterMap early_map_;
+  ClusterMap final_map_;
+};
+
+TEST_F(LostSlotMoves, SourceGivesUpTheSlotsAgain) {
+  roll_back_shard(0);
+  expect_converged(cluster_);
+  EXPECT_EQ(cluster_.map, final_map_);
+}
+
+TEST_F(LostSlotMoves, TargetTakesTheSlotsAgain) {
+  roll_back_shard(2);
+  expect_converged(cluster_);
+  EXPECT_EQ(cluster_.map, final_map_);
+}
+
+TEST_F(LostSlotMoves, MapFollowsTheShards) {
+  cluster_.map = early_map_;
+  expect_converged(cluster_);
+  EXPECT_EQ(cluster_.map.shards, final_map_.shards);
+  EXPECT_GE(cluster_.map.cluster.next_move_id, final_map_.cluster.next_move_id);
+}
+
+TEST_F(LostSlotMoves, TargetKeepsTheSlotsIfTheMapAndTheSourceAreRolledBack) {
+  cluster_.map = early_map_;
+  roll_back_shard(0);
+  expect_converged(cluster_);
+  EXPECT_EQ(cluster_.map.shards, final_map_.shards);
+}
+
+TEST_F(LostSlotMoves, SlotsOfAForgottenShardStayWithoutOwner) {
+  cluster_.map = early_map_;
+  cluster_.map.slot_moves.clear();
+  cluster_.map.apply_change(EraseShard{2});
+  cluster_.map.cluster.next_shard_id = cluster_.map.cluster.target_shard_count = 2;
+  cluster_.view.nodes.at("log-a1").stored_logs = {0, 1, 2};
+  ASSERT_TRUE(cluster_.run_until_idle());
+  EXPECT_EQ(cluster_.get_owned_slots(0), make_slot_set(final_map_.shards.at(0).slots));
+  EXPECT_THAT(get_error(cluster_, SetShardCount{3}), HasSubstr("reuse log 2"));
+}
+
 TEST(Planner, ShortOutageMovesNothing) {
   ModelCluster cluster(12, 2);
   const ClusterMap before = cluster.map;

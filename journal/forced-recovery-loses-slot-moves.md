@@ -1,0 +1,33 @@
+# A forced recovery left slots with two owners or none
+
+Found by an independent model tester of the log and forced recovery.
+
+## Symptoms
+
+One member of a shard missed a resharding, and the shard was later forced to continue from it. A source owned the moved slots again, so two primaries
+acknowledged writes to one key. A target had lost them, so they had no owner for good. `status` reported neither.
+
+## Cause
+
+Ownership is in each shard's log, and the controller compared it with the map only at the end of a move.
+
+## Fix
+
+- **A shard does not serve a slot that a more recent map gives away.** The map is more recent if its `next_move_id` exceeds the shard's last
+  move and the slot is not moving. The check is in `Router`, so it holds from the first request after the election.
+- **The controller reconciles** (`planning/slot_repair.cc`), once every shard has a primary and the map has not changed for 2 s. The map first follows
+  the shards, because it can be the side that was rolled back, and moves that cannot end are erased. `CorrectSlots` then drops a slot that another
+  primary owns, or grants one that every primary denies. A primary ignores it if it has finished another move since its report.
+- No move starts while a shard knows a move ID that the map would use again, and no shard is deleted while its primary owns slots.
+- If the map has lost a whole shard, its slots get no new owner, its ID is not reused, and `status` names its log.
+
+Setting ownership from the map alone was rejected, because the map lags and can be rolled back.
+
+## Cost
+
+One lookup in the topology for each request with a key. `CorrectSlots` needs cluster version 3; before that, slots without an owner stay unserved.
+
+## Tests
+
+`LostSlotMoves` in `tests/unit/control/planner_test.cc`, and in `tests/regression/log`: `forced_recovery_of_move_source_gives_slots_two_owners`
+and `forced_recovery_of_move_target_leaves_slots_unserved`.

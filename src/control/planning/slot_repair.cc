@@ -1,0 +1,155 @@
+#include "control/planning/slot_repair.h"
+
+#include <algorithm>
+
+namespace keelkv::control {
+namespace {
+
+// The reports of all primaries show a change of the map well within this time.
+constexpr Duration kReportDelay = 2s;
+
+using Primaries = std::map<ShardId, LocatedCopy>;
+
+std::uint64_t get_last_move_id(const CopyStatus& copy) {
+  return std::max(copy.finished_move_id, copy.latest_import_move_id);
+}
+
+// Returns the primary of every active shard, or nothing if a report is missing or may be outdated.
+std::optional<Primaries> find_settled_primaries(const ClusterMap& map, const PlanningInput& input) {
+  if (input.now < std::max(input.last_change_time, input.leadership_start_time) + kReportDelay) {
+    return std::nullopt;
+  }
+  Primaries primaries;
+  bool is_consistent = map.slot_moves.empty();
+  for (const auto& [id, shard] : map.shards) {
+    if (shard.state != ShardState::kActive && shard.slots.empty()) continue;
+    const std::optional<LocatedCopy> primary = input.view.find_primary(id);
+    if (!primary || primary->status->is_stalled) return std::nullopt;
+    is_consistent &= primary->status->owned_slots == shard.slots &&
+                     get_last_move_id(*primary->status) < map.cluster.next_move_id;
+    primaries[id] = *primary;
+  }
+  return is_consistent ? std::nullopt : std::optional(std::move(primaries));
+}
+
+// Returns whether the target has taken the slots, or can still do so.
+bool can_finish_move(const SlotMove& move, const Primaries& primaries) {
+  if (!primaries.contains(move.source) || !primaries.contains(move.target)) return true;
+  const CopyStatus& source = *primaries.at(move.source).status;
+  return source.finished_move_id >= move.id ||
+         (make_slot_set(move.slots) & ~make_slot_set(source.owned_slots)).none();
+}
+
+// Returns the slots that each shard should own. Of several owners of a slot, one with a move that
+// the map has lost comes first, then the target of the slot's move, and then the map's owner.
+std::map<ShardId, SlotSet> assign_slots(const ClusterMap& map, const Primaries& primaries) {
+  std::vector<std::pair<std::uint64_t, ShardId>> order;
+  for (const auto& [id, primary] : primaries)
+    order.emplace_back(primary.status->finished_move_id, id);
+  std::ranges::sort(order, std::greater());
+
+  std::map<ShardId, SlotSet> assignment;
+  SlotSet assigned_slots;
+  const auto assign = [&](ShardId id, const SlotSet& slots) {
+    assignment[id] |= slots & ~assigned_slots;
+    assigned_slots |= slots;
+  };
+  const auto get_owned_slots = [&primaries](ShardId id) {
+    return primaries.contains(id) ? make_slot_set(primaries.at(id).status->owned_slots) : SlotSet();
+  };
+  for (const auto& [move_id, id] : order) {
+    if (move_id >= map.cluster.next_move_id) assign(id, get_owned_slots(id));
+  }
+  for (const auto& [id, move] : map.slot_moves) {
+    assign(move.target, get_owned_slots(move.target) & make_slot_set(move.slots));
+  }
+  for (const auto& [id, shard] : map.shards)
+    assign(id, get_owned_slots(id) & make_slot_set(shard.slots));
+  for (const auto& [move_id, id] : order) assign(id, get_owned_slots(id));
+  for (const auto& [id, shard] : map.shards) assign(id, make_slot_set(shard.slots));
+  return assignment;
+}
+
+}  // namespace
+
+SlotSet list_moving_slots(const ClusterMap& map) {
+  SlotSet slots;
+  for (const auto& [id, move] : map.slot_moves) slots |= make_slot_set(move.slots);
+  return slots;
+}
+
+bool has_unknown_moves(const ClusterMap& map, const ClusterView& view) {
+  return std::ranges::any_of(map.shards, [&](const auto& entry) {
+    const std::optional<LocatedCopy> primary = view.find_primary(entry.first);
+    return primary && get_last_move_id(*primary->status) >= map.cluster.next_move_id;
+  });
+}
+
+std::set<ShardId> list_unknown_logs(const ClusterMap& map, const ClusterView& view) {
+  std::set<ShardId> ids;
+  for (const auto& [name, node] : map.nodes) {
+    if (!view.is_available(name)) continue;
+    for (const ShardId id : view.get_node(name).stored_logs) {
+      if (id >= map.cluster.next_shard_id && id != kSystemShardId) ids.insert(id);
+    }
+  }
+  return ids;
+}
+
+std::vector<ShardId> list_shards_with_wrong_slots(const ClusterMap& map, const ClusterView& view) {
+  const SlotSet moving_slots = list_moving_slots(map);
+  std::vector<ShardId> ids;
+  for (const auto& [id, shard] : map.shards) {
+    const std::optional<LocatedCopy> primary = view.find_primary(id);
+    if (!primary || primary->status->owned_slots == shard.slots) continue;
+    const SlotSet difference =
+        make_slot_set(primary->status->owned_slots) ^ make_slot_set(shard.slots);
+    if ((difference & ~moving_slots).any()) ids.push_back(id);
+  }
+  return ids;
+}
+
+void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input) {
+  const ClusterMap& map = editor.get_map();
+  const std::optional<Primaries> primaries = find_settled_primaries(map, input);
+  if (!primaries) return;
+  const std::map<ShardId, SlotSet> assignment = assign_slots(map, *primaries);
+  ClusterRecord cluster = map.cluster;
+  for (const auto& [id, primary] : *primaries) {
+    cluster.next_move_id = std::max(cluster.next_move_id, get_last_move_id(*primary.status) + 1);
+  }
+  if (cluster != map.cluster) editor.apply_change(cluster);
+  for (const auto& [id, move] : std::map(map.slot_moves)) {
+    if (!can_finish_move(move, *primaries)) editor.apply_change(EraseSlotMove{id});
+  }
+  const SlotSet moving_slots = list_moving_slots(map);
+  for (const auto& [id, slots] : assignment) {
+    ShardRecord shard = map.shards.at(id);
+    shard.slots =
+        make_slot_ranges((slots & ~moving_slots) | (make_slot_set(shard.slots) & moving_slots));
+    if (shard != map.shards.at(id)) editor.apply_change(shard);
+  }
+}
+
+void plan_slot_corrections(const ClusterMap& map, const PlanningInput& input,
+                           std::vector<CopyCommand>& commands) {
+  if (map.get_version() < ClusterVersion::k3) return;
+  const std::optional<Primaries> primaries = find_settled_primaries(map, input);
+  // The map of a deposed controller lacks moves too.
+  if (!primaries || has_unknown_moves(map, input.view)) return;
+  // The shard of an unknown log may have the keys of the slots that have no owner.
+  const SlotSet grantable_slots =
+      list_unknown_logs(map, input.view).empty() ? ~list_moving_slots(map) : SlotSet();
+  for (const auto& [id, slots] : assign_slots(map, *primaries)) {
+    if (!primaries->contains(id)) continue;
+    const auto& [node, status] = primaries->at(id);
+    const SlotSet owned_slots = make_slot_set(status->owned_slots);
+    const SlotSet corrected_slots = slots & (owned_slots | grantable_slots);
+    if (corrected_slots == owned_slots) continue;
+    commands.push_back(
+        {node, id,
+         CorrectSlots{status->epoch, status->finished_move_id, make_slot_ranges(corrected_slots)}});
+  }
+}
+
+}  // namespace keelkv::control

@@ -1,0 +1,29 @@
+// Restores one owner for each slot after a forced recovery has lost slot moves, from a shard's log
+// or from the cluster map.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "control/messages.h"
+#include "control/planning/map_editor.h"
+
+namespace keelkv::control {
+
+SlotSet list_moving_slots(const ClusterMap& map);
+
+// Returns whether a primary has taken part in a move that `map` does not know.
+bool has_unknown_moves(const ClusterMap& map, const ClusterView& view);
+// Returns the logs on available log nodes whose shards `map` has never had.
+std::set<ShardId> list_unknown_logs(const ClusterMap& map, const ClusterView& view);
+// Returns the shards whose primaries own other slots than `map` says, apart from the moving ones.
+std::vector<ShardId> list_shards_with_wrong_slots(const ClusterMap& map, const ClusterView& view);
+
+// Makes the map follow the shards that own slots, and erases the moves that cannot end.
+void plan_slot_map_repair(MapEditor& editor, const PlanningInput& input);
+// Once the map needs no repair, makes a shard give up the slots that have another owner too, and
+// take those of its own that have none.
+void plan_slot_corrections(const ClusterMap& map, const PlanningInput& input,
+                           std::vector<CopyCommand>& commands);
+
+}  // namespace keelkv::control
