@@ -3,6 +3,8 @@ FUZZ_SECONDS ?= 60
 PYTHON := /usr/bin/python3
 CMAKE_CONFIGURE := cmake -G Ninja -S . -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( (3 * $(JOBS) + 5) / 8 )))
+# The regression scripts mostly wait, but some of them fill several GB of memory.
+REGRESSION_PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # A cluster needs more CPU time under a sanitizer.
 SANITIZED_PYTEST := $(PYTHON) -m pytest -n $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
@@ -33,7 +35,8 @@ build-tests: configure
 
 test: build-tests
 	ctest --test-dir build -j $(JOBS) --output-on-failure --progress --timeout 600
-	$(PYTEST) -m "not soak" tests
+	$(PYTEST) -m "not soak" tests --ignore tests/regression
+	$(REGRESSION_PYTEST) tests/regression
 
 soak: build-tests
 	$(PYTHON) -m pytest -m soak tests
