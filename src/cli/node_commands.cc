@@ -1,9 +1,11 @@
 // `keelkv log-node` and `keelkv data-node`.
+#include <csignal>
 #include <memory>
 
 #include "cli/node_environment.h"
 #include "cli/subcommands.h"
 #include "config/configuration.h"
+#include "io/watcher.h"
 #include "log/node/log_node.h"
 #include "server/data_node.h"
 
@@ -18,6 +20,8 @@ struct NodeArguments {
 };
 
 Status start_node(const NodeArguments& arguments, config::NodeRole role, RunNode run_node) {
+  // A reload during the start must wait for the node's handler, instead of ending the process.
+  io::block_signals({SIGHUP});
   KEELKV_ASSIGN_OR_RETURN(config::Configuration configuration,
                           config::load_configuration(arguments.configuration_path));
   KEELKV_ASSIGN_OR_RETURN(config::NodeConfiguration node,

@@ -39,6 +39,18 @@ void Backend::dispatch_events() {
   event_count_ = 0;
 }
 
+int Backend::add_watcher(Watcher& watcher) {
+  epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, watcher.descriptor_, &event) != 0) return errno;
+  if (!watcher.is_urgent_ || !urgent_epoll_.is_valid() ||
+      epoll_ctl(urgent_epoll_.get(), EPOLL_CTL_ADD, watcher.descriptor_, &event) == 0) {
+    return 0;
+  }
+  const int error_number = errno;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, watcher.descriptor_, &event);
+  return error_number;
+}
+
 void Backend::update_watcher(int operation, Watcher& watcher) {
   epoll_event event{.events = watcher.events_, .data = {.ptr = &watcher}};
   const auto update_epoll = [&](const FileDescriptor& epoll) {

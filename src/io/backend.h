@@ -52,6 +52,8 @@ class Backend {
     return !urgent_flush_queue_.empty() || !flush_queue_.empty() || !notify_queue_.empty();
   }
 
+  // Returns 0 or an error number, such as ENOSPC at fs.epoll.max_user_watches.
+  int add_watcher(Watcher& watcher);
   void update_watcher(int operation, Watcher& watcher);
   void schedule_flush(Socket& socket);
   void schedule_notification(Socket& socket) { notify_queue_.push_back(&socket); }

@@ -62,7 +62,10 @@ void Connector::start_next_attempt() {
     getsockopt(attempt->socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
     finish_attempt(attempt, error_number);
   };
-  attempt->watcher.emplace(loop_.get_backend(), attempt->socket.get(), EPOLLOUT, handle_result);
+  attempt->watcher.emplace(loop_.get_backend(), attempt->socket.get(), EPOLLOUT, handle_result,
+                           /*is_urgent=*/false, Watcher::Failure::kReport);
+  if (const int error_number = attempt->watcher->get_error_number())
+    finish_attempt(attempt, error_number);
 }
 
 void Connector::finish_attempt(AttemptIterator attempt, int error_number) {

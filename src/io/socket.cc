@@ -21,7 +21,8 @@ namespace {
 constexpr std::size_t kMaxUrgentRetainedBytes = 4 * kMiB;
 // This bounds what one ordinary connection contributes to an iteration.
 constexpr std::size_t kMaxReceiveBytes = 64 * kKiB;
-// Shared output is copied or encrypted in parts of this size, one for each iteration.
+// Shared output is copied, and any output is encrypted, in parts of this size, one for each
+// iteration.
 constexpr std::size_t kMaxSharedPartBytes = kMiB;
 
 void clear_buffer(std::string& buffer, bool is_urgent) {
@@ -81,6 +82,7 @@ void Socket::adopt(ReleasedStream released) {
   descriptor_ = std::move(released.socket);
   set_input_paused(false);
   schedule_flush();
+  if (is_open() && tls_ && tls_->has_input_ended()) handle_end_of_input();
 }
 
 void Socket::release(std::move_only_function<void(ReleasedStream)> callback) {
@@ -199,6 +201,11 @@ void Socket::schedule_notification() {
 void Socket::flush() {
   is_flush_scheduled_ = false;
   if (!is_open() || is_sending_ || is_handshake_running_) return;
+  if (tls_ && output_.size() > kMaxSharedPartBytes && !shared_output_ && tls_->is_established())
+      [[unlikely]] {
+    shared_output_ = std::make_shared<const std::string>(std::exchange(output_, {}));
+    shared_rest_ = *shared_output_;
+  }
   if (!shared_rest_.empty()) [[unlikely]] {
     if (Status status = continue_shared_output(); !status) return close(std::move(status).error());
   } else if (tls_) {
@@ -241,7 +248,9 @@ void Socket::update_receiving() {
   } else {
     watcher_.emplace(
         backend_, get_descriptor(), events,
-        [this](std::uint32_t ready_events) { handle_events(ready_events); }, is_urgent());
+        [this](std::uint32_t ready_events) { handle_events(ready_events); }, is_urgent(),
+        Watcher::Failure::kReport);
+    if (const int error_number = watcher_->get_error_number()) fail(error_number, "epoll_ctl");
   }
 }
 
@@ -346,6 +355,8 @@ void Socket::handle_decrypted(Status status, bool has_new_input) {
   }
   if (tls_->has_output() || !output_.empty()) schedule_flush();
   if (has_new_input) present_buffered_input();
+  // The peer may wait for this side's close_notify before it ends its TCP stream.
+  if (is_open() && tls_->has_input_ended()) handle_end_of_input();
 }
 
 void Socket::present_buffered_input() {
@@ -381,6 +392,7 @@ void Socket::notify_handler() {
   if (is_active() && release_callback_) {
     if (!is_sending_) finish_release();
   } else if (is_active() && !is_sending_) {
+    if (tls_ && should_close_after_flush_ && get_queued_bytes() == 0) tls_->end_output();
     if (get_queued_bytes() > 0 || (tls_ && tls_->has_output())) {
       if (!tls_ || tls_->is_established() || tls_->has_output()) schedule_flush();
     } else if (should_close_after_flush_) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <set>
 #include <vector>
 
 #include "base/types.h"
@@ -15,7 +16,6 @@
 namespace keelkv::io {
 namespace {
 
-// Plaintext is encrypted in pieces, which keeps OpenSSL's memory buffer small.
 constexpr std::size_t kRecordBytes = 16 * kKiB;
 
 std::unexpected<Error> make_openssl_error(ErrorCode code, std::string_view operation) {
@@ -39,6 +39,12 @@ void set_expected_host(X509_VERIFY_PARAM* parameters, const std::string& host) {
   }
 }
 
+UnixMilliseconds read_expiry_time(const X509* certificate) {
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
+  return UnixMilliseconds{timegm(&expiry)} * 1000;
+}
+
 // Returns the time at which `certificate` expires, if it is valid now.
 Result<UnixMilliseconds> check_validity_period(const X509* certificate, const std::string& path) {
   const bool has_expired = X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0;
@@ -46,9 +52,7 @@ Result<UnixMilliseconds> check_validity_period(const X509* certificate, const st
     return make_error(ErrorCode::kInvalidArgument, "a certificate in {:?} {}", path,
                       has_expired ? "has expired" : "is not valid yet");
   }
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
-  return UnixMilliseconds{timegm(&expiry)} * 1000;
+  return read_expiry_time(certificate);
 }
 
 // Returns OpenSSL's purposes that `role` needs, with the names of their extended key usages.
@@ -100,22 +104,39 @@ Result<UnixMilliseconds> check_own_certificate(SSL_CTX* context, const TlsOption
   return earliest_expiry;
 }
 
-// The first handshake would otherwise decode these, and publish them to the other threads with an
-// atomic flag in libcrypto, which ThreadSanitizer does not see.
-void decode_trusted_extensions(SSL_CTX* context) {
+std::vector<X509*> list_authorities(SSL_CTX* context) {
+  std::vector<X509*> authorities;
   const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
   for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
     if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)))
-      X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
+      authorities.push_back(certificate);
   }
+  return authorities;
 }
 
-void move_ciphertext(SSL* ssl, std::string& ciphertext) {
-  std::array<char, kRecordBytes + 256> buffer;
-  int size = 0;
-  while ((size = BIO_read(SSL_get_wbio(ssl), buffer.data(), buffer.size())) > 0) {
-    ciphertext.append(buffer.data(), size);
-  }
+// An expired authority counts only if the file has no successor for it.
+UnixMilliseconds compute_authority_expiry_time(SSL_CTX* context) {
+  std::set<UnixMilliseconds> times;
+  for (const X509* authority : list_authorities(context)) times.insert(read_expiry_time(authority));
+  if (times.empty()) return TlsContext::kNoExpiry;
+  const auto first_valid = times.upper_bound(get_unix_milliseconds());
+  return first_valid == times.end() ? *times.rbegin() : *first_valid;
+}
+
+bool has_any_host(SSL_CTX* context, const std::vector<std::string>& hosts) {
+  X509* const certificate = context == nullptr ? nullptr : SSL_CTX_get0_certificate(context);
+  return certificate != nullptr && std::ranges::any_of(hosts, [&](const std::string& host) {
+           return (is_numeric_host(host)
+                       ? X509_check_ip_asc(certificate, host.c_str(), 0)
+                       : X509_check_host(certificate, host.data(), host.size(), 0, nullptr)) == 1;
+         });
+}
+
+// The first handshake would otherwise decode these, and publish them to the other threads with an
+// atomic flag in libcrypto, which ThreadSanitizer does not see.
+void decode_trusted_extensions(SSL_CTX* context) {
+  for (X509* authority : list_authorities(context))
+    X509_check_purpose(authority, /*id=*/-1, /*ca=*/0);
 }
 
 }  // namespace
@@ -137,8 +158,10 @@ Status TlsContext::reload() {
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host, role] =
-      options_;
+  // OpenSSL's default would prompt for the passphrase of an encrypted key, and block this thread.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  const auto& [certificate_file, key_file, ca_file, require_client_certificate, own_host, role,
+               client_hosts] = options_;
   if (!certificate_file.empty()) {
     KEELKV_RETURN_IF_ERROR(
         check_file_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
@@ -154,7 +177,15 @@ Status TlsContext::reload() {
                                                ? SSL_CTX_set_default_verify_paths(context)
                                                : SSL_CTX_load_verify_file(context, ca_file.c_str()),
                                            "CA", ca_file));
-  KEELKV_ASSIGN_OR_RETURN(expiry_time_, check_own_certificate(context, options_));
+  if (has_any_host(context_.load().get(), client_hosts) && !has_any_host(context, client_hosts)) {
+    return make_error(ErrorCode::kInvalidArgument, "clients would refuse {:?} for host {}",
+                      certificate_file, client_hosts.front());
+  }
+  KEELKV_ASSIGN_OR_RETURN(const UnixMilliseconds own_expiry_time,
+                          check_own_certificate(context, options_));
+  const bool verifies_clients = require_client_certificate && role == TlsRole::kServer;
+  expiry_time_ = std::min(own_expiry_time,
+                          verifies_clients ? compute_authority_expiry_time(context) : kNoExpiry);
   decode_trusted_extensions(context);
   context_ = owner;
   return {};
@@ -174,10 +205,38 @@ void add_certificate_metric(MetricSet& metrics, UnixMilliseconds expiry_time) {
                     "When the first of this node's certificates expires.", expiry_time / 1000.0);
 }
 
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
+    BIO_meth_set_read(method, [](BIO* bio, char* buffer, int max_size) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const std::size_t size = input.copy(buffer, max_size);
+      input.remove_prefix(size);
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* bytes, int size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
 TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
     : ssl_(SSL_new(context.context_.load().get()), SSL_free) {
   SSL* ssl = ssl_.get();
-  SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* const bio = BIO_new(get_bio_method());
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl, bio, bio);
   if (server == nullptr) {
     SSL_set_accept_state(ssl);
     if (context.options_.require_client_certificate) {
@@ -192,43 +251,51 @@ TlsSession::TlsSession(TlsContext& context, const Endpoint* server)
 }
 
 Status TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
-  BIO_write(SSL_get_rbio(ssl_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+  input_ = ciphertext;
   std::array<char, kRecordBytes> record;
   // SSL_get_error() requires an empty error queue before SSL_read(). The handshake clears its own.
   ERR_clear_error();
   while (true) {
     const int result = SSL_read(ssl_.get(), record.data(), record.size());
-    if (result <= 0) return check_result(result);
-    plaintext.append(record.data(), result);
+    if (result > 0) {
+      plaintext.append(record.data(), result);
+      continue;
+    }
+    const bool has_unread_input = !std::exchange(input_, {}).empty();
+    KEELKV_RETURN_IF_ERROR(check_result(result));
+    if (!has_unread_input) return {};
+    return make_error(ErrorCode::kCorruption, "TLS: the peer sent data after close_notify");
   }
 }
 
 Status TlsSession::encrypt(std::string& plaintext, std::string& ciphertext) {
   if (!is_established()) KEELKV_RETURN_IF_ERROR(check_result(SSL_do_handshake(ssl_.get())));
-  move_ciphertext(ssl_.get(), ciphertext);
-  if (!is_established()) return {};
-  for (std::size_t offset = 0; offset < plaintext.size(); offset += kRecordBytes) {
-    const auto size = static_cast<int>(std::min(kRecordBytes, plaintext.size() - offset));
-    if (SSL_write(ssl_.get(), plaintext.data() + offset, size) != size) {
-      return make_openssl_error(ErrorCode::kUnavailable, "TLS write");
-    }
-    move_ciphertext(ssl_.get(), ciphertext);
-  }
+  if (has_output()) ciphertext += output_;
+  std::string().swap(output_);
+  if (!is_established() || plaintext.empty()) return {};
+  // The BIO appends the records to `ciphertext` itself.
+  output_.swap(ciphertext);
+  std::size_t written_bytes = 0;
+  const int result = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &written_bytes);
+  output_.swap(ciphertext);
+  if (result != 1) return make_openssl_error(ErrorCode::kUnavailable, "TLS write");
   plaintext.clear();
   return {};
 }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
-bool TlsSession::has_output() const { return BIO_ctrl_pending(SSL_get_wbio(ssl_.get())) > 0; }
+bool TlsSession::has_input_ended() const {
+  return (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
+void TlsSession::end_output() {
+  if (is_established() && (SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) == 0)
+    SSL_shutdown(ssl_.get());
+}
 
 Status TlsSession::check_result(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);
-  // OpenSSL reads nothing after close_notify, so further input would accumulate without a limit.
-  if (error == SSL_ERROR_ZERO_RETURN && BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) > 0) {
-    return make_error(ErrorCode::kCorruption, "TLS: the peer sent data after close_notify");
-  }
-  // After the peer's close_notify, the end of its TCP stream closes the connection.
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) {
     return {};
   }

@@ -4,11 +4,13 @@
 #include <limits>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/result.h"
 #include "io/endpoint.h"
 
+struct bio_method_st;
 struct ssl_ctx_st;
 struct ssl_st;
 
@@ -28,6 +30,8 @@ struct TlsOptions {
   // too.
   std::string own_host;
   TlsRole role = TlsRole::kClient;  // Loading checks that the certificate's key usage allows it.
+  // Clients may verify these names, so a reload must keep one if the loaded certificate has one.
+  std::vector<std::string> client_hosts;
 };
 
 // Certificates for both directions, TLS 1.2 or newer. A connecting side verifies that the server's
@@ -41,7 +45,8 @@ class TlsContext {
   Status reload();
 
   static constexpr UnixMilliseconds kNoExpiry = std::numeric_limits<UnixMilliseconds>::max();
-  // Returns when the first certificate of the loaded chain expires.
+  // Returns when the first certificate of the loaded chain, or of the clients' authorities,
+  // expires.
   UnixMilliseconds get_expiry_time() const { return expiry_time_; }
 
  private:
@@ -63,6 +68,8 @@ class TlsSession {
  public:
   // `server` is null on the accepting side.
   TlsSession(TlsContext& context, const Endpoint* server);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
 
   Status decrypt(std::string_view ciphertext, std::string& plaintext);
 
@@ -70,11 +77,19 @@ class TlsSession {
   Status encrypt(std::string& plaintext, std::string& ciphertext);
 
   bool is_established() const;
-  bool has_output() const;
+  bool has_output() const { return !output_.empty(); }
+  // Returns whether decrypt() has met the peer's close_notify.
+  bool has_input_ended() const;
+  // Adds close_notify to the output, unless that is impossible or has been done.
+  void end_output();
 
  private:
+  // OpenSSL's memory BIO never shrinks, so this one uses `input_` and `output_` instead.
+  static const bio_method_st* get_bio_method();
   Status check_result(int result) const;
 
+  std::string_view input_;  // This is the unread ciphertext during decrypt().
+  std::string output_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
 };
 

@@ -26,16 +26,20 @@ FileDescriptor open_signal_descriptor(std::initializer_list<int> signals) {
 }  // namespace
 
 Watcher::Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback,
-                 bool is_urgent)
+                 bool is_urgent, Failure failure)
     : backend_(backend),
       descriptor_(descriptor),
       events_(events),
       is_urgent_(is_urgent),
       callback_(std::move(callback)) {
-  backend_.update_watcher(EPOLL_CTL_ADD, *this);
+  error_number_ = backend_.add_watcher(*this);
+  KEELKV_CHECK(error_number_ == 0 || failure == Failure::kReport,
+               "EPOLL_CTL_ADD failed with errno {}", error_number_);
 }
 
-Watcher::~Watcher() { backend_.update_watcher(EPOLL_CTL_DEL, *this); }
+Watcher::~Watcher() {
+  if (error_number_ == 0) backend_.update_watcher(EPOLL_CTL_DEL, *this);
+}
 
 void Watcher::set_events(std::uint32_t events) {
   if (std::exchange(events_, events) != events) backend_.update_watcher(EPOLL_CTL_MOD, *this);

@@ -17,14 +17,18 @@ class EventLoop;
 class Watcher {
  public:
   using Callback = std::function<void(std::uint32_t events)>;
+  // Selects what happens if the kernel cannot watch another descriptor.
+  enum class Failure : std::uint8_t { kAbort, kReport };
 
   // `is_urgent`: see EventLoopOptions::should_poll_urgent_streams.
   Watcher(Backend& backend, int descriptor, std::uint32_t events, Callback callback,
-          bool is_urgent = false);
+          bool is_urgent = false, Failure failure = Failure::kAbort);
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
   ~Watcher();
 
+  // Unless this is 0, the descriptor is not watched, and the watcher may only be destroyed.
+  int get_error_number() const { return error_number_; }
   void set_events(std::uint32_t events);
 
  private:
@@ -35,6 +39,7 @@ class Watcher {
   std::uint32_t events_;
   const bool is_urgent_;
   Callback callback_;
+  int error_number_ = 0;
 };
 
 // Blocks `signals` in this thread and the threads that it starts later. Call it first in main.

@@ -62,11 +62,13 @@ Status load_credentials(NodeContext& node) {
   }
   if (const auto& tls = security.client_tls) {
     KEELKV_ASSIGN_OR_RETURN(
-        node.client_tls, io::TlsContext::load({.certificate_file = tls->certificate_file,
-                                               .key_file = tls->key_file,
-                                               .ca_file = tls->ca_file,
-                                               .require_client_certificate = !tls->ca_file.empty(),
-                                               .role = io::TlsRole::kServer}));
+        node.client_tls,
+        io::TlsContext::load({.certificate_file = tls->certificate_file,
+                              .key_file = tls->key_file,
+                              .ca_file = tls->ca_file,
+                              .require_client_certificate = !tls->ca_file.empty(),
+                              .role = io::TlsRole::kServer,
+                              .client_hosts = {node.self.client_host, node.self.host}}));
   }
   return {};
 }

@@ -308,7 +308,8 @@ def test_killed_client_gets_the_element_that_was_popped_for_it(start_cluster):
 
 def test_resent_stream_reads_keep_their_positions(cluster):
     address = find_gateway(cluster, list_replica_sites(cluster)[0])
-    reader, writer = Connection(address), Connection(address)
+    # The requests of the earlier connection are resent first.
+    writer, reader = Connection(address), Connection(address)
     commands = [("XREAD", "BLOCK", 0, "STREAMS", "key", "$"), ("XLEN", "key")]
     writer.execute("XADD", "key", "1000000-1", "field", "old")
     reader.socket.sendall(b"".join(encode_command(*command) for command in commands))

@@ -19,8 +19,6 @@ from regression.dependencies.tls_files import (
     create_tls_options,
 )
 
-KNOWN_ISSUE = "blpop pops after tls close notify"
-
 
 async def push_after_consumer_closed(directory, address):
     host, port = address.rsplit(":", 1)

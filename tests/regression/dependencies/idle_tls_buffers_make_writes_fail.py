@@ -19,7 +19,6 @@ from regression.dependencies.tls_files import (
     create_tls_options,
 )
 
-KNOWN_ISSUE = "idle tls buffers make writes fail"
 
 CONNECTION_COUNT = 2000
 

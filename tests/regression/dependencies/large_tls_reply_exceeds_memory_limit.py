@@ -14,7 +14,6 @@ from pathlib import Path
 from regression.scenario import run_main
 from regression.dependencies.large_strings import run_cluster_with_large_string
 
-KNOWN_ISSUE = "large tls reply exceeds memory limit"
 
 MAX_MEMORY_MIB = 520
 

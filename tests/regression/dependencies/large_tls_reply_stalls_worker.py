@@ -10,8 +10,6 @@ import time
 from regression.scenario import run_main
 from regression.dependencies.large_strings import run_cluster_with_large_string
 
-KNOWN_ISSUE = "large tls reply stalls worker"
-
 
 def main():
     with run_cluster_with_large_string(400_000_000) as (_, connect):

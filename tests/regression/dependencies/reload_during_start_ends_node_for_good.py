@@ -16,8 +16,6 @@ from pathlib import Path
 from regression.dependencies.error_shim import make_shim_environment
 from regression.scenario import EXECUTABLE, IS_CONTROL, SetupError, run_main
 
-KNOWN_ISSUE = "reload during start ends node for good"
-
 
 def write_configuration(directory):
     text = (

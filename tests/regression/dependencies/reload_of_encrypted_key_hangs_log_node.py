@@ -15,8 +15,6 @@ from pathlib import Path
 from regression.scenario import EXECUTABLE, IS_CONTROL, Cluster, run_main, wait_until
 from regression.dependencies.tls_files import create_tls_options, run_openssl
 
-KNOWN_ISSUE = "reload of encrypted key hangs log node"
-
 
 def main():
     with tempfile.TemporaryDirectory() as directory, Cluster(

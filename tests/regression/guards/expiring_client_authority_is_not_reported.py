@@ -12,8 +12,6 @@ import tempfile
 from regression.scenario import IS_CONTROL, Cluster, poll_until, run_main
 from regression.guards.tls_support import create_tls_options
 
-KNOWN_ISSUE = "expiring client authority is not reported"
-
 
 def main():
     with tempfile.TemporaryDirectory() as directory, Cluster(

@@ -17,8 +17,6 @@ from regression.guards.guard_support import get_data_node_pids, require_reply
 from regression.scenario import IS_CONTROL, Cluster, run_main
 from regression.guards.tls_support import connect_with_tls, create_tls_options, issue_certificate
 
-KNOWN_ISSUE = "reload accepts client certificate of other host"
-
 
 def main():
     with tempfile.TemporaryDirectory() as directory, Cluster(

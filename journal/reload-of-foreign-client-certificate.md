@@ -1,0 +1,13 @@
+# Bug: a reload accepted another host's certificate for clients
+
+**Found by** an independent model tester of limits and permissions.
+
+**Symptom.** After SIGHUP, clients that verify names could not connect.
+
+**Cause.** Only the certificate for peers was checked against the node's name.
+
+**Fix.** A reload is refused if the loaded certificate names `client_host` or `host` and the new one names neither. Clients need not verify names, so a node still starts with any certificate.
+
+**Tests.** `tests/regression/guards/reload_accepts_client_certificate_of_other_host.py`.
+
+**Cost.** A deliberate change to a certificate without these names needs a restart.
