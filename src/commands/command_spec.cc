@@ -34,11 +34,15 @@ bool may_write_key(const CommandSpec& spec, std::size_t position) {
   return spec.has_flag(kWrite | kMayWrite);
 }
 
-bool uses_only_declared_keys(const CommandSpec& spec, Arguments arguments) {
+bool has_key_pattern(const CommandSpec& spec, Arguments arguments) {
   const auto is_pattern = [](std::string_view argument) { return argument.contains('*'); };
+  return spec.has_flag(kReadsByPattern) && std::ranges::any_of(arguments.subspan(2), is_pattern);
+}
+
+bool uses_only_declared_keys(const CommandSpec& spec, Arguments arguments) {
   return spec.handler != nullptr && spec.has_keys() && !spec.has_flag(kChannelKeys | kNoFork) &&
          (spec.categories & (kScriptingCategory | kTransactionCategory)) == 0 &&
-         !(spec.has_flag(kReadsByPattern) && std::ranges::any_of(arguments.subspan(2), is_pattern));
+         !has_key_pattern(spec, arguments);
 }
 
 }  // namespace keelkv::commands

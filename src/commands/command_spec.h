@@ -180,4 +180,7 @@ bool may_write_key(const CommandSpec& spec, std::size_t position);
 // Returns whether the command has keys, and uses nothing else.
 bool uses_only_declared_keys(const CommandSpec& spec, Arguments arguments);
 
+// Returns whether the request may read keys that a pattern selects, as SORT does with GET or BY.
+bool has_key_pattern(const CommandSpec& spec, Arguments arguments);
+
 }  // namespace keelkv::commands

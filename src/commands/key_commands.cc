@@ -157,6 +157,12 @@ void execute_scan(CommandContext& context) {
       !reach_injection_point("bug_continue_scan_after_slot_change")) {
     throw_error("ERR invalid cursor: slots have moved during the scan; scan every shard again");
   }
+  // The port on which the scan began may have been given to another shard.
+  if (cursor != 0 &&
+      !store::KeyspaceReader(context.transaction).serves_scan_cursor(cursor % kStoreCursorCount) &&
+      !reach_injection_point("bug_continue_scan_after_slot_change")) {
+    throw_error("ERR invalid cursor: it belongs to another shard; scan every shard again");
+  }
   const std::size_t position = context.reply.get_position();
   std::size_t key_count = 0;
   std::uint64_t next_cursor =

@@ -93,6 +93,7 @@ void Controller::run_step(MonotonicTime now) {
   delete_orphaned_logs();
   std::vector<MapChange> changes = activate_created_shards();
   if (changes.empty()) changes = plan_map_changes(map, input);
+  std::ranges::move(dependencies_.policy.plan_missing_entries(map), std::back_inserter(changes));
   if (changes.empty()) return;
   for (const MapChange& change : changes) log_planned_change(map, change);
   reach_injection_point("controller_before_planned_change");

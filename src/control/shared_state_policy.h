@@ -18,6 +18,9 @@ class SharedStatePolicy {
   // Returns the entries that `edit` writes. `map_lsn` is the LSN of the last record in `map`.
   virtual Result<std::vector<SharedEntry>> plan_edit(const ClusterMap& map, Lsn map_lsn,
                                                      const EditSharedState& edit) const = 0;
+
+  // Returns the entries that the controller adds to `map` without a request.
+  virtual std::vector<SharedEntry> plan_missing_entries(const ClusterMap& map) const = 0;
 };
 
 }  // namespace keelkv::control

@@ -76,6 +76,12 @@ void ClientPort::update_listeners() {
       log_error("{}", status.error().message);
     }
   }
+  // The number of a closed port may become another's, to which its clients would be redirected in
+  // vain while they keep their connections.
+  if (std::exchange(view_ports_, ports) == ports) return;
+  for (const auto& [id, session] : sessions_) {
+    if (ports[session->get_view()] == 0) session->close_after_next_reply();
+  }
 }
 
 void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {

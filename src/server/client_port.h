@@ -116,6 +116,7 @@ class ClientPort final : public PortExecutor {
   bool has_had_copy_ = false;
   bool has_dropped_message_ = false;
   PortListeners listeners_;
+  std::array<std::uint16_t, control::kViewCount> view_ports_{};  // A closed port has the number 0.
   ViewUsage view_usage_;
   io::IterationHook deferred_work_hook_;
   io::Timer deferred_work_timer_;

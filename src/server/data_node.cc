@@ -74,7 +74,7 @@ Status load_credentials(NodeContext& node) {
 }
 
 // All nodes need the same seed, or a SCAN that continues after a failover would skip keys. The
-// password is the only secret that they share before they have read anything.
+// password is the only secret that they share until the cluster map has recorded a seed.
 std::uint64_t derive_hash_seed(const std::string& password, const std::string& cluster_name) {
   constexpr int kIterationCount = 50'000;
   std::uint64_t seed = 0;
@@ -159,6 +159,7 @@ class DataNode final : public control::DataNodeHost {
 
   void apply_topology(std::shared_ptr<const control::Topology> topology) override {
     state_ = make_shared_state(node_, user_codec_, state_, std::move(topology));
+    adopt_hash_seed(*state_.topology);
     const auto new_ports = placement_.assign_copies(state_.topology->local_copies);
     run_on_workers(node_, [state = state_, new_ports](Worker& worker) {
       worker.apply_state(state, new_ports[worker.get_index()]);
@@ -257,9 +258,20 @@ class DataNode final : public control::DataNodeHost {
     });
   }
 
+  // The seed can change only before the first copy has hashed a key.
+  void adopt_hash_seed(const control::Topology& topology) {
+    if (has_had_copy_) return;
+    has_had_copy_ = !topology.local_copies.empty();
+    const std::optional<std::uint64_t> seed = find_hash_seed(topology.settings);
+    if (seed && *seed != store::key_hash_seed) store::key_hash_seed = *seed;
+  }
+
   NodeContext& node_;
   const UserCodec user_codec_{node_.commands, node_.password};
-  const SharedStateEditor editor_{user_codec_};
+  // A seed that is derived without a password is no secret, and must not outlast that state.
+  const SharedStateEditor editor_{
+      user_codec_, node_.password.empty() ? std::nullopt : std::optional(store::key_hash_seed)};
+  bool has_had_copy_ = false;
   SharedState state_;  // Belongs to the control thread.
   PortPlacement placement_;
   log::LeaseThread lease_thread_;

@@ -18,9 +18,13 @@ namespace keelkv::server {
 class RequestBuffer {
  public:
   // Precondition: no parsed request is outstanding.
-  void append(std::string_view bytes) { bytes_.append(bytes); }
+  void append(std::string_view bytes) {
+    bytes_.append(bytes);
+    total_bytes_ += bytes.size();
+  }
 
   std::size_t get_size() const { return bytes_.size() - consumed_bytes_; }
+  std::uint64_t get_total_bytes() const { return total_bytes_; }
   bool has_unparsed_bytes() const { return parsed_bytes_ < bytes_.size(); }
   const std::string& get_error() const { return parser_.get_error(); }
 
@@ -96,6 +100,7 @@ class RequestBuffer {
   static constexpr std::size_t kMaxPrefetchedBytes = 10 * kKiB;
 
   std::string bytes_;
+  std::uint64_t total_bytes_ = 0;  // This counts every appended byte.
   std::size_t consumed_bytes_ = 0;
   std::size_t parsed_bytes_ = 0;
   std::size_t marked_bytes_ = 0;

@@ -206,6 +206,14 @@ void Session::handle_redirection(Slot slot) {
   }
 }
 
+// A forwarded client has none, because only its gateway knows which replies have left.
+std::pair<std::uint64_t, std::uint64_t> Session::get_unconsumed_input() const {
+  if (!connection_) return {};
+  const std::uint64_t end = input_.get_total_bytes();
+  const std::size_t large_bytes = large_request_ ? large_request_->get_bytes().size() : 0;
+  return {end - std::min(end, input_.get_size() + large_bytes), end};
+}
+
 void Session::start_large_request() {
   NodeContext& node = port_.get_node();
   buffer_memory_.release_bytes(input_.get_size());

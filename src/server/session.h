@@ -148,6 +148,7 @@ class Session final : public ClientExecutor, private io::StreamHandler {
   }
   void handle_user_change() override { refresh_input_limits(); }
   void handle_redirection(Slot slot) override;
+  std::pair<std::uint64_t, std::uint64_t> get_unconsumed_input() const override;
 
   // io::StreamHandler
   std::size_t handle_input(std::string_view input) override;

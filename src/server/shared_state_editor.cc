@@ -10,6 +10,9 @@
 namespace keelkv::server {
 namespace {
 
+// Earlier releases preserve this entry of the settings table, and ignore it.
+constexpr std::string_view kHashSeedKey = "hash-seed";
+
 using commands::Arguments;
 using control::EditSharedState;
 using control::SharedEditKind;
@@ -88,6 +91,13 @@ Entries set_parameters(const control::ClusterMap& map, std::span<const std::stri
 
 }  // namespace
 
+std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings) {
+  const auto entry = settings.find(kHashSeedKey);
+  if (entry == settings.end()) return std::nullopt;
+  const Result<std::uint64_t> seed = decode<std::uint64_t>(entry->second);
+  return seed ? std::optional(*seed) : std::nullopt;
+}
+
 control::Requester make_requester(const User& user, const commands::CommandSpec& spec) {
   return {
       .user_name = user.get_name(), .user_id = user.get_id(), .command = std::string(spec.name)};
@@ -152,6 +162,11 @@ Status SharedStateEditor::authorize_request(const control::ClusterMap& map,
   return make_error(ErrorCode::kPermissionDenied,
                     "User {} has no permissions to run the '{}' command", requester.user_name,
                     requester.command);
+}
+
+Entries SharedStateEditor::plan_missing_entries(const control::ClusterMap& map) const {
+  if (!hash_seed_ || map.settings.contains(kHashSeedKey)) return {};
+  return {{SharedTableId::kSettings, std::string(kHashSeedKey), encode(*hash_seed_)}};
 }
 
 Result<Entries> SharedStateEditor::plan_edit(const control::ClusterMap& map, Lsn map_lsn,

@@ -14,19 +14,26 @@ Result<control::EditSharedState> make_set_user_edit(commands::Arguments argument
 Result<control::EditSharedState> make_delete_users_edit(commands::Arguments arguments);
 Result<control::EditSharedState> make_set_parameters_edit(commands::Arguments arguments);
 
+// Returns the seed of all hash tables, if the cluster has recorded one.
+std::optional<std::uint64_t> find_hash_seed(const control::SharedTable& settings);
+
 class SharedStateEditor final : public control::SharedStatePolicy {
  public:
-  // `codec` must outlive this object.
-  explicit SharedStateEditor(const UserCodec& codec) : codec_(codec) {}
+  // `codec` must outlive this object. `hash_seed` becomes that of a cluster that has none yet.
+  explicit SharedStateEditor(const UserCodec& codec, std::optional<std::uint64_t> hash_seed = {})
+      : codec_(codec), hash_seed_(hash_seed) {}
 
   Status authorize_request(const control::ClusterMap& map,
                            const control::Requester& requester) const override;
   Result<std::vector<control::SharedEntry>> plan_edit(
       const control::ClusterMap& map, Lsn map_lsn,
       const control::EditSharedState& edit) const override;
+  std::vector<control::SharedEntry> plan_missing_entries(
+      const control::ClusterMap& map) const override;
 
  private:
   const UserCodec& codec_;
+  const std::optional<std::uint64_t> hash_seed_;
 };
 
 }  // namespace keelkv::server

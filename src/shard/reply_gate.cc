@@ -159,7 +159,12 @@ void ReplyGate::clear() {
 void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string& output) {
   released_bytes_ = mark.end;
   // The client has sent CLIENT REPLY OFF, or the command has blocked.
-  if (mark.begin == mark.end) return;
+  if (mark.begin == mark.end) {
+    if (mark.is_write && mark.dependency.wrote_record)
+      reply_waiter_.owner.handle_failed_write(kUncertainReply);
+    return;
+  }
+  const std::size_t reply_begin = output.size();
   // The record of a read only deletes an expired key, so the read can be sent again.
   if (status == ReplyStatus::kUncertain && mark.is_write) {
     reach_injection_point("shard_reply_uncertain");
@@ -168,6 +173,8 @@ void ReplyGate::replace_reply(const Mark& mark, ReplyStatus status, std::string&
     reach_injection_point("shard_reply_refused");
     reply_waiter_.owner.write_refusal(output, mark.slot);
   }
+  if (mark.is_write)
+    reply_waiter_.owner.handle_failed_write(std::string_view(output).substr(reply_begin));
 }
 
 void ReplyGate::move_bytes(std::size_t end, std::string& output) {

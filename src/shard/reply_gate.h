@@ -39,6 +39,9 @@ class ReplyGate {
     // Appends the error that replaces a reply whose command was not and never will be applied:
     // MOVED if Shard::get_primary_node() names a node, otherwise CLUSTERDOWN.
     virtual void write_refusal(std::string& output, std::optional<Slot> slot) = 0;
+
+    // The gate has replaced the reply of a write with the error `reply`.
+    virtual void handle_failed_write(std::string_view /*reply*/) {}
   };
 
   // Takes the replies of a forwarded client, in order.

@@ -101,6 +101,10 @@ std::uint64_t KeyspaceReader::scan_keys(std::uint64_t cursor, std::size_t count,
   return transaction_.must_wait() ? 0 : cursor;
 }
 
+bool KeyspaceReader::serves_scan_cursor(std::uint64_t cursor) const {
+  return state_.keyspace.get_served_slots()[cursor >> kCursorPositionBits];
+}
+
 std::uint64_t KeyspaceReader::scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
                                           std::vector<Entry*>& tokens) {
   transaction_.depend_on_all_writes();

@@ -30,6 +30,9 @@ class KeyspaceReader {
   // slot. The names stay valid until the transaction finishes.
   std::uint64_t scan_keys(std::uint64_t cursor, std::size_t count, std::vector<ScannedKey>& keys,
                           std::optional<Slot> slot = std::nullopt);
+  // Returns whether the shard serves the slot of `cursor`, as it does for each that it has
+  // returned.
+  bool serves_scan_cursor(std::uint64_t cursor) const;
   // Works like scan_keys(), for the tokens of `slot`. It includes expired ones.
   std::uint64_t scan_tokens(Slot slot, std::uint64_t cursor, std::size_t count,
                             std::vector<Entry*>& tokens);

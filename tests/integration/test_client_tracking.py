@@ -173,6 +173,35 @@ def test_reads_are_tracked_if_their_transaction_enables_that(address):
             wait_until(lambda: client.execute("PING") and not client.cache, "a is invalid", 5)
 
 
+def test_caching_applies_to_the_next_command_that_is_no_client_command(address):
+    with Connection(address) as writer, TrackingClient(address, "OPTIN") as client:
+        client.execute_pipeline([("CLIENT", "CACHING", "YES"), ("CLIENT", "ID"), ("GET", "a")])
+        writer.execute("INCR", "a")
+        assert client.take_invalidations_until("a") == set()
+
+
+@pytest.mark.parametrize("iteration_count", [0, 3_000_000], ids=["fast", "slow"])
+def test_undeclared_keys_of_scripts_are_tracked(address, iteration_count):
+    script = "for i = 1, tonumber(ARGV[1]) do end return redis.call('GET', KEYS[1] .. 'other')"
+    with Connection(address) as writer, TrackingClient(address) as client:
+        assert client.execute("EVAL", script, 1, "{a}", iteration_count) is None
+        writer.execute("INCR", "{a}other")
+        assert client.take_invalidations_until("{a}other") == set()
+
+
+def test_keys_that_a_pattern_selects_are_invalidated(shared_cluster):
+    tag = "{" + shared_cluster.find_key_in_shard(0) + "}"
+    sort = ("SORT_RO", f"{tag}list", "BY", "nosort", "GET", f"{tag}name:*")
+    for address in [
+        shared_cluster.wait_for_primary()["address"],
+        find_gateway_address(shared_cluster),
+    ]:
+        for command in [sort, ("EVAL_RO", "return redis.call(unpack(ARGV))", 1, tag, *sort)]:
+            with TrackingClient(address) as client:
+                client.execute(*command)
+                client.take_invalidations_until(ALL_KEYS)
+
+
 def test_wrapped_and_keyless_writes_invalidate_before_their_replies(shared_cluster):
     key = "{" + shared_cluster.find_key_in_shard(0) + "}wrapped"
     for site in SITES:

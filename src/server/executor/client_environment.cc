@@ -50,7 +50,10 @@ std::optional<std::string> ClientEnvironment::check_script_command(const Command
       !std::ranges::all_of(commands::get_key_indexes(spec, arguments), is_key_admitted)) {
     return std::string(commands::kNonLocalKeyError);
   }
+  if (spec.handler != nullptr && spec.has_keys() && must_refuse_keys())
+    return std::string(kNotPrimaryError);
   get_port_executor().get_recorder().add_nested_call(spec, {});
+  if (script_reads_) script_reads_->add_command(spec, arguments);
   return std::nullopt;
 }
 
@@ -121,6 +124,7 @@ void ClientEnvironment::discard_command_messages() {
 void ClientEnvironment::discard_side_effects() {
   get_port_executor().get_outbox().discard_messages(0);
   get_port_executor().get_recorder().discard_nested_calls();
+  if (script_reads_) *script_reads_ = {};
   is_in_nested_command_ = false;
 }
 

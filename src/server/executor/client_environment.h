@@ -7,6 +7,7 @@
 #include "commands/command_context.h"
 #include "server/executor/atomic_request.h"
 #include "server/executor/client_state.h"
+#include "server/executor/script_reads.h"
 
 namespace keelkv::server {
 
@@ -19,6 +20,15 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
   // Marks the start of the messages that discard_command_messages() drops.
   void begin_command_messages() {
     first_command_message_index_ = get_port_executor().get_outbox().get_message_count();
+  }
+  // Returns whether a script must not read keys here. Only one that declares none gets that far.
+  bool must_refuse_keys() const {
+    return get_port_executor().get_role() != shard::Role::kPrimary && !is_read_only();
+  }
+  // The result is null unless the client tracks the keys that it reads.
+  ScriptReads* find_script_reads() const { return script_reads_.get(); }
+  void set_records_script_reads(bool records_reads) {
+    script_reads_ = records_reads ? std::make_unique<ScriptReads>() : nullptr;
   }
 
   // RequestEnvironment
@@ -71,6 +81,7 @@ class ClientEnvironment : public RequestEnvironment, public ClientState {
 
   bool is_in_nested_command_ = false;
   std::size_t first_command_message_index_ = 0;
+  std::unique_ptr<ScriptReads> script_reads_;
 };
 
 }  // namespace keelkv::server

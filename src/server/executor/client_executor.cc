@@ -202,12 +202,11 @@ bool ClientExecutor::execute_request(const CommandSpec* spec, Arguments argument
   if (spec.handler != nullptr) [[likely]] {
     return execute_data_command(spec, arguments, request);
   }
+  if (spec.has_flag(commands::kPublishes) && follows_failed_write())
+    return reject_request(&spec, publish_refusal_);
   commands::execute_session_command(spec, *this, arguments, get_reply());
   // A message must not overtake the writes that this client sent before it.
-  if (!get_port_executor().get_outbox().is_empty()) {
-    get_output().add_message_bytes(
-        get_port_executor().publish_messages(get_output().get_last_dependency()));
-  }
+  if (!get_port_executor().get_outbox().is_empty()) publish_messages({});
   return true;
 }
 
@@ -334,7 +333,8 @@ bool ClientExecutor::queue_command(const CommandSpec& spec, Arguments arguments,
       (spec.flags & (commands::kReadOnly | commands::kBlocking | kWriteFlags)) ==
           commands::kReadOnly &&
       (spec.categories & commands::kScriptingCategory) == 0 && get_watches().is_empty() &&
-      get_port_executor().get_context().reads_committed_version;
+      get_port_executor().get_context().reads_committed_version &&
+      !get_port_executor().get_tracking().has_unobserved_changes();
   execute_atomically(request, {.spec = &spec, .arguments = arguments});
   if (blocking_request_) [[unlikely]] {
     start_blocking({.spec = &spec, .arguments = arguments}, slot);

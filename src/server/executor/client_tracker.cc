@@ -55,16 +55,18 @@ bool ClientTracker::may_run(const CommandSpec& spec, Arguments arguments) const 
 void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) {
   attribute_changes(client_.get_id());
   if (options_.is_broadcast) return;
-  bool is_cached = options_.is_opt_in == is_default_inverted();
+  is_request_cached_ = options_.is_opt_in == is_default_inverted();
   std::vector<std::string_view> read_keys;
   std::vector<std::string_view> written_keys;
   bool deletes_all_keys = false;
   std::size_t key_bytes = 0;
   const auto add_command = [&](const CommandSpec& command, Arguments words) {
-    const bool reads = is_cached && (command.has_flag(commands::kReadOnly) || is_script(command));
+    const bool reads =
+        is_request_cached_ && (command.has_flag(commands::kReadOnly) || is_script(command));
     const bool writes = command.may_write() && !options_.ignores_own_writes;
     if ((!reads && !writes) || command.has_flag(commands::kChannelKeys) || !may_run(command, words))
       return;
+    must_invalidate_all_ |= reads && has_key_pattern(command, words);
     deletes_all_keys |= command.name == "flushall" || command.name == "flushdb";
     for (std::size_t position = 0; const std::uint32_t index : get_key_indexes(command, words)) {
       key_bytes += kKeyOverheadBytes + words[index].size();
@@ -79,7 +81,7 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
     if (command != nullptr) add_command(*command, words);
   } else if (spec.has_flag(kExecutesQueue)) {
     for (const QueuedCommand& command : queue->commands) {
-      is_cached |= options_.is_opt_in && command.spec->name == "client|caching";
+      is_request_cached_ |= options_.is_opt_in && command.spec->name == "client|caching";
       add_command(*command.spec, command.arguments.get());
     }
   }
@@ -92,10 +94,34 @@ void ClientTracker::begin_request(const CommandSpec& spec, Arguments arguments) 
 }
 
 void ClientTracker::finish_request() {
-  if (client_.find_command_queue() == nullptr && inverted_request_count_ > 0)
-    --inverted_request_count_;
+  const CommandSpec* const command = client_.get_last_command();
+  if (client_.find_command_queue() == nullptr &&
+      (command == nullptr || !command->name.starts_with("client|")))
+    is_default_inverted_ = false;
   if (!delayed_messages_.empty()) send_behind_replies(std::exchange(delayed_messages_, {}));
   if (std::exchange(must_invalidate_all_, false)) send_invalidation(std::nullopt);
+}
+
+void ClientTracker::add_script_reads(const ScriptReads& reads, bool may_have_changed) {
+  if (reads.is_incomplete()) return send_invalidation(std::nullopt);
+  std::vector<std::string_view> uncertain_keys;
+  for (const std::string& key : reads.keys) {
+    if (registry_.add_key(key, id_) && may_have_changed) uncertain_keys.push_back(key);
+  }
+  if (!uncertain_keys.empty()) send_invalidation(uncertain_keys);
+}
+
+void ClientTracker::handle_blocking() {
+  if (!delayed_messages_.empty() || must_invalidate_all_) invalidate_all_at_once();
+}
+
+void ClientTracker::invalidate_all_at_once() {
+  resp::ReplyWriter& output = client_.get_reply();
+  if (!output.is_resp3() || options_.redirect_id != 0) return;
+  output.write_push_header(2);
+  output.write_bulk_string("invalidate");
+  output.write_null();
+  client_.wake();
 }
 
 void ClientTracker::attribute_changes(std::uint64_t executor_id) {
@@ -152,7 +178,7 @@ void ClientTracker::send_behind_replies(std::string_view message) {
   const std::size_t message_begin = output.get_position();
   output.write_raw(message);
   if (GatewayClient* gateway = client_.find_gateway_client())
-    gateway->hold_local_reply(message_begin);
+    gateway->hold_invalidation(message_begin);
 }
 
 }  // namespace keelkv::server

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "commands/command_spec.h"
+#include "server/executor/script_reads.h"
 
 namespace keelkv::server {
 
@@ -36,8 +37,8 @@ class ClientTracker {
   void set_options(TrackingOptions options);
   bool is_redirect_broken() const { return is_redirect_broken_; }
   // CLIENT CACHING inverts the default of OPTIN or OPTOUT for the next command or transaction.
-  void invert_next_default() { inverted_request_count_ = 2; }
-  bool is_default_inverted() const { return inverted_request_count_ > 0; }
+  void invert_next_default() { is_default_inverted_ = true; }
+  bool is_default_inverted() const { return is_default_inverted_; }
   // The current request has reads that were not registered.
   void invalidate_all_after_request() { must_invalidate_all_ = true; }
 
@@ -47,6 +48,14 @@ class ClientTracker {
   void begin_request(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Call this once the request's reply has its position in the output.
   void finish_request();
+  // Returns whether the reads of the last request that has begun are tracked.
+  bool is_request_cached() const { return is_request_cached_; }
+  // If `may_have_changed`, the port may have reported a later change of the keys already.
+  void add_script_reads(const ScriptReads& reads, bool may_have_changed);
+  // The client's current request has blocked on this node.
+  void handle_blocking();
+  // Invalidates all keys ahead of a blocked request, behind which other invalidations wait.
+  void invalidate_all_at_once();
 
   // Makes further changes count as this client's own; see TrackingRegistry::set_writer().
   void attribute_changes(std::uint64_t executor_id);
@@ -65,8 +74,8 @@ class ClientTracker {
   TrackingRegistry& registry_;
   TrackingOptions options_;
   const std::uint64_t id_;
-  // This counts CLIENT CACHING itself.
-  int inverted_request_count_ = 0;
+  bool is_default_inverted_ = false;
+  bool is_request_cached_ = false;
   bool is_redirect_broken_ = false;
   bool must_invalidate_all_ = false;
   std::string delayed_messages_;

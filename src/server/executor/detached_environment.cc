@@ -26,6 +26,8 @@ DetachedEnvironment::DetachedEnvironment(RequestRunner& client, OffloadThread& t
       resources_(resources),
       slots_(port_.find_shard()->get_slot_ownership()),
       is_blocking_retry_(client.is_blocking_retry()),
+      must_refuse_keys_(client.must_refuse_keys()),
+      records_script_reads_(client.find_script_reads() != nullptr),
       is_memory_limit_reached_(client.is_memory_limit_reached()),
       log_space_level_(client.get_log_space_level()),
       client_(&client),
@@ -150,7 +152,8 @@ std::optional<std::string> DetachedEnvironment::check_permissions(const CommandS
 std::optional<std::string> DetachedEnvironment::check_script_command(const CommandSpec& spec,
                                                                      Arguments arguments) {
   const auto is_key_admitted = [&](std::uint32_t index) {
-    return slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
+    return !must_refuse_keys_ &&
+           slots_.is_admitted(get_key_slot(arguments[index]), spec.may_write());
   };
   std::optional<std::string> error;
   if (!user_->check_request(spec, arguments) &&
@@ -159,6 +162,12 @@ std::optional<std::string> DetachedEnvironment::check_script_command(const Comma
     notify_client([&spec](RequestRunner& client) {
       client.get_port_executor().get_statistics().record_call(spec.index, {}, Duration::zero());
     });
+    if (records_script_reads_ && spec.has_flag(commands::kReadOnly)) {
+      notify_client([&spec, owned_arguments = OwnedArguments(arguments)](RequestRunner& client) {
+        if (ScriptReads* reads = client.find_script_reads())
+          reads->add_command(spec, owned_arguments.get());
+      });
+    }
   } else {
     call_client(
         [&](RequestRunner& client) { error = client.check_script_command(spec, arguments); });

@@ -110,6 +110,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   RequestResources& resources_;
   const shard::SlotOwnership slots_;
   const bool is_blocking_retry_;
+  const bool must_refuse_keys_;
+  const bool records_script_reads_;
   const bool is_memory_limit_reached_;
   const SpaceLevel log_space_level_;
   const MonotonicTime start_time_ = read_clock();

@@ -27,6 +27,10 @@ class MessageOutbox {
   bool is_empty() const { return messages_.empty(); }
   std::size_t get_message_count() const { return messages_.size(); }
   void discard_messages(std::size_t first_index) { messages_.resize(first_index); }
+  void keep_only_events() {
+    std::erase_if(messages_,
+                  [](const Message& message) { return message.scope != MessageScope::kPort; });
+  }
   std::vector<Message> take_messages() { return std::exchange(messages_, {}); }
   // Precondition: is_empty().
   void set_messages(std::vector<Message> messages) { messages_ = std::move(messages); }

@@ -170,6 +170,16 @@ void PortExecutor::on_key_changed(std::string_view name) {
   if (blocked_commands_.has_ready_keys()) schedule_deferred_work();
 }
 
+void PortExecutor::on_key_expired(std::string_view name) {
+  if (tracking_.has_trackers()) tracking_.add_expiry(name);
+  outbox_.add_expiry_event(name);
+}
+
+void PortExecutor::on_hash_fields_expired(std::string_view name, bool is_key_deleted) {
+  if (tracking_.has_trackers()) tracking_.add_expiry(name);
+  outbox_.add_field_expiry_events(name, is_key_deleted);
+}
+
 void PortExecutor::on_all_keys_changed() {
   if (tracking_.has_trackers()) tracking_.add_change_of_all_keys();
   watches_.invalidate_existing_keys();

@@ -184,10 +184,8 @@ class PortExecutor : private store::KeyObserver {
   void on_key_changed(std::string_view name) override;
   void on_all_keys_changed() override;
   void on_key_created(std::string_view name) override { outbox_.add_creation_event(name); }
-  void on_key_expired(std::string_view name) override { outbox_.add_expiry_event(name); }
-  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override {
-    outbox_.add_field_expiry_events(name, is_key_deleted);
-  }
+  void on_key_expired(std::string_view name) override;
+  void on_hash_fields_expired(std::string_view name, bool is_key_deleted) override;
 
   void serve_ready_keys();
   bool is_offloaded() const { return find_shard() != nullptr && find_shard()->is_offloaded(); }

@@ -48,7 +48,43 @@ std::string RequestLifecycle::encode_resolved_request() const {
   return bytes;
 }
 
+void RequestLifecycle::handle_error_reply(std::string_view reply) {
+  if (last_command_ != nullptr && last_command_->has_flag(kWriteFlags | kExecutesQueue))
+    record_write_error(reply);
+}
+
+bool RequestLifecycle::record_write_error(std::string_view reply) {
+  std::string_view error = reply.substr(1, reply.find('\r') - 1);
+  if (const std::string prefix = describe_discarded_block({}); error.starts_with(prefix))
+    error.remove_prefix(prefix.size());
+  const std::string_view code = error.substr(0, error.find(' '));
+  if (code == "UNCERTAIN") {
+    publish_refusal_ =
+        "ERR an earlier write of the pipeline may have failed; nothing was published";
+  } else if (code == "MOVED" || code == "CLUSTERDOWN" || code == "READONLY" || code == "OOM") {
+    publish_refusal_ = error;  // A client that sends the write again then sends the message too.
+  } else {
+    return false;
+  }
+  failed_input_end_ = get_unconsumed_input().second;
+  return true;
+}
+
+void RequestLifecycle::publish_messages(shard::Dependency dependency) {
+  const shard::Dependency& last = get_output().get_last_dependency();
+  if (dependency.term_id == 0 && !dependency.was_undone) {
+    dependency = last;
+  } else if (dependency.term_id == last.term_id && dependency.lsn < last.lsn) {
+    dependency.lsn = last.lsn;
+  }
+  if (follows_failed_write()) get_port_executor().get_outbox().keep_only_events();
+  get_output().add_message_bytes(get_port_executor().publish_messages(dependency));
+}
+
 void RequestLifecycle::discard_muted_reply(std::size_t reply_begin) {
+  if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+      reply.starts_with('-'))
+    handle_error_reply(reply);
   if (last_command_ == nullptr || !last_command_->has_flag(kIgnoresReplyMode)) {
     get_reply().truncate(reply_begin);
   }

@@ -63,7 +63,20 @@ class RequestLifecycle : public ClientEnvironment {
 
   // The tracker is null unless the client has enabled CLIENT TRACKING.
   ClientTracker* find_tracker() const { return tracker_.get(); }
-  void set_tracker(std::unique_ptr<ClientTracker> tracker) { tracker_ = std::move(tracker); }
+  void set_tracker(std::unique_ptr<ClientTracker> tracker) {
+    tracker_ = std::move(tracker);
+    set_records_script_reads(tracker_ && !tracker_->get_options().is_broadcast);
+  }
+
+  // --- Messages behind a failed write ---
+
+  // Takes the error of a request that may write. Returns true if it says that the write may be
+  // missing although it was valid. The requests received so far then publish nothing.
+  [[gnu::cold]] bool record_write_error(std::string_view reply);
+  // Returns whether the client has sent the current request before it could know of such an error.
+  bool follows_failed_write() const {
+    return failed_input_end_ != 0 && get_unconsumed_input().first < failed_input_end_;
+  }
 
   // --- Forwarding ---
 
@@ -108,6 +121,10 @@ class RequestLifecycle : public ClientEnvironment {
   void finish_delegated_request(absl::FunctionRef<void()> write_reply);
 
  protected:
+  // Returns the offsets in the client's input of the current request, and of the input's end.
+  virtual std::pair<std::uint64_t, std::uint64_t> get_unconsumed_input() const { return {}; }
+  // Sends the outbox after the commit of `dependency` and of the client's earlier writes.
+  void publish_messages(shard::Dependency dependency);
   // Returns whether the request, which has had no effect, may go on. Otherwise it has refused it.
   bool check_wait_limit();
   std::string describe_unconfirmed_users(std::optional<Slot> slot) const;
@@ -132,9 +149,17 @@ class RequestLifecycle : public ClientEnvironment {
   std::unique_ptr<ClientTracker> tracker_;
   WaitLimit wait_limit_;
   std::unique_ptr<BlockedCommand> blocked_command_;
+  // PUBLISH gets this reply while follows_failed_write() holds.
+  std::string publish_refusal_;
 
  private:
+  // shard::ReplyGate::Owner
+  void handle_failed_write(std::string_view reply) final { record_write_error(reply); }
+
+  [[gnu::cold]] void handle_error_reply(std::string_view reply);
   void wait_or_refuse(shard::Admission admission, std::optional<Slot> slot);
+
+  std::uint64_t failed_input_end_ = 0;
 };
 
 // The request has its reply, unless it has blocked or was delegated.
@@ -144,6 +169,10 @@ inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
   wait_limit_.finish_request();
   if (state_.is_in(kExecuting)) [[likely]] {
     state_.enter_state(blocked_command_ ? kBlocked : kIdle);
+  }
+  if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);
+      reply.starts_with('-')) [[unlikely]] {
+    handle_error_reply(reply);
   }
   if (get_output().get_mode() != ReplyMode::kOn) [[unlikely]] {
     discard_muted_reply(reply_begin);
@@ -155,8 +184,9 @@ inline void RequestLifecycle::finish_request(std::size_t reply_begin) {
   } else if (gateway_client_) {
     gateway_client_->hold_local_reply(reply_begin);
   }
-  if (tracker_ && state_.is_in(kIdle)) [[unlikely]] {
-    tracker_->finish_request();
+  if (tracker_) [[unlikely]] {
+    if (state_.is_in(kIdle)) tracker_->finish_request();
+    if (state_.is_in(kBlocked)) tracker_->handle_blocking();
   }
 }
 

@@ -70,9 +70,21 @@ void RequestRunner::execute_atomically(const shard::Request& shard_request,
   get_port_executor().get_recorder().count_nested_calls();
   if (!get_port_executor().get_outbox().is_empty()) [[unlikely]] {
     if (forwarded_client_ != nullptr) forwarded_client_->take_messages(dependency);
-    get_output().add_message_bytes(get_port_executor().publish_messages(dependency));
+    publish_messages(dependency);
+  }
+  if (ScriptReads* reads = find_script_reads(); reads != nullptr && !reads->is_empty())
+      [[unlikely]] {
+    report_script_reads(std::exchange(*reads, {}));
   }
   return true;
+}
+
+void RequestRunner::report_script_reads(const ScriptReads& reads) {
+  if (forwarded_client_ != nullptr) {
+    forwarded_client_->send_script_reads(reads, get_shard().get_applied_lsn());
+  } else if (tracker_->is_request_cached()) {
+    tracker_->add_script_reads(reads, /*may_have_changed=*/false);
+  }
 }
 
 void RequestRunner::discard_attempt() {
@@ -182,6 +194,7 @@ BlockedCommand::RetryResult RequestRunner::conclude_retry(std::size_t reply_begi
   if (std::exchange(blocking_request_, nullptr)) {
     wait_limit_.reset();
     state_.enter_state(kBlocked);
+    if (tracker_) tracker_->handle_blocking();
     return kStillBlocked;
   }
   if (const std::string_view reply = get_reply().get_bytes_since(reply_begin);

@@ -57,6 +57,7 @@ class RequestRunner : public RequestLifecycle {
   void return_from_slow_request();
   // Ends a retry of the blocked command whose reply, if any, starts at `reply_begin`.
   BlockedCommand::RetryResult conclude_retry(std::size_t reply_begin);
+  void report_script_reads(const ScriptReads& reads);
   void discard_attempt();
   // Returns false if the shard has undone the request, which then waits or was refused.
   bool finish_transaction(const shard::Dependency& dependency);

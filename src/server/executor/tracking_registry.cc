@@ -24,6 +24,11 @@ constexpr Duration kCommitPollInterval = 250us;
 }  // namespace
 
 std::uint64_t TrackingRegistry::add_tracker(ClientTracker& tracker) {
+  if (!has_trackers() && port_.get_role() == shard::Role::kPrimary) {
+    has_unobserved_changes_ = true;
+    unobserved_lsn_.reset();
+    port_.schedule_invalidations();
+  }
   trackers_.emplace(++last_tracker_id_, &tracker);
   if (tracker.get_options().is_broadcast) broadcast_trackers_.emplace(last_tracker_id_, &tracker);
   port_.update_key_observer();
@@ -39,15 +44,17 @@ void TrackingRegistry::remove_tracker(std::uint64_t tracker_id) {
   table_memory_.resize(0);
   open_batch_ = {};
   uncommitted_batches_.clear();
+  has_unobserved_changes_ = false;
   next_poll_time_ = MonotonicTime::max();
 }
 
-void TrackingRegistry::add_key(std::string_view key, std::uint64_t tracker_id) {
-  if (items_.contains(ItemView(key, tracker_id))) return;
+bool TrackingRegistry::add_key(std::string_view key, std::uint64_t tracker_id) {
+  if (items_.contains(ItemView(key, tracker_id))) return false;
   items_.emplace(key, tracker_id);
   item_bytes_ += kItemOverheadBytes + key.size();
   if (item_bytes_ > table_memory_.get_size_bytes() + kUnreservedBytes)
     port_.schedule_invalidations();
+  return true;
 }
 
 bool TrackingRegistry::remove_key(std::string_view key, std::uint64_t tracker_id) {
@@ -71,10 +78,10 @@ std::uint64_t TrackingRegistry::get_current_writer() const {
 }
 
 // The key is looked up only after the commit, because a read until then may return the old version.
-void TrackingRegistry::add_change(std::string_view key) {
+void TrackingRegistry::add_change(std::string_view key, std::uint64_t writer_id) {
   if (open_batch_.has_all_keys) return;
   port_.schedule_invalidations();
-  const ItemView change(key, get_current_writer());
+  const ItemView change(key, writer_id);
   if (!open_batch_.changes.empty() && ItemView(open_batch_.changes.back()) == change) return;
   open_batch_.size_bytes += kItemOverheadBytes + key.size();
   if (open_batch_.size_bytes > kMaxBatchBytes) return add_change_of_all_keys();
@@ -88,6 +95,7 @@ void TrackingRegistry::handle_discontinuity() {
   if (port_.get_role() != shard::Role::kPrimary) {
     open_batch_ = {};
     uncommitted_batches_.clear();
+    has_unobserved_changes_ = false;
   }
   uncommitted_batches_.push_front({.has_all_keys = true});
 }
@@ -103,6 +111,10 @@ void TrackingRegistry::send_invalidations() {
     uncommitted_batches_.push_back(std::exchange(open_batch_, {}));
   }
   const Lsn commit_lsn = shard == nullptr ? Lsn() : shard->get_committed_state_lsn();
+  if (has_unobserved_changes_ && shard != nullptr && !shard->is_offloaded()) {
+    if (!unobserved_lsn_) unobserved_lsn_ = shard->get_applied_lsn();
+    has_unobserved_changes_ = commit_lsn < *unobserved_lsn_;
+  }
   std::size_t broadcast_bytes = 0;
   while (!uncommitted_batches_.empty() && uncommitted_batches_.front().lsn <= commit_lsn) {
     const Batch& batch = uncommitted_batches_.front();
@@ -116,7 +128,8 @@ void TrackingRegistry::send_invalidations() {
   evict_keys(std::max(max_bytes + kMaxBatchBytes, table_memory_.get_size_bytes()) - kMaxBatchBytes);
   table_memory_.resize(item_bytes_);
   const bool is_waiting = !uncommitted_batches_.empty() || open_batch_.has_all_keys ||
-                          !open_batch_.changes.empty() || item_bytes_ > max_bytes;
+                          !open_batch_.changes.empty() || item_bytes_ > max_bytes ||
+                          has_unobserved_changes_;
   next_poll_time_ = port_.read_clock() + (is_waiting ? kCommitPollInterval : kBudgetPollInterval);
 }
 

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,9 @@ class TrackingRegistry {
 
   bool has_trackers() const { return !trackers_.empty(); }
   std::size_t get_tracker_count() const { return trackers_.size(); }
+  // Returns whether changes from before the first tracker have yet to commit. No invalidation will
+  // follow them, so a read must not return an earlier version.
+  bool has_unobserved_changes() const { return has_unobserved_changes_; }
   // Each client counts once for each of its keys.
   std::size_t get_item_count() const { return items_.size(); }
 
@@ -34,7 +38,8 @@ class TrackingRegistry {
   // Returns the tracker's ID, which is never reused.
   std::uint64_t add_tracker(ClientTracker& tracker);
   void remove_tracker(std::uint64_t tracker_id);
-  void add_key(std::string_view key, std::uint64_t tracker_id);
+  // Returns false if the tracker has the key already.
+  bool add_key(std::string_view key, std::uint64_t tracker_id);
   // Returns whether the tracker had the key.
   bool remove_key(std::string_view key, std::uint64_t tracker_id);
   // The tracker gets no invalidation for the changes that are made while the client `executor_id`
@@ -45,9 +50,13 @@ class TrackingRegistry {
   }
   void clear_writer() { writer_id_ = 0; }
 
-  // --- For the port. The first three only queue work for send_invalidations(). ---
+  // --- For the port. The first four only queue work for send_invalidations(). ---
 
-  void add_change(std::string_view key);
+  void add_change(std::string_view key) { add_change(key, get_current_writer()); }
+  // An expiry is no write of the client whose request has met it.
+  void add_expiry(std::string_view key) {
+    if (get_current_writer() != 0) add_change(key, 0);
+  }
   void add_change_of_all_keys() { open_batch_ = {.has_all_keys = true}; }
   // The copy may have missed changes, or undone some that it has reported.
   void handle_discontinuity();
@@ -75,6 +84,7 @@ class TrackingRegistry {
   };
 
   std::uint64_t get_current_writer() const;
+  void add_change(std::string_view key, std::uint64_t writer_id);
   void send_batch(const Batch& batch);
   void broadcast_batch(const Batch& batch, bool lists_keys) const;
   void send_keys(const KeysByTracker& keys) const;
@@ -95,6 +105,8 @@ class TrackingRegistry {
   ItemSet items_;
   std::size_t item_bytes_ = 0;
   std::string eviction_cursor_;
+  bool has_unobserved_changes_ = false;
+  std::optional<Lsn> unobserved_lsn_;  // This is the last of them, once that is known.
   Batch open_batch_;
   std::deque<Batch> uncommitted_batches_;
   MonotonicTime next_poll_time_ = MonotonicTime::max();

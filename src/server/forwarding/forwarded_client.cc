@@ -77,6 +77,8 @@ bool ForwardedClient::apply_state(const Item& item) {
     executor_->wait_for_current_users();
   executor_->get_reply().set_protocol(state->is_resp3 ? resp::Protocol::kResp3
                                                       : resp::Protocol::kResp2);
+  executor_->set_records_script_reads((item.value & kNeedsScriptReads) != 0);
+  reports_expiry_ = (item.value & kNeedsExpiry) != 0;
   executor_->set_view(state->view);
   executor_->get_info().address = std::move(state->address);
   if (state->has_lost_watch) executor_->get_watches().invalidate();
@@ -91,6 +93,9 @@ bool ForwardedClient::take_framing(const commands::CommandSpec& spec,
   if (PortExecutor& port = stream_.get_port();
       port.get_tracking().has_trackers() && !stream_.is_remote()) [[unlikely]] {
     port.get_gateway().attribute_changes(index_, executing_sequence_, executor_->get_id());
+  }
+  if (reports_expiry_ && !initial_expiry_count_) [[unlikely]] {
+    initial_expiry_count_ = find_expiry_count().value_or(0);
   }
   if (executor_->find_command_queue() != nullptr) {
     if (spec.has_flag(kExecutesQueue)) return false;
@@ -119,6 +124,18 @@ void ForwardedClient::take_messages(const shard::Dependency& dependency) {
   }
 }
 
+void ForwardedClient::send_script_reads(const ScriptReads& reads, Lsn lsn) {
+  if (!is_cancelled())
+    send_item({ItemType::kScriptReads, index_, executing_sequence_, lsn, encode(reads)});
+}
+
+std::optional<std::uint64_t> ForwardedClient::find_expiry_count() const {
+  const shard::Shard& shard = *stream_.get_port().find_shard();
+  if (shard.is_offloaded() || shard.find_database() == nullptr) return std::nullopt;
+  const store::DatabaseStatistics statistics = shard.find_database()->get_statistics();
+  return statistics.expired_key_count + statistics.expired_field_count;
+}
+
 // --- Receipts ---
 
 // The writes that full disks still admit, such as GETEX or LPOP, must remain small records.
@@ -130,6 +147,10 @@ std::size_t ForwardedClient::get_max_logged_reply_bytes() const {
 
 void ForwardedClient::finish_request(const commands::CommandSpec* spec, std::string_view reply) {
   const SequenceNumber sequence = executing_sequence_++;
+  if (initial_expiry_count_ && std::exchange(initial_expiry_count_, {}) != find_expiry_count() &&
+      !is_cancelled()) [[unlikely]] {
+    send_item({ItemType::kExpiry, index_, sequence});
+  }
   if (std::exchange(has_logged_request_, false)) return;
   const bool is_repeatable =
       spec != nullptr && is_repeatable_read(*spec) && !reply.starts_with('-');

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ namespace keelkv::server {
 
 class ClientExecutor;
 class PrimaryStream;
+struct ScriptReads;
 
 class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyGate::Consumer {
  public:
@@ -48,6 +50,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool take_framing(const commands::CommandSpec& spec, commands::Arguments arguments);
   // Takes the published messages of the running request out of the port's outbox.
   void take_messages(const shard::Dependency& dependency);
+  // The running request has made `reads` in the state of `lsn`.
+  void send_script_reads(const ScriptReads& reads, Lsn lsn);
   // The running request has written its `reply`.
   void finish_request(const commands::CommandSpec* spec, std::string_view reply);
   // Sends the replies that may leave. Call it after each turn and each wakeup.
@@ -76,6 +80,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool try_offer(Lsn lsn) override;
 
   bool apply_state(const Item& item);
+  // Returns the total of the shard's expired keys and fields, unless another thread has the shard.
+  std::optional<std::uint64_t> find_expiry_count() const;
   std::size_t get_max_logged_reply_bytes() const;
   void drop_acknowledged_replies(SequenceNumber end_sequence);
   // `storage` is null, or ends with the item's payload and may be moved from.
@@ -87,6 +93,8 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
   bool has_logged_request_ = false;
   bool is_aborted_ = false;
   bool has_input_ended_ = false;
+  bool reports_expiry_ = false;
+  std::optional<std::uint64_t> initial_expiry_count_;  // This is from the start of the request.
   SequenceNumber executing_sequence_ = 0;
   SequenceNumber next_reply_sequence_ = 0;
   SequenceNumber blocked_sequence_ = 0;

@@ -90,6 +90,7 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
   Request* const request = add_request(spec.flags, slot);
   if (request == nullptr) return true;
   request->is_repeatable_read = is_repeatable_read(spec);
+  request->has_tracked_script = is_tracked_script(spec);
   if (spec.has_flag(commands::kBlocking) && slot) [[unlikely]] {
     request->may_block = true;
     request->slot = *slot;
@@ -104,6 +105,12 @@ bool GatewayClient::try_forward(const CommandSpec& spec, Arguments arguments,
     }
   }
   return true;
+}
+
+// IDEMPOTENT may wrap a script.
+bool GatewayClient::is_tracked_script(const CommandSpec& spec) const {
+  return client_.find_tracker() != nullptr && client_.find_tracker()->is_request_cached() &&
+         ((spec.categories & commands::kScriptingCategory) != 0 || spec.has_flag(kHasToken));
 }
 
 // Stock clients take a gateway for a primary, so a read must see what any of its clients has seen.
@@ -136,6 +143,7 @@ bool GatewayClient::try_forward_block() {
   } else if (Request* request = add_request(queue->flags, queue->slot)) {
     append_request_bytes(*request, kMultiRequest);
     for (const QueuedCommand& command : queue->commands) {
+      request->has_tracked_script |= is_tracked_script(*command.spec);
       if (SplitBlock::executes_on_primary(*command.spec))
         append_command(*request, command.arguments.get());
     }
@@ -179,6 +187,9 @@ GatewayClient::Request* GatewayClient::add_request(std::uint32_t flags, std::opt
   request.may_write = (flags & kWriteFlags) != 0;
   request.is_muted = client_.get_output().get_mode() != ReplyMode::kOn;
   request.follows_watch = is_primary_watching_;
+  if (client_.follows_failed_write()) [[unlikely]] {
+    failed_end_sequence_ = get_next_sequence();
+  }
   return &request;
 }
 
@@ -199,6 +210,19 @@ void GatewayClient::hold_local_reply(std::size_t reply_begin) {
   local_replies_.get_tail().append(reply);
   requests_.get_tail().back().local_reply_bytes += reply.size();
   client_.get_reply().truncate(reply_begin);
+}
+
+void GatewayClient::hold_invalidation(std::size_t message_begin) {
+  hold_local_reply(message_begin);
+  invalidation_end_sequence_ = get_next_sequence();
+  if (!is_blocked()) invalidated_sequence_ = 0;
+}
+
+// The blocked request may never end. Later invalidations are written ahead of it as they arrive.
+void GatewayClient::preempt_held_invalidations() {
+  if (std::exchange(invalidated_sequence_, first_sequence_) == first_sequence_) return;
+  if (first_sequence_ < invalidation_end_sequence_)
+    client_.find_tracker()->invalidate_all_at_once();
 }
 
 void GatewayClient::finish_split_block() {
@@ -228,6 +252,7 @@ void GatewayClient::flush(bool is_output_full) {
     report_end_of_input();
   }
   if (blocked_sequence_ == first_sequence_) [[unlikely]] {
+    if (client_.find_tracker() != nullptr) preempt_held_invalidations();
     redirect_blocked_request();
   }
 }
@@ -269,7 +294,13 @@ void GatewayClient::free_empty_buffers() {
 void GatewayClient::send_state() {
   state_->has_lost_watch = !is_known_to_primary_ && requests_[0].follows_watch &&
                            !reach_injection_point("bug_forget_lost_watch");
-  gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, 0, encode(*state_)});
+  const ClientTracker* const tracker = client_.find_tracker();
+  // The log does not tell an expiry from a write of the client that has met it.
+  const bool needs_expiry = tracker != nullptr && tracker->get_options().ignores_own_writes &&
+                            client_.get_port_executor().get_role() != shard::Role::kPrimary;
+  std::uint64_t flags = needs_expiry ? kNeedsExpiry : 0;
+  if (client_.find_script_reads() != nullptr) flags |= kNeedsScriptReads;
+  gateway_.send_item({ItemType::kSessionState, index_, first_sequence_, flags, encode(*state_)});
   is_known_to_primary_ = true;
   must_send_state_ = false;
 }
@@ -306,6 +337,13 @@ bool GatewayClient::handle_item(const Item& item) {
     client_.abort();
     return true;
   }
+  if (item.type == ItemType::kScriptReads) [[unlikely]] {
+    return handle_script_reads(item);
+  }
+  if (item.type == ItemType::kExpiry) [[unlikely]] {
+    if (ClientTracker* tracker = client_.find_tracker()) tracker->send_invalidation(std::nullopt);
+    return true;
+  }
   if (item.sequence != first_sequence_ + received_reply_count_ ||
       item.sequence >= first_unsent_sequence_) {
     return false;
@@ -327,6 +365,17 @@ bool GatewayClient::handle_item(const Item& item) {
     default:
       return false;
   }
+}
+
+bool GatewayClient::handle_script_reads(const Item& item) {
+  const Result<ScriptReads> reads = decode<ScriptReads>(item.payload);
+  if (!reads || item.sequence >= first_unsent_sequence_) return false;
+  ClientTracker* const tracker = client_.find_tracker();
+  if (tracker != nullptr && requests_[item.sequence - first_sequence_].has_tracked_script) {
+    const Lsn reported_lsn = client_.get_port_executor().find_shard()->get_committed_state_lsn();
+    tracker->add_script_reads(*reads, /*may_have_changed=*/reported_lsn > item.value);
+  }
+  return true;
 }
 
 void GatewayClient::handle_blocking(const Item& item) {
@@ -425,6 +474,14 @@ void GatewayClient::release_durable_replies() {
 
 void GatewayClient::answer_first_request(std::string_view reply) {
   const Request& request = requests_[0];
+  if (reply.starts_with('-')) [[unlikely]] {
+    if (request.may_write && client_.record_write_error(reply))
+      failed_end_sequence_ = get_next_sequence();
+  } else if (request.has_tracked_script &&
+             !(gateway_.is_active() && gateway_.has_version_3_primary())) [[unlikely]] {
+    // Neither the log nor a primary of release 0.3 tells which keys the script has read.
+    client_.find_tracker()->send_invalidation(std::nullopt);
+  }
   std::string& output = client_.get_output().get_gate().get_buffer();
   if (!request.is_muted) [[likely]] {
     output.append(reply);
@@ -437,6 +494,7 @@ void GatewayClient::answer_first_request(std::string_view reply) {
   }
   if (!messages_.empty() && messages_.begin()->first == first_sequence_) [[unlikely]] {
     PortExecutor& port = client_.get_port_executor();
+    if (first_sequence_ < failed_end_sequence_) messages_.begin()->second.clear();
     for (Message& message : messages_.begin()->second)
       port.get_outbox().add_message(std::move(message));
     port.publish_messages({});

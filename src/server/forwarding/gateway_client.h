@@ -56,6 +56,8 @@ class GatewayClient {
   void forbid_local_read() { is_local_read_forbidden_ = true; }
   // Moves the output from `reply_begin` on behind the replies that are outstanding.
   void hold_local_reply(std::size_t reply_begin);
+  // Works like hold_local_reply(). If one of those requests blocks, all keys are invalidated.
+  void hold_invalidation(std::size_t message_begin);
 
   // --- For the connection ---
 
@@ -116,6 +118,7 @@ class GatewayClient {
     bool is_muted = false;
     bool follows_watch = false;
     bool has_record = false;
+    bool has_tracked_script = false;
   };
 
   // The requests before `end_sequence` may have crashed the primary on `node`.
@@ -140,6 +143,9 @@ class GatewayClient {
   void withhold_blocking_request();
   void redirect_blocked_request();
   void report_end_of_input();
+  void preempt_held_invalidations();
+  bool handle_script_reads(const Item& item);
+  bool is_tracked_script(const commands::CommandSpec& spec) const;
   void send_unblock();
   void handle_blocking(const Item& item);
   void replace_sent_request(SequenceNumber sequence, std::string_view bytes);
@@ -196,6 +202,12 @@ class GatewayClient {
   SequenceNumber logged_end_sequence_ = 0;
   SequenceNumber skipped_end_sequence_ = 0;
   SequenceNumber link_wait_sequence_ = 0;
+  // The requests before this one follow a failed write in their pipeline, and publish nothing.
+  SequenceNumber failed_end_sequence_ = 0;
+  // The last invalidation waits behind the requests before the first. The client has been told of
+  // it ahead of the second.
+  SequenceNumber invalidation_end_sequence_ = 0;
+  SequenceNumber invalidated_sequence_ = 0;
   // These replies come from the log, and are used only if the stream does not deliver them.
   std::map<SequenceNumber, std::string> recovered_replies_;
   std::size_t recovered_bytes_ = 0;

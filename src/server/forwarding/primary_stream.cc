@@ -166,6 +166,8 @@ void PrimaryStream::apply_users() {
 
 void PrimaryStream::send_event(const Message& event) {
   if (link_ == nullptr || !is_open_ || !is_remote() || !link_->has_space(0)) return;
+  // A subscriber that reads the key must not get an earlier state from its gateway's copy.
+  if (is_in_term()) report_commit();
   send_item({.type = ItemType::kEvent, .payload = encode(event)});
 }
 

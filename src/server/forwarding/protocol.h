@@ -34,8 +34,10 @@ inline constexpr std::size_t kMaxLoggedReplyBytesOnFullDisks = 256;
 // and release 0.3 closes a link on which it receives an unknown one.
 enum class ItemType : std::uint8_t {
   // --- From the gateway ---
-  kOpenStream,    // `payload` is a StreamRequest.
-  kSessionState,  // `payload` is a SessionState, and `sequence` is that of the next request.
+  kOpenStream,  // `payload` is a StreamRequest.
+  // `payload` is a SessionState, and `sequence` is that of the next request. `value` has the
+  // TrackingFlags.
+  kSessionState,
   // `payload` continues the session's RESP input. The client has the replies before `sequence`, and
   // `value` is the total size of the replies that no longer count toward the window.
   kRequests,
@@ -65,7 +67,14 @@ enum class ItemType : std::uint8_t {
   // --- From the gateway, to a primary that supports ClusterVersion::k3 ---
   kProbe,       // It follows `value` bytes of payload. The primary returns it.
   kEndOfInput,  // The client has closed its connection, or at least its sending side.
+
+  // --- From the primary, to a gateway that has asked for it ---
+  kScriptReads,  // `payload` is the ScriptReads of the request `sequence`, as of the LSN `value`.
+  kExpiry,       // The request `sequence` has deleted expired keys or fields.
 };
+
+// Selects the items that a gateway needs for a client's CLIENT TRACKING.
+enum TrackingFlags : std::uint8_t { kNeedsScriptReads = 1, kNeedsExpiry = 2 };
 
 // Represents the unit that a link carries. Its encoding is the stream number and these fields, as
 // varints.

@@ -80,6 +80,25 @@ def test_blocked_client_is_redirected_after_a_handover(cluster):
         assert waiter.read_reply().code == "MOVED"
 
 
+def test_only_the_pipeline_of_a_redirected_write_publishes_nothing(shared_cluster, connect, tag):
+    subscriber, publisher = connect(), connect()
+    subscriber.execute("SUBSCRIBE", tag)
+    commands = [
+        ("PUBLISH", tag, "before"),
+        ("SET", shared_cluster.find_key_in_shard(1), "value"),
+        ("PUBLISH", tag, "plain"),
+        ("EVAL", "return redis.call('PUBLISH', KEYS[1], 'script')", 1, tag),
+        ("MULTI",),
+        ("PUBLISH", tag, "block"),
+        ("EXEC",),
+    ]
+    replies = publisher.execute_pipeline(commands)
+    assert replies[1].code == "MOVED" and str(replies[2]) == str(replies[1])
+    # An error of the command itself is no failure of the cluster.
+    publisher.execute_pipeline([("INCRBY", tag, "x"), ("PUBLISH", tag, "after")])
+    assert [subscriber.read_reply()[2] for _ in range(2)] == ["before", "after"]
+
+
 def test_message_reaches_subscribers_on_every_port(shared_cluster, connect, client):
     shards = shared_cluster.get_status()["shards"]
     copies = [copy for shard in shards for copy in [shard["primary"], *shard["replicas"]]]

@@ -9,6 +9,7 @@ from test_blocking_and_pubsub import (
     test_disconnected_waiter_consumes_nothing,
     test_keyspace_events_include_expiry,
     test_message_does_not_overtake_the_preceding_write,
+    test_only_the_pipeline_of_a_redirected_write_publishes_nothing,
     test_requests_after_a_blocked_command_wait_for_its_timeout,
     test_shard_channel_is_routed_like_a_key,
     test_waiter_whose_requests_exceed_the_tcp_window_is_closed_when_it_leaves,

@@ -18,7 +18,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "first tracker misses uncommitted write"
 
 ROUND_COUNT = 10
 

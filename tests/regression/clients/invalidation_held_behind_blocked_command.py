@@ -17,8 +17,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "invalidation held behind blocked command"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -18,7 +18,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "invalidation held behind new blocking command"
 
 ROUND_COUNT = 5
 BLOCKING_COMMAND = ("XREAD", "BLOCK", 0, "STREAMS", "events", "0-0")

@@ -15,8 +15,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "publish after failed write on site address"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

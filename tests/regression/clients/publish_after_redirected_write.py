@@ -14,8 +14,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, Router, run_main
 
-KNOWN_ISSUE = "publish after redirected write"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -10,7 +10,6 @@
 from regression.clients.client_helpers import PushConnection, check_reply, send_pipeline
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "script message overtakes uncommitted write"
 
 ROUND_COUNT = 40
 

@@ -14,8 +14,6 @@ import time
 from regression.clients.client_helpers import PushConnection, check_reply
 from regression.scenario import IS_CONTROL, Cluster, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "tracking ignores options set inside transaction"
-
 
 def make_transaction(client_command, key):
     start = [client_command, ("MULTI",)] if IS_CONTROL else [("MULTI",), client_command]

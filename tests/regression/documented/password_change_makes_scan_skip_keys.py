@@ -21,7 +21,6 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "password change makes scan skip keys"
 
 ELEMENT_COUNT = 4000
 

@@ -15,7 +15,6 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, NO_REPLY, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "tracking misses undeclared script key"
 
 SCRIPT = "return redis.call('GET', redis.call('GET', KEYS[1]))"
 

@@ -11,8 +11,6 @@
 from regression.topology.deployment import Deployment, get_slot
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
 
-KNOWN_ISSUE = "scan continues on another shard"
-
 
 def main():
     with Deployment(2, "--data-nodes", 2) as cluster:

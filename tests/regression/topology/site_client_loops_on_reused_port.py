@@ -12,7 +12,6 @@ each address.
 from regression.topology.deployment import Deployment, get_slot, is_closed_by_node
 from regression.scenario import IS_CONTROL, NO_REPLY, Connection, ErrorReply, poll_until, run_main
 
-KNOWN_ISSUE = "site client loops on reused port"
 
 MAX_REDIRECTION_COUNT = 16
 

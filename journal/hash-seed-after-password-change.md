@@ -1,0 +1,15 @@
+# Bug: a password change made scans skip keys
+
+**Found by** an independent model tester of the documented limits.
+
+**Symptom.** During the rolling restart after a change of `password_file`, a `SCAN` or `HSCAN` that continued on another copy missed a quarter of the names, without an error.
+
+**Cause.** Each node derived the seed of its hash tables from its own file, and a cursor is a position in hash order.
+
+**Fix.** The controller records its seed in the cluster map's settings once it has a password, and a node adopts that seed before it starts its first copy. Release 0.3 derives the same seed from the same password and preserves the entry, so this needs no new cluster version. A cursor has no room for a fingerprint of the seed.
+
+A seed without a password is public, and recording it would let clients choose colliding keys for good. So the restart that gives a cluster its first password still changes the seed.
+
+**Tests.** `tests/regression/documented/password_change_makes_scan_skip_keys.py`.
+
+**Cost.** One entry in the map. A later password no longer changes the seed.
