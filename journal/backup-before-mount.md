@@ -14,12 +14,13 @@ The first read found no catalog, and that stayed the expected state, although th
 ## Fix
 
 Every read counts as the first until the process has an archive. A backup whose catalog another process has replaced
-exits once that one has made no progress for 60 s, so that its supervisor restarts it. The systemd unit starts after
+exits once that one has made no progress for three rounds and 7 s, so that its supervisor restarts it. The systemd unit starts after
 `remote-fs.target`.
 
 ## Tests
 
-The regression test `backup_started_before_mount_never_recovers`.
+The regression tests `backup_started_before_mount_never_recovers` and `single_backup_stops_continuous_backup`. An independent
+model tester of the tools found the second: a `--once` run stopped a continuous backup for good.
 
 ## Cost
 

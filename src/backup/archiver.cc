@@ -18,6 +18,10 @@ constexpr std::size_t kBackgroundThreadCount = 2;
 // A round ends after about this long, so that the catalog and the trim hold are renewed.
 constexpr Duration kMaxRoundDuration = log::kTrimHoldDuration / 3;
 
+// Another process counts as stopped once its catalog has not changed for both of these.
+constexpr int kOtherWriterRoundCount = 3;
+constexpr Duration kOtherWriterTimeout = 7s;
+
 // An archiver of format version 1 recorded the times of its own clock, which may have been ahead.
 void limit_version1_times(Catalog& catalog, UnixMilliseconds now) {
   const auto limit_time = [now](UnixMilliseconds& time) {
@@ -85,7 +89,10 @@ Status Archiver::verify_shards() {
 }
 
 Status Archiver::run_round_ignoring_damage() {
-  KEELKV_RETURN_IF_ERROR(check_stored_catalog());
+  if (Status status = check_stored_catalog(); !status) {
+    follow_log_nodes();
+    return status;
+  }
   collect_background_results();
   const Status cluster_status = archive_cluster();
   KEELKV_RETURN_IF_ERROR(is_cluster_identified_ ? write_catalog() : cluster_status);
@@ -102,14 +109,29 @@ Status Archiver::archive_cluster() {
     trim_hold_ = hold;
     holding_nodes_ = list_log_nodes();
   }
-  KEELKV_ASSIGN_OR_RETURN(ClusterExtents cluster,
-                          query_extents(log_nodes_, list_log_nodes(), hold, catalog_.cluster_id));
+  Result<ClusterExtents> extents =
+      query_extents(log_nodes_, list_log_nodes(), hold, catalog_.cluster_id);
+  if (!extents) {
+    follow_log_nodes();
+    return std::unexpected(extents.error());
+  }
+  ClusterExtents& cluster = *extents;
   round_time_ = cluster.start_time;
   if (catalog_.writer_id == 0) limit_version1_times(catalog_, cluster.start_time);
   KEELKV_RETURN_IF_ERROR(follow_cluster_map(cluster));
   Status status = archive_shards(cluster);
   apply_retention(cluster.start_time);
   return status;
+}
+
+// The log nodes can be replaced while the rounds fail. The round reports its own error instead.
+void Archiver::follow_log_nodes() {
+  if (!is_cluster_identified_) return;
+  const Result<LogExtents> extents =
+      query_system_log(log_nodes_, list_log_nodes(), catalog_.cluster_id);
+  if (!extents || !follow_system_log(*extents) || map_.cluster.id != catalog_.cluster_id) return;
+  const std::lock_guard lock(hold_mutex_);
+  holding_nodes_ = list_log_nodes();
 }
 
 bool Archiver::has_background_work() const {
@@ -153,15 +175,16 @@ Status Archiver::check_stored_catalog() {
 // Exiting while the other process runs would make two supervised backups take turns.
 Status Archiver::report_other_writer(const Catalog& stored) {
   const MonotonicTime now = MonotonicClock::now();
-  if (!other_writer_progress_ || other_writer_progress_->first != stored.complete_until) {
-    other_writer_progress_ = {stored.complete_until, now};
+  if (other_catalog_.complete_until != stored.complete_until) {
+    other_catalog_ = {stored.complete_until, now};
     // Only the entries that the stored catalog lacks need to stay.
     if (stored.cluster_id == catalog_.cluster_id) {
       const std::lock_guard lock(hold_mutex_);
       trim_hold_ = make_trim_hold(stored);
     }
   }
-  const bool has_stopped = now - other_writer_progress_->second > log::kTrimHoldDuration;
+  const bool has_stopped = ++other_catalog_.read_count >= kOtherWriterRoundCount &&
+                           now - other_catalog_.first_read_time > kOtherWriterTimeout;
   return make_error(has_stopped ? ErrorCode::kAlreadyExists : ErrorCode::kCorruption,
                     "another process has replaced the archive's catalog; an archive takes one "
                     "backup at a time");

@@ -55,6 +55,7 @@ class Archiver {
   Status begin_archive(UnixMilliseconds now);
   Status write_catalog();
   Status archive_cluster();
+  void follow_log_nodes();
   void collect_background_results();
   std::set<io::PeerAddress> list_log_nodes() const;
   std::optional<log::HoldTrimming> make_trim_hold(const Catalog& catalog) const;
@@ -74,8 +75,12 @@ class Archiver {
   // The writers that the stored catalog may have: a write that failed may still have happened.
   // std::nullopt stands for no catalog. The set is empty until the catalog is loaded.
   std::set<std::optional<std::uint64_t>> expected_writer_ids_;
-  // This is the progress of another process's catalog, and the time at which it was first read.
-  std::optional<std::pair<UnixMilliseconds, MonotonicTime>> other_writer_progress_;
+  // Describes the catalog of another process, which has not changed since `first_read_time`.
+  struct OtherCatalog {
+    UnixMilliseconds complete_until = -1;
+    MonotonicTime first_read_time;
+    int read_count = 0;
+  } other_catalog_;
   bool is_cluster_identified_ = false;  // The cluster is known to be the archive's.
   bool is_archive_writable_ = false;
   // The mutex guards the last hold and the nodes to which it was sent.

@@ -89,6 +89,7 @@ Status ChangeDecoder::decode_fragment(std::string_view record) {
 }
 
 void ChangeDecoder::add_effect(std::string_view name, std::string_view description) {
+  if (report_key_) return report_key_(name);
   KeyChange& change = key_changes_[std::string(name)];
   if (++change.effect_count > kMaxDescribedEffectCount) return;
   if (change.effect_count > 1) change.description += ", ";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -14,8 +15,12 @@ namespace keelkv::backup {
 class ChangeDecoder {
  public:
   // Without `selector`, it finds only flushes. The first record must not be inside a record group.
-  ChangeDecoder(std::optional<KeySelector> selector, const SlotSet& served_slots)
-      : selector_(std::move(selector)), served_slots_(served_slots) {}
+  // If `report_key` is set, it gets the name of each changed key in place of a description.
+  ChangeDecoder(std::optional<KeySelector> selector, const SlotSet& served_slots,
+                std::function<void(std::string_view)> report_key = {})
+      : selector_(std::move(selector)),
+        report_key_(std::move(report_key)),
+        served_slots_(served_slots) {}
 
   // Returns a description of each flush and of each key that `record` changes.
   Result<std::vector<std::string>> decode_record(std::string_view record);
@@ -35,6 +40,7 @@ class ChangeDecoder {
   void finish_key_changes();
 
   const std::optional<KeySelector> selector_;
+  const std::function<void(std::string_view)> report_key_;
   SlotSet served_slots_;
   std::vector<std::string> descriptions_;
   std::map<std::string, KeyChange> key_changes_;

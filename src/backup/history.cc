@@ -77,7 +77,7 @@ class HistoryReader {
     const Lsn last_lsn = find_last_lsn(plan);
     if (last_lsn <= plan.base.get_lsn()) return {};
     KEELKV_ASSIGN_OR_RETURN(const SlotSet served_slots, read_served_slots(plan));
-    ChangeDecoder decoder(options_.selector, served_slots);
+    ChangeDecoder decoder(options_.selector, served_slots, options_.report_key);
     UnixMilliseconds time = 0;
     const auto read_entry = [&](const log::EntryView& entry, const LogObject& object) {
       // A wrong timestamp must neither leave its object's window nor reorder the changes.

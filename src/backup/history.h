@@ -1,6 +1,7 @@
 // Lists the changes of keys that an archive holds.
 #pragma once
 
+#include <functional>
 #include <limits>
 
 #include "backup/archive.h"
@@ -12,6 +13,9 @@ struct HistoryOptions {
   // Without it, only flushes are listed.
   std::optional<KeySelector> selector;
   TimeRange times{0, std::numeric_limits<UnixMilliseconds>::max()};
+  // If set, it gets the names of the changed keys, and of some that changed earlier, and only the
+  // flushes are listed.
+  std::function<void(std::string_view)> report_key = {};
 };
 
 struct ArchivedChange {

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "backup/history.h"
 #include "backup/token_repair.h"
+#include "base/logging.h"
 #include "base/random.h"
 #include "base/slot_tags.h"
 #include "transfer/cluster_contents.h"
@@ -14,17 +16,14 @@ namespace {
 constexpr const char* kTokenSeconds = "3600";
 constexpr std::size_t kDeletionsPerBatch = 4096;
 
-using KeyNames = std::set<std::string>;
-
-client::Command make_token_command(Slot slot) {
-  return {"IDEMPOTENT", get_slot_tag(slot) + generate_random_hex(24), "EX", kTokenSeconds};
-}
+using NameVisitor = std::function<void(std::string_view)>;
 
 // Gives each replacement of a key an idempotency token. Without one, a request that is repeated
 // after a lost reply would undo what clients have written since its first execution.
 class RepairTarget final : public transfer::ClusterTarget {
  public:
-  using ClusterTarget::ClusterTarget;
+  RepairTarget(client::ClusterOptions options, TokenRepair& tokens)
+      : ClusterTarget(std::move(options)), tokens_(tokens) {}
 
   Status execute_idempotent(std::vector<client::Request> requests) override {
     for (client::Request& request : requests) {
@@ -45,6 +44,12 @@ class RepairTarget final : public transfer::ClusterTarget {
   }
 
  private:
+  client::Command make_token_command(Slot slot) {
+    const std::string token = get_slot_tag(slot) + generate_random_hex(24);
+    tokens_.add_own_token(token);
+    return {"IDEMPOTENT", token, "EX", kTokenSeconds};
+  }
+
   Result<resp::Reply> rename_key(const client::Request& request) {
     const Slot slot = request.slot;
     const std::vector<client::Request> transaction{{slot, {"MULTI"}},
@@ -66,31 +71,52 @@ class RepairTarget final : public transfer::ClusterTarget {
     if (error.code == ErrorCode::kUnavailable) error.code = ErrorCode::kTimeout;
     return std::unexpected(error);
   }
+
+  TokenRepair& tokens_;
 };
 
-Result<KeyNames> list_selected_keys(const client::ClusterOptions& options,
-                                    const KeySelector& selector) {
+// May visit a name more than once.
+Status visit_cluster_keys(const client::ClusterOptions& options, const KeySelector& selector,
+                          const NameVisitor& visit) {
   client::ClusterClient client(options);
-  KEELKV_RETURN_IF_ERROR(client.refresh_topology());
-  KeyNames names;
-  const auto collect_names = [&](std::span<const resp::Reply> page) {
+  KEELKV_RETURN_IF_ERROR(client.retry_while_unavailable([&] { return client.refresh_topology(); }));
+  const auto visit_page = [&](std::span<const resp::Reply> page) {
     for (const resp::Reply& name : page) {
-      if (selector.matches_key(name.text)) names.insert(name.text);
+      if (selector.matches_key(name.text)) visit(name.text);
     }
     return Status();
   };
-  KEELKV_RETURN_IF_ERROR(client.retry_while_unavailable([&]() -> Status {
-    const std::vector<io::Endpoint>& primaries = client.get_primaries();
+  return client.retry_while_unavailable([&]() -> Status {
     std::set<io::Endpoint> scanned_primaries;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      if (!selector.get_slots()[slot] || !scanned_primaries.insert(primaries[slot]).second)
+      if (!selector.get_slots()[slot] ||
+          !scanned_primaries.insert(client.get_primaries()[slot]).second)
         continue;
       KEELKV_RETURN_IF_ERROR(
-          transfer::scan_shard(client, slot, collect_names, selector.get_pattern()));
+          transfer::scan_shard(client, slot, visit_page, selector.get_pattern()));
     }
     return {};
-  }));
-  return names;
+  });
+}
+
+// Names the selected keys that were created after the time of the repair, also if they are gone.
+Status add_selected_keys(Archive& archive, const RepairOptions& options,
+                         const KeySelector& selector, TokenRepair& tokens) {
+  const NameVisitor add_key = [&](std::string_view name) { tokens.add_selected_key(name); };
+  if (const std::optional<std::string>& key = selector.find_key()) {
+    add_key(*key);
+    return {};
+  }
+  KEELKV_RETURN_IF_ERROR(visit_cluster_keys(options.cluster, selector, add_key));
+  if (selector.find_tag()) return {};
+  HistoryOptions history{.selector = selector, .report_key = add_key};
+  history.times.earliest = options.restore.time.value_or(0);
+  const auto flushes = list_changes(archive, history);
+  if (flushes) return {};
+  // Damage after the time must not prevent the repair.
+  if (!is_damage(flushes.error())) return std::unexpected(flushes.error());
+  log_warning("the tokens of deleted keys may stay: {}", flushes.error().message);
+  return {};
 }
 
 Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Request> requests) {
@@ -106,32 +132,48 @@ Status execute_deletions(transfer::ImportTarget& target, std::vector<client::Req
 
 }  // namespace
 
-Result<RepairSummary> repair_keys(Archive& archive, const RepairOptions& options) {
-  KeyNames new_keys;
-  if (options.restore.selector && !options.restore.keeps_new_keys) {
-    KEELKV_ASSIGN_OR_RETURN(new_keys,
-                            list_selected_keys(options.cluster, options.restore.selector.value()));
-  }
-  TokenRepair tokens(options, new_keys);
-  KEELKV_RETURN_IF_ERROR(tokens.connect());
+Result<RepairSummary> repair_keys(Archive& archive, RepairOptions options) {
   RestoreOptions restore = options.restore;
+  TokenRepair tokens(options);
+  KEELKV_RETURN_IF_ERROR(tokens.connect());
+  // The later connections must not depend on the given nodes staying up.
+  std::vector<io::Endpoint>& seeds = options.cluster.seed_endpoints;
+  for (const io::Endpoint& endpoint : tokens.get_known_addresses()) {
+    if (std::ranges::count(seeds, endpoint) == 0) seeds.push_back(endpoint);
+  }
   restore.prepare_slot = [&](Slot slot, RebuiltShard& shard) {
     return tokens.examine_slot(slot, shard);
   };
+  restore.report_key = [&](std::string_view name) { tokens.add_overwritten_key(name); };
   restore.open_target = [&] { return transfer::make_cluster_target(options.cluster); };
   if (restore.selector) {
-    restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster); };
-    restore.report_key = [&](std::string_view name) { new_keys.erase(std::string(name)); };
+    KEELKV_RETURN_IF_ERROR(add_selected_keys(archive, options, *restore.selector, tokens));
+    restore.open_target = [&] { return std::make_unique<RepairTarget>(options.cluster, tokens); };
   }
   KEELKV_ASSIGN_OR_RETURN(const RestoreSummary summary, restore_cluster(archive, restore));
-  KEELKV_RETURN_IF_ERROR(tokens.flush_additions());
-  // The tokens go first, because a repeated repair would not find those of a deleted key.
-  KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), tokens.take_requests()));
+
+  // The keys are listed after the tokens, so that no key outlives the token of the write that
+  // created it.
+  const bool deletes_new_keys = restore.selector && !restore.keeps_new_keys;
+  std::set<std::string> new_keys;
+  const NameVisitor add_new_key = [&](std::string_view name) {
+    if (tokens.is_overwritten(name)) return;
+    deletes_new_keys ? void(new_keys.emplace(name)) : tokens.add_surviving_key(name);
+  };
+  if (deletes_new_keys || tokens.needs_surviving_keys()) {
+    KEELKV_RETURN_IF_ERROR(visit_cluster_keys(
+        options.cluster, restore.selector.value_or(KeySelector::make_for_pattern("*")),
+        add_new_key));
+  }
+  KEELKV_RETURN_IF_ERROR(tokens.invalidate_undone_tokens());
   std::vector<client::Request> deletions;
   deletions.reserve(new_keys.size());
-  for (const std::string& name : new_keys)
+  for (const std::string& name : new_keys) {
+    tokens.add_overwritten_key(name);
     deletions.push_back({get_key_slot(name), {"UNLINK", name}});
+  }
   KEELKV_RETURN_IF_ERROR(execute_deletions(*restore.open_target(), std::move(deletions)));
+  KEELKV_RETURN_IF_ERROR(tokens.finish());
   return RepairSummary{summary, new_keys.size(), tokens.get_counts()};
 }
 

@@ -20,6 +20,7 @@ KeySelector KeySelector::make_for_key(std::string_view name) {
   selector.pattern_ = absl::StrReplaceAll(
       std::string(name), {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}});
   selector.slots_.set(get_key_slot(name));
+  selector.key_ = name;
   return selector;
 }
 
@@ -32,6 +33,7 @@ Result<KeySelector> KeySelector::make_for_hash_tag(std::string_view tag) {
   KeySelector selector = make_for_key(hash_tag);
   selector.pattern_ = fmt::format("*{}*", selector.pattern_);
   selector.hash_tag_ = hash_tag;
+  selector.key_.reset();
   return selector;
 }
 

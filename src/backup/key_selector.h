@@ -21,12 +21,15 @@ class KeySelector {
   const SlotSet& get_slots() const { return slots_; }
   // Returns the hash tag of a selector from make_for_hash_tag().
   std::optional<std::string_view> find_tag() const { return find_hash_tag(hash_tag_); }
+  // Returns the name of a selector from make_for_key().
+  const std::optional<std::string>& find_key() const { return key_; }
 
  private:
   std::string pattern_;
   SlotSet slots_;
   // This includes the braces. It is empty unless the selector is for a hash tag.
   std::string hash_tag_;
+  std::optional<std::string> key_;
 };
 
 }  // namespace keelkv::backup

@@ -52,6 +52,21 @@ std::vector<NodeQuery> start_queries(LogNodes& nodes, const std::set<io::PeerAdd
   return queries;
 }
 
+Status read_extents(NodeQuery& query) {
+  KEELKV_ASSIGN_OR_RETURN(query.extents, query.connection->list_logs());
+  return {};
+}
+
+std::map<ShardId, LogExtents> group_extents(const std::vector<NodeQuery>& queries) {
+  std::map<ShardId, LogExtents> logs;
+  for (const NodeQuery& query : queries) {
+    for (const log::LogExtent& extent : query.extents) {
+      if (extent.is_voting) logs[extent.shard].members.push_back({query.address, extent});
+    }
+  }
+  return logs;
+}
+
 // Returns the lower median in the order of `compare`.
 UnixMilliseconds find_median(std::vector<UnixMilliseconds> times, auto compare) {
   std::ranges::sort(times, compare);
@@ -158,24 +173,16 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
     KEELKV_ASSIGN_OR_RETURN(query.start_time, query.connection->read_clock());
     return {};
   });
-  run_step(queries, [](NodeQuery& query) -> Status {
-    KEELKV_ASSIGN_OR_RETURN(query.extents, query.connection->list_logs());
-    return {};
-  });
+  run_step(queries, read_extents);
   run_step(queries, [](NodeQuery& query) -> Status {
     KEELKV_ASSIGN_OR_RETURN(query.end_time, query.connection->read_clock());
     return {};
   });
   KEELKV_RETURN_IF_ERROR(remove_other_clusters(queries, cluster_id));
 
-  ClusterExtents cluster;
+  ClusterExtents cluster{.logs = group_extents(queries)};
   std::set<std::string_view> sites;
-  for (const NodeQuery& query : queries) {
-    sites.insert(query.address.site);
-    for (const log::LogExtent& extent : query.extents) {
-      if (extent.is_voting) cluster.logs[extent.shard].members.push_back({query.address, extent});
-    }
-  }
+  for (const NodeQuery& query : queries) sites.insert(query.address.site);
   if (sites.size() < log::kQuorumSize) {
     return make_error(ErrorCode::kUnavailable, "fewer than two sites answer");
   }
@@ -194,6 +201,14 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
     cluster.start_time = cluster.end_time = nodes.read_local_clock();
   }
   return cluster;
+}
+
+Result<LogExtents> query_system_log(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                                    std::string_view cluster_id) {
+  std::vector<NodeQuery> queries = start_queries(nodes, addresses, std::nullopt);
+  run_step(queries, read_extents);
+  KEELKV_RETURN_IF_ERROR(remove_other_clusters(queries, cluster_id));
+  return group_extents(queries)[kSystemShardId];
 }
 
 void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,

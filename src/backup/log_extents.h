@@ -55,6 +55,10 @@ Result<ClusterExtents> query_extents(LogNodes& nodes, const std::set<io::PeerAdd
                                      const std::optional<log::HoldTrimming>& hold,
                                      std::string_view cluster_id);
 
+// Works like query_extents() for the system log alone, and takes whichever nodes answer.
+Result<LogExtents> query_system_log(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
+                                    std::string_view cluster_id);
+
 // A node that does not answer keeps its previous hold until that expires.
 void send_trim_hold(LogNodes& nodes, const std::set<io::PeerAddress>& addresses,
                     const log::HoldTrimming& hold);

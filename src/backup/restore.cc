@@ -17,6 +17,9 @@ namespace {
 
 namespace scripting = commands::scripting;
 
+// The keys are the name and the SHA-1 of each version.
+using Libraries = std::map<std::pair<std::string, std::string>, scripting::ExportedLibrary>;
+
 struct PlannedHandover {
   const ReplayPlan* plan = nullptr;
   RebuiltShard::Handover handover;
@@ -122,10 +125,8 @@ class Restore {
         departures_.push_back({&plan, departure});
       finished_move_ids_[plan.shard] = shard.get_finished_move_id();
     }
-    shard.read_database([this](store::Transaction& transaction) {
-      collect_code(transaction);
-      return true;
-    });
+    // A shard without slots no longer gets the changes of the code.
+    if (shard.get_served_slots().any()) collect_code(plan.shard, shard);
     return write_slots(plan.shard, shard, shard.get_served_slots());
   }
 
@@ -161,6 +162,7 @@ class Restore {
       KEELKV_ASSIGN_OR_RETURN(
           RebuiltShard shard,
           RebuiltShard::rebuild_to(archive_, *plan, handover.lsn, make_key_filter()));
+      collect_code(plan->shard, shard);
       KEELKV_RETURN_IF_ERROR(write_slots(plan->shard, shard, handover.slots));
     }
     return {};
@@ -205,28 +207,59 @@ class Restore {
     return slots;
   }
 
-  void collect_code(store::Transaction& transaction) {
+  void collect_code(ShardId id, RebuiltShard& shard) {
+    if (options_.selector) return;
+    scripting::ExportedCode code = shard.read_database(
+        [id](store::Transaction& transaction) { return scripting::export_code(transaction, id); });
     const std::lock_guard lock(mutex_);
-    for (const std::string& name : scripting::list_stored_libraries(transaction)) {
-      libraries_.try_emplace(name, scripting::find_stored_library(transaction, name).value());
+    for (auto& [name, library] : code.libraries) {
+      const auto [entry, is_new] = libraries_.try_emplace({name, library.sha}, library);
+      entry->second.load_time_ms = std::max(entry->second.load_time_ms, library.load_time_ms);
     }
-    for (const std::string& sha : scripting::list_stored_scripts(transaction)) {
-      scripts_.emplace(scripting::find_stored_script(transaction, sha).value());
+    for (auto& [sha, script] : code.scripts) scripts_.insert(std::move(script.source));
+  }
+
+  // Shards differ while a deployment goes from one to the next. As in a slot move, of two libraries
+  // with the same name or function, the one that was loaded later wins.
+  Status write_libraries(transfer::ClusterImporter& importer) const {
+    std::vector<const Libraries::value_type*> entries;
+    entries.reserve(libraries_.size());
+    for (const auto& entry : libraries_) entries.push_back(&entry);
+    std::ranges::stable_sort(entries, std::greater(),
+                             [](const auto* entry) { return entry->second.load_time_ms; });
+    std::set<std::string_view> library_names;
+    std::set<std::string_view> function_names;
+    const auto is_taken = [&](std::string_view name) { return function_names.contains(name); };
+    for (const auto* entry : entries) {
+      const std::string& name = entry->first.first;
+      const scripting::ExportedLibrary& library = entry->second;
+      if (library_names.contains(name) || std::ranges::any_of(library.function_names, is_taken)) {
+        log_warning(
+            "function library {:?} of {} is omitted, because another shard has a later one with "
+            "its name or functions",
+            name, format_timestamp(library.load_time_ms));
+        continue;
+      }
+      library_names.insert(name);
+      function_names.insert(library.function_names.begin(), library.function_names.end());
+      KEELKV_RETURN_IF_ERROR(importer.add_function_library(library.source));
     }
+    return {};
   }
 
   Status write_code() {
     KEELKV_ASSIGN_OR_RETURN(const auto importer, connect_importer());
-    for (const auto& [name, source] : libraries_) {
-      KEELKV_RETURN_IF_ERROR(importer->add_function_library(source));
-    }
+    KEELKV_RETURN_IF_ERROR(write_libraries(*importer));
     KEELKV_RETURN_IF_ERROR(importer->add_scripts(scripts_));
     return importer->finish();
   }
 
   Result<std::unique_ptr<transfer::ClusterImporter>> connect_importer() const {
-    auto importer = std::make_unique<transfer::ClusterImporter>(options_.open_target());
-    KEELKV_RETURN_IF_ERROR(importer->connect(/*allows_existing_keys=*/true));
+    std::unique_ptr<transfer::ImportTarget> owned_target = options_.open_target();
+    transfer::ImportTarget& target = *owned_target;
+    auto importer = std::make_unique<transfer::ClusterImporter>(std::move(owned_target));
+    KEELKV_RETURN_IF_ERROR(target.retry_while_unavailable(
+        [&] { return importer->connect(/*allows_existing_keys=*/true); }));
     if (options_.keeps_new_keys) importer->keep_keys_of_expired_values();
     return importer;
   }
@@ -240,7 +273,7 @@ class Restore {
   SlotSet restored_slots_;
   std::vector<PlannedHandover> departures_;
   std::map<ShardId, shard::MoveId> finished_move_ids_;
-  std::map<std::string, std::string> libraries_;
+  Libraries libraries_;
   std::set<std::string> scripts_;
 };
 

@@ -1,9 +1,8 @@
 #include "backup/token_repair.h"
 
 #include "base/slot_tags.h"
-#include "commands/token_value.h"
+#include "server/executor/idempotency_token.h"
 #include "store/keyspace_reader.h"
-#include "transfer/cluster_target.h"
 
 namespace keelkv::backup {
 namespace {
@@ -15,16 +14,20 @@ constexpr std::size_t kRequestsPerBatch = 512;
 // A large command can store a reply that does not fit into the record of a TOKENSET.
 constexpr std::size_t kMaxRestoredReplyBytes = 32 * kMiB;
 
-bool is_unexpired(const store::Key& key) {
-  return key.exists() &&
-         (key.get_deadline() == store::kNoDeadline || key.get_deadline() > get_unix_milliseconds());
+constexpr std::size_t kFieldsPerToken = 4;
+
+std::optional<TokenScope> decode_scope(std::string_view bytes, std::uint8_t version) {
+  return bytes.empty() ? std::nullopt : std::optional(TokenScope::decode(bytes, version));
 }
 
-// The write of such a token is part of the restored state. An expired token may have been reused.
-bool has_archived_token(RebuiltShard& shard, Slot slot, std::string_view name) {
-  return shard.read_database([&](store::Transaction& transaction) {
-    return is_unexpired(transaction.open_token(slot, name));
-  });
+client::Request make_scan_request(Slot slot, std::string cursor) {
+  return {slot, {"TOKENSCAN", get_slot_tag(slot), std::move(cursor), "DETAILS"}};
+}
+
+// Returns whether the page has tokens, or is not the last.
+bool has_tokens(const resp::Reply& page) {
+  return page.elements.size() != 2 || page.elements[0].text != "0" ||
+         !page.elements[1].elements.empty();
 }
 
 std::vector<store::Entry*> list_archived_tokens(RebuiltShard& shard, Slot slot) {
@@ -41,126 +44,249 @@ std::vector<store::Entry*> list_archived_tokens(RebuiltShard& shard, Slot slot) 
 
 }  // namespace
 
-TokenRepair::TokenRepair(const RepairOptions& options, const std::set<std::string>& deletable_keys)
-    : selector_(options.restore.selector), client_(options.cluster) {
-  if (const auto tag = selector_.and_then(&KeySelector::find_tag);
-      tag && !options.restore.keeps_new_keys) {
-    repaired_tag_hash_ = TokenScope::compute_hash(*tag);
-  }
-  for (const std::string& name : deletable_keys) {
-    deletable_hashes_[get_key_slot(name)].insert(TokenScope::compute_hash(name));
+// A 32-bit hash is compared only within its slot.
+std::uint64_t TokenRepair::KeyHashes::qualify_hash(Slot slot, std::uint64_t hash) {
+  return hash >> 32 == 0 ? std::uint64_t{slot} << 32 | hash : hash;
+}
+
+void TokenRepair::KeyHashes::add_key(std::string_view name) {
+  for (const std::uint8_t version : {TokenValue::kScopedVersion, TokenValue::kWideScopeVersion}) {
+    hashes_.insert(qualify_hash(get_key_slot(name), TokenScope::compute_hash(name, version)));
   }
 }
+
+bool TokenRepair::KeyHashes::has_key(std::string_view name, std::uint8_t version) const {
+  return hashes_.contains(
+      qualify_hash(get_key_slot(name), TokenScope::compute_hash(name, version)));
+}
+
+TokenRepair::TokenRepair(const RepairOptions& options)
+    : selector_(options.restore.selector),
+      selected_tag_(selector_.and_then(&KeySelector::find_tag)),
+      client_(options.cluster) {}
 
 Status TokenRepair::connect() {
   KEELKV_RETURN_IF_ERROR(client_.refresh_topology());
-  if (selector_) return {};
-  KEELKV_ASSIGN_OR_RETURN(const auto sizes, client_.execute_on_all_shards({"DBSIZE"}));
-  covers_all_keys_ = std::ranges::count(sizes, 0, &resp::Reply::integer) == std::ssize(sizes);
-  return find_slots_with_tokens();
+  if (!selector_) {
+    KEELKV_ASSIGN_OR_RETURN(const auto sizes, client_.execute_on_all_shards({"DBSIZE"}));
+    covers_all_keys_ = std::ranges::count(sizes, 0, &resp::Reply::integer) == std::ssize(sizes);
+  }
+  Status status = find_slots_with_tokens();
+  if (!status && status.error().message.contains("wrong number of arguments")) {
+    status.error().message += "; upgrade every node to release 0.4 first";
+  }
+  return status;
 }
 
-// This saves a round trip for each slot of a new cluster.
+// This saves a round trip for each slot without tokens.
 Status TokenRepair::find_slots_with_tokens() {
+  const SlotSet slots = selector_ ? selector_->get_slots() : ~SlotSet();
   for (Slot slot = 0; slot < kSlotCount;) {
     std::vector<client::Request> scans;
-    for (Slot next = slot; scans.size() < kRequestsPerBatch; ++next)
-      scans.push_back({next, {"TOKENSCAN", get_slot_tag(next), "0"}});
-    KEELKV_ASSIGN_OR_RETURN(const auto pages, client_.execute_idempotent(std::move(scans)));
-    for (const resp::Reply& page : pages) {
-      slots_with_tokens_[slot++] = page.elements.size() != 2 || page.elements[0].text != "0" ||
-                                   !page.elements[1].elements.empty();
+    for (; slot < kSlotCount && scans.size() < kRequestsPerBatch; ++slot) {
+      if (slots[slot]) scans.push_back(make_scan_request(slot, "0"));
+    }
+    KEELKV_ASSIGN_OR_RETURN(const auto pages, client_.execute_idempotent(scans));
+    for (std::size_t index = 0; index < scans.size(); ++index) {
+      slots_with_tokens_[scans[index].slot] = has_tokens(pages[index]);
     }
   }
   return {};
 }
 
-Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
-  KeyHashes repaired_hashes;
-  const auto add_key = [&](const store::Key& key) {
-    if ((!selector_ || selector_->matches_key(key.get_name())) && is_unexpired(key)) {
-      repaired_hashes.insert(TokenScope::compute_hash(key.get_name()));
-    }
-    return Status();
-  };
-  if (!covers_all_keys_) KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, add_key));
-  const std::lock_guard lock(mutex_);
-  repaired_hashes.merge(deletable_hashes_[slot]);
-  if (repaired_hashes.empty() && !repaired_tag_hash_ && selector_) return {};
-  if (slots_with_tokens_[slot])
-    KEELKV_RETURN_IF_ERROR(remove_later_tokens(slot, shard, repaired_hashes));
-  return restore_archived_tokens(slot, shard, repaired_hashes);
-}
-
-Status TokenRepair::remove_later_tokens(Slot slot, RebuiltShard& shard,
-                                        const KeyHashes& repaired_hashes) {
+Status TokenRepair::visit_tokens(Slot slot, const std::function<void(Token)>& visit) {
   std::string cursor = "0";
   do {
     KEELKV_ASSIGN_OR_RETURN(const resp::Reply page,
-                            client_.execute_on_key({"TOKENSCAN", get_slot_tag(slot), cursor}));
-    if (page.elements.size() != 2) {
+                            client_.execute_on_key(make_scan_request(slot, cursor).command));
+    if (page.elements.size() != 2 || page.elements[1].elements.size() % kFieldsPerToken != 0) {
       return make_error(ErrorCode::kInvalidArgument, "the reply to TOKENSCAN is not a page");
     }
     cursor = page.elements[0].text;
-    const std::vector<resp::Reply>& fields = page.elements[1].elements;
-    for (std::size_t index = 0; index + 1 < fields.size(); index += 2) {
-      const std::string& name = fields[index].text;
-      if (has_archived_token(shard, slot, name)) continue;
-      const Coverage coverage = compute_coverage(fields[index + 1].text, repaired_hashes);
-      if (coverage == Coverage::kUnknown) {
-        ++counts_.unscoped_count;
-      } else if (coverage == Coverage::kAll) {
-        requests_.push_back({slot, {"TOKENDEL", get_slot_tag(slot), name}});
-        ++counts_.deleted_count;
-      } else if (coverage == Coverage::kSome) {
-        requests_.push_back({slot, {"TOKENDEL", get_slot_tag(slot), name, "INVALIDATE"}});
-        ++counts_.invalidated_count;
-      }
+    for (std::span fields = page.elements[1].elements; !fields.empty();
+         fields = fields.subspan(kFieldsPerToken)) {
+      const auto version = static_cast<std::uint8_t>(fields[2].integer);
+      // The entries of a migration share the table.
+      if (version == 0) continue;
+      visit({slot, fields[0].text, version, fields[3].integer,
+             decode_scope(fields[1].text, version)});
     }
   } while (cursor != "0");
   return {};
 }
 
-// If the cluster lacks an archived token, the keys that are not restored lack its write.
-Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard,
-                                            const KeyHashes& repaired_hashes) {
-  for (const store::Entry* token : list_archived_tokens(shard, slot)) {
-    TokenValue value = TokenValue::decode(token->get_string());
-    if (value.version < TokenValue::kUnscopedVersion ||
-        token->get_deadline() <= get_unix_milliseconds()) {
+void TokenRepair::add_selected_key(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  selected_keys_.add_key(name);
+  slots_with_selected_keys_.set(get_key_slot(name));
+}
+
+void TokenRepair::add_own_token(std::string_view token) {
+  const std::lock_guard lock(mutex_);
+  own_token_names_.insert(server::make_token_key(token).name);
+}
+
+void TokenRepair::add_overwritten_key(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  if (!selector_ && !is_key_of_later_token(name)) return;
+  overwritten_keys_.add_key(name);
+  slots_with_overwritten_keys_.set(get_key_slot(name));
+}
+
+bool TokenRepair::is_overwritten(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  return overwritten_keys_.has_key(name, TokenValue::kWideScopeVersion);
+}
+
+void TokenRepair::add_surviving_key(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  if (is_key_of_later_token(name)) surviving_keys_.add_key(name);
+}
+
+bool TokenRepair::is_key_of_later_token(std::string_view name) const {
+  return keys_of_later_tokens_.has_key(name, TokenValue::kScopedVersion) ||
+         keys_of_later_tokens_.has_key(name, TokenValue::kWideScopeVersion);
+}
+
+Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
+  if (selector_) {
+    KEELKV_RETURN_IF_ERROR(shard.visit_keys(slot, [&](const store::Key& key) {
+      if (selector_->matches_key(key.get_name())) add_selected_key(key.get_name());
+      return Status();
+    }));
+  }
+  const std::lock_guard lock(mutex_);
+  if (selector_ && !selected_tag_ && !slots_with_selected_keys_[slot]) return {};
+  if (selected_tag_ || slots_with_tokens_[slot]) {
+    KEELKV_RETURN_IF_ERROR(
+        visit_tokens(slot, [&](Token token) { examine_token(std::move(token), shard); }));
+  }
+  return restore_archived_tokens(slot, shard);
+}
+
+void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
+  const Coverage coverage = compute_coverage(token);
+  if (coverage == Coverage::kNone) return;
+  if (selector_) examined_tokens_.emplace(token.name, token.deadline);
+  const bool is_archived = shard.read_database([&](store::Transaction& transaction) {
+    const store::Key key = transaction.open_token(token.slot, token.name);
+    return key.exists() && key.get_deadline() == token.deadline;
+  });
+  if (is_archived) return;
+  if (coverage == Coverage::kUnknown) {
+    ++counts_.unscoped_count;
+    return;
+  }
+  if (token.scope) {
+    for (const std::uint64_t hash : token.scope->key_hashes)
+      keys_of_later_tokens_.add_hash(token, hash);
+  }
+  later_tokens_.push_back(std::move(token));
+}
+
+// If the cluster lacks an archived token, the keys that are not restored lack its write. The
+// cluster ignores a token that has expired, which this machine's clock must not decide.
+Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard) {
+  for (const store::Entry* entry : list_archived_tokens(shard, slot)) {
+    TokenValue value = TokenValue::decode(entry->get_string());
+    if (value.version < TokenValue::kUnscopedVersion || entry->get_deadline() == store::kNoDeadline)
       continue;
-    }
-    const Coverage coverage =
-        selector_ ? compute_coverage(value.scope, repaired_hashes) : Coverage::kAll;
+    const Token token{slot, std::string(entry->get_name()), value.version, entry->get_deadline(),
+                      decode_scope(value.scope, value.version)};
+    const Coverage coverage = selector_ ? compute_coverage(token) : Coverage::kAll;
     if (coverage < Coverage::kSome) continue;
+    if (selector_) examined_tokens_.emplace(token.name, token.deadline);
     const bool invalidates =
         coverage == Coverage::kSome || value.reply.size() > kMaxRestoredReplyBytes;
     if (invalidates) value = {.version = value.version, .scope = value.scope};
-    additions_.push_back({slot,
-                          {"TOKENSET", get_slot_tag(slot), std::string(token->get_name()),
-                           value.encode(), std::to_string(token->get_deadline())}});
-    if (invalidates) additions_.back().command.emplace_back("NX");
+    requests_.push_back({slot,
+                         {"TOKENSET", get_slot_tag(slot), token.name, value.encode(),
+                          std::to_string(token.deadline)}});
+    if (invalidates) requests_.back().command.emplace_back("NX");
   }
   // A cluster serves during a repair, so there the tokens precede their keys.
-  if (!selector_ && additions_.size() < kRequestsPerBatch) return {};
-  return flush_additions();
+  return flush_requests(selector_ ? 0 : kRequestsPerBatch);
 }
 
-Status TokenRepair::flush_additions() {
-  KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(additions_, {})));
+Status TokenRepair::invalidate_undone_tokens() {
+  const std::lock_guard lock(mutex_);
+  KEELKV_RETURN_IF_ERROR(flush_requests());
+  for (const Token& token : later_tokens_) {
+    if (compute_coverage(token) != Coverage::kNone)
+      KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
+  }
+  return flush_requests();
+}
+
+Status TokenRepair::finish() {
+  const std::lock_guard lock(mutex_);
+  if (selector_) KEELKV_RETURN_IF_ERROR(invalidate_concurrent_tokens());
+  for (const Token& token : later_tokens_) {
+    const Coverage coverage = compute_coverage(token);
+    if (coverage == Coverage::kSome) ++counts_.invalidated_count;
+    if (coverage != Coverage::kAll) continue;
+    ++counts_.deleted_count;
+    KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/false));
+  }
+  return flush_requests();
+}
+
+// A write during the repair may have preceded or followed the replacement of its key.
+Status TokenRepair::invalidate_concurrent_tokens() {
+  std::vector<Token> tokens;
+  const auto collect_token = [&](Token token) {
+    const auto is_overwritten_hash = [&](std::uint64_t hash) {
+      return overwritten_keys_.has_hash(token, hash);
+    };
+    if (token.scope && std::ranges::any_of(token.scope->key_hashes, is_overwritten_hash) &&
+        !examined_tokens_.contains({token.name, token.deadline}) &&
+        !own_token_names_.contains(token.name)) {
+      tokens.push_back(std::move(token));
+    }
+  };
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (slots_with_overwritten_keys_[slot])
+      KEELKV_RETURN_IF_ERROR(visit_tokens(slot, collect_token));
+  }
+  for (const Token& token : tokens)
+    KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/true));
+  counts_.invalidated_count += tokens.size();
   return {};
 }
 
-TokenRepair::Coverage TokenRepair::compute_coverage(std::string_view encoded_scope,
-                                                    const KeyHashes& repaired_hashes) const {
+// The condition makes a repeated or late request leave a new use of the token alone.
+Status TokenRepair::remove_token(const Token& token, bool invalidates) {
+  client::Command command{"TOKENDEL", get_slot_tag(token.slot), token.name};
+  if (invalidates) command.emplace_back("INVALIDATE");
+  command.insert(command.end(), {"IFDEADLINE", std::to_string(token.deadline)});
+  requests_.push_back({token.slot, std::move(command)});
+  return flush_requests(kRequestsPerBatch);
+}
+
+Status TokenRepair::flush_requests(std::size_t min_count) {
+  if (requests_.size() < min_count) return {};
+  KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(requests_, {})));
+  return {};
+}
+
+// A selected key that exists neither in the archived state nor in the cluster counts as repaired.
+TokenRepair::Coverage TokenRepair::compute_coverage(const Token& token) const {
   if (covers_all_keys_) return Coverage::kAll;
-  if (encoded_scope.empty()) return Coverage::kUnknown;
-  const TokenScope scope = TokenScope::decode(encoded_scope);
-  const auto is_repaired = [&](std::uint32_t hash) {
-    return scope.tag_hash == repaired_tag_hash_ || repaired_hashes.contains(hash);
+  if (!token.scope) return Coverage::kUnknown;
+  const TokenScope& scope = *token.scope;
+  const bool are_all_selected =
+      !selector_ ||
+      (selected_tag_ && scope.tag_hash == TokenScope::compute_hash(*selected_tag_, token.version));
+  const auto is_repaired = [&](std::uint64_t hash) {
+    return (are_all_selected || selected_keys_.has_hash(token, hash)) &&
+           !surviving_keys_.has_hash(token, hash);
   };
   if (std::ranges::none_of(scope.key_hashes, is_repaired)) return Coverage::kNone;
-  return std::ranges::all_of(scope.key_hashes, is_repaired) ? Coverage::kAll : Coverage::kSome;
+  // Among the many keys of a pattern, a 32-bit hash can match by chance.
+  const bool is_certain =
+      token.version >= TokenValue::kWideScopeVersion || are_all_selected || selector_->find_key();
+  return is_certain && std::ranges::all_of(scope.key_hashes, is_repaired) ? Coverage::kAll
+                                                                          : Coverage::kSome;
 }
 
 }  // namespace keelkv::backup

@@ -1,53 +1,109 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_set.h>
+
 #include <mutex>
 #include <set>
 
 #include "backup/key_repair.h"
 #include "backup/shard_rebuild.h"
+#include "commands/token_value.h"
 
 namespace keelkv::backup {
 
 // Makes an idempotency token exist exactly if its write is part of the restored state. Otherwise a
-// resend would apply twice, or get its first reply and apply nothing. Thread-safe.
+// resend would apply twice, or get its first reply and apply nothing. Where that is uncertain, the
+// token is invalidated. The methods are declared in the order of their use. Thread-safe.
 class TokenRepair {
  public:
-  // `deletable_keys` are the cluster's selected keys that the repair replaces or deletes.
-  TokenRepair(const RepairOptions& options, const std::set<std::string>& deletable_keys);
+  explicit TokenRepair(const RepairOptions& options);
 
-  // Call this first.
   Status connect();
+  const std::vector<io::Endpoint>& get_known_addresses() const {
+    return client_.get_known_addresss();
+  }
+  // A token has only hashes of its keys, so this must name every selected key that the archived
+  // state lacks, unless the selector is for a hash tag.
+  void add_selected_key(std::string_view name);
   // Call this before any key of `slot` is restored from `shard`, so that the token of a write that
   // survives the repair is never removed.
   Status examine_slot(Slot slot, RebuiltShard& shard);
+  // Makes the repair leave one of its own tokens alone.
+  void add_own_token(std::string_view token);
+  // The repair replaces or deletes this key.
+  void add_overwritten_key(std::string_view name);
+  // The answer is right for selected keys. Without a selector, it is right for the keys of tokens.
+  bool is_overwritten(std::string_view name);
+  // Returns whether add_surviving_key() can change the result.
+  bool needs_surviving_keys() const { return !covers_all_keys_ && !later_tokens_.empty(); }
+  // The repair leaves this selected key as it is, although the archived state lacks it.
+  void add_surviving_key(std::string_view name);
+  // Call this before keys are deleted, because a repeated repair may not find their tokens.
+  Status invalidate_undone_tokens();
+  // Call this after the last key is overwritten.
+  Status finish();
 
-  // Call this after the last slot.
-  Status flush_additions();
-  // Returns the requests that delete or invalidate tokens.
-  std::vector<client::Request> take_requests() { return std::move(requests_); }
   const TokenCounts& get_counts() const { return counts_; }
 
  private:
-  using KeyHashes = std::set<std::uint32_t>;
   // This says how many of a token's keys return to their archived state.
   enum class Coverage : std::uint8_t { kUnknown, kNone, kSome, kAll };
 
+  struct Token {
+    Slot slot = 0;
+    std::string name;
+    std::uint8_t version = 0;
+    // A token that has expired or was deleted can be used again, and then has another deadline.
+    UnixMilliseconds deadline = 0;
+    std::optional<commands::TokenScope> scope;
+  };
+
+  // Holds key names as the hashes that tokens have of them.
+  class KeyHashes {
+   public:
+    void add_key(std::string_view name);
+    void add_hash(const Token& token, std::uint64_t hash) {
+      hashes_.insert(qualify_hash(token.slot, hash));
+    }
+    bool has_hash(const Token& token, std::uint64_t hash) const {
+      return hashes_.contains(qualify_hash(token.slot, hash));
+    }
+    bool has_key(std::string_view name, std::uint8_t version) const;
+
+   private:
+    static std::uint64_t qualify_hash(Slot slot, std::uint64_t hash);
+
+    absl::flat_hash_set<std::uint64_t> hashes_;
+  };
+
   Status find_slots_with_tokens();
-  Coverage compute_coverage(std::string_view encoded_scope, const KeyHashes& repaired_hashes) const;
-  Status remove_later_tokens(Slot slot, RebuiltShard& shard, const KeyHashes& repaired_hashes);
-  Status restore_archived_tokens(Slot slot, RebuiltShard& shard, const KeyHashes& repaired_hashes);
+  Status visit_tokens(Slot slot, const std::function<void(Token)>& visit);
+  bool is_key_of_later_token(std::string_view name) const;
+  Coverage compute_coverage(const Token& token) const;
+  void examine_token(Token token, RebuiltShard& shard);
+  Status restore_archived_tokens(Slot slot, RebuiltShard& shard);
+  Status invalidate_concurrent_tokens();
+  Status remove_token(const Token& token, bool invalidates);
+  Status flush_requests(std::size_t min_count = 0);
 
   const std::optional<KeySelector> selector_;
+  const std::optional<std::string_view> selected_tag_;
   // This is true if the whole archive is restored into a cluster without keys.
   bool covers_all_keys_ = false;
   SlotSet slots_with_tokens_ = ~SlotSet();
-  std::vector<client::Request> additions_;
-  // This is set if every key with the hash tag returns to its archived state.
-  std::optional<std::uint32_t> repaired_tag_hash_;
   std::mutex mutex_;
   client::ClusterClient client_;
-  std::map<Slot, std::set<std::uint32_t>> deletable_hashes_;
+  KeyHashes selected_keys_;
+  SlotSet slots_with_selected_keys_;
+  KeyHashes overwritten_keys_;
+  SlotSet slots_with_overwritten_keys_;
+  KeyHashes surviving_keys_;
+  // The archived state lacks these tokens of selected keys.
+  std::vector<Token> later_tokens_;
+  KeyHashes keys_of_later_tokens_;
+  // These are the names and deadlines of the tokens that preceded the repair of their keys.
+  std::set<std::pair<std::string, UnixMilliseconds>> examined_tokens_;
+  absl::flat_hash_set<std::string> own_token_names_;
   std::vector<client::Request> requests_;
   TokenCounts counts_;
 };

@@ -29,7 +29,7 @@ void check_input(std::string_view bytes) {
   std::ignore = control::decode_map_record(bytes);
   const auto token = commands::TokenValue::decode(bytes);
   KEELKV_CHECK(commands::TokenValue::decode(token.encode()).reply == token.reply);
-  std::ignore = commands::TokenScope::decode(token.scope).encode();
+  std::ignore = commands::TokenScope::decode(token.scope, token.version).encode(token.version);
 }
 
 }  // namespace

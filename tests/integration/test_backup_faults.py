@@ -23,6 +23,7 @@ from harness.backup import (
     write_keys,
 )
 from harness.clocks import SETTING_BYTES, NodeClocks, create_shim_environment
+from regression.backup.s3_mock import S3Mock
 
 HOUR_S = 3600
 
@@ -179,6 +180,24 @@ def test_repair_with_a_clock_that_is_behind_keeps_new_keys(cluster, archive, tmp
         run_keelkv("restore", *archive, *options, environment=environment)
         assert primary.execute("MGET", *names, "{p}lasting") == ["new", "new", "new", "old"]
         assert primary.execute("DBSIZE") == 4 and primary.execute("TTL", "{p}lasting") > 0
+
+
+def test_restore_continues_after_its_only_given_node_stops(start_cluster, archive, directory):
+    source, target = start_cluster(), start_cluster()
+    write_keys(source, "key")
+    run_backup_once(source, archive)
+    server = S3Mock()
+    for path in [directory / "catalog", *directory.glob("shard-*/*/*")]:
+        server.objects[str(path.relative_to(directory))] = path.read_bytes()
+    node_names = [target.wait_for_primary()["node"]]
+
+    def stop_node(_method, name):
+        if "/log/" in name and node_names:
+            target.kill_nodes(node_names.pop())
+
+    server.before_request = stop_node
+    run_tool("restore", *server.options, "--address", target.wait_for_primary()["address"])
+    assert not node_names and count_keys(target) == 20
 
 
 def test_wrong_clock_of_the_restore_skips_no_key(start_cluster, archive, tmp_path):

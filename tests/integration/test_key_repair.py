@@ -268,6 +268,69 @@ def test_partly_undone_request_is_neither_replayed_nor_repeated(cluster, archive
         assert primary.execute("MGET", "{p}:gold", "{p}:sword") == ["0", "1"]
 
 
+class PayingProxy(RecordingProxy):
+    """Executes `payment` just before it forwards the first RESTORE."""
+
+    def __init__(self, cluster, payment):
+        super().__init__(cluster.wait_for_primary()["address"])
+        self._cluster, self._payments = cluster, [payment]
+
+    def inspect_recording(self, recording):
+        if b"RESTORE" in recording and self._payments:
+            execute_all(self._cluster, self._payments.pop())
+
+
+@pytest.mark.parametrize("key", ["{p}:gold", "{p}:created"])
+def test_write_that_a_running_repair_undoes_is_not_confirmed_again(cluster, archive, key):
+    execute_all(cluster, ("SET", "{p}:gold", 1000))
+    repair_time = record_time()
+    run_backup_once(cluster, archive)
+    payment = make_payment("{p}a", key)
+    with PayingProxy(cluster, payment) as proxy:
+        repair_keys(archive, proxy, repair_time, "--hash-tag", "p")
+    with cluster.connect_to_primary() as primary:
+        with pytest.raises(ReplyError, match="a repair has undone"):
+            primary.execute(*payment)
+        assert primary.execute("MGET", "{p}:gold", "{p}:created") == ["1000", None]
+
+
+@pytest.mark.parametrize("selection", [("--key", "{p}:reward"), ("--match", "*:reward"), ()])
+def test_token_of_a_key_that_was_created_and_deleted_is_removed(cluster, archive, selection):
+    payment = make_payment("{p}a", "{p}:reward")
+    pop = ("IDEMPOTENT", "{p}b", "LMPOP", 2, "{p}:reward", "{p}:queue", "LEFT")
+    execute_all(cluster, ("SET", "other", 1))
+    repair_time = record_time()
+    execute_all(cluster, payment, ("DEL", "{p}:reward"), ("RPUSH", "{p}:queue", "a", "b"), pop)
+    run_backup_once(cluster, archive)
+    repair_keys(archive, cluster, repair_time, *selection)
+    with cluster.connect_to_primary() as primary:
+        assert primary.execute_pipeline([pop, payment]) == [["{p}:queue", ["a"]], 100]
+        assert primary.execute_pipeline([("GET", "{p}:reward"), ("LLEN", "{p}:queue")]) == [
+            "100",
+            1,
+        ]
+
+
+def test_tokens_of_release_0_3_are_deleted_only_if_their_match_is_certain(cluster, archive):
+    """Each token is rewritten in format 3, with the 32-bit scope that plain TOKENSCAN returns."""
+    payments = [make_payment(f"{{{tag}}}a", f"{{{tag}}}:gold") for tag in "pqr"]
+    repair_time = record_time()
+    execute_all(cluster, *payments)
+    with Connection(cluster.wait_for_primary()["address"], decode=False) as primary:
+        for key in ("{p}", "{q}", "{r}"):
+            name, scope = primary.execute("TOKENSCAN", key, 0)[1]
+            assert len(scope) == 8
+            value = bytes([3, 2, *[0] * 8, len(scope)]) + scope + b":100\r\n"
+            primary.execute("TOKENSET", key, name, value, DEADLINE_MS)
+    run_backup_once(cluster, archive)
+    for selection in [("--hash-tag", "p"), ("--key", "{q}:gold"), ("--match", "{r}:*")]:
+        repair_keys(archive, cluster, repair_time, *selection)
+    with cluster.connect_to_primary() as primary:
+        *replies, refusal = primary.execute_pipeline(payments)
+        assert replies == [100, 100] and "a repair has undone" in str(refusal)
+        assert primary.execute("DBSIZE") == 2
+
+
 def test_history_and_repair_read_the_records_of_forwarded_writes(cluster, archive):
     with Connection(get_site_addresses(cluster, "b")[0]) as client:
         client.execute("SET", "{p}:gold", 100)

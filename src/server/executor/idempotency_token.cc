@@ -12,6 +12,7 @@
 #include "commands/scripting/script_header.h"
 #include "commands/token_value.h"
 #include "server/executor/atomic_request.h"
+#include "store/effects.h"
 
 namespace keelkv::server {
 
@@ -28,7 +29,8 @@ void visit_commands(const AtomicRequest& request, auto visit) {
 }
 
 // Clients send a script's source or its SHA-1 as they see fit, so since kScopedVersion both count
-// as EVALSHA with the lowercase SHA-1.
+// as EVALSHA with the lowercase SHA-1. The permissions of a script's commands are checked only when
+// they run, so another user must not get its reply.
 std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t version) {
   std::uint64_t fingerprint = request.is_block() ? 1 : 0;
   const auto add_bytes = [&](std::string_view bytes) {
@@ -46,11 +48,28 @@ std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t ver
       add_bytes(spec.name);
     }
     std::ranges::for_each(arguments.subspan(is_normalized ? 2 : 1), add_bytes);
+    if (version >= TokenValue::kWideScopeVersion &&
+        (spec.name.starts_with("eval") || spec.name.starts_with("fcall"))) {
+      add_bytes(request.token->user_name);
+    }
   });
   return fingerprint;
 }
 
-TokenScope compute_scope(const AtomicRequest& request) {
+// A script can write keys that it does not declare, and any command can leave a declared key alone.
+TokenScope compute_written_scope(std::string_view effects) {
+  TokenScope scope;
+  store::EffectReader reader(effects);
+  for (store::KeyedEffect next; reader.read_next(next);) {
+    if (next.form == store::KeyForm::kClient) scope.add_key(next.name);
+    if (const auto* rename = std::get_if<store::effect::RenameFrom>(&next.effect))
+      scope.add_key(rename->source);
+  }
+  return scope;
+}
+
+// The reply of a request that has changed nothing still depends on the keys that it would write.
+TokenScope compute_declared_scope(const AtomicRequest& request) {
   TokenScope scope;
   visit_commands(request, [&](const CommandSpec& spec, Arguments arguments) {
     const KeyIndexes indexes = get_key_indexes(spec, arguments);
@@ -81,6 +100,7 @@ TokenRequest parse_token_request(Arguments arguments, ClusterVersion cluster_ver
 }
 
 std::uint8_t get_token_version(ClusterVersion cluster_version) {
+  if (cluster_version >= ClusterVersion::k3) return TokenValue::kWideScopeVersion;
   return cluster_version >= ClusterVersion::k2 ? TokenValue::kScopedVersion
                                                : TokenValue::kUnscopedVersion;
 }
@@ -118,9 +138,12 @@ std::optional<std::string_view> IdempotencyToken::find_reply() const {
         "reply; nothing was executed");
   }
   if (value.protocol != protocol_ ||
-      (value.fingerprint != compute_fingerprint(request_, TokenValue::kScopedVersion) &&
+      (value.fingerprint !=
+           compute_fingerprint(request_, std::max(value.version, TokenValue::kScopedVersion)) &&
        value.fingerprint != compute_fingerprint(request_, value.version))) {
-    throw_error("ERR token was already used with a different request or RESP version");
+    throw_error(
+        "ERR token was already used with a different request or RESP version, or by another user's "
+        "script");
   }
   reach_injection_point("server_token_replayed");
   return value.reply;
@@ -130,7 +153,9 @@ void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds dead
   if (!request_.token->stores_reply || reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
   const std::uint8_t version = get_token_version(request_.token->cluster_version);
-  const std::string scope = compute_scope(request_).encode();
+  TokenScope keys = compute_written_scope(transaction_.get_effects());
+  if (keys.key_hashes.empty()) keys = compute_declared_scope(request_);
+  const std::string scope = keys.encode(version);
   const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
   transaction_.set_string(key, value.encode(), deadline);
 }

@@ -25,6 +25,7 @@ struct TokenRequest {
   ClusterVersion cluster_version = ClusterVersion::k1;  // This selects the stored format.
   // If false, the request is refused once the token is used, but does not use the token itself.
   bool stores_reply = true;
+  std::string_view user_name = {};
   commands::Arguments command;  // This is empty inside MULTI.
 };
 

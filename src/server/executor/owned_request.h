@@ -18,10 +18,12 @@ class OwnedRequest {
     request_.arguments = arguments_.get();
     if (request.token == nullptr) return;
     token_name_ = request.token->name;
+    user_name_ = request.token->user_name;
     token_ = {.name = token_name_,
               .lifetime_seconds = request.token->lifetime_seconds,
               .cluster_version = request.token->cluster_version,
-              .stores_reply = request.token->stores_reply};
+              .stores_reply = request.token->stores_reply,
+              .user_name = user_name_};
     request_.token = &token_;
   }
   OwnedRequest(const OwnedRequest&) = delete;
@@ -33,6 +35,7 @@ class OwnedRequest {
   const OwnedArguments arguments_;
   const std::shared_ptr<const CommandQueue> queue_;
   std::string token_name_;
+  std::string user_name_;
   TokenRequest token_;
   AtomicRequest request_;
 };

@@ -35,8 +35,14 @@ ClusterVersion get_cluster_version(const ClientExecutor& client) {
   return client.get_port_executor().get_topology().cluster_version;
 }
 
+TokenRequest parse_client_token(const ClientExecutor& client, Arguments arguments) {
+  TokenRequest token = parse_token_request(arguments, get_cluster_version(client));
+  if (client.get_user() != nullptr) token.user_name = client.get_user()->get_name();
+  return token;
+}
+
 void execute_idempotent(ClientExecutor& client, Arguments arguments, ReplyWriter& /*reply*/) {
-  const TokenRequest token = parse_token_request(arguments, get_cluster_version(client));
+  const TokenRequest token = parse_client_token(client, arguments);
   std::optional<Slot> slot = get_key_slot(token.name);
   const CommandSpec& spec = resolve_wrapped_command(client, token.command, slot);
   const shard::Request request = client.make_shard_request(kWrite, slot);
@@ -48,10 +54,10 @@ bool is_token(const QueuedCommand& command) { return command.spec->has_flag(kHas
 
 // Removes the leading IDEMPOTENT from `block`, and returns its arguments.
 std::optional<TokenRequest> take_token_request(std::span<const QueuedCommand>& block,
-                                               ClusterVersion cluster_version) {
+                                               const ClientExecutor& client) {
   std::optional<TokenRequest> token;
   if (!block.empty() && is_token(block.front())) {
-    token = parse_token_request(block.front().arguments.get(), cluster_version);
+    token = parse_client_token(client, block.front().arguments.get());
     block = block.subspan(1);
   }
   if ((token && !token->command.empty()) || std::ranges::any_of(block, is_token)) {
@@ -67,7 +73,7 @@ void execute_queue(ClientExecutor& client, const CommandQueue& queue, ReplyWrite
   }
   if (queue.has_several_slots) throw_error("{}", kCrossSlotError);
   std::span<const QueuedCommand> block = queue.commands;
-  const std::optional<TokenRequest> token = take_token_request(block, get_cluster_version(client));
+  const std::optional<TokenRequest> token = take_token_request(block, client);
   if (const auto error = check_block_permissions(client, block)) throw_error("{}", *error);
   if (!client.needs_keyspace(queue)) {
     reply.write_array_header(block.size());
@@ -147,13 +153,14 @@ void execute_tokenset(CommandContext& context) {
   });
   const TokenValue value = TokenValue::decode(bytes);
   if (name.size() != kTokenHashBytes || value.version < TokenValue::kUnscopedVersion ||
-      value.version > max_version || value.scope.size() % sizeof(std::uint32_t) != 0) {
+      value.version > max_version ||
+      value.scope.size() % TokenScope::get_hash_bytes(value.version) != 0) {
     throw_error("ERR expected a name of {} bytes and a token of format {} to {}", kTokenHashBytes,
                 TokenValue::kUnscopedVersion, max_version);
   }
   context.environment.add_byte_work(bytes.size());
   store::Key key = context.transaction.open_token(get_key_slot(context.arguments[1]), name);
-  if (!keeps_existing || !key.exists())
+  if ((!keeps_existing || !key.exists()) && !context.transaction.has_reached(deadline))
     context.transaction.set_string(key, value.encode(), deadline);
   context.reply.write_ok();
 }

@@ -11,7 +11,6 @@ from regression.backup.backup_helpers import Archive, call_checked, create_route
 from regression.scenario import IS_CONTROL, Cluster, SetupError, run_main
 from regression.backup.s3_mock import CREDENTIALS, S3Mock
 
-KNOWN_ISSUE = "payment during repair applies twice"
 
 PAYMENT = ("IDEMPOTENT", "{p}:match-1", "INCRBY", "{p}:reward", 100)
 

@@ -11,7 +11,6 @@ cluster.
 from regression.backup.backup_helpers import Archive, mark_time, run_pipeline
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "repair deletes tokens of other keys"
 
 KEY_COUNT = 150_000
 PAYMENTS = [

@@ -10,7 +10,6 @@ The control leaves out the deletion.
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "repair keeps token of deleted key"
 
 PAYMENT = ("IDEMPOTENT", "{p}:match-1", "INCRBY", "{p}:reward", 100)
 

@@ -10,7 +10,6 @@ The control declares both keys.
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 
-KNOWN_ISSUE = "repair misjudges script tokens"
 
 SCRIPT = "redis.call('INCRBY', KEYS[1], 100) return redis.call('INCRBY', ARGV[1], 100)"
 

@@ -15,7 +15,6 @@ from regression.backup.backup_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, run_main
 
-KNOWN_ISSUE = "repair with clock ahead pays twice"
 
 PAYMENT = ("IDEMPOTENT", "{p}:match-1", "INCRBY", "{p}:gold", 100)
 

@@ -10,8 +10,6 @@ The control deploys to both shards.
 from regression.backup.backup_helpers import Archive, call_checked
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "restore fails on renamed library"
-
 
 def make_source(version):
     return (

@@ -10,7 +10,6 @@ The control loads version 2 on both shards before --time.
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, Connection, SetupError, run_main
 
-KNOWN_ISSUE = "restore reverts newer library"
 
 KEY_OF_SHARD_1 = "foo"
 

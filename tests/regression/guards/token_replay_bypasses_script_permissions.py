@@ -11,7 +11,6 @@ patterns.
 from regression.guards.guard_support import connect_as, require_reply
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "token replay bypasses script permissions"
 
 REQUEST = ["IDEMPOTENT", "{a}:token:1", "EVAL", "return redis.call('GET', '{a}:secret')", 0]
 

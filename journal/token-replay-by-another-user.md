@@ -1,0 +1,25 @@
+# A token gave a script's reply to another user
+
+Found by an independent model tester of limits and permissions.
+
+## Symptom
+
+A user who knew a token and its request got the stored reply of a script, with the value of a key that it may not read.
+
+## Cause
+
+The permissions of a script's commands are checked when they run, and a replay runs none.
+
+## Fix
+
+From token format 4 on, the fingerprint of a script or function includes the name of the user. Another user gets an
+error, and nothing executes. Other requests declare their keys, so any permitted user may resend them.
+
+## Tests
+
+The regression test `token_replay_bypasses_script_permissions`.
+
+## Cost
+
+A script's resend must come from the same user. Tokens from before cluster version 3 keep the old rule until they
+expire.

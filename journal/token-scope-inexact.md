@@ -1,0 +1,35 @@
+# A repair misjudged which keys a token had written
+
+Found by an independent model tester of backup and restore.
+
+## Symptom
+
+After a `--match` repair of 150,000 keys, five payments to other keys applied twice. A repair of a key that a script had
+written without declaring it confirmed the undone payment, or paid another key twice. The token of a key that had been
+created and deleted stayed.
+
+## Cause
+
+The scope of a token was a 32-bit hash of each declared key, and the repair knew only the keys that existed at `--time`
+or at present.
+
+## Fix
+
+Token format 4 has 64-bit hashes, which fit into the same allocation, and the scope comes from the request's effects. A
+pattern's match with a token of format 3 only invalidates it. `--key` always selects its hash, and `--match` also takes
+the names of the keys that the archived log changes after `--time`.
+
+Storing the names would also cover a key that was created and deleted outside the archive, but a token would take 90
+bytes or more instead of 75. That case of `--match` remains, and so does a key in another slot than its token.
+
+## Tests
+
+The regression tests `repair_deletes_tokens_of_other_keys`, `repair_misjudges_script_tokens` and
+`repair_keeps_token_of_deleted_key`, and in `test_key_repair.py`,
+`test_token_of_a_key_that_was_created_and_deleted_is_removed` and
+`test_tokens_of_release_0_3_are_deleted_only_if_their_match_is_certain`.
+
+## Cost
+
+Format 4 is written from cluster version 3 on, and has 4 more bytes for each key and for the tag. A request with a token
+decodes its effects once. `--match` reads the log after `--time`.
