@@ -262,6 +262,12 @@ void read_root(TableReader& reader, Configuration& configuration) {
 
 Result<Configuration> parse_configuration(std::string_view text,
                                           const std::filesystem::path& path) {
+  // Each dot of a key nests a table, and toml++ recurses over those without a limit.
+  constexpr std::ptrdiff_t kMaxDotCount = 32'768;
+  if (const std::ptrdiff_t dot_count = std::ranges::count(text, '.'); dot_count > kMaxDotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: the file has {} dots, and the limit is {}",
+                      path.string(), dot_count, kMaxDotCount);
+  }
   toml::table root;
   try {
     root = toml::parse(text);

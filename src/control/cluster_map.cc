@@ -34,6 +34,12 @@ const NodeRecord* ClusterMap::find_node(std::string_view name) const {
   return node == nodes.end() ? nullptr : &node->second;
 }
 
+bool ClusterMap::has_node_at_address(const NodeRecord& node) const {
+  const NodeRecord* const recorded = find_node(node.name);
+  return recorded != nullptr && recorded->host == node.host &&
+         recorded->peer_port == node.peer_port;
+}
+
 const SharedTable& ClusterMap::get_table(SharedTableId id) const {
   return id == SharedTableId::kUsers ? users : settings;
 }

@@ -139,6 +139,9 @@ struct ClusterMap {
   // Nodes refuse peers that lack this version. It is higher while an upgrade is being finalized.
   ClusterVersion get_required_version() const;
   const NodeRecord* find_node(std::string_view name) const;
+  // Returns whether a node has both the name and the peer address of `node`. Otherwise the other
+  // nodes connect to another process, or to none.
+  bool has_node_at_address(const NodeRecord& node) const;
   const SharedTable& get_table(SharedTableId id) const;
   void apply_change(const MapChange& change);
   // Returns the changes that build this map from an empty one.

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/overloaded.h"
+#include "control/election_order.h"
 #include "control/planning/trimming.h"
 #include "control/topology_builder.h"
 #include "shard/shard.h"
@@ -320,8 +321,7 @@ void ControlNode::run_update() {
   if (has_unpublished_map() && map.is_initialized()) {
     system_log_.get_session().set_seeds(list_log_nodes(nodes));
   }
-  const bool is_member = !map.is_initialized() || map.find_node(self_.name) != nullptr;
-  system_log_.set_eligible(is_member && view_.is_available(self_.name));
+  system_log_.set_eligible(may_be_controller(map, view_, self_));
 
   publish_topology();
   publish_memory_headroom();

@@ -21,7 +21,7 @@ constexpr std::size_t kMaxHandoversPerStep = 16;
 // Describes a change that the planner made to `map`, for the operator.
 void log_planned_change(const ClusterMap& map, const MapChange& change) {
   const auto log_shard = [&map](const ShardRecord& shard) {
-    if (shard.copies == map.shards.at(shard.id).copies) return;
+    if (map.shards.contains(shard.id) && shard.copies == map.shards.at(shard.id).copies) return;
     std::vector<std::string> copies;
     copies.reserve(shard.copies.size());
     for (const CopyRecord& copy : shard.copies) {

@@ -148,7 +148,8 @@ class Diagnosis {
     if (configured && !recorded->is_leaving && make_node_record(*configured) != *recorded) {
       add_problem(
           fmt::format("the addresses of node {} differ from those in the cluster map", name),
-          "run `keelkv cluster add-node` with its configuration file to update the map");
+          "run `keelkv cluster add-node` with its configuration file to update the map, or stop "
+          "it if another machine has replaced it");
     }
   }
 

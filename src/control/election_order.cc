@@ -82,4 +82,16 @@ std::map<ShardId, std::vector<std::string>> compute_election_orders(const Cluste
   return orders;
 }
 
+bool may_be_controller(const ClusterMap& map, const ClusterView& view, const NodeRecord& self) {
+  if (!view.is_available(self.name)) return false;
+  if (!map.is_initialized() || map.has_node_at_address(self)) return true;
+  // Only a node with the recorded address runs copies of data shards.
+  const auto has_other_copy = [&](const auto& entry) {
+    return std::ranges::any_of(view.list_copies(entry.first), [&](const LocatedCopy& copy) {
+      return copy.node != self.name && view.is_available(copy.node);
+    });
+  };
+  return map.find_node(self.name) != nullptr && std::ranges::none_of(map.shards, has_other_copy);
+}
+
 }  // namespace keelkv::control

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/cluster_map.h"
+#include "control/cluster_view.h"
 
 namespace keelkv::control {
 
@@ -14,5 +15,10 @@ namespace keelkv::control {
 // that the loss of any one site leaves the other sites' nodes with equally many primaries, as far
 // as the placement of the copies allows.
 std::map<ShardId, std::vector<std::string>> compute_election_orders(const ClusterMap& map);
+
+// Returns whether `self` may campaign for the system shard. A node whose peer address differs from
+// the recorded one does so only if it reaches no other candidate, because updating that address
+// needs a controller.
+bool may_be_controller(const ClusterMap& map, const ClusterView& view, const NodeRecord& self);
 
 }  // namespace keelkv::control

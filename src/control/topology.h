@@ -90,7 +90,7 @@ struct Topology {
   // It is false until this node has read the cluster map. There are no shards and no settings then,
   // and `users` are those of the part of the system log that this node has read.
   bool is_initialized = false;
-  bool is_member = false;  // The cluster map lists this node.
+  bool is_member = false;  // The cluster map lists this node, with its peer address.
   std::string cluster_id;
   ClusterVersion cluster_version = ClusterVersion::k1;
   std::vector<ShardRoute> shards;  // It is sorted by id.

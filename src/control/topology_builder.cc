@@ -104,7 +104,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
   topology.idle_address.is_reachable = true;
   if (!map.is_initialized()) return topology;
   topology.is_initialized = true;
-  topology.is_member = map.find_node(self.name) != nullptr;
+  topology.is_member = map.has_node_at_address(self);
   topology.cluster_id = map.cluster.id;
   topology.cluster_version = std::max(map.get_version(), previous.cluster_version);
   topology.users = map.users;
@@ -125,7 +125,7 @@ Topology build_topology(const std::string& cluster_name, const ClusterMap& map,
     avoid_isolated_primary(route, self.name);
 
     const CopyRecord* copy = shard.find_copy(self.name);
-    if (copy == nullptr || shard.state != ShardState::kActive) continue;
+    if (copy == nullptr || !topology.is_member || shard.state != ShardState::kActive) continue;
     const std::vector<std::string>& order = election_orders.at(id);
     topology.local_copies.push_back({id, copy->port_index, get_rank(order, self.name),
                                      get_election_rank(order, route, self.name),

@@ -110,6 +110,7 @@ void ClientPort::apply_assignment(const control::CopyAssignment* assignment) {
   const control::CopyAddress* own_address =
       route ? route->find_copy(get_node().self.name) : nullptr;
   if (own_address != nullptr) get_router().set_self(*own_address);
+  update_listeners();
   get_router().update_gateways();
   get_gateway().wake_blocked_clients();
 }

@@ -270,7 +270,7 @@ std::string describe_readiness_problems(const Worker& worker) {
     return worker.get_index() == 0 ? "the cluster map has not been read\n" : "";
   }
   if (!worker.get_state().topology->is_member) {
-    return worker.get_index() == 0 ? "this node is not in the cluster map\n" : "";
+    return worker.get_index() == 0 ? "this node is not in the cluster map with its address\n" : "";
   }
   std::string problems;
   for (const auto& [index, port] : worker.get_ports()) {

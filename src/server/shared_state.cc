@@ -19,8 +19,11 @@ SharedState make_shared_state(const NodeContext& node, const UserCodec& user_cod
                               std::shared_ptr<const control::Topology> topology) {
   SharedState state = previous;
   state.topology = std::move(topology);
-  if (!previous.topology || previous.topology->users != state.topology->users) {
+  if (!previous.topology) {
     state.users = std::make_shared<UserTable>(user_codec.decode_users(state.topology->users));
+  } else if (previous.topology->users != state.topology->users) {
+    state.users = std::make_shared<UserTable>(
+        user_codec.decode_users(state.topology->users, previous.topology->users, *previous.users));
   }
   if (!previous.topology || previous.topology->settings != state.topology->settings) {
     state.settings = std::make_shared<RuntimeSettings>(make_runtime_settings(

@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "base/cluster_version.h"
 #include "cli/cluster/status_table.h"
 #include "config/configuration.h"
 
@@ -82,6 +83,20 @@ std::string describe_rebalancing(const Json& status) {
     counts.push_back(fmt::format("{} {}", name, node.at("shard_count").dump()));
   }
   return fmt::format("rebalancing; shards per node: {}", fmt::join(counts, ", "));
+}
+
+// A node of an older release takes its own newest version for the final one.
+Result<std::string> describe_finalization(const Json& status) {
+  const Json& cluster = status.at("cluster");
+  if (!cluster.contains("newest_version") ||
+      cluster.at("newest_version") < get_version_number(kNewestClusterVersion)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "upgrade these processes to release {} before finalizing: {}, and any other "
+                      "for which `keelkv cluster status` shows an older release",
+                      KEELKV_VERSION, cluster.at("reported_by").get<std::string>());
+  }
+  if (cluster.at("version") == cluster.at("newest_version")) return "";
+  return "waiting for every log node to store the cluster version";
 }
 
 Result<std::vector<Json>> select_shards(const Json& status, std::optional<ShardId> shard_id) {
@@ -395,13 +410,10 @@ Status ClusterOperations::rebalance() {
 }
 
 Status ClusterOperations::finalize_upgrade() {
-  KEELKV_RETURN_IF_ERROR(start_change({"FINALIZE-UPGRADE"}));
-  KEELKV_RETURN_IF_ERROR(wait_until_done([](const Json& status) -> Result<std::string> {
-    const Json& cluster = status.at("cluster");
-    if (cluster.contains("version") && cluster.at("version") == cluster.at("newest_version"))
-      return "";
-    return "waiting for every log node to store the cluster version";
-  }));
+  KEELKV_ASSIGN_OR_RETURN(const Json status, client_.fetch_status());
+  KEELKV_RETURN_IF_ERROR(describe_finalization(status));
+  KEELKV_RETURN_IF_ERROR(client_.execute_command({"FINALIZE-UPGRADE"}));
+  KEELKV_RETURN_IF_ERROR(wait_until_done(describe_finalization));
   // The repetition changes nothing, but returns only when every data node uses the new map.
   KEELKV_RETURN_IF_ERROR(start_change({"FINALIZE-UPGRADE"}));
   print_text("The upgrade is finalized. The cluster now refuses nodes of older releases.\n");

@@ -64,18 +64,31 @@ Placement::Placement(MapEditor& editor, const ClusterView& view)
 
 Status Placement::add_shard(const ShardLayout& layout,
                             const std::vector<SlotRange>& initial_slots) {
-  ClusterRecord cluster = map_.cluster;
-  ShardRecord shard{
-      .id = cluster.next_shard_id++, .initial_slots = initial_slots, .slots = initial_slots};
-  LogRecord log{.id = shard.id};
+  ShardRecord shard{.initial_slots = initial_slots, .slots = initial_slots};
   shard.preferred_node = layout.nodes.at(layout.primary_site);
   for (const auto& [site, node] : layout.nodes) {
     shard.copies.push_back(make_copy(map_.nodes.at(node)));
   }
+  KEELKV_RETURN_IF_ERROR(insert_shard(shard));
+  for (const CopyRecord& copy : shard.copies) count_copy(shard, copy);
+  return {};
+}
+
+Status Placement::replace_uncreated_shard(ShardId shard_id) {
+  ShardRecord shard = map_.shards.at(shard_id);
+  KEELKV_RETURN_IF_ERROR(insert_shard(shard));
+  for (const std::string& node : map_.logs.at(shard_id).nodes) --totals_[node].item_count;
+  editor_.apply_change(EraseShard{shard_id});
+  return {};
+}
+
+Status Placement::insert_shard(ShardRecord& shard) {
+  ClusterRecord cluster = map_.cluster;
+  shard.id = cluster.next_shard_id++;
+  LogRecord log{.id = shard.id};
   for (const std::string& site : list_sites(map_, NodeRole::kLog)) {
     KEELKV_RETURN_IF_ERROR(place_log_member(log, site));
   }
-  for (const CopyRecord& copy : shard.copies) count_copy(shard, copy);
   for (const std::string& node : log.nodes) ++totals_[node].item_count;
   editor_.apply_change(cluster);
   editor_.apply_change(shard);
@@ -163,6 +176,7 @@ void Placement::count_copy(const ShardRecord& shard, const CopyRecord& copy) {
   totals.size_bytes += estimate_copy_bytes(view_, shard.id);
   if (copy.is_leaving) return;
   ++totals.item_count;
+  if (shard.state == ShardState::kCreating) return;
   const CopyStatus* status = view_.find_copy(copy.node, shard.id);
   if (status == nullptr || status->role == CopyRole::kLoading) ++totals.incoming_count;
 }

@@ -21,6 +21,9 @@ class Placement {
   // Adds a shard in state kCreating, with a copy and a log member in each site. Fails, and changes
   // nothing, if a site has no reachable log node.
   Status add_shard(const ShardLayout& layout, const std::vector<SlotRange>& initial_slots);
+  // Gives a shard in state kCreating a new ID and new log members, and fails like add_shard(). Some
+  // nodes may already have a log with the old ID and the old membership.
+  Status replace_uncreated_shard(ShardId shard_id);
 
   // Returns whether `node` is reachable and staying, and has room for the copy or log member now.
   bool can_receive_copy(const NodeRecord& node, const ShardRecord& shard) const;
@@ -51,6 +54,8 @@ class Placement {
     std::uint64_t log_bytes_per_second = 0;
   };
 
+  // Sets `shard.id`, and adds the shard and its log to the map.
+  Status insert_shard(ShardRecord& shard);
   void count_copy(const ShardRecord& shard, const CopyRecord& copy);
   void count_log_member(ShardId shard_id, const std::string& node);
   // Returns the disk space of the log and its snapshot, which is at most as large as the data.

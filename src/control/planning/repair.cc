@@ -13,8 +13,8 @@ class RepairPlanner {
       : editor_(editor), map_(editor.get_map()), input_(input) {}
 
   void plan() {
+    replace_uncreated_shards();
     for (const auto& [id, shard] : map_.shards) {
-      if (shard.state != ShardState::kActive) continue;
       erase_replaced_copies(shard);
       replace_copy(shard);
       repair_log(map_.logs.at(id));
@@ -38,8 +38,23 @@ class RepairPlanner {
            (!view.is_reachable && input_.now - silent_since >= input_.settings.replace_node_after);
   }
 
+  // Creating a log needs all of its nodes, and only its primary can replace a member.
+  void replace_uncreated_shards() {
+    std::vector<ShardId> ids;
+    for (const auto& [id, shard] : map_.shards) {
+      if (shard.state == ShardState::kCreating &&
+          std::ranges::any_of(map_.logs.at(id).nodes,
+                              [this](const std::string& node) { return must_evacuate(node); })) {
+        ids.push_back(id);
+      }
+    }
+    // A later step repeats what fails for lack of a log node.
+    for (const ShardId id : ids) std::ignore = get_placement().replace_uncreated_shard(id);
+  }
+
   bool is_replaced(const ShardRecord& shard, const CopyRecord& copy) const {
     if (!copy.is_leaving) return false;
+    if (shard.state == ShardState::kCreating) return true;
     if (!input_.view.get_node(copy.node).is_reachable) return must_evacuate(copy.node);
     const std::optional<LocatedCopy> primary = input_.view.find_primary(shard.id);
     if (!primary || primary->node == copy.node) return false;

@@ -37,7 +37,7 @@ class LayoutPlanner {
       DataNode& primary = nodes_.at(order.at(0));
       ++primary.primary_count;
       ++site_primary_counts_[primary.record->site];
-      ++nodes_.at(order.at(1)).takeover_counts[primary.record->site];
+      if (order.size() > 1) ++nodes_.at(order[1]).takeover_counts[primary.record->site];
     }
   }
 
@@ -68,6 +68,7 @@ class LayoutPlanner {
   }
 
   Status place_successor(ShardLayout& layout) {
+    if (site_primary_counts_.size() == 1) return {};
     const auto get_load_after_failure = [&layout](DataNode& node) {
       return node.primary_count + node.takeover_counts[layout.primary_site];
     };

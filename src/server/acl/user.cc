@@ -146,9 +146,8 @@ Status User::apply_key_rule(std::string_view rule) {
   if (!access.empty() && access != "%r" && access != "%rw" && access != "%wr") {
     return make_rule_error("Syntax error");
   }
-  KeyPattern key_pattern{std::string(rule.substr(tilde_index + 1)), access != "%r"};
-  if (!may_use_all_keys() && std::ranges::count(key_patterns_, key_pattern) == 0) {
-    key_patterns_.push_back(std::move(key_pattern));
+  if (!may_use_all_keys()) {
+    key_patterns_.push_back({std::string(rule.substr(tilde_index + 1)), access != "%r"});
   }
   return {};
 }
@@ -190,9 +189,14 @@ std::string User::describe_rules() const {
 std::string User::describe_command_rules() const { return absl::StrJoin(command_rules_, " "); }
 
 std::string User::describe_key_rules() const {
-  return absl::StrJoin(key_patterns_, " ", [](std::string* output, const KeyPattern& key_pattern) {
-    *output += (key_pattern.allows_write ? "~" : "%R~") + key_pattern.pattern;
-  });
+  std::set<std::pair<std::string_view, bool>> seen_patterns;
+  std::vector<std::string> rules;
+  for (const auto& [pattern, allows_write] : key_patterns_) {
+    if (seen_patterns.emplace(pattern, allows_write).second) {
+      rules.push_back((allows_write ? "~" : "%R~") + pattern);
+    }
+  }
+  return absl::StrJoin(rules, " ");
 }
 
 std::string User::describe_channel_rules() const {
@@ -247,7 +251,8 @@ std::optional<Denial> User::check_channels(const CommandSpec& spec, Arguments ar
 }
 
 bool User::may_use_all_keys() const {
-  return std::ranges::count(key_patterns_, KeyPattern{.pattern = "*"}) > 0;
+  // No pattern is added after this one.
+  return !key_patterns_.empty() && key_patterns_.back() == KeyPattern{.pattern = "*"};
 }
 
 bool User::may_use_key(std::string_view key, bool is_write) const {

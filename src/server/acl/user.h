@@ -90,7 +90,7 @@ class User {
   bool accepts_any_password_ = false;
   bool is_unrestricted_ = false;
   std::set<std::string> password_hashes_;  // This is SHA-256, in lowercase hexadecimal.
-  std::vector<KeyPattern> key_patterns_;
+  std::vector<KeyPattern> key_patterns_;   // describe_key_rules() omits the duplicates.
   std::set<std::string, std::less<>> channel_patterns_;
   std::vector<std::string> command_rules_;  // The first is "+@all" or "-@all".
   std::vector<bool> allowed_commands_;      // It is indexed by CommandSpec::index.

@@ -25,10 +25,15 @@ std::optional<User> UserCodec::find_user(const control::SharedTable& stored_user
   return name == kDefaultUserName ? std::optional(initial_default_user_) : std::nullopt;
 }
 
-UserTable UserCodec::decode_users(const control::SharedTable& stored_users) const {
+UserTable UserCodec::decode_users(const control::SharedTable& stored_users,
+                                  const control::SharedTable& previous_stored_users,
+                                  const UserTable& previous_users) const {
   UserTable users;
   for (const auto& [name, stored_user] : stored_users) {
-    users.emplace(name, decode_user(name, stored_user));
+    const auto previous = previous_stored_users.find(name);
+    const bool is_unchanged =
+        previous != previous_stored_users.end() && previous->second == stored_user;
+    users.emplace(name, is_unchanged ? previous_users.at(name) : decode_user(name, stored_user));
   }
   users.emplace(kDefaultUserName, initial_default_user_);
   return users;

@@ -27,7 +27,11 @@ class UserCodec {
   // A user whose stored rules are invalid is disabled and may use nothing.
   std::optional<User> find_user(const control::SharedTable& stored_users,
                                 const std::string& name) const;
-  UserTable decode_users(const control::SharedTable& stored_users) const;
+  // Copies the users that are stored as in `previous_stored_users` from `previous_users`, which is
+  // the result for that table.
+  UserTable decode_users(const control::SharedTable& stored_users,
+                         const control::SharedTable& previous_stored_users = {},
+                         const UserTable& previous_users = {}) const;
 
   const commands::CommandTable& get_commands() const { return commands_; }
 

@@ -10,8 +10,6 @@ import time
 from regression.guards.guard_support import get_data_node_pids, list_exited_nodes
 from regression.scenario import IS_CONTROL, NO_REPLY, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "deeply nested configuration crashes node"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

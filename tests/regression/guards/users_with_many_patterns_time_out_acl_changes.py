@@ -8,7 +8,6 @@ up.
 
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "users with many patterns time out acl changes"
 
 PATTERNS = ["~" + "x" * 59_000] if IS_CONTROL else [f"~{index}" for index in range(10_000)]
 

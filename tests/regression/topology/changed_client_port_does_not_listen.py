@@ -12,8 +12,6 @@ import time
 from regression.topology.deployment import Deployment, SlotClient
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
-KNOWN_ISSUE = "changed client port does not listen"
-
 
 def main():
     with Deployment(3) as cluster:

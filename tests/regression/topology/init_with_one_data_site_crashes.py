@@ -12,7 +12,6 @@ from pathlib import Path
 from regression.topology.deployment import format_toml
 from regression.scenario import EXECUTABLE, IS_CONTROL, Router, poll_until, run_keelkv, run_main
 
-KNOWN_ISSUE = "init with one data site crashes"
 
 ADDRESS = "127.0.0.1:7000"
 

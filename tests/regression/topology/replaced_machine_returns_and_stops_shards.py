@@ -14,7 +14,6 @@ import time
 from regression.topology.deployment import Deployment, SlotClient, get_slot
 from regression.scenario import EXECUTABLE, IS_CONTROL, poll_until, run_main
 
-KNOWN_ISSUE = "replaced machine returns and stops shards"
 
 SHARD_COUNT = 9
 

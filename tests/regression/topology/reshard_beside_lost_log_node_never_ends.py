@@ -13,8 +13,6 @@ import time
 from regression.topology.deployment import Deployment
 from regression.scenario import IS_CONTROL, run_main
 
-KNOWN_ISSUE = "reshard beside lost log node never ends"
-
 
 def main():
     with Deployment(2, "--log-nodes", 2) as cluster:

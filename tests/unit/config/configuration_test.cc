@@ -153,5 +153,13 @@ TEST(Quantity, ParsesUnits) {
   EXPECT_EQ(format_byte_count(1536 * kMiB), "1.5 GiB");
 }
 
+TEST(Configuration, RefusesDeeplyNestedKeys) {
+  std::string key = "a";
+  for (int depth = 0; depth < 1'000'000; ++depth) key += ".a";
+  for (const std::string& line : {key + " = 1", "[" + key + "]", "x = {" + key + " = 1}"}) {
+    EXPECT_THAT(parse_text(line).error().message, HasSubstr("1000000 dots, and the limit is"));
+  }
+}
+
 }  // namespace
 }  // namespace keelkv::config

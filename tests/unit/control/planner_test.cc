@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "control/planning/map_requests.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
 #include "unit/control/model_cluster.h"
@@ -359,6 +360,45 @@ TEST(Planner, ReshardingWaitsForMemoryOnTheTargetsNodes) {
   EXPECT_NEAR(count_slots(cluster.map.slot_moves.at(1).slots), 128, 1) << "1 GiB";
   cluster.memory_bytes[1] = 0;
   expect_converged(cluster);
+}
+
+TEST(Planner, PlacesShardsInASingleDataSite) {
+  const ModelCluster cluster(1, 1);
+  InitializeCluster request{.cluster_id = "id", .shard_count = 2};
+  for (const char* name : {"data-a1", "log-a1", "log-b1", "log-c1"}) {
+    request.nodes.push_back(ModelCluster::make_node(name));
+  }
+  MapEditor editor({});
+  ASSERT_TRUE(apply_map_request(editor, cluster.view, request));
+  ASSERT_TRUE(apply_map_request(editor, cluster.view, SetShardCount{3}));
+  EXPECT_EQ(editor.get_map().shards.at(2).copies.size(), 1U);
+}
+
+TEST(Planner, UncreatedShardsLeaveRemovedAndDeadNodes) {
+  for (const bool is_removed : {false, true}) {
+    ModelCluster cluster(8, 2);
+    for (auto& [id, shard] : cluster.map.shards) shard.state = ShardState::kCreating;
+    for (auto& [name, node] : cluster.view.nodes) node.copies.clear();
+    for (const char* node : {"log-a2", "data-b2"}) {
+      ASSERT_TRUE(!is_removed || cluster.submit_request(RemoveNode{node}));
+      cluster.set_reachable(node, is_removed);
+    }
+    const ClusterMap initial_map = cluster.map;
+    for (int step = 0; step < 2; ++step) {
+      const PlanningInput input{cluster.view, cluster.settings, cluster.now + 1h, {}, {}};
+      for (const MapChange& change : plan_map_changes(cluster.map, input)) {
+        cluster.map.apply_change(change);
+      }
+      expect_valid_map(cluster.map);
+    }
+    EXPECT_EQ(cluster.map.shards.size(), 8U);
+    EXPECT_EQ(cluster.count_copies("data-b2"), 0U);
+    for (const auto& [id, shard] : cluster.map.shards) {
+      const LogRecord& log = cluster.map.logs.at(id);
+      EXPECT_THAT(log.nodes, testing::Not(testing::Contains("log-a2")));
+      EXPECT_TRUE(!initial_map.logs.contains(id) || log == initial_map.logs.at(id));
+    }
+  }
 }
 
 TEST(Planner, InvalidRequestsChangeNothing) {

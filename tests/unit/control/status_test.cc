@@ -102,6 +102,25 @@ TEST(Topology, NoCopyWaitsForTheCurrentPrimaryToStand) {
   EXPECT_THAT(ranks, testing::ElementsAre(2, 0, 1));
 }
 
+TEST(Topology, NodeWithAnotherPeerAddressRunsNoCopyAndLeadsOnlyIfNoOtherCan) {
+  ModelCluster cluster(2, 1);
+  const NodeRecord& recorded = cluster.map.nodes.at("data-a1");
+  std::array<NodeRecord, 2> nodes = {recorded, recorded};
+  nodes[0].host = "other";
+  ++nodes[1].peer_port;
+  for (const NodeRecord& node : nodes) {
+    const Topology topology = build_topology("name", cluster.map, cluster.view, node, {});
+    EXPECT_FALSE(topology.is_member);
+    EXPECT_THAT(topology.local_copies, testing::IsEmpty());
+    EXPECT_FALSE(may_be_controller(cluster.map, cluster.view, node));
+  }
+  EXPECT_TRUE(may_be_controller(cluster.map, cluster.view, recorded));
+  cluster.set_reachable("data-b1", false);
+  std::erase_if(cluster.view.nodes.at("data-c1").copies,
+                [](const auto& entry) { return entry.first != kSystemShardId; });
+  EXPECT_TRUE(may_be_controller(cluster.map, cluster.view, nodes[0]));
+}
+
 TEST(ElectionOrder, SpreadsAFailedSitesPrimariesOverTheOtherNodes) {
   for (const auto& [shard_count, nodes_per_site] :
        {std::pair{12U, 1}, {64U, 2}, {64U, 4}, {64U, 8}, {64U, 16}, {64U, 32}, {512U, 8}}) {
