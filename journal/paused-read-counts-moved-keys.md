@@ -11,4 +11,4 @@ Its next request renewed the target's pause before the waiting `DBSIZE` had run.
 
 **Cost.** Such a move starts 250 ms later.
 
-**Tests.** `tests/regression/topology/dbsize_counts_moved_keys_twice.py`. `Resharding.CommandsWithoutKeysAgreeWithOneShard` now also checks fan-outs whose last reply a move has delayed.
+**Tests.** `SlotMoveTest.ReadThatWaitsAtTheTargetPrecedesAMoveThatTheSourceHasDelayed`, and `tests/regression/topology/dbsize_counts_moved_keys_twice.py`. `Resharding.CommandsWithoutKeysAgreeWithOneShard` now also checks fan-outs whose last reply a move has delayed.

@@ -221,7 +221,7 @@ Status force_recover(ControlNode& node, const AdminCall& call) {
   // A forced election adopts the most recent log or snapshot, and every copy beyond it rebuilds.
   const std::optional<LocatedCopy> replica = view.find_unsaved_replica(id);
   const CopyCommand command =
-      replica ? CopyCommand{replica->node, id, TakeSnapshot{}}
+      replica ? CopyCommand{replica->node, id, TakeSnapshot{.is_for_forced_recovery = true}}
               : CopyCommand{copy->node, id,
                             ForceRecover{{call.arguments.begin() + 1, call.arguments.end()}}};
   node.send_command(command);

@@ -402,7 +402,12 @@ void ControlNode::publish_memory_headroom() {
 
 void ControlNode::execute_command(CopyCommand command) {
   const bool is_system_shard = command.shard_id == kSystemShardId;
-  if (std::holds_alternative<TakeSnapshot>(command.operation)) {
+  if (const auto* request = std::get_if<TakeSnapshot>(&command.operation)) {
+    if (request->is_for_forced_recovery && !is_system_shard) {
+      host_.run_on_copy(command.shard_id, [](shard::Shard* copy) {
+        if (copy != nullptr) copy->accept_loss_of_open_group();
+      });
+    }
     return is_system_shard ? system_log_.request_snapshot()
                            : host_.request_snapshot(command.shard_id);
   }

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "control/planning/map_requests.h"
 #include "control/planning/planner.h"
+#include "control/planning/resharding.h"
 
 namespace keelkv::control {
 namespace {
@@ -170,7 +171,8 @@ void Controller::delete_orphaned_logs() {
       if (id >= map.cluster.next_shard_id || map.logs.contains(id)) continue;
       if (std::ranges::count(view.held_logs, id) > 0) continue;
       if (auto callback = begin_operation({id, name})) {
-        dependencies_.log_client.delete_log(id, make_node_address(node), std::move(callback));
+        dependencies_.log_client.delete_log(id, make_node_address(node),
+                                            find_removed_log_lineage(map, id), std::move(callback));
       }
     }
   }

@@ -62,6 +62,7 @@ struct CopyStatus {
   // These are the epochs at `commit_lsn` and `snapshot_lsn`. Release 0.3 reports 0 for both.
   Epoch commit_epoch = 0;
   Epoch snapshot_epoch = 0;
+  std::string log_lineage;  // A primary without slots reports LogSession::encode_lineage().
 
   // Unlike `memory_bytes`, this is about equal in all copies that have the same data.
   std::uint64_t get_uncompressed_bytes() const { return memory_bytes + saved_bytes; }

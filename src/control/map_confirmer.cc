@@ -16,26 +16,6 @@ constexpr std::size_t kMaxTargetCount = 64;
 
 }  // namespace
 
-NodeNames list_data_nodes(const ClusterMap& map) {
-  NodeNames names;
-  for (const auto& [name, node] : map.nodes) {
-    if (node.role == config::NodeRole::kData) names.insert(name);
-  }
-  return names;
-}
-
-bool is_data_node_majority(const ClusterMap& map, const NodeNames& names) {
-  std::size_t count = 0;
-  std::set<std::string_view> sites;
-  for (const std::string& name : names) {
-    const NodeRecord* node = map.find_node(name);
-    if (node == nullptr) continue;
-    ++count;
-    sites.insert(node->site);
-  }
-  return 2 * count > list_data_nodes(map).size() && sites.size() >= log::kQuorumSize;
-}
-
 MapConfirmer::MapConfirmer(SystemLog& system_log, SystemShardHost& host, Duration round_interval)
     : system_log_(system_log),
       host_(host),

@@ -10,17 +10,11 @@
 #include <set>
 
 #include "control/condition_waiter.h"
+#include "control/data_node_sets.h"
 #include "control/system_log.h"
 #include "control/system_shard_host.h"
 
 namespace keelkv::control {
-
-using NodeNames = std::set<std::string>;
-
-NodeNames list_data_nodes(const ClusterMap& map);
-
-// Returns whether `names` has more than half of the data nodes of `map`, and spans two sites.
-bool is_data_node_majority(const ClusterMap& map, const NodeNames& names);
 
 class MapConfirmer {
  public:

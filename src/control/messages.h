@@ -114,7 +114,9 @@ struct DeliverMoveMessage {
   std::string message;
 };
 
-struct TakeSnapshot {};
+struct TakeSnapshot {
+  bool is_for_forced_recovery = false;  // The operator has given up what the members have lost.
+};
 
 // The exception: it may discard writes, so only an operator's request sends it.
 struct ForceRecover {

@@ -48,7 +48,7 @@ KEELKV_MAP_STRUCT(control::ReplaceLogMember, ReplaceLogMember, node);
 KEELKV_MAP_STRUCT(control::DiscardLogMember, DiscardLogMember, node);
 KEELKV_MAP_STRUCT(control::StartSlotMove, StartSlotMove, move);
 KEELKV_MAP_STRUCT(control::DeliverMoveMessage, DeliverMoveMessage, message);
-KEELKV_MAP_STRUCT(control::TakeSnapshot, TakeSnapshot);
+KEELKV_MAP_STRUCT(control::TakeSnapshot, TakeSnapshot, is_for_forced_recovery);
 KEELKV_MAP_STRUCT(control::ForceRecover, ForceRecover, required_nodes);
 KEELKV_MAP_STRUCT(control::CorrectSlots, CorrectSlots, epoch, finished_move_id, owned_slots);
 KEELKV_MAP_VARIANT(control::CopyOperation, CopyOperation, hand_over, replace_log_member,
@@ -64,7 +64,8 @@ KEELKV_MAP_STRUCT(control::CopyStatus, CopyStatus, shard_id, role, epoch, applie
                   command_count, commit_latency_p99, load_percent, is_taking_snapshot, log_members,
                   owned_slots, finished_move_id, problem, has_primary_diverged, commands_per_second,
                   is_stalled, latest_import_move_id, commit_loss, wrong_clocks, last_change_lsn,
-                  used_view_mask, is_forwarding, saved_bytes, commit_epoch, snapshot_epoch);
+                  used_view_mask, is_forwarding, saved_bytes, commit_epoch, snapshot_epoch,
+                  log_lineage);
 KEELKV_MAP_STRUCT(control::StatusSubscription, StatusSubscription, level);
 KEELKV_MAP_STRUCT(control::FailureReport, FailureReport, nodes);
 KEELKV_MAP_STRUCT(log::PathDelay, PathDelay, node, site, sustained, peak, typical, usual_peak);

@@ -145,7 +145,7 @@ void SystemShard::wait_for_data_nodes(const RequestResult& result, bool changes_
       if (answer) missing_nodes->erase(node);
       if (--*pending_count > 0) return;
       // Such a majority could go on confirming its outdated map; see MapConfirmer.
-      if (!is_data_node_majority(log_.get_map(), *missing_nodes) ||
+      if (!may_confirm_outdated_map(log_.get_map(), *missing_nodes) ||
           reach_injection_point("bug_acknowledge_edit_on_minority")) {
         if (missing_nodes->empty() || !changes_users) return callback(result);
         return waiter_.wait_until([] { return false; }, lease_end, [=](bool) { callback(result); });

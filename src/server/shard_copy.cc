@@ -136,6 +136,7 @@ control::CopyStatus ShardCopy::get_status() {
   status.used_view_mask = port_.get_view_usage().get_used_view_mask(MonotonicClock::now());
   status.is_forwarding = status.used_view_mask != 0 || port_.get_gateway().has_unanswered_request();
   status.owned_slots = slots.owned_slots;
+  if (slots.owned_slots.empty()) status.log_lineage = shard_.get_log_session().encode_lineage();
   status.finished_move_id = slots.finished.attempt.move_id;
   status.latest_import_move_id = slots.latest_import.move_id;
   status.problem = port_.get_listener_problem().empty()

@@ -38,11 +38,15 @@ Status check_rule_version(const UserCodec& codec, std::string_view rule, Cluster
       {"client|caching", "client|getredir", "client|trackinginfo", "cluster|slot-stats",
        "clusterscan", "commandlog", "keelkv|finalize-upgrade", "lastsave", "latency|history",
        "latency|reset", "memory|patterns", "memory|stats", "migration", "monitor", "restore-asking",
-       "tokendel", "tokenscan", "tokenset"});
-  if (version >= ClusterVersion::k2 || !(rule.starts_with('+') || rule.starts_with('-'))) return {};
+       "tokendel", "tokenscan"});
+  constexpr auto kCommandsOfVersion3 = std::to_array<std::string_view>({"tokenset"});
+  if (!rule.starts_with('+') && !rule.starts_with('-')) return {};
   for (const commands::CommandSpec* spec = codec.get_commands().find_command(rule.substr(1));
        spec != nullptr; spec = spec->parent) {
-    if (std::ranges::count(kCommandsOfVersion2, spec->name) == 0) continue;
+    const bool is_unknown =
+        (version < ClusterVersion::k2 && std::ranges::count(kCommandsOfVersion2, spec->name) > 0) ||
+        (version < ClusterVersion::k3 && std::ranges::count(kCommandsOfVersion3, spec->name) > 0);
+    if (!is_unknown) continue;
     return make_error(ErrorCode::kUnsupportedVersion,
                       "The previous release does not know this command; run `keelkv cluster "
                       "finalize-upgrade` first");

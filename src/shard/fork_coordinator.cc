@@ -29,13 +29,36 @@ bool ForkCoordinator::run_step(bool has_task_ended) {
   return scheduler_.has_work();
 }
 
+// Returns whether the operator gives the group up, and no member can continue it.
+bool ForkCoordinator::is_open_group_lost() const {
+  const std::vector<log::MemberStatus>& members = context_.session->get_status().members;
+  return accepted_loss_lsn_ == context_.applied_lsn && members.size() == log::kMemberCount &&
+         context_.primary_node.empty() &&
+         std::ranges::all_of(members, [this](const log::MemberStatus& member) {
+           return member.health != log::MemberHealth::kUnreachable &&
+                  member.end < context_.session->get_commit_position();
+         });
+}
+
+// A copy that loads a snapshot from inside the group does not know the group, so the log has no
+// abort record.
+void ForkCoordinator::discard_lost_group() {
+  const Lsn snapshot_lsn = context_.session->get_status().snapshot.lsn;
+  if (!replayer_.has_open_group() || snapshot_lsn < group_start_lsn_ ||
+      snapshot_lsn > context_.applied_lsn)
+    return;
+  replayer_.discard_group();
+  context_.tracker->wake_state_waiters();
+}
+
 void ForkCoordinator::tick() {
+  discard_lost_group();
   if (scheduler_.is_active() || is_feed_held_) context_.host.schedule_background_work();
 }
 
 bool ForkCoordinator::reserve_snapshot_position() {
-  const bool is_inside_group =
-      scheduler_.find_open_group() != nullptr || replayer_.has_open_group();
+  const bool is_inside_group = scheduler_.find_open_group() != nullptr ||
+                               (replayer_.has_open_group() && !is_open_group_lost());
   const bool may_start = !is_inside_group || reach_injection_point("bug_snapshot_inside_group");
   snapshot_reservation_end_ =
       may_start ? MonotonicTime::min()
@@ -51,6 +74,8 @@ bool ForkCoordinator::has_locked_key_in(const SlotSet& slots) const {
 }
 
 Status ForkCoordinator::apply_group_record(std::string_view record) {
+  discard_lost_group();
+  if (!replayer_.has_open_group()) group_start_lsn_ = context_.applied_lsn + 1;
   KEELKV_RETURN_IF_ERROR(replayer_.apply_record(*context_.database, record));
   if (replayer_.has_open_group()) return {};
   if (std::exchange(has_lock_waiter_, false)) {
@@ -78,6 +103,7 @@ void ForkCoordinator::update_feed_hold() {
 
 // The group stays open until that record commits, because this term may end first.
 void ForkCoordinator::abort_inherited_group() {
+  discard_lost_group();
   if (!replayer_.has_open_group() || !context_.session->is_leader()) return;
   reach_injection_point("shard_group_inherited");
   group_abort_lsn_ = context_.session->append(encode_group_record(RecordType::kGroupAbort));
@@ -93,8 +119,10 @@ void ForkCoordinator::handle_commit(Lsn commit_lsn) {
 
 void ForkCoordinator::interrupt_requests(Lsn commit_lsn) {
   group_abort_lsn_ = 0;
-  if (auto group = scheduler_.interrupt_requests(commit_lsn))
+  if (auto group = scheduler_.interrupt_requests(commit_lsn)) {
     replayer_.adopt_group(std::move(group));
+    group_start_lsn_ = commit_lsn;
+  }
 }
 
 }  // namespace keelkv::shard

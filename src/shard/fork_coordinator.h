@@ -23,6 +23,7 @@ class ForkCoordinator {
   bool has_locked_key_in(const SlotSet& slots) const;
   // See Shard::reserve_snapshot_position().
   bool reserve_snapshot_position();
+  void accept_loss_of_open_group() { accepted_loss_lsn_ = context_.applied_lsn; }
 
   void tick();
   // Returns whether there is more to do at once.
@@ -41,10 +42,15 @@ class ForkCoordinator {
   void discard_group() { replayer_.discard_group(); }
 
  private:
+  bool is_open_group_lost() const;
+  void discard_lost_group();
+
   ShardContext& context_;
   ForkScheduler scheduler_;
   GroupReplayer replayer_;
   Lsn group_abort_lsn_ = 0;  // This is 0 unless this primary is aborting a predecessor's group.
+  Lsn group_start_lsn_ = 0;  // A snapshot from this LSN on is inside the open group of `replayer_`.
+  Lsn accepted_loss_lsn_ = 0;
   MonotonicTime snapshot_reservation_end_ = MonotonicTime::min();
   MonotonicTime lock_waiter_turn_end_ = MonotonicTime::min();
   bool has_lock_waiter_ = false;

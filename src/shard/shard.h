@@ -69,6 +69,9 @@ class Shard final {
   // Returns whether a snapshot may start now, which it may not inside a record group. While the
   // caller asks again every tick or sooner, the shard stays outside the next group.
   bool reserve_snapshot_position() { return forks_.reserve_snapshot_position(); }
+  // Lets a snapshot start inside the open record group, if all members have lost that part of the
+  // log. Such a snapshot ends the group.
+  void accept_loss_of_open_group() { forks_.accept_loss_of_open_group(); }
 
   static constexpr Duration kTickInterval = 50ms;
   void tick() { maintenance_.tick(); }

@@ -318,7 +318,7 @@ TEST_F(LogScenario, CreationNeedsAllNodesAndDeletionRemovesLog) {
   run_for(1s);
   EXPECT_TRUE(result);
   EXPECT_TRUE(get_log_node(kSiteC).get_service()->is_voting(kNewShardId));
-  client.delete_log(kNewShardId, nodes[kSiteC], store_result);
+  client.delete_log(kNewShardId, nodes[kSiteC], /*lineage=*/{}, store_result);
   run_for(1s);
   EXPECT_TRUE(result);
   EXPECT_EQ(get_log_node(kSiteC).find_log(kNewShardId), nullptr);

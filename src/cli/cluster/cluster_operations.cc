@@ -496,7 +496,8 @@ Status ClusterOperations::recover_shards(const RequiredNodes& required_nodes) {
   return make_error(ErrorCode::kUnavailable,
                     "shard {} was not recovered: a replica has writes that no reachable log node "
                     "has or accepts. Keep the data nodes running, start a member that has the "
-                    "shard's log and free disk space, and repeat the command. Restarting the data "
+                    "shard's log and free disk space, and an empty node in place of each destroyed "
+                    "one, and repeat the command. Restarting the data "
                     "nodes discards those writes",
                     fmt::join(unsaved_names, ", "));
 }

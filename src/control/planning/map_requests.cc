@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "control/data_node_sets.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
 #include "control/planning/slot_repair.h"
@@ -81,6 +82,8 @@ Status apply_request(MapEditor& editor, const ClusterView&, const AddNode& reque
                         node.host, node.peer_port);
     }
   }
+  if (node.role == NodeRole::kData && map.find_node(node.name) == nullptr)
+    keep_data_node_set(editor);
   editor.apply_change(node);
   editor.set_rebalancing(true);
   return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/data_node_sets.h"
 #include "control/planning/rebalancing.h"
 #include "control/planning/repair.h"
 #include "control/planning/resharding.h"
@@ -73,6 +74,7 @@ void plan_slow_primary_handovers(const ClusterMap& map, const ClusterView& view,
 std::vector<MapChange> plan_map_changes(const ClusterMap& map, const PlanningInput& input) {
   MapEditor editor(map);
   plan_finalization(editor, input.view);
+  plan_data_node_set_cleanup(editor, input.view);
   plan_repairs(editor, input);
   plan_slot_map_repair(editor, input);
   plan_resharding(editor, input);

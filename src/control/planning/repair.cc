@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/data_node_sets.h"
 #include "control/planning/placement.h"
 
 namespace keelkv::control {
@@ -178,7 +179,10 @@ class RepairPlanner {
     for (const auto& [name, node] : map_.nodes) {
       if (node.is_leaving && is_empty(name)) names.push_back(name);
     }
-    for (std::string& name : names) editor_.apply_change(EraseNode{std::move(name)});
+    for (std::string& name : names) {
+      if (map_.nodes.at(name).role == config::NodeRole::kData) keep_data_node_set(editor_);
+      editor_.apply_change(EraseNode{std::move(name)});
+    }
   }
 
   MapEditor& editor_;

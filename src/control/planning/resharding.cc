@@ -13,6 +13,27 @@ constexpr std::int64_t kMaxSlotsPerMove = 512;
 constexpr std::uint64_t kMaxBytesPerMove = kGiB;
 // An emptied shard keeps answering MOVED for this long, so that active clients learn the new map.
 constexpr Duration kEmptyShardLifetime = 3s;
+// A log node that returns may hold writes that a removed shard had lost. The settings table keeps
+// the lineage of that shard's log under this prefix, until no log node has the log.
+constexpr std::string_view kLineagePrefix = "removed-log:";
+
+std::string make_lineage_key(ShardId id) { return fmt::format("{}{}", kLineagePrefix, id); }
+
+void erase_unused_lineages(MapEditor& editor, const ClusterView& view) {
+  const ClusterMap& map = editor.get_map();
+  std::set<std::string> keys;
+  for (const auto& [key, lineage] : map.settings) {
+    if (key.starts_with(kLineagePrefix)) keys.insert(key);
+  }
+  for (const auto& [name, node] : map.nodes) {
+    if (keys.empty() || node.role != config::NodeRole::kLog) continue;
+    if (!view.is_available(name)) return;
+    for (const ShardId id : view.get_node(name).stored_logs) keys.erase(make_lineage_key(id));
+  }
+  for (const std::string& key : keys) {
+    editor.apply_change(SharedEntry{SharedTableId::kSettings, key, std::nullopt});
+  }
+}
 
 // Returns, for each shard, its slot count minus its share.
 std::map<ShardId, std::int64_t> compute_surpluses(const ClusterMap& map) {
@@ -155,6 +176,11 @@ void delete_empty_shards(MapEditor& editor, const ClusterView& view) {
     if (is_surplus && is_empty && !moving_shards.contains(id)) empty_shards.push_back(id);
   }
   for (const ShardId id : empty_shards) {
+    const std::optional<LocatedCopy> primary = view.find_primary(id);
+    if (primary && !primary->status->log_lineage.empty()) {
+      editor.apply_change(SharedEntry{SharedTableId::kSettings, make_lineage_key(id),
+                                      primary->status->log_lineage});
+    }
     editor.apply_change(EraseShard{id});
     editor.set_rebalancing(true);
   }
@@ -193,7 +219,13 @@ std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const Clu
   return MoveSelection(map, view).get_full_nodes();
 }
 
+std::string_view find_removed_log_lineage(const ClusterMap& map, ShardId id) {
+  const auto entry = map.settings.find(make_lineage_key(id));
+  return entry == map.settings.end() ? std::string_view() : entry->second;
+}
+
 void plan_resharding(MapEditor& editor, const PlanningInput& input) {
+  erase_unused_lineages(editor, input.view);
   // A new move must not reuse the ID of one that a forced recovery has lost.
   if (!is_resharding(editor.get_map()) || has_unknown_moves(editor.get_map(), input.view)) return;
   const bool is_idle = editor.get_map().slot_moves.empty();

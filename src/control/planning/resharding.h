@@ -25,4 +25,7 @@ std::set<std::string> list_nodes_blocking_moves(const ClusterMap& map, const Clu
 // Records the outcome of finished slot moves, starts new ones, and erases emptied shards.
 void plan_resharding(MapEditor& editor, const PlanningInput& input);
 
+// Returns the argument of LogClient::delete_log for the removed shard `id`, which may be empty.
+std::string_view find_removed_log_lineage(const ClusterMap& map, ShardId id);
+
 }  // namespace keelkv::control

@@ -28,6 +28,7 @@ class Leadership {
   void start_epoch(std::unique_ptr<Replicator> replicator, MonotonicTime now);
   // Returns null before start_epoch.
   Replicator* get_replicator() const { return replicator_.get(); }
+  const Membership& get_membership() const { return membership_; }
 
   ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
   Epoch get_last_used_epoch() const { return last_used_epoch_; }

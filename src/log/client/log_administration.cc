@@ -88,7 +88,12 @@ void AdministrationTask::continue_creation() {
 
 void AdministrationTask::continue_deletion() {
   if (targets_.front().status->exists) {
-    context_.send(targets_.front().connection.get_id(), shard_id_, DeleteLog{});
+    // The history says nothing about a member that has followed a later leader.
+    const bool is_covered =
+        !deletion_.history.starts.empty() &&
+        targets_.front().status->state.followed_epoch <= deletion_.history.starts.back().epoch;
+    context_.send(targets_.front().connection.get_id(), shard_id_,
+                  is_covered ? deletion_ : DeleteLog{});
   } else {
     result_ = Status{};
   }

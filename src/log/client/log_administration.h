@@ -16,6 +16,8 @@ class AdministrationTask {
   AdministrationTask(ClientContext& context, Kind kind, ShardId shard_id,
                      std::span<const NodeAddress> nodes, LogClient::StatusCallback callback);
 
+  void set_deletion(DeleteLog deletion) { deletion_ = std::move(deletion); }
+
   void handle_status_result(ConnectionId connection, const StatusResult& result);
   MonotonicTime poll(MonotonicTime now);
 
@@ -41,6 +43,7 @@ class AdministrationTask {
   std::uint64_t request_id_ = 0;
   MonotonicTime next_round_time_;
   std::optional<Membership> previous_membership_;
+  DeleteLog deletion_;
   std::optional<Status> result_;
 };
 

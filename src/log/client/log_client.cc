@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "log/client/log_administration.h"
 #include "log/client/log_end_query.h"
 #include "log/client/quorum_session.h"
@@ -51,9 +52,11 @@ class LogClientImplementation final : public LogClient, private SessionOwner {
     context_.get_environment().request_poll();
   }
 
-  void delete_log(ShardId shard_id, NodeAddress node, StatusCallback callback) override {
+  void delete_log(ShardId shard_id, NodeAddress node, std::string_view lineage,
+                  StatusCallback callback) override {
     tasks_.emplace_back(context_, AdministrationTask::Kind::kDelete, shard_id, std::span(&node, 1),
                         std::move(callback));
+    if (!lineage.empty()) tasks_.back().set_deletion(decode<DeleteLog>(lineage).value());
     context_.get_environment().request_poll();
   }
 

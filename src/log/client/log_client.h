@@ -78,7 +78,10 @@ class LogClient : public ProtocolHandler {
                           StatusCallback callback) = 0;
 
   // Deletes the log of a removed shard from `node`. `shard_id` must never be used again.
-  virtual void delete_log(ShardId shard_id, NodeAddress node, StatusCallback callback) = 0;
+  // The node quarantines records that conflict with `lineage`, which is empty or a result of
+  // LogSession::encode_lineage().
+  virtual void delete_log(ShardId shard_id, NodeAddress node, std::string_view lineage,
+                          StatusCallback callback) = 0;
 
   // Finds a position at or after every record that was committed before this call. Fails with
   // kNotFound if all `nodes` deny having the log, and with kUnavailable unless two voting members

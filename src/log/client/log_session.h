@@ -231,6 +231,10 @@ class LogSession {
   // in that site votes. Only a leader acts. Does nothing if `node` is a member or is becoming one.
   virtual void discard_former_member(NodeAddress node) = 0;
 
+  // Returns what a log node needs to recognize records that this log has lost, for
+  // LogClient::delete_log. The result is empty on a follower.
+  virtual std::string encode_lineage() const { return {}; }
+
   // Lets this copy win an election during the next few seconds with any two reachable members,
   // whatever they have lost. Acknowledged writes may be discarded. The election waits for the log
   // nodes in `required_nodes`, and for every one that is connected.

@@ -1,6 +1,7 @@
 #include "log/client/quorum_session.h"
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/injection.h"
 #include "base/overloaded.h"
 
@@ -257,6 +258,12 @@ void QuorumSession::replace_member(NodeAddress node) {
   if (!is_leader()) return;
   leadership_->replace_member(std::move(node));
   request_poll();
+}
+
+std::string QuorumSession::encode_lineage() const {
+  if (!is_leader()) return {};
+  return encode(DeleteLog{.membership = leadership_->get_membership(),
+                          .history = replicator_->get_history()});
 }
 
 void QuorumSession::discard_former_member(NodeAddress node) {

@@ -48,6 +48,7 @@ class QuorumSession final : public LogSession {
   const SessionStatus& get_status() const override { return status_; }
   Lsn append(std::string_view record) override;
   Position seal_entry() override;
+  std::string encode_lineage() const override;
   std::uint64_t get_backlog_bytes() const override;
   bool is_backlog_full() const override;
   void set_backlog_limit(std::uint64_t byte_count) override;

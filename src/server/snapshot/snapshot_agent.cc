@@ -135,8 +135,11 @@ void SnapshotAgent::consider_snapshot() {
   if (job_ == nullptr && shard_.get_role() != shard::Role::kLoading &&
       shard_.get_commit_lsn() > 0) {
     if (auto permit = context_.uploads.try_acquire(get_upload_limit(MonotonicClock::now()))) {
-      if (!shard_.reserve_snapshot_position())
+      if (!shard_.reserve_snapshot_position()) {
+        // Only a primary ends a record group, so the requester must not wait for this snapshot.
+        is_requested_ &= !shard_.get_primary_node().empty();
         return schedule_timer_.start_after(kRequestRetryInterval);
+      }
       is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
           loop_, shard_, make_transfer_options(std::move(permit)),

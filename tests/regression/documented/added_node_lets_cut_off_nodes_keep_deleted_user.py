@@ -26,7 +26,6 @@ from regression.scenario import (
     wait_until,
 )
 
-KNOWN_ISSUE = "added node lets cut off nodes keep deleted user"
 
 NODE_NAMES = ["log-a1", "log-b1", "log-c1", "data-a1", "data-b1", "data-c1", "data-a2"]
 INNER_NODE_NAMES = ["data-a1", "data-b1"]

@@ -10,9 +10,6 @@
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main, wait_until
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "forced recovery waits for open record group"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     with LogCluster(1, "--site-delay-ms", 40, "--set", "log.lease_duration=1s") as cluster:

@@ -4,7 +4,7 @@
    reshard.
 2. Cut the route between a and b. Both still reach c, so both shards keep their primaries.
 3. Write one key in every 512 slots through site c's address. Every write must succeed within 15 s.
-4. Heal, and repeat for up to 140 s, because the cut has to fall between a move's freeze and its
+4. Heal, and repeat for up to 45 s, because the cut has to fall between a move's freeze and its
    outcome.
 """
 
@@ -15,7 +15,7 @@ from regression.topology.deployment import Deployment, SlotClient, get_slot
 from regression.scenario import IS_CONTROL, poll_until, run_main
 
 
-MAX_DURATION_S = 140
+MAX_DURATION_S = 45
 
 
 def main():

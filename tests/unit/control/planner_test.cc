@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "control/data_node_sets.h"
 #include "control/planning/map_requests.h"
 #include "control/planning/placement.h"
 #include "control/planning/resharding.h"
@@ -125,6 +126,27 @@ TEST_F(LostSlotMoves, SlotsOfAForgottenShardStayWithoutOwner) {
   ASSERT_TRUE(cluster_.run_until_idle());
   EXPECT_EQ(cluster_.get_owned_slots(0), make_slot_set(final_map_.shards.at(0).slots));
   EXPECT_THAT(get_error(cluster_, SetShardCount{3}), HasSubstr("reuse log 2"));
+}
+
+TEST(Planner, NodesThatMissedAChangeOfTheDataNodesRemainAMajority) {
+  ModelCluster cluster(1, 1);
+  for (const char* node : {"data-a1", "data-b1"}) cluster.set_reachable(node, false);
+  for (const char* node : {"data-a2", "data-b2"}) {
+    cluster.set_reachable(node, true);
+    ASSERT_TRUE(cluster.submit_request(AddNode{ModelCluster::make_node(node)}));
+  }
+  cluster.run_until_idle();
+  EXPECT_TRUE(may_confirm_outdated_map(cluster.map, {"data-a1", "data-b1"}));
+  EXPECT_FALSE(may_confirm_outdated_map(cluster.map, {"data-a1"}));
+
+  ASSERT_TRUE(cluster.submit_request(RemoveNode{"data-a1"}));
+  cluster.run_until_idle();
+  ASSERT_FALSE(cluster.map.nodes.contains("data-a1"));
+  EXPECT_TRUE(may_confirm_outdated_map(cluster.map, {"data-b1"}));
+
+  cluster.set_reachable("data-b1", true);
+  expect_converged(cluster);
+  EXPECT_FALSE(may_confirm_outdated_map(cluster.map, {"data-b1"}));
 }
 
 TEST(Planner, ShortOutageMovesNothing) {

@@ -185,7 +185,7 @@ class ScriptedCopy final : private ShardHost, private log::LogClient {
   void set_cluster_id(const std::string&) override {}
   void create_log(ShardId, std::array<log::NodeAddress, log::kMemberCount>,
                   StatusCallback) override {}
-  void delete_log(ShardId, log::NodeAddress, StatusCallback) override {}
+  void delete_log(ShardId, log::NodeAddress, std::string_view, StatusCallback) override {}
   void query_log_end(ShardId, const std::vector<log::NodeAddress>&, PositionCallback) override {}
   void handle_connected(log::ConnectionId) override {}
   void handle_disconnected(log::ConnectionId) override {}

@@ -1,0 +1,16 @@
+# An added node let cut-off nodes keep a deleted user
+
+Found by an independent model tester of documented caveats.
+
+**Symptom.** Two of three data nodes were cut off together, and the operator added a fourth. `ACL DELUSER` was then acknowledged, and the two went on accepting new connections of that user.
+
+**Cause.** A change of users is acknowledged unless the nodes that lack it are a majority, which could confirm its own map. The sender counted 2 of 4 in the new map, and the cut-off nodes 2 of 3 in theirs.
+
+**Fix.** Each addition or removal of a data node keeps the previous set in the map (`control/data_node_sets.cc`). A change is acknowledged only if the missing nodes, with those removed since, are a majority in none of them.
+The controller erases a set once the nodes that may lack the current map are no majority of it, or have all been removed.
+
+**Cost.** Changes of users and settings get `UNCERTAIN` until those nodes return or are removed. One setting in the map, which release 0.3 preserves.
+
+**What remains.** Removed nodes that the operator leaves running, and that are a majority of their map, keep their users. Otherwise two destroyed nodes would block such changes for good.
+
+**Tests.** `Planner.NodesThatMissedAChangeOfTheDataNodesRemainAMajority`, and `tests/regression/documented/added_node_lets_cut_off_nodes_keep_deleted_user.py`.

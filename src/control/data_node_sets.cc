@@ -1,0 +1,95 @@
+#include "control/data_node_sets.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace keelkv::control {
+namespace {
+
+constexpr std::string_view kEarlierSetsKey = "earlier-data-nodes";
+
+// Maps the name of each data node to its site.
+using DataNodeSet = std::map<std::string, std::string>;
+
+DataNodeSet make_current_set(const ClusterMap& map) {
+  DataNodeSet nodes;
+  for (const auto& [name, node] : map.nodes) {
+    if (node.role == config::NodeRole::kData) nodes.emplace(name, node.site);
+  }
+  return nodes;
+}
+
+std::vector<DataNodeSet> read_earlier_sets(const ClusterMap& map) {
+  const auto entry = map.settings.find(kEarlierSetsKey);
+  if (entry == map.settings.end()) return {};
+  return decode<std::vector<DataNodeSet>>(entry->second).value();
+}
+
+void write_earlier_sets(MapEditor& editor, const std::vector<DataNodeSet>& sets) {
+  editor.apply_change(SharedEntry{SharedTableId::kSettings, std::string(kEarlierSetsKey),
+                                  sets.empty() ? std::nullopt : std::optional(encode(sets))});
+}
+
+bool is_majority(const DataNodeSet& nodes, const NodeNames& names) {
+  std::size_t count = 0;
+  std::set<std::string_view> sites;
+  for (const auto& [name, site] : nodes) {
+    if (!names.contains(name)) continue;
+    ++count;
+    sites.insert(site);
+  }
+  return 2 * count > nodes.size() && sites.size() >= log::kQuorumSize;
+}
+
+// Once the operator has removed all outdated nodes, none of them is in use.
+bool has_outdated_majority(const ClusterMap& map, const DataNodeSet& nodes,
+                           NodeNames outdated_nodes) {
+  bool has_outdated_member = false;
+  for (const auto& [name, site] : nodes) {
+    has_outdated_member |= outdated_nodes.contains(name);
+    if (map.find_node(name) == nullptr) outdated_nodes.insert(name);
+  }
+  return has_outdated_member && is_majority(nodes, outdated_nodes);
+}
+
+}  // namespace
+
+NodeNames list_data_nodes(const ClusterMap& map) {
+  NodeNames names;
+  for (const auto& [name, site] : make_current_set(map)) names.insert(name);
+  return names;
+}
+
+bool is_data_node_majority(const ClusterMap& map, const NodeNames& names) {
+  return is_majority(make_current_set(map), names);
+}
+
+bool may_confirm_outdated_map(const ClusterMap& map, const NodeNames& outdated_nodes) {
+  return is_data_node_majority(map, outdated_nodes) ||
+         std::ranges::any_of(read_earlier_sets(map), [&](const DataNodeSet& nodes) {
+           return has_outdated_majority(map, nodes, outdated_nodes);
+         });
+}
+
+void keep_data_node_set(MapEditor& editor) {
+  std::vector<DataNodeSet> sets = read_earlier_sets(editor.get_map());
+  sets.push_back(make_current_set(editor.get_map()));
+  write_earlier_sets(editor, sets);
+}
+
+void plan_data_node_set_cleanup(MapEditor& editor, const ClusterView& view) {
+  const ClusterMap& map = editor.get_map();
+  std::vector<DataNodeSet> sets = read_earlier_sets(map);
+  if (sets.empty()) return;
+  NodeNames outdated_nodes = list_data_nodes(map);
+  std::erase_if(outdated_nodes, [&view](const std::string& name) {
+    return !view.is_copy_outdated(name, kSystemShardId);
+  });
+  const auto is_unused = [&](const DataNodeSet& nodes) {
+    return !has_outdated_majority(map, nodes, outdated_nodes);
+  };
+  if (std::erase_if(sets, is_unused) > 0) write_earlier_sets(editor, sets);
+}
+
+}  // namespace keelkv::control
