@@ -33,6 +33,7 @@ struct NodeConfiguration {
   std::string site;
   // It is equal for nodes that share clocks. If it is empty, the kernel's boot ID is used.
   std::string machine;
+  bool has_explicit_machine = false;  // The file sets `machine`.
   std::string host;             // It is advertised to peers. It is a host name or an IP address.
   std::string bind_host;        // This is the listening address. Defaults to `host`.
   std::uint16_t peer_port = 0;  // The port is for node-to-node traffic.

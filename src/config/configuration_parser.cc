@@ -134,6 +134,7 @@ NodeConfiguration read_node(TableReader& reader) {
   reader.read_choice("role", role, {{"log", NodeRole::kLog}, {"data", NodeRole::kData}});
   reader.read_identifier("site", node.site);
   reader.read_identifier("machine", node.machine);
+  node.has_explicit_machine = !node.machine.empty();
   reader.read_host("host", node.host);
   node.bind_host = node.host;
   reader.read_host("bind_host", node.bind_host);

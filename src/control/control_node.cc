@@ -24,6 +24,7 @@ log::LogClientOptions make_client_options(const config::LogSettings& settings,
   return {.node_name = self.name,
           .site = self.site,
           .machine_id = config::get_machine_id(self),
+          .has_explicit_machine = self.has_explicit_machine,
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout};
 }
@@ -314,6 +315,7 @@ void ControlNode::schedule_update() {
 
 void ControlNode::run_update() {
   last_update_time_ = MonotonicClock::now();
+  if (has_unpublished_map()) forget_removed_nodes();
   const ClusterMap& map = get_map();
   const std::vector<NodeRecord> nodes = list_nodes();
   peers_.require_version(map.get_required_version());
@@ -329,6 +331,17 @@ void ControlNode::run_update() {
   report_pauses();
   exchange_.publish_status();
   system_shard_.schedule_planning();
+}
+
+// An election would otherwise wait for a retired log node as a witness.
+void ControlNode::forget_removed_nodes() {
+  const ClusterMap& map = get_map();
+  if (!map.is_initialized()) return;
+  std::erase_if(configuration_.nodes, [&](const config::NodeConfiguration& node) {
+    return node.role == config::NodeRole::kLog && mapped_node_names_.contains(node.name) &&
+           !map.nodes.contains(node.name);
+  });
+  for (const auto& [name, node] : map.nodes) mapped_node_names_.insert(name);
 }
 
 void ControlNode::check_copy_sizes() {

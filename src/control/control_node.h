@@ -95,6 +95,7 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void schedule_update();
   void run_update();
   void run_tick();
+  void forget_removed_nodes();
   void report_pauses();
   void report_system_log();
   void publish_topology();
@@ -103,7 +104,9 @@ class ControlNode final : private SystemShardHost, private StatusTransport {
   void execute_command(CopyCommand command);
 
   io::EventLoop& loop_;
-  const config::Configuration configuration_;
+  config::Configuration
+      configuration_;  // It lacks the nodes that have left the map since the start.
+  std::set<std::string> mapped_node_names_;
   const NodeRecord self_;
   DataNodeHost& host_;
   log::LeaseTable& lease_table_;

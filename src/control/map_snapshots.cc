@@ -5,10 +5,12 @@
 namespace keelkv::control {
 namespace {
 
-std::vector<io::PeerAddress> list_member_addresses(const log::SessionStatus& status) {
+std::vector<io::PeerAddress> list_member_addresses(const log::SessionStatus& status,
+                                                   Lsn min_snapshot_lsn = 0) {
   std::vector<io::PeerAddress> addresses;
   addresses.reserve(status.members.size());
   for (const log::MemberStatus& member : status.members) {
+    if (member.snapshot_lsn < min_snapshot_lsn) continue;
     addresses.push_back({member.node.name, member.node.site, {member.node.host, member.node.port}});
   }
   return addresses;
@@ -49,7 +51,8 @@ void MapSnapshots::upload(const log::SessionStatus& status, MapSnapshot snapshot
 
 void MapSnapshots::download(const log::SessionStatus& status,
                             std::function<void(MapSnapshot)> callback) {
-  run_transfer([this, members = list_member_addresses(status), min_lsn = status.snapshot.lsn,
+  run_transfer([this, members = list_member_addresses(status, /*min_snapshot_lsn=*/1),
+                min_lsn = status.snapshot.lsn,
                 callback = std::move(callback)]() -> Result<io::Task> {
     KEELKV_ASSIGN_OR_RETURN(MapSnapshot snapshot,
                             download_map_snapshot(context_, members, min_lsn));

@@ -35,7 +35,11 @@ MonotonicTime SystemLog::poll(MonotonicTime now) {
   }
   if (snapshots_.is_busy()) return next_transfer_time_;
   const bool is_upload_requested = std::exchange(is_snapshot_requested_, false);
-  if (needs_snapshot_) {
+  const auto has_log = [](const log::MemberStatus& member) { return member.end.lsn > 0; };
+  if (needs_snapshot_ && status.snapshot.lsn == 0 && std::ranges::any_of(status.members, has_log)) {
+    // The snapshot has been lost, or found to be corrupt.
+    install_snapshot({});
+  } else if (needs_snapshot_) {
     snapshots_.download(status, std::bind_front(&SystemLog::install_snapshot, this));
   } else if (is_upload_requested ||
              (session_->is_leader() && bytes_since_snapshot_ >= options_.snapshot_after_bytes)) {

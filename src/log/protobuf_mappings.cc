@@ -24,7 +24,8 @@ KEELKV_MAP_STRUCT(log::NodeIdentity, NodeIdentity, owner, incarnation, run_numbe
 KEELKV_MAP_STRUCT(log::JournalLayout, JournalLayout, size_bytes, salt);
 KEELKV_MAP_PAIR(log::QuarantineId, log::LogManifest, QuarantinedLog, id, log);
 KEELKV_MAP_STRUCT(log::Manifest, Manifest, identity, checkpoint_number, sequence, journal_layout,
-                  journal_offset, logs, quarantined_logs, cluster_version, cluster_id);
+                  journal_offset, logs, quarantined_logs, cluster_version, cluster_id,
+                  max_lease_duration);
 
 template struct ProtobufCodec<log::AcceptorState>;
 template struct ProtobufCodec<log::Manifest>;

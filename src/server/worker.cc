@@ -18,6 +18,7 @@ log::LogClientOptions make_log_client_options(const NodeContext& node) {
   return {.node_name = node.self.name,
           .site = node.self.site,
           .machine_id = config::get_machine_id(node.self),
+          .has_explicit_machine = node.self.has_explicit_machine,
           .read_mode = settings.read_mode,
           .lease_duration = settings.lease_duration,
           .worker_stall_timeout = settings.worker_stall_timeout,

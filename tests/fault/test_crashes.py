@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import SITES
+from harness import SITES, wait_until
 from history.operations import Action, Outcome
 
 
@@ -62,13 +62,37 @@ def test_everything_is_killed(start_cluster, start_load):
 
 
 @pytest.mark.parametrize("lost_site", SITES)
-def test_everything_is_killed_and_two_sites_return(start_cluster, start_load, lost_site):
+def test_all_but_one_data_node_are_killed_and_two_sites_return(
+    start_cluster, start_load, lost_site
+):
+    cluster = start_cluster(shard_count=3)
+    load = start_load(cluster)
+    load.wait_for_progress()
+    first_site, second_site = (site for site in SITES if site != lost_site)
+    cluster.kill_nodes(lost_site, first_site, f"log-{second_site}1")
+    cluster.start_nodes(first_site, f"log-{second_site}1")
+    load.wait_for_progress()
+    cluster.kill_nodes(f"data-{second_site}1")
+    cluster.start_nodes(f"data-{second_site}1")
+    load.wait_for_progress()
+    cluster.start_nodes(lost_site)
+    load.finish()
+
+
+def test_everything_is_killed_and_shards_wait_for_the_third_site(start_cluster, start_load):
+    """Nothing that runs can tell whether a log node of the two sites has been reverted."""
     cluster = start_cluster(shard_count=3)
     load = start_load(cluster)
     cluster.kill_nodes(*SITES)
-    cluster.start_nodes(*(site for site in SITES if site != lost_site))
+    cluster.start_nodes("a", "b")
+
+    def are_shards_blocked():
+        shards = cluster.get_status()["shards"]
+        return len(shards) == 3 and all(shard.get("needs_forced_recovery") for shard in shards)
+
+    wait_until(are_shards_blocked, "status advises force-recover for every shard")
+    cluster.start_nodes("c")
     load.wait_for_progress()
-    cluster.start_nodes(lost_site)
     load.finish()
 
 

@@ -168,8 +168,12 @@ def test_node_crashes_at_each_step_of_a_member_move(start_cluster, start_load, c
 
     wait_until(is_removed, f"a node crashes at {crash_point}, and log-b1 is removed")
     # Every write now needs the moved members.
-    cluster.kill_nodes("log-b1", "log-b2", "log-a1", "log-a2", *DATA_NODES)
-    cluster.start_nodes("log-b2", *DATA_NODES)
+    load.wait_for_progress()
+    cluster.kill_nodes("log-b1", "log-b2", "log-a1", "log-a2")
+    cluster.start_nodes("log-b2")
+    load.wait_for_progress()
+    cluster.kill_nodes(*DATA_NODES)
+    cluster.start_nodes(*DATA_NODES)
     load.wait_for_progress()
     cluster.start_nodes("log-a1", "log-a2", "log-b1")
     load.finish()

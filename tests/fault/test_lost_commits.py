@@ -77,7 +77,13 @@ def continue_without_site_a(cluster, old_image):
     cluster.kill_nodes("a", "b")
     old_image.restore_disk_and_memory()
     cluster.start_nodes("b", "c")
-    # Nothing that runs has seen the later writes.
+    # Nothing that runs has seen the later writes, or can rule them out.
+    wait_until(
+        lambda: (cluster.get_status().get("cluster") or {}).get("needs_forced_recovery"),
+        "status advises force-recover",
+    )
+    address = cluster.seed_addresses[1]
+    cluster.run_cluster("force-recover", "--accept-data-loss", address=address)
     assert read_counter(cluster) == 1
 
 

@@ -116,7 +116,11 @@ def test_container_with_its_own_boot_id_trusts_no_clock_of_its_site(start_cluste
     cluster.kill_nodes(*names)
     # With a relay, each node counts as a machine of its own.
     (path,) = cluster.directory.glob("*.toml")
-    path.write_text(path.read_text().replace("relay_address", "# relay_address"))
+    path.write_text(
+        path.read_text()
+        .replace("relay_address", "# relay_address")
+        .replace("machine = ", "# machine = ")
+    )
     for name in names:
         cluster.get_clocks(name).replace_boot_id(str(uuid.uuid4()))
     cluster.start_nodes(*names)

@@ -28,6 +28,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     log::LogServiceOptions service_options{
         .node_name = address.name,
         .machine_id = make_machine_id(compute_checksum(address.name)),
+        .has_explicit_machine = options_.has_explicit_machines,
         .lease_duration = options_.client.lease_duration,
         .request_snapshot =
             [this, index](ShardId shard_id, const log::NodeAddress& peer) {
@@ -46,6 +47,7 @@ Cluster::Cluster(std::uint64_t seed, ClusterOptions options)
     client_options.node_name = make_node_name("data", index);
     client_options.machine_id = make_machine_id(compute_checksum(make_node_name(
         options_.shared_machine_sites.contains(make_site_name(index)) ? "log" : "data", index)));
+    client_options.has_explicit_machine = options_.has_explicit_machines;
     client_options.site = make_site_name(index);
     data_nodes_.push_back(std::make_unique<SimulatedDataNode>(
         scheduler_, network_, index, std::move(client_options), options_.max_clock_rate_error));

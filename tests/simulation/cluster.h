@@ -20,7 +20,8 @@ struct ClusterOptions {
   double max_clock_rate_error = 0;
   // In these sites, data node i runs on the machine of log node i.
   std::set<std::string> shared_machine_sites;
-  log::LogClientOptions client;  // The cluster fills in node_name and site.
+  bool has_explicit_machines = true;  // Otherwise the machine IDs stand for boot IDs.
+  log::LogClientOptions client;       // The cluster fills in node_name and site.
   // Leases adapt if this is below client.lease_duration.
   Duration min_lease_duration = Duration::max();
 };

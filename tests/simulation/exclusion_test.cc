@@ -133,11 +133,32 @@ TEST_P(ExclusionRule, TieBreakerRemembersItsBypass) {
 
 TEST_P(ExclusionRule, RestartedTieBreakerBypassesButTrustsNoSoleSource) {
   start_with_bug("bug_trust_restarted_tie_breaker");
+  // The new copies would otherwise wait for log-c1, because they have not seen log-a1 restart.
+  scope_.enable_bug("bug_trust_unobserved_restart");
   exclude_member_a();
   restart_data_nodes();
   bypass_member_c();
   restart_data_nodes();
   offer_member_c_as_sole_source();
+}
+
+// A candidate that has failed since took over a move from log-a1 to log-a2, which had failed too.
+TEST_P(ExclusionRule, LeaderReadmitsMemberThatHasPromisedFailedMove) {
+  start_with_bug("bug_reconfigure_only_reported_members", {.log_nodes_per_site = 2});
+  SimulatedLogNode& member = get_log_node(kSiteB);
+  set_paths_cut("log-b1", true);
+  run_for(2s);
+  require(get_session(kSiteA).get_status().members[kSiteB].is_excluded, "log-b1 is excluded");
+  const log::AcceptorState state = member.get_service()->get_status(kShardId)->state;
+  log::Prepare prepare{5000, state.promised_proposer, state.membership, state.membership};
+  prepare.proposed_membership[kSiteA] = {cluster_->find_log_node("log-a2").get_address(),
+                                         /*incarnation=*/1, prepare.epoch, prepare.epoch};
+  member.get_service()->handle_message(/*connection=*/0,
+                                       encode(kShardId) + encode(log::MessageBody(prepare)));
+  set_paths_cut("log-b1", false);
+  run_for(3s);
+  require(member.get_service()->get_status(kShardId)->leader_epoch > prepare.epoch,
+          "log-b1 follows the leader");
 }
 
 TEST_P(ExclusionRule, PromiseOfReadmissionEndsExclusion) {

@@ -44,6 +44,25 @@ struct LoadedCluster {
 
 void suspend_primary(LoadedCluster& run) { run.faults.suspend_primary(run.primary, 1s); }
 
+void suspend_hypervisor(LoadedCluster& run) {
+  suspend_primary(run);
+  run.confirmer.pause_for(1s);
+  run.confirmer.get_clock().stop_for(1s);
+}
+
+// The members restart with a far shorter lease than the one on which the primary relies.
+void lower_lease_duration(LoadedCluster& run) {
+  run.cluster.set_site_isolated("a", true);
+  for (const std::size_t index : {1, 2}) {
+    SimulatedLogNode& node = run.cluster.get_log_node(index);
+    node.kill();
+    node.set_lease_duration(100ms);
+    node.start();
+  }
+  run.run_for(4s);
+  run.cluster.set_site_isolated("a", false);
+}
+
 void stop_primary_clock(LoadedCluster& run) {
   run.faults.stop_clock(run.primary.get_machine_id(), run.primary, 1s);
 }
@@ -93,6 +112,9 @@ INSTANTIATE_TEST_SUITE_P(
         SafetyRule{"bug_trust_confirmer_clock", stop_confirmer_clock},
         SafetyRule{"bug_confirm_before_arrival", suspend_primary},
         SafetyRule{"bug_confirm_on_own_machine", suspend_primary, {.shared_machine_sites = {"a"}}},
+        SafetyRule{"bug_trust_boot_id", suspend_hypervisor, {.has_explicit_machines = false}},
+        SafetyRule{
+            "bug_forget_longer_lease", lower_lease_duration, {.client = {.lease_duration = 2s}}},
         SafetyRule{"bug_trust_grantor_clock", expire_lease_early},
         SafetyRule{"bug_time_lapse_on_grantor_machine",
                    expire_lease_early,

@@ -26,12 +26,20 @@ TEST(LogFaults, CopiesConvergeAfterForcedRecovery) {
   });
 }
 
+// A machine that resumes its process shows no restart, which the simulator cannot model.
 RunResult run_with_reverted_machine(std::uint64_t seed) {
+  InjectionScope::get_current().enable_bug("bug_trust_unobserved_restart");
   return run_with_faults(seed, make_record_application, DoubleFault::kRevertedMachine);
 }
 
 TEST(LogFaults, RevertedCommitsAreKeptOrQuarantined) {
   expect_seeds_pass({.first = 0, .count = 30}, run_with_reverted_machine);
+}
+
+TEST(LogFaults, ShardRecoversAfterRestartOnRevertedMachine) {
+  expect_seeds_pass({.first = 30, .count = 15}, [](std::uint64_t seed) {
+    return run_with_faults(seed, make_record_application, DoubleFault::kRevertedMachine);
+  });
 }
 
 TEST(LogFaults, DeletionOfConflictingLogIsFound) {

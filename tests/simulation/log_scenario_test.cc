@@ -145,6 +145,8 @@ TEST_F(LogScenario, ProvenRestartVotesWhileAnotherSiteIsSilent) {
 }
 
 TEST_F(LogScenario, RolledBackMemberWaitsForOnlyOtherHolderOfWrites) {
+  // The reboot alone has to block the election, as it does if a copy has observed the restarts.
+  scope_.enable_bug("bug_trust_unobserved_restart");
   start();
   const log::SimulatedFileSystem old_disk = get_log_node(kSiteB).copy_disk();
   get_log_node(kSiteC).kill();
@@ -220,6 +222,8 @@ TEST_F(LogScenario, LaterLeaderDeletesCopyOfMemberThatWasDownDuringItsMove) {
 class FormerMembers : public LogScenario, public testing::WithParamInterface<bool> {};
 
 TEST_P(FormerMembers, ElectNobodyWhileCurrentOnesAreUnreachable) {
+  // The witnesses have to suffice, as they do for a copy whose seeds are only the former members.
+  scope_.enable_bug("bug_elect_without_silent_node");
   start({.log_nodes_per_site = 2});
   restore_first_membership(/*wipes_third_member=*/GetParam());
   for (const char* name : {"log-b2", "log-c2"}) set_paths_cut(name, true);

@@ -20,6 +20,41 @@ class LostCommit : public MutatedLogScenario {
     get_log_node(kSiteB).restore_machine(image);
   }
 
+  // A reverted machine that resumes its process looks as if it had only been suspended. The
+  // simulator can only restart a process, so it hides the restart from the election instead.
+  void hide_restarts() { scope_.enable_bug("bug_trust_unobserved_restart"); }
+
+  // Leaves a commit that no member knows to be one, and kills the data nodes.
+  void stop_data_nodes_after_next_commit() {
+    const Lsn commit_lsn = get_history().get_commit_lsn();
+    cluster_->get_scheduler().run_until(
+        1s, [&] { return get_history().get_commit_lsn() > commit_lsn; }, 10us);
+    for (const auto& node : cluster_->get_data_nodes()) node->kill();
+  }
+
+  // Gives log-a1 and log-b1 a far higher epoch than that of log-c1, which is down.
+  void skip_epochs() {
+    for (int count = 0; count < 8; ++count) {
+      restart_data_nodes();
+      run_for(3s);
+    }
+  }
+
+  // The new writes have to survive although log-a1 reports its epoch before it hears of them.
+  void require_current_log_to_outrank_returning_member() {
+    run_for(1s);
+    const log::Position commit = cluster_->find_leader(kShardId)
+                                     ->get_application()
+                                     .get_session(kShardId)
+                                     .get_commit_position();
+    restart_data_nodes();
+    get_log_node(kSiteA).start();
+    run_for(5s);
+    require(!get_log_node(kSiteC).has_quarantined(kShardId, commit) &&
+                get_log_node(kSiteC).find_log(kShardId)->get_epoch_history().contains(commit),
+            "log-c1 keeps the current log");
+  }
+
   void require_quarantine() {
     require(get_log_node(kSiteA).has_quarantined(kShardId, lost_commit_),
             "log-a1 keeps the records");
@@ -30,6 +65,7 @@ class LostCommit : public MutatedLogScenario {
 
 TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
   start_with_bug("bug_delete_conflicting_log");
+  hide_restarts();
   lose_commits_on_reverted_member();
   application_->allow_data_loss();
   for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
@@ -44,6 +80,7 @@ TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
 
 TEST_P(LostCommit, ForgottenEpochIsNotUsedAgain) {
   start_with_bug("bug_reuse_forgotten_epoch");
+  hide_restarts();
   lose_commits_on_reverted_member();
   application_->allow_data_loss();
   for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
@@ -56,6 +93,7 @@ TEST_P(LostCommit, ForgottenEpochIsNotUsedAgain) {
 
 TEST_P(LostCommit, MemberRemembersCommitThatCopyReported) {
   start_with_bug("bug_ignore_commit_evidence");
+  hide_restarts();
   lose_commits_on_reverted_member();
   get_log_node(kSiteC).start();
   run_for(1s);
@@ -77,6 +115,179 @@ TEST_P(LostCommit, CopyBlocksElectionByWipedAndRolledBackMembers) {
   require(get_session(kSiteC).get_status().commit_loss.missing.lsn > 0, "the status explains why");
   application_->allow_data_loss();
   get_session(kSiteB).force_recover({});
+}
+
+// Log-a1 has missed its move to log-a2, and the other two members are rolled back to before it.
+TEST_P(LostCommit, FirstElectionWaitsForLogNodeThatKnowsLaterMembers) {
+  start_with_bug("bug_elect_without_silent_node", {.log_nodes_per_site = 2});
+  const std::array old_disks{get_log_node(kSiteB).copy_disk(), get_log_node(kSiteC).copy_disk()};
+  get_log_node(kSiteA).kill();
+  SimulatedLogNode& new_member = cluster_->find_log_node("log-a2");
+  get_session(kSiteA).replace_member(new_member.get_address());
+  run_for(2s);
+  for (const auto& node : cluster_->get_data_nodes()) node->kill();
+  for (const std::size_t index : {kSiteB, kSiteC}) {
+    get_log_node(index).restore_disk(old_disks[index - kSiteB]);
+    get_log_node(index).lose_power();
+  }
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  run_for(1s);
+  new_member.pause_for(500ms);
+  restart_data_nodes();
+  run_for(3s);
+}
+
+TEST_P(LostCommit, UnobservedRestartNeedsThirdMember) {
+  start_with_bug("bug_trust_unobserved_restart");
+  lose_commits_on_reverted_member();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  run_for(10s);
+  require(get_session(kSiteB).get_status().members[kSiteB].health == log::MemberHealth::kRecovering,
+          "the status explains why");
+  get_log_node(kSiteA).start();
+}
+
+TEST_P(LostCommit, CopyThatWasCutOffHasNotObservedRestart) {
+  start_with_bug("bug_ignore_observation_gap");
+  cluster_->set_site_isolated("c", true);
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  run_for(3s);
+  for (const std::size_t index : {kSiteA, kSiteB}) get_data_node(index).kill();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  get_log_node(kSiteB).start();
+  get_data_node(kSiteB).start(*application_);
+  // The restart drops the appends that the partition has only delayed.
+  get_log_node(kSiteC).kill();
+  get_log_node(kSiteC).start();
+  cluster_->set_site_isolated("c", false);
+  run_for(10s);
+  get_log_node(kSiteA).start();
+}
+
+TEST_P(LostCommit, FirstElectionWaitsForMemberThatHasNotAnswered) {
+  start_with_bug("bug_elect_without_silent_node");
+  hide_restarts();
+  lose_commits_on_reverted_member();
+  for (const auto& node : cluster_->get_data_nodes()) node->kill();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  run_for(1s);
+  restart_data_nodes();
+  run_for(600ms);
+  get_log_node(kSiteA).start();
+  run_for(3s);
+}
+
+TEST_P(LostCommit, FirstElectionWaitsForSlowPromise) {
+  start_with_bug("bug_elect_without_slow_member");
+  hide_restarts();
+  application_->set_workload_running(false);
+  run_for(1s);
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  get_log_node(kSiteC).kill();
+  application_->set_workload_running(true);
+  stop_data_nodes_after_next_commit();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  for (const auto& node : cluster_->get_log_nodes()) node->start();
+  run_for(1s);
+  get_log_node(kSiteA).stall_disk_for(950ms);
+  restart_data_nodes();
+  run_for(3s);
+}
+
+TEST_P(LostCommit, ElectionAfterRevertOutranksEpochsOfMissingMember) {
+  start_with_bug("bug_skip_epochs_only_at_random");
+  hide_restarts();
+  get_log_node(kSiteC).kill();
+  const MachineImage image = get_log_node(kSiteB).copy_machine();
+  skip_epochs();
+  application_->allow_data_loss();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).restore_machine(image);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  ASSERT_TRUE(commits_within(5s));
+  require_current_log_to_outrank_returning_member();
+}
+
+TEST_P(LostCommit, ForcedRecoveryOutranksEpochsOfMissingMemberWithoutClock) {
+  start_with_bug("bug_force_with_small_epoch_gap");
+  scope_.enable_bug("bug_skip_epochs_only_at_random");
+  get_log_node(kSiteC).kill();
+  skip_epochs();
+  application_->allow_data_loss();
+  get_log_node(kSiteA).kill();
+  get_log_node(kSiteB).wipe_disk();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  run_for(3s);
+  get_session(kSiteB).force_recover({});
+  ASSERT_TRUE(commits_within(5s));
+  require_current_log_to_outrank_returning_member();
+}
+
+TEST_P(LostCommit, MemberQuarantinesCommitsThatAreOlderThanHistoryOfLeader) {
+  start_with_bug("bug_trust_log_before_history");
+  hide_restarts();
+  lose_commits_on_reverted_member();
+  application_->allow_data_loss();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  run_for(4s);
+  for (std::size_t count = 0; count <= log::kMaxHistoryEpochCount; ++count) {
+    ASSERT_TRUE(commits_within(5s));
+    cluster_->find_leader(kShardId)->get_application().start_handover(kShardId, "");
+    run_for(100ms);
+  }
+  get_log_node(kSiteA).start();
+  run_for(2s);
+  require_quarantine();
+}
+
+TEST_P(LostCommit, StartingCopyDoesNotCatchUpWithEmptyMember) {
+  start_with_bug("bug_catch_up_with_any_member");
+  // Log-c1 follows the leader again, but can receive no entry from its peers.
+  get_data_node(kSiteC).kill();
+  get_log_node(kSiteC).wipe_disk();
+  for (const char* name : {"log-a1", "log-b1"}) {
+    cluster_->get_network().cut_path(name, "log-c1");
+    cluster_->get_network().cut_path(name, "data-c1");
+  }
+  get_log_node(kSiteC).start();
+  run_for(1s);
+  get_data_node(kSiteC).start(*application_);
+  run_for(3s);
+  require(!get_session(kSiteC).get_status().is_caught_up, "the copy waits for an intact member");
+  for (const char* name : {"log-a1", "log-b1"}) {
+    cluster_->get_network().restore_path(name, "log-c1");
+    cluster_->get_network().restore_path(name, "data-c1");
+  }
+}
+
+// Log-b1 holds the other copy of the last commits, which log-a1 does not know to be committed.
+TEST_P(LostCommit, MemberThatDiscardsUnreadableEntriesStopsVoting) {
+  start_with_bug("bug_vote_after_discarding_entries");
+  get_log_node(kSiteC).kill();
+  stop_data_nodes_after_next_commit();
+  get_log_node(kSiteB).kill();
+  run_for(1s);
+  log::LogService& service = *get_log_node(kSiteA).get_service();
+  const log::LogStatus status = *service.get_status(kShardId);
+  ASSERT_LT(status.commit_lsn, status.end.lsn);
+  EXPECT_FALSE(service.discard_unreadable_entries(kShardId, status.commit_lsn + 1));
+  const log::Membership& members = status.state.membership;
+  const log::Prepare prepare{status.state.promised_epoch + 1, status.state.promised_proposer,
+                             members, members};
+  service.handle_message(/*connection=*/0, encode(kShardId) + encode(log::MessageBody(prepare)));
+  EXPECT_FALSE(service.discard_unreadable_entries(kShardId, status.commit_lsn));
+  ASSERT_TRUE(service.discard_unreadable_entries(kShardId, status.commit_lsn + 1));
+  hide_restarts();
+  get_log_node(kSiteC).start();
+  restart_data_nodes();
+  require(!commits_within(5s), "the election waits for log-b1");
+  get_log_node(kSiteB).start();
 }
 
 TEST_P(LostCommit, RevertedMemberStopsVoting) {
@@ -133,6 +344,15 @@ TEST_P(LostCommit, RevertedLeaderDoesNotMistakeEarlierRecordsForItsWrites) {
     cluster_->get_network().restore_path("data-a1", node->get_address().name);
     cluster_->get_network().restore_path(node->get_address().name, "data-a1");
   }
+}
+
+TEST_F(LogScenario, RunningCopyElectsWithMembersWhoseRestartItHasObserved) {
+  start();
+  for (const auto& node : cluster_->get_log_nodes()) node->kill();
+  run_for(10s);
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  EXPECT_TRUE(commits_within(3s));
+  get_log_node(kSiteA).start();
 }
 
 INSTANTIATE_TEST_SUITE_P(, LostCommit, testing::Bool(), LostCommit::get_run_name);

@@ -62,6 +62,8 @@ class FailedMove : public MutatedLogScenario {
  protected:
   // Only site a learns of the move, and stays isolated. The successor stops.
   void interrupt_move(std::string_view successor_name) {
+    // A leader would otherwise overrule the move in a later reconfiguration.
+    scope_.enable_bug("bug_reconfigure_only_reported_members");
     start_with_bug("bug_resume_failed_move", {.log_nodes_per_site = 2});
     SimulatedLogNode& successor = cluster_->find_log_node(successor_name);
     get_session(kSiteA).replace_member(successor.get_address());

@@ -54,6 +54,7 @@ void SimulatedLogNode::start() {
   process.executor.set_submit_observer([this](log::DiskQueue queue) { schedule_disk_job(queue); });
 
   log::StorageOptions options = make_storage_options(address_.name, scheduler_.draw_integer());
+  options.lease_duration = service_options_.lease_duration;
   if (varies_segment_size && options.seed % 2 != 0) options.segment_bytes = 512;
   if (varies_segment_size && options.seed % 3 == 0) options.large_entry_bytes = 128;
   if (large_entry_bytes) options.large_entry_bytes = *large_entry_bytes;

@@ -56,6 +56,9 @@ class SimulatedLogNode {
   bool varies_segment_size = false;
   std::optional<std::size_t> large_entry_bytes;  // It applies from the next start.
 
+  // Precondition: the node is stopped.
+  void set_lease_duration(Duration duration) { service_options_.lease_duration = duration; }
+
   // Each of these stops the node first.
   void wipe_disk();
   void restore_disk(const log::SimulatedFileSystem& image);
@@ -95,7 +98,7 @@ class SimulatedLogNode {
   Scheduler& scheduler_;
   Network& network_;
   const log::NodeAddress address_;
-  const log::LogServiceOptions service_options_;
+  log::LogServiceOptions service_options_;
   const double max_clock_rate_error_;
   std::optional<Clock> clock_;
   log::SimulatedFileSystem disk_;

@@ -53,8 +53,10 @@ class NodeListBuilder {
   toml::table& add_node(std::string_view role, unsigned site, unsigned index) {
     const std::string site_name(1, static_cast<char>('a' + site));
     const auto node_index = static_cast<std::int64_t>(nodes_.size());
+    const std::string name = fmt::format("{}-{}{}", role, site_name, index + 1);
     return nodes_.emplace_back<toml::table>(toml::table{
-        {"name", fmt::format("{}-{}{}", role, site_name, index + 1)},
+        {"name", name},
+        {"machine", name},
         {"role", role},
         {"site", site_name},
         {"host", shares_address_ ? kLocalHost : fmt::format("127.0.0.{}", site + 1)},

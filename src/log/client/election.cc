@@ -11,6 +11,17 @@
 namespace keelkv::log {
 namespace {
 
+// This exceeds what 40,000 elections with the largest gap can skip.
+constexpr std::uint64_t kForcedEpochGap = std::uint64_t{1} << 32;
+
+// Returns `unix_time` in microseconds. Tools read an epoch as a double, so it stays below 2^53.
+Epoch convert_time_to_epoch(UnixMilliseconds unix_time) {
+  constexpr UnixMilliseconds kMaxUnixTime = 8'000'000'000'000;
+  if (reach_injection_point("bug_skip_epochs_only_at_random")) return 0;
+  return static_cast<std::uint64_t>(std::clamp<UnixMilliseconds>(unix_time, 0, kMaxUnixTime)) *
+         1000;
+}
+
 bool is_leased_to_other(const LogStatus& status, const ElectionInput& input) {
   return status.state.promised_proposer != input.proposer &&
          !has_lease_ended(status.lease, input.lease_evidence);
@@ -114,6 +125,23 @@ bool has_election_quorum(const Membership& membership, const MemberReports& repo
   return count(MemberHealth::kUnreachable) == 0 && count(MemberHealth::kDamaged) <= 1;
 }
 
+MemberFlags find_unverified_members(const MemberReports& reports,
+                                    const MemberFlags& was_unobserved) {
+  bool lacks_unobserved_member = false;
+  bool has_had_leader = false;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    lacks_unobserved_member |= reports[index] == nullptr && was_unobserved[index];
+    has_had_leader |= reports[index] != nullptr && reports[index]->state.followed_epoch > 0;
+  }
+  MemberFlags is_unverified{};
+  for (std::size_t index = 0; lacks_unobserved_member && index < kMemberCount; ++index) {
+    is_unverified[index] = has_had_leader && was_unobserved[index] && reports[index] != nullptr &&
+                           reports[index]->leader_epoch == 0 &&
+                           !reach_injection_point("bug_trust_unobserved_restart");
+  }
+  return is_unverified;
+}
+
 Position find_latest_end(const Membership& membership, const MemberReports& reports) {
   Position end;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
@@ -156,6 +184,7 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
   election.node_name_ = input.node_name;
   election.last_bypass_epoch_ = input.last_bypass_epoch;
   election.is_required_ = input.is_required;
+  election.was_unobserved_ = input.was_unobserved;
   if (!election.has_quorum(select_electorate(proposed, reports, predecessor_reports)) ||
       std::max(find_latest_end(proposed, reports), find_latest_end(proposed, predecessor_reports)) <
           input.missing_commit) {
@@ -163,7 +192,14 @@ std::optional<Election> Election::plan(const ElectionInput& input) {
     if (!input.may_force || has_foreign_lease || !can_force(reports)) return std::nullopt;
     election.is_forced_ = true;
     prepare.exclusion.reset();
-    highest_epoch += kMinEpochGap;
+  }
+  // This election has to outrank any branch of the log that only a missing member knows.
+  if (election.is_forced_ || (highest_epoch > 0 && input.epoch_gap > 0)) {
+    highest_epoch = std::max(highest_epoch, convert_time_to_epoch(input.unix_time));
+  }
+  if (election.is_forced_) {
+    highest_epoch +=
+        reach_injection_point("bug_force_with_small_epoch_gap") ? kMinEpochGap : kForcedEpochGap;
   }
   // A missing member may have followed epochs that a reverted member has forgotten. If one of them
   // were used again, equal positions would no longer mean equal records.
@@ -320,7 +356,12 @@ EpochHistory Election::get_adopted_history() const {
 }
 
 bool Election::has_quorum(const Electorate& electorate) const {
-  const auto& [membership, reports] = electorate;
+  auto [membership, reports] = electorate;
+  // An unverified member counts like a rebooted one.
+  const MemberFlags is_unverified = find_unverified_members(reports, was_unobserved_);
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    if (is_unverified[index]) membership[index].incarnation = 0;
+  }
   const std::optional<Exclusion>& exclusion = prepare_.exclusion;
   MemberReports counted = reports;
   for (std::size_t index = 0; exclusion && index < kMemberCount; ++index) {

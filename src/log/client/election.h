@@ -11,11 +11,10 @@
 
 namespace keelkv::log {
 
-// An election that cannot know the epochs of a missing member skips at least this many.
-inline constexpr std::uint64_t kMinEpochGap = 1000;
-
 // The array is indexed by member. An element is null if its member has not answered.
 using MemberReports = std::array<const LogStatus*, kMemberCount>;
+
+using MemberFlags = std::array<bool, kMemberCount>;
 
 // The nodes that vote for the three sites.
 struct Electorate {
@@ -48,6 +47,12 @@ bool has_obsolete_data(const Member& member, const LogStatus& status);
 // Two voting members, or all three with at most one damaged.
 bool has_election_quorum(const Membership& membership, const MemberReports& reports);
 
+// Returns the members that may have been reverted to before a commit that only a missing member
+// shares: they have restarted since they last had a leader, and the copy has observed neither them
+// nor the missing member without a gap.
+MemberFlags find_unverified_members(const MemberReports& reports,
+                                    const MemberFlags& was_unobserved);
+
 // Returns the end of the most recent log in `reports` that is not obsolete.
 Position find_latest_end(const Membership& membership, const MemberReports& reports);
 
@@ -72,6 +77,8 @@ struct ElectionInput {
   Position missing_commit;  // An earlier election was lost for lack of it.
   // These members have to promise even if the others form a quorum.
   std::array<bool, kMemberCount> is_required{};
+  MemberFlags was_unobserved{};        // See MemberTracker::find_unobserved_members().
+  UnixMilliseconds unix_time = 0;      // It is a lower bound for an epoch that skips others.
   std::uint64_t epoch_gap = 0;         // This is the number of epochs to skip.
   std::optional<Exclusion> exclusion;  // The new epoch has this exclusion.
   std::string_view node_name;          // This is the proposer's data node.
@@ -138,6 +145,7 @@ class Election {
   std::array<std::optional<LogStatus>, kParticipantCount> promises_;
   std::array<EpochHistory, kParticipantCount> histories_;
   std::array<bool, kMemberCount> is_required_{};
+  MemberFlags was_unobserved_{};
   Position own_commit_;
   bool is_by_leader_ = false;
   std::string node_name_;

@@ -23,6 +23,15 @@ void ElectionGuard::handle_live_leader() {
   knows_latest_epoch_ = context_.get_environment().get_time() >= suspicion_end_;
 }
 
+bool ElectionGuard::start_first_suspicion(MonotonicTime now) {
+  if (members_.has_seen_leader() || std::exchange(has_started_first_suspicion_, true) ||
+      reach_injection_point("bug_elect_without_slow_member")) {
+    return false;
+  }
+  suspicion_end_ = now + kSuspicionDuration;
+  return true;
+}
+
 void ElectionGuard::record_won_election(const Election& election) {
   if (election.depends_on_sole_source()) reach_injection_point("log_sole_source_elected");
   if (!election.is_bypass()) return;
@@ -48,6 +57,8 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
   input.exclusion = find_inherited_exclusion(input.membership, input.reports);
   input.node_name = context_.get_options().node_name;
   input.last_bypass_epoch = last_bypass_epoch_;
+  input.was_unobserved = members_.find_unobserved_members();
+  input.unix_time = context_.get_environment().get_unix_time();
   std::array<bool, kMemberCount> is_connected{};
   std::ranges::transform(input.membership, is_connected.begin(), [this](const Member& member) {
     const MemberTracker::Peer* peer = members_.find_peer(member.node.name);
@@ -67,9 +78,17 @@ void ElectionGuard::restrict_election(ElectionInput& input, MonotonicTime now) c
 CommitLoss ElectionGuard::get_commit_loss() const {
   const std::optional<Membership>& membership = members_.get_membership();
   const MemberReports reports = members_.get_reports();
-  const bool is_blocked = membership && has_election_quorum(*membership, reports) &&
-                          find_latest_end(*membership, reports) < loss_.missing;
-  return {is_blocked ? loss_.missing : Position{}, loss_.discarded};
+  if (!membership || !has_election_quorum(*membership, reports)) return {{}, loss_.discarded};
+  Position missing = loss_.missing;
+  // An unverified member prevents the election that would have found the commit to be missing.
+  const MemberFlags is_unverified =
+      find_unverified_members(reports, members_.find_unobserved_members());
+  for (const LogStatus* status : reports) {
+    if (status != nullptr && is_unverified != MemberFlags{})
+      missing = std::max(missing, status->latest_commit);
+  }
+  const bool is_blocked = find_latest_end(*membership, reports) < missing;
+  return {is_blocked ? missing : Position{}, loss_.discarded};
 }
 
 }  // namespace keelkv::log

@@ -16,6 +16,9 @@ class ElectionGuard {
   // Reverting a virtual machine breaks its connections, so a member is suspect after a reconnect.
   void handle_connection_change(ConnectionId connection);
   void handle_live_leader();
+  // Every member is suspect in the first election of a copy that has seen no leader. Call this when
+  // an election is possible. Returns whether the restrictions have changed.
+  bool start_first_suspicion(MonotonicTime now);
 
   void record_won_election(const Election& election);
   Epoch get_last_bypass_epoch() const { return last_bypass_epoch_; }
@@ -41,6 +44,7 @@ class ElectionGuard {
   MonotonicTime suspicion_end_ = MonotonicTime::min();
   // The copy has seen a live leader over its current connections, so it knows the latest epoch.
   bool knows_latest_epoch_ = false;
+  bool has_started_first_suspicion_ = false;
   CommitLoss loss_;
   Epoch last_bypass_epoch_ = 0;
 };

@@ -169,6 +169,8 @@ void Leadership::check_members(MonotonicTime now, bool is_serving) {
   for (const Member& member : membership_) {
     const LogStatus* status = members_.find_status(member.node.name);
     if (status == nullptr) continue;
+    if (member.node.site == context_.get_options().site)
+      read_confirmer_.record_confirmer_status(*status);
     if (!is_serving) replicator_->record_snapshot(status->snapshot);
     if (status->leader_epoch > epoch) {
       failure_ = "another copy has been elected";
@@ -224,6 +226,16 @@ void Leadership::start_reconfiguration(bool needs_reconfiguration, bool is_move_
   }
   input.exclusion = next_exclusion_;
   if (!election && needs_reconfiguration) election = Election::plan(input);
+  // A member may have promised a move to a candidate that has failed. If the members of that move
+  // cannot elect this leader, its own members can, and its next Lead overrules the promise.
+  if (!election && needs_reconfiguration && input.membership != membership_ &&
+      !reach_injection_point("bug_reconfigure_only_reported_members")) {
+    input.membership = membership_;
+    input.elected_epoch = std::min(input.elected_epoch, replicator_->get_epoch());
+    input.reports = get_reports(membership_);
+    input.predecessor_reports = members_.get_predecessor_reports(membership_);
+    election = Election::plan(input);
+  }
   if (!election) return;
   last_used_epoch_ = election->get_epoch();
   reconfiguration_.emplace(context_, shard_id_, *std::move(election), now);
@@ -241,6 +253,8 @@ bool Leadership::update_move() {
       last_used_epoch_ = std::max(last_used_epoch_, status->state.promised_epoch);
     }
   }
+  // The reported membership can differ from the leader's.
+  for (const Member& member : membership_) extra_nodes.push_back(member.node);
   members_.set_extra_nodes(std::move(extra_nodes));
 
   const LogStatus* status = incoming_node_ ? members_.find_status(incoming_node_->name) : nullptr;

@@ -20,6 +20,7 @@ struct LogClientOptions {
   std::string node_name;  // This is the name of the local data node.
   std::string site;       // Followers prefer the member in this site.
   MachineId machine_id = 0;
+  bool has_explicit_machine = false;  // The configuration sets `machine`.
   ReadMode read_mode = ReadMode::kConfirmed;
   Duration lease_duration = 300ms;
   // The LeaseKeeper stops renewing the leases of a client that was not polled for this long.

@@ -89,7 +89,7 @@ struct MemberStatus {
   NodeAddress node;
   MemberHealth health = MemberHealth::kUnreachable;
   Position end;  // The report is up to a second old. On the leader, it covers only the synced part.
-  Lsn snapshot_lsn = 0;
+  Lsn snapshot_lsn = 0;      // It is 0 unless a copy may load the member's snapshot.
   bool is_excluded = false;  // Each of the other two members knows that it has every commit.
 
   bool operator==(const MemberStatus&) const = default;
@@ -108,13 +108,14 @@ struct SessionStatus {
   Epoch leader_epoch = 0;   // The highest epoch known to have been won.
   std::string leader_name;  // This is the data node that won it.
   bool has_live_leader = false;
-  // The copy has reached a member's commit LSN since it was opened or restarted.
+  // The copy has reached an intact member's commit LSN since it was opened or restarted.
   bool is_caught_up = false;
   std::vector<MemberStatus> members;  // It is empty until a log node has reported the membership.
   Position snapshot;                  // This is the newest on any reachable member.
   Lsn trim_lsn = 0;                   // The lowest among the reachable voting members.
   Lsn known_commit_lsn = 0;           // This is the highest that a member has reported.
   std::uint64_t log_bytes = 0;        // The largest among the reachable members.
+  std::uint64_t log_bytes_after_snapshot = 0;  // This is an estimate of the part after `snapshot`.
   CommitLoss commit_loss;
   // The copy has read the log of one site, and the other two store that of another cluster.
   bool has_misidentified_cluster = false;

@@ -1,6 +1,7 @@
 #include "log/client/member_tracker.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/injection.h"
@@ -11,6 +12,16 @@ namespace keelkv::log {
 namespace {
 
 constexpr Duration kSecondSiteTimeout = 1s;
+// A member answers a request for its clock twice a second. A connection that closes after a longer
+// silence has timed out, or this process was suspended.
+constexpr Duration kMaxObservationGap = 1s;
+
+// Assumes that the records of the log have equal sizes.
+std::uint64_t estimate_bytes_after(const LogStatus& status, Lsn lsn) {
+  if (status.end.lsn <= std::max(lsn, status.start.lsn)) return 0;
+  const auto record_count = static_cast<double>(status.end.lsn - std::max(lsn, status.start.lsn));
+  return std::llround(status.size_bytes * record_count / (status.end.lsn - status.start.lsn));
+}
 
 }  // namespace
 
@@ -57,12 +68,31 @@ void MemberTracker::record_status(ConnectionId connection, const LogStatus& stat
                            peer->status->sequence >= status.sequence;
   if (is_outdated) return;
   peer->status = status;
+  peer->is_observed |= status.leader_epoch != 0;
   // The status of a reverted node must not replace the evidence against it.
   SyncMark& mark = peer->sync_mark;
   if (mark.incarnation != status.incarnation || mark.synced_sequence < status.synced_sequence) {
     mark = {status.incarnation, status.synced_sequence, context_.generate_id()};
   }
   has_changed_ = true;
+}
+
+void MemberTracker::record_answer(ConnectionId connection, MonotonicTime request_time) {
+  if (Peer* peer = find_peer(connection))
+    peer->answered_time = std::max(peer->answered_time, request_time);
+}
+
+void MemberTracker::handle_connection_change(ConnectionId connection) {
+  Peer* peer = find_peer(connection);
+  if (peer == nullptr) return;
+  const MonotonicTime now = context_.get_environment().get_time();
+  if (context_.is_connected(connection)) {
+    peer->answered_time = now;
+  } else if (std::exchange(peer->answered_time, MonotonicTime::max()) <= now - kMaxObservationGap &&
+             !reach_injection_point("bug_ignore_observation_gap")) {
+    peer->is_observed = false;
+  }
+  invalidate_status(connection);
 }
 
 void MemberTracker::invalidate_status(ConnectionId connection) {
@@ -176,6 +206,28 @@ std::vector<std::string> MemberTracker::list_connected_nodes() const {
   return names;
 }
 
+bool MemberTracker::has_silent_peer() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) { return !peer.status; });
+}
+
+std::size_t MemberTracker::count_intact_members() const {
+  const MemberReports reports = get_reports();
+  std::size_t count = 0;
+  for (std::size_t index = 0; membership_ && index < kMemberCount; ++index) {
+    count += get_member_health((*membership_)[index], reports[index]) > MemberHealth::kDamaged;
+  }
+  return count;
+}
+
+MemberFlags MemberTracker::find_unobserved_members() const {
+  MemberFlags was_unobserved{};
+  std::ranges::transform(*membership_, was_unobserved.begin(), [this](const Member& member) {
+    const Peer* peer = find_peer(member.node.name);
+    return peer == nullptr || !peer->is_observed;
+  });
+  return was_unobserved;
+}
+
 bool MemberTracker::has_heard_from(ConnectionId connection) const {
   return std::ranges::any_of(peers_, [connection](const Peer& peer) {
     return peer.connection.get_id() == connection && peer.sync_mark.incarnation != 0;
@@ -204,16 +256,16 @@ SessionStatus MemberTracker::summarize() const {
   summary.has_misidentified_cluster = has_misidentified_cluster();
   if (!membership_) return summary;
   const MemberReports reports = get_reports();
+  const MemberFlags is_unverified = find_unverified_members(reports, find_unobserved_members());
   std::optional<Lsn> trim_lsn;
   for (std::size_t index = 0; index < kMemberCount; ++index) {
     const Member& member = (*membership_)[index];
     const LogStatus* status = reports[index];
     const MemberHealth health = get_member_health(member, status);
-    summary.members.push_back({member.node, health});
+    summary.members.push_back(
+        {member.node, is_unverified[index] ? std::min(health, MemberHealth::kRecovering) : health});
     if (status == nullptr || has_obsolete_data(member, *status)) continue;
     summary.members.back().end = status->end;
-    summary.members.back().snapshot_lsn = status->snapshot.lsn;
-    summary.snapshot = std::max(summary.snapshot, status->snapshot);
     summary.known_commit_lsn = std::max(summary.known_commit_lsn, status->commit_lsn);
     summary.log_bytes = std::max(summary.log_bytes, status->size_bytes);
     if (health == MemberHealth::kVoting) {
@@ -222,6 +274,7 @@ SessionStatus MemberTracker::summarize() const {
   }
   summary.space_level = compute_space_level();
   summary.trim_lsn = trim_lsn.value_or(0);
+  summarize_snapshots(summary);
   summarize_leader(summary);
   summarize_exclusion(summary);
   return summary;
@@ -280,6 +333,8 @@ void MemberTracker::update_peers() {
   add_nodes(consulted_nodes_);
   if (intact_count >= kQuorumSize) {
     confirmed_nodes_ = std::move(member_nodes);
+    if (!has_seen_leader_ && !reach_injection_point("bug_elect_without_silent_node"))
+      add_nodes(seeds_);
   } else {
     add_nodes(seeds_);
     add_nodes(confirmed_nodes_);
@@ -297,6 +352,37 @@ void MemberTracker::update_peers() {
   for (const auto& [name, node] : nodes) {
     peers_.push_back({node, ConnectionHandle(context_, node)});
     has_due_watch_ = true;
+  }
+}
+
+void MemberTracker::summarize_snapshots(SessionStatus& summary) const {
+  MemberReports reports = get_reports();
+  Lsn intact_lsn = 0;
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus*& status = reports[index];
+    if (status != nullptr && has_obsolete_data((*membership_)[index], *status)) status = nullptr;
+    if (status != nullptr && !status->is_snapshot_corrupt)
+      intact_lsn = std::max(intact_lsn, status->snapshot.lsn);
+  }
+  // The intact sections of corrupt snapshots may add up to a whole, so they are the last resort.
+  const bool has_intact_history = std::ranges::any_of(reports, [&](const LogStatus* status) {
+    return status != nullptr && status->exists && !status->state.is_damaged &&
+           status->start.lsn <= intact_lsn;
+  });
+  for (std::size_t index = 0; index < kMemberCount; ++index) {
+    const LogStatus* status = reports[index];
+    if (status == nullptr ||
+        (status->is_snapshot_corrupt && has_intact_history && status->snapshot.lsn > intact_lsn &&
+         status->snapshot <= find_latest_end(*membership_, reports))) {
+      continue;
+    }
+    summary.members[index].snapshot_lsn = status->snapshot.lsn;
+    summary.snapshot = std::max(summary.snapshot, status->snapshot);
+  }
+  for (const LogStatus* status : reports) {
+    if (status == nullptr) continue;
+    summary.log_bytes_after_snapshot = std::max(
+        summary.log_bytes_after_snapshot, estimate_bytes_after(*status, summary.snapshot.lsn));
   }
 }
 

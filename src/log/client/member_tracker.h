@@ -22,6 +22,11 @@ class MemberTracker {
     std::optional<LogStatus> withheld_status;
     bool is_watch_due = true;
     SyncMark sync_mark;  // This comes from the latest status. It outlasts the connection.
+    // The copy has seen the node follow a leader, and has lost no connection to it since, except
+    // by the end of its process.
+    bool is_observed = false;
+    // The node has answered a request of this time. It is max() once the connection has closed.
+    MonotonicTime answered_time = MonotonicTime::min();
   };
 
   MemberTracker(ClientContext& context, ShardId shard_id, std::vector<NodeAddress> seeds);
@@ -34,6 +39,11 @@ class MemberTracker {
   void consult_node(const NodeAddress& node);
 
   void record_status(ConnectionId connection, const LogStatus& status);
+  void record_answer(ConnectionId connection, MonotonicTime request_time);
+  void handle_connection_change(ConnectionId connection);
+  // The seeds are watched until this is called, because one of them may know later members.
+  void record_live_leader() { has_changed_ |= !std::exchange(has_seen_leader_, true); }
+  bool has_seen_leader() const { return has_seen_leader_; }
   // Forgets the status of one node, or of all, and asks for it again.
   void invalidate_status(ConnectionId connection);
   void invalidate_statuses();
@@ -82,6 +92,12 @@ class MemberTracker {
   const LogStatus* find_status(std::string_view node_name) const;
   std::vector<std::string> list_connected_nodes() const;
 
+  bool has_silent_peer() const;
+  // Counts the members that have reported, and are not damaged.
+  std::size_t count_intact_members() const;
+  // Returns the members that may have acknowledged writes without this copy's knowledge.
+  MemberFlags find_unobserved_members() const;
+
   // Returns true if `connection` has ever delivered a status.
   bool has_heard_from(ConnectionId connection) const;
 
@@ -95,6 +111,7 @@ class MemberTracker {
   std::map<std::string, std::set<std::string>> list_withheld_sites() const;
   void update_membership();
   void update_peers();
+  void summarize_snapshots(SessionStatus& summary) const;
   void summarize_leader(SessionStatus& summary) const;
   void summarize_exclusion(SessionStatus& summary) const;
 
@@ -113,6 +130,7 @@ class MemberTracker {
   // One site is enough to identify the cluster from this time on.
   MonotonicTime identification_deadline_ = MonotonicTime::max();
   std::set<std::string> own_cluster_sites_;  // They have reported the log with the client's ID.
+  bool has_seen_leader_ = false;
   bool has_changed_ = true;
   bool has_due_watch_ = false;
 };

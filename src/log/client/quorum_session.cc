@@ -53,7 +53,7 @@ void QuorumSession::handle_message(ConnectionId connection, const Message& messa
 }
 
 void QuorumSession::handle_connection_change(ConnectionId connection) {
-  members_.invalidate_status(connection);
+  members_.handle_connection_change(connection);
   guard_.handle_connection_change(connection);
   if (feed_.is_source(connection)) feed_.stop();
   if (replicator_ != nullptr) replicator_->handle_connection_change(connection);
@@ -121,6 +121,7 @@ void QuorumSession::update_sampled_connections() {
 void QuorumSession::handle_clock_sample(ConnectionId connection, const WallClockSample& sample) {
   const auto member = std::ranges::find(sampled_connections_, connection);
   if (member == sampled_connections_.end()) return;
+  members_.record_answer(connection, sample.request_time);
   clock_.record_sample(member - sampled_connections_.begin(), sample);
   listener_.handle_clock_sample();
 }
@@ -313,18 +314,29 @@ void QuorumSession::update_status() {
     }
     if (status.leader_name == context_.get_options().node_name) status.has_live_leader = false;
   }
-  if (status.has_live_leader) guard_.handle_live_leader();
+  if (status.has_live_leader) {
+    guard_.handle_live_leader();
+    members_.record_live_leader();
+  }
   // The operator's permission does not extend to a failure after the shard has served again.
   if (force_request_ && status.has_live_leader && applied_.epoch == status.leader_epoch &&
       !reach_injection_point("bug_keep_force_request")) {
     force_request_.reset();
   }
   status.commit_loss = guard_.get_commit_loss();
-  is_caught_up_ |= has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn;
+  is_caught_up_ |=
+      has_reached_feed_end_ && applied_.lsn >= status.known_commit_lsn && is_commit_lsn_known();
   status.is_caught_up = is_caught_up_;
   if (status == status_) return;
   status_ = std::move(status);
   listener_.handle_status_changed();
+}
+
+// A damaged member may be empty, and a single intact one far behind.
+bool QuorumSession::is_commit_lsn_known() const {
+  const bool has_waited = context_.get_environment().get_time() >= open_time_ + kFirstStatusTimeout;
+  return members_.count_intact_members() >= (has_waited ? 1 : kQuorumSize) ||
+         reach_injection_point("bug_catch_up_with_any_member");
 }
 
 void QuorumSession::schedule_election_check() {

@@ -81,6 +81,9 @@ class QuorumSession final : public LogSession {
     kLeader,
   };
 
+  // A new copy waits this long for the first status of each log node.
+  static constexpr Duration kFirstStatusTimeout = 1s;
+
   struct Handover {
     std::string successor_name;
     MonotonicTime deadline;
@@ -109,6 +112,7 @@ class QuorumSession final : public LogSession {
   void report_confirmation(MonotonicTime now);
   Watch make_watch(const MemberTracker::Peer& peer) const;
   void update_status();
+  bool is_commit_lsn_known() const;
   void sample_clocks(MonotonicTime now);
   void update_sampled_connections();
   void schedule_election_check();

@@ -120,6 +120,10 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
     input.own_commit = applied_;
     guard_.restrict_election(input, now);
     election = Election::plan(input);
+    if (election && election->get_epoch() > 1 && guard_.start_first_suspicion(now)) {
+      guard_.restrict_election(input, now);
+      election = Election::plan(input);
+    }
   }
   if (!election) {
     if (status_.has_live_leader) failed_election_count_ = election_timeout_count_ = 0;
@@ -134,6 +138,11 @@ MonotonicTime QuorumSession::consider_election(MonotonicTime now) {
   MonotonicTime campaign_time =
       std::max({backoff_end_, leaderless_since_ + election_delay,
                 open_time_ + std::min(election_rank_, kMaxRank) * rank_delay});
+  // A node that has yet to answer may hold later records, or know later members.
+  if (election->get_epoch() > 1 && !members_.has_seen_leader() && members_.has_silent_peer() &&
+      !reach_injection_point("bug_elect_without_silent_node")) {
+    campaign_time = std::max(campaign_time, open_time_ + kFirstStatusTimeout + election_delay);
+  }
   // What only another member knows as committed arrives with the adopted log instead.
   if (feed_.has_source_committed_after(applied_.lsn)) {
     campaign_time =

@@ -29,6 +29,10 @@ void ReadConfirmer::set_members(const Membership& membership) {
   update_binding();
 }
 
+void ReadConfirmer::record_confirmer_status(const LogStatus& status) {
+  explicit_machine_id_ = status.has_explicit_machine ? status.lease.machine_id : 0;
+}
+
 ReadRound ReadConfirmer::get_confirmed_round(MonotonicTime now) {
   if (mode_ == ReadMode::kLease && now <= lease_.get_expiry()) {
     confirmed_round_ = context_.close_read_round();
@@ -71,15 +75,20 @@ void ReadConfirmer::update_binding() {
   if (channel_ != nullptr && result.round == 0) {
     channel_->request_round(context_.get_read_round(), shard_id_);
   }
+  // Guests of one hypervisor have different boot IDs, and are suspended together.
+  const LogClientOptions& options = context_.get_options();
+  const bool are_machines_explicit =
+      (options.has_explicit_machine && result.machine_id == explicit_machine_id_) ||
+      reach_injection_point("bug_trust_boot_id");
+  can_use_confirmer_ = mode_ == ReadMode::kConfirmed && result.reading.id.is_valid() &&
+                       are_machines_explicit &&
+                       (are_different_machines(result.machine_id, options.machine_id) ||
+                        reach_injection_point("bug_confirm_on_own_machine"));
   if (result.reading.id == bound_id_) [[likely]] {
     return;
   }
   bound_id_ = result.reading.id;
   lease_.bind_confirmer(result.reading);
-  can_use_confirmer_ =
-      mode_ == ReadMode::kConfirmed && bound_id_.is_valid() &&
-      (are_different_machines(result.machine_id, context_.get_options().machine_id) ||
-       reach_injection_point("bug_confirm_on_own_machine"));
   // Members that learn of the new binding ignore a revocation of the previous one.
   is_renewal_due_ = true;
 }

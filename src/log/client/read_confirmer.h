@@ -14,6 +14,8 @@ class ReadConfirmer {
   ReadConfirmer(ClientContext& context, ShardId shard_id, Lease& lease);
 
   void set_members(const Membership& membership);
+  // `status` is that of the member in this copy's site.
+  void record_confirmer_status(const LogStatus& status);
 
   // No other leader had served when the reads up to the returned round arrived. `now` must have
   // been read after the last arrival.
@@ -44,6 +46,7 @@ class ReadConfirmer {
   // This connects to the confirmer. It is null with ReadMode::kLease.
   ConfirmationChannel* channel_ = nullptr;
   ConfirmerId bound_id_;
+  MachineId explicit_machine_id_ = 0;  // The configuration of the confirmer names this machine.
   bool can_use_confirmer_ = false;
 
   ReadRound requested_round_ = 0;

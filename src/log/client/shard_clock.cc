@@ -14,6 +14,9 @@ using std::chrono::milliseconds;
 
 // Differences up to this come from rounding to milliseconds.
 constexpr std::int64_t kToleranceMs = 2;
+// The later of two clocks counts only if they differ by at most this. It bounds the time by which a
+// wrong clock extends a lifetime.
+constexpr std::int64_t kMaxUnsettledOffsetMs = 1000;
 // A primary has been replaced this long after its lease has ended.
 constexpr Duration kMaxElectionDuration = 700ms;
 
@@ -141,10 +144,12 @@ ShardTime ShardClock::compute_time(MonotonicTime now, UnixMilliseconds wall_time
     upper_bound.add_time(vote->get_upper_bound(now));
   }
   const bool has_two_clocks = votes.size() == 1;
-  // Without a quorum, nothing commits until another member answers, and its clock may decide.
-  if (has_two_clocks && (now < third_clock_deadline_ || !has_recent_quorum(now))) {
-    time.is_known &= wall_time >= lower_bound.get_time() - kToleranceMs &&
-                     wall_time <= upper_bound.get_time() + kToleranceMs;
+  if (has_two_clocks) {
+    // Without a quorum, nothing commits until another member answers, and its clock may decide.
+    const bool awaits_third_clock = now < third_clock_deadline_ || !has_recent_quorum(now);
+    const std::int64_t tolerance_ms = awaits_third_clock ? kToleranceMs : kMaxUnsettledOffsetMs;
+    time.is_known &= wall_time >= lower_bound.get_time() - tolerance_ms &&
+                     wall_time <= upper_bound.get_time() + tolerance_ms;
   }
   // A local clock that is outvoted is replaced by an upper bound, which shortens no lifetime.
   if (wall_time > upper_bound.get_time() && !(has_two_clocks && time.is_known)) {

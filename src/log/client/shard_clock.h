@@ -50,6 +50,7 @@ class ShardClock {
   // An older sample has no vote.
   static constexpr Duration kMaxSampleAge = 1s;
   // Two clocks that disagree wait this long for a third, before the later of them counts.
+  // If they differ by over a second, the time stays unknown.
   static constexpr Duration kThirdClockTimeout = 200ms;
 
   // Describes how far each clock is ahead of the shard's time, in milliseconds.

@@ -11,6 +11,9 @@ constexpr std::size_t kWorkerCount = 32;
 
 // A peer that vanishes without closing must not keep a partial upload or an old snapshot for ever.
 constexpr Duration kIdleTimeout = 5min;
+// An open snapshot keeps its file after it has been replaced. This applies while space is low.
+constexpr Duration kIdleDownloadTimeout = 30s;
+constexpr Duration kIdleCheckInterval = 250ms;
 
 }  // namespace
 
@@ -41,7 +44,7 @@ Status BulkServer::listen(const io::Endpoint& endpoint) {
 }
 
 void BulkServer::run() {
-  idle_timer_.start_periodic(kIdleTimeout / 4);
+  idle_timer_.start_periodic(kIdleCheckInterval);
   loop_.run();
 }
 
@@ -93,9 +96,14 @@ void BulkServer::close_connection(ConnectionIterator connection) {
 }
 
 void BulkServer::close_idle_connections() {
-  const MonotonicTime deadline = MonotonicClock::now() - kIdleTimeout;
-  connections_.remove_if([deadline](const Connection& connection) {
-    return !connection.is_busy && connection.last_activity_time < deadline;
+  const MonotonicTime now = MonotonicClock::now();
+  connections_.remove_if([this, now](const Connection& connection) {
+    if (connection.is_busy) return false;
+    const Duration idle_duration = now - connection.last_activity_time;
+    const bool wastes_space =
+        connection.session.has_superseded_upload(now) ||
+        (connection.session.has_open_snapshot() && idle_duration > kIdleDownloadTimeout);
+    return idle_duration > kIdleTimeout || (wastes_space && resources_.catalog.is_space_low());
   });
 }
 

@@ -16,6 +16,11 @@ class BulkSession {
   // Returns the response frame, which is empty if the request has none.
   Result<std::string> handle_frame(std::string_view frame);
 
+  bool has_superseded_upload(MonotonicTime now) const {
+    return upload_ && upload_->is_superseded(now);
+  }
+  bool has_open_snapshot() const { return open_snapshot_ != nullptr && !quarantine_reader_; }
+
  private:
   Status handle_request(const BeginUpload& request);
   Status handle_request(const UploadSection& request);

@@ -47,4 +47,12 @@ bool IncomingSnapshots::is_outpaced(std::uint64_t file_id, MonotonicTime now) co
   });
 }
 
+bool IncomingSnapshots::is_superseded(std::uint64_t file_id, MonotonicTime now) const {
+  const std::lock_guard lock(mutex_);
+  const Transfer& own = transfers_.at(file_id);
+  return now >= own.stall_time && std::ranges::any_of(transfers_, [&](const auto& entry) {
+           return entry.second.shard == own.shard && now < entry.second.stall_time;
+         });
+}
+
 }  // namespace keelkv::log

@@ -25,6 +25,8 @@ class IncomingSnapshots {
   bool has_snapshot(ShardId shard) const;
   // Returns whether another snapshot of the same shard has more bytes, and has not stalled.
   bool is_outpaced(std::uint64_t file_id, MonotonicTime now) const;
+  // Returns whether the snapshot has stalled, and another one of the same shard has not.
+  bool is_superseded(std::uint64_t file_id, MonotonicTime now) const;
 
  private:
   struct Transfer {

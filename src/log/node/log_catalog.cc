@@ -237,6 +237,7 @@ void LogCatalog::report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, c
     if (log->get_contents().get_snapshot()->file_id != file_id) return;
     log_warning("shard {}: the snapshot is damaged: {}", shard, error.message);
     log->mark_snapshot_corrupt(file_id);
+    service_.handle_snapshot_stored(shard);
   });
 }
 
@@ -245,6 +246,13 @@ Status LogCatalog::seal_last_segment(ShardId shard) {
     log.seal_last_segment();
     return {};
   });
+}
+
+bool LogCatalog::discard_unreadable_entries(ShardId shard, Lsn first_lsn, Position end) {
+  const auto discard = [&](DiskLog& log) -> Result<bool> {
+    return log.get_end() == end && service_.discard_unreadable_entries(shard, first_lsn);
+  };
+  return run_on_log(shard, discard).value_or(false);
 }
 
 Status LogCatalog::replace_segment(ShardId shard, std::uint64_t file_id,

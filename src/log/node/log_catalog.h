@@ -70,6 +70,8 @@ class LogCatalog {
   void report_corrupt_snapshot(ShardId shard, std::uint64_t file_id, const Error& error);
 
   Status seal_last_segment(ShardId shard);
+  // See Acceptor::discard_unreadable_entries(). Does nothing unless the log still ends at `end`.
+  bool discard_unreadable_entries(ShardId shard, Lsn first_lsn, Position end);
   Status replace_segment(ShardId shard, std::uint64_t file_id,
                          const SegmentDescriptor& replacement);
 

@@ -17,6 +17,7 @@
 #include "log/node/file_deleter.h"
 #include "log/node/interrupt_core_monitor.h"
 #include "log/node/node_metrics.h"
+#include "log/node/open_file_monitor.h"
 #include "log/node/paced_file_system.h"
 #include "log/node/scrubber.h"
 #include "log/node/segment_copier.h"
@@ -43,6 +44,11 @@ void start_thread(const char* name, std::function<void()> function) {
   }).detach();
 }
 
+[[noreturn]] void handle_disk_failure(const Error& error) {
+  log_error("stopping after a disk failure: {}", error.message);
+  std::_Exit(EXIT_FAILURE);
+}
+
 // Connects the log service to the network, the disk and the background threads.
 class LogNode final : private ProtocolHandler {
  public:
@@ -64,6 +70,8 @@ class LogNode final : private ProtocolHandler {
     KEELKV_RETURN_IF_ERROR(create_service());
     create_background_components();
     KEELKV_RETURN_IF_ERROR(open_listeners());
+    supersede_other_proofs(*proof_, storage_->get_cluster_id(), node_.name);
+    KEELKV_ASSIGN_OR_RETURN(file_monitor_, OpenFileMonitor::create(node_.directory));
     log_info("log node {:?} serves {} logs on port {} after its {} start", node_.name,
              storage_->list_logs().size(), node_.peer_port,
              get_start_kind_name(storage_->get_start_kind()));
@@ -75,6 +83,7 @@ class LogNode final : private ProtocolHandler {
     start_thread("snapshot-sync", [this] { synchronizer_->run(); });
     start_thread("repair", [this] { repairer_->run(); });
     start_thread("scrub", [this] { scrubber_->run(); });
+    start_thread("file-check", [this] { handle_disk_failure(file_monitor_->wait_for_change()); });
     environment_.set_handler(*this);
     tick_timer_.start_periodic(DiskStorage::kTickInterval);
     loop_.run();
@@ -139,6 +148,7 @@ class LogNode final : private ProtocolHandler {
   StorageOptions make_storage_options() {
     return {.owner = fmt::format("{}/{}", configuration_.cluster.name, node_.name),
             .seed = generate_random_integer(),
+            .lease_duration = configuration_.log.lease_duration,
             .journal_bytes = round_up_to_block(configuration_.log.journal_bytes),
             .tail_cache_bytes = configuration_.log.tail_cache_bytes,
             .max_concurrent_syncs = configuration_.log.max_concurrent_syncs,
@@ -153,16 +163,13 @@ class LogNode final : private ProtocolHandler {
                 [this](ShardId shard, std::uint64_t file_id, const Error& error) {
                   repairer_->report_damage(shard, file_id, error);
                 },
-            .handle_failure =
-                [](const Error& error) {
-                  log_error("stopping after a disk failure: {}", error.message);
-                  std::_Exit(EXIT_FAILURE);
-                }};
+            .handle_failure = handle_disk_failure};
   }
 
   Status create_service() {
     LogServiceOptions options{.node_name = node_.name,
                               .machine_id = config::get_machine_id(node_),
+                              .has_explicit_machine = node_.has_explicit_machine,
                               .run_id = generate_random_integer() | 1,
                               .lease_duration = configuration_.log.lease_duration,
                               .feed_interval = configuration_.log.feed_interval,
@@ -245,7 +252,7 @@ class LogNode final : private ProtocolHandler {
 
   void bind_to_cluster(const std::string& cluster_id) {
     const Status status = storage_->bind_to_cluster(cluster_id);
-    if (status) return;
+    if (status) return supersede_other_proofs(*proof_, storage_->get_cluster_id(), node_.name);
     log_error("cannot use {:?}: {}; start the node on its own directory or on an empty one",
               node_.directory.native(), status.error().message);
     std::_Exit(EXIT_FAILURE);
@@ -350,6 +357,7 @@ class LogNode final : private ProtocolHandler {
   std::optional<SegmentCopier> segment_copier_;
   std::optional<SegmentRepairer> repairer_;
   std::optional<Scrubber> scrubber_;
+  std::optional<OpenFileMonitor> file_monitor_;
 
   std::unique_ptr<io::PeerListener> listener_;
   std::list<std::unique_ptr<io::PeerChannel>> status_channels_;

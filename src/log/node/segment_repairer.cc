@@ -22,15 +22,18 @@ class EntryCollector {
   Result<std::string> collect_entries(Lsn first_lsn, Lsn last_lsn) {
     std::string entries;
     std::string failures;
+    std::size_t denial_count = 0;
     for (std::size_t failure_count = 0; first_lsn <= last_lsn;) {
       const Status status = read_from_source(first_lsn, last_lsn, entries);
       if (status) {
-        failure_count = 0;
+        failure_count = denial_count = 0;
         failures.clear();
         continue;
       }
       failures.append("; ").append(status.error().message);
+      denial_count += is_denial(status.error());
       if (++failure_count > peers_.size()) {
+        if (denial_count == failure_count) lost_lsn_ = first_lsn;
         return make_error(ErrorCode::kUnavailable, "no member has lsn {}{}", first_lsn, failures);
       }
       select_next_source();
@@ -38,7 +41,15 @@ class EntryCollector {
     return entries;
   }
 
+  // Returns the LSN at which collect_entries() has failed, if every member has answered.
+  std::optional<Lsn> get_lost_lsn() const { return lost_lsn_; }
+
  private:
+  static bool is_denial(const Error& error) {
+    return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kInvalidArgument ||
+           error.code == ErrorCode::kCorruption;
+  }
+
   // The source after the last peer is this node.
   void select_next_source() {
     source_index_ = (source_index_ + 1) % (peers_.size() + 1);
@@ -78,6 +89,7 @@ class EntryCollector {
   std::vector<io::PeerAddress> peers_;
   std::size_t source_index_ = 0;
   std::optional<BulkClient> client_;
+  std::optional<Lsn> lost_lsn_;
 };
 
 Status write_file(FileSystem& file_system, const std::string& name, std::string_view bytes) {
@@ -125,13 +137,22 @@ Status SegmentRepairer::repair_segment(ShardId shard, std::uint64_t file_id) {
       .first_lsn = std::max(segment->first_lsn, log->manifest.start.lsn + 1),
       .last_lsn = segment->last_lsn};
   KEELKV_ASSIGN_OR_RETURN(const LogOverview overview, resources_.catalog.get_overview(shard));
-  KEELKV_ASSIGN_OR_RETURN(const std::string entries,
-                          EntryCollector(resources_, log->manifest, overview.peers)
-                              .collect_entries(replacement.first_lsn, replacement.last_lsn));
-  replacement.size_bytes = entries.size();
+  EntryCollector collector(resources_, log->manifest, overview.peers);
+  const Result<std::string> entries =
+      collector.collect_entries(replacement.first_lsn, replacement.last_lsn);
+  if (const std::optional<Lsn> lsn = collector.get_lost_lsn();
+      lsn && resources_.catalog.discard_unreadable_entries(shard, *lsn, log->manifest.end)) {
+    log_warning(
+        "shard {}: discarded the entries from lsn {} to {}, because no member can read the first; "
+        "the log will be repaired from the other sites",
+        shard, *lsn, log->manifest.end.lsn);
+    return repair_segment(shard, file_id);
+  }
+  if (!entries) return std::unexpected(entries.error());
+  replacement.size_bytes = entries->size();
 
   const std::string name = get_segment_file_name(shard, replacement.file_id);
-  Status status = write_file(resources_.file_system, name, entries);
+  Status status = write_file(resources_.file_system, name, *entries);
   reach_injection_point("segment_replacement_written");
   if (status) status = resources_.catalog.replace_segment(shard, file_id, replacement);
   if (!status) {

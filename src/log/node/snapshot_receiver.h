@@ -27,6 +27,11 @@ class SnapshotReceiver {
   // Succeeds once the log durably holds this snapshot or a newer one.
   Status store(const SnapshotDescription& description);
 
+  // See IncomingSnapshots::is_superseded().
+  bool is_superseded(MonotonicTime now) const {
+    return resources_.incoming_snapshots.is_superseded(file_id_, now);
+  }
+
  private:
   Status create_writer();
   Status verify_file(const SnapshotDescriptor& descriptor);

@@ -78,6 +78,7 @@ LogStatus Acceptor::get_status(MonotonicTime now) const {
   status.start = log_->get_start();
   status.end = log_->get_end();
   status.snapshot = log_->get_snapshot_position();
+  status.is_snapshot_corrupt = status.snapshot.lsn > 0 && !log_->has_intact_snapshot();
   status.commit_lsn = commit_lsn_;
   status.latest_commit =
       std::max({log_->get_commit_position(), status.snapshot, state_.reported_commit});
@@ -125,9 +126,22 @@ void Acceptor::mark_damaged() {
   write_state(state);
 }
 
+bool Acceptor::discard_unreadable_entries(Lsn first_lsn) {
+  if (state_.promised_epoch == state_.followed_epoch || first_lsn > log_->get_end().lsn ||
+      first_lsn <= std::max(commit_lsn_, log_->get_commit_position().lsn)) {
+    return false;
+  }
+  // The commit LSN lags, so the entries may have been acknowledged.
+  if (!reach_injection_point("bug_vote_after_discarding_entries")) mark_damaged();
+  log_->truncate_after(first_lsn - 1);
+  matched_lsn_ = std::min(matched_lsn_, first_lsn - 1);
+  return true;
+}
+
 void Acceptor::record_reported_commit(Position position) {
   if (log_ == nullptr || state_.is_tombstone() ||
-      position <= std::max(log_->get_end(), state_.reported_commit) || !storage_.can_append(0)) {
+      position <= std::max(log_->get_end(), state_.reported_commit) ||
+      !storage_.can_append_despite_low_space()) {
     return;
   }
   AcceptorState state = state_;
@@ -292,7 +306,7 @@ void Acceptor::write_state(const AcceptorState& state) {
 // Discards the log if the leader's log does not continue it. Returns false if the leader has to be
 // refused instead, because its election would have adopted this log and it has committed nothing.
 bool Acceptor::reconcile_with_leader(const Lead& lead, bool is_obsolete) {
-  if (!is_obsolete) {
+  if (!is_obsolete && !may_have_lost_commit(*log_, state_.followed_epoch, lead.history)) {
     const std::optional<Position> conflict = find_conflicting_commit(*log_, lead.history);
     if (!conflict) return true;
     if (std::max(lead.commit, lead.history.get_previous_end()) < *conflict &&
@@ -311,7 +325,8 @@ void Acceptor::discard_log(const Membership& leader_membership,
   const std::optional<std::size_t> index = find_member_index(state_.membership, node_name_);
   const bool has_missed_forced_recovery =
       index && leader_membership[*index].discard_epoch > state_.followed_epoch;
-  if (must_quarantine(*log_, leader_history, has_missed_forced_recovery)) {
+  if (must_quarantine(*log_, leader_history, has_missed_forced_recovery) ||
+      may_have_lost_commit(*log_, state_.followed_epoch, leader_history)) {
     reach_injection_point("log_quarantined");
     storage_.quarantine_log(
         shard_id_, leader_history.find_common_lsn(log_->get_epoch_history(), log_->get_end().lsn));

@@ -43,6 +43,9 @@ class Acceptor {
   void create_log(const Membership& membership);
   void delete_log(const DeleteLog& request);
   void mark_damaged();
+  // Truncates the log before the entry at `first_lsn`, which no member can read, and marks it as
+  // damaged. Returns false if that entry is known to be committed, or a leader may still send it.
+  bool discard_unreadable_entries(Lsn first_lsn);
   // Remembers that `position` is committed, so that no election adopts a log that ends before it.
   void record_reported_commit(Position position);
 

@@ -9,6 +9,9 @@
 
 namespace keelkv::log {
 
+// An election that cannot know the epochs of a missing member skips at least this many.
+inline constexpr std::uint64_t kMinEpochGap = 1000;
+
 // A history forgets its oldest epochs beyond this count.
 inline constexpr std::size_t kMaxHistoryEpochCount = 64;
 

@@ -355,6 +355,7 @@ void HostedLog::report_acknowledgement(const Watcher& watcher) {
 LogStatus HostedLog::make_status() {
   const MonotonicTime now = context_.environment.get_time();
   LogStatus status = acceptor_.get_status(now);
+  status.has_explicit_machine = context_.options.has_explicit_machine;
   status.sequence = context_.make_status_sequence(now);
   for (const Watcher& watcher : watchers_) {
     status.watcher_epoch = std::max(status.watcher_epoch, watcher.leader_epoch);

@@ -27,7 +27,10 @@ MonotonicTime LeaseGrant::get_phase_end(LeasePhase phase) const {
 }
 
 void LeaseGrant::extend(MonotonicTime now) {
-  duration_ = std::min(grantor_.lease_duration, requested_duration_);
+  const bool may_replace_earlier_lease = now < grantor_.earlier_expiry;
+  duration_ =
+      std::min(may_replace_earlier_lease ? grantor_.earlier_duration : grantor_.lease_duration,
+               requested_duration_);
   expiry_ = now + duration_;
   renewal_id_ = ++grantor_.last_renewal_id;
 }

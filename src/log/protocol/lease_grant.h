@@ -11,6 +11,10 @@ struct LeaseGrantor {
   Duration lease_duration{};  // A holder may request a shorter one.
   MachineId machine_id = 0;
   RenewalId last_renewal_id = 0;  // Starts at a random value in each run.
+  // An earlier run may have granted longer leases. Until they have all expired, a lease lasts as
+  // long as those, because its holder may still rely on one of them.
+  Duration earlier_duration{};
+  MonotonicTime earlier_expiry = MonotonicTime::min();
 };
 
 // Represents the lease that a member has granted for one log. None of this is stored: after a

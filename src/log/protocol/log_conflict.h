@@ -17,4 +17,9 @@ std::optional<Position> find_conflicting_commit(const StoredLog& log,
 bool must_quarantine(const StoredLog& log, const EpochHistory& leader_history,
                      bool has_missed_forced_recovery);
 
+// Returns true if `leader_history` is full and begins too late to judge the commits of `log`, whose
+// last leader had `followed_epoch`, and an election in between may have lacked them.
+bool may_have_lost_commit(const StoredLog& log, Epoch followed_epoch,
+                          const EpochHistory& leader_history);
+
 }  // namespace keelkv::log

@@ -19,6 +19,12 @@ class LogServiceImplementation final : public LogService {
 
   Status load_logs() {
     const MonotonicTime now = context_.environment.get_time();
+    const Duration lease_duration = context_.storage.get_max_lease_duration();
+    if (lease_duration > context_.options.lease_duration &&
+        !reach_injection_point("bug_forget_longer_lease")) {
+      context_.lease_grantor.earlier_duration = lease_duration;
+      context_.lease_grantor.earlier_expiry = now + lease_duration;
+    }
     for (const ShardId shard_id : context_.storage.list_logs()) {
       KEELKV_RETURN_IF_ERROR(activate_log(shard_id).log->get_acceptor().load(now));
     }
@@ -100,6 +106,15 @@ class LogServiceImplementation final : public LogService {
   void handle_snapshot_stored(ShardId shard_id) override {
     activate_log(shard_id).log->schedule_status();
     context_.environment.request_poll();
+  }
+
+  bool discard_unreadable_entries(ShardId shard_id, Lsn first_lsn) override {
+    if (!has_log(shard_id)) return false;
+    HostedLog& log = *activate_log(shard_id).log;
+    if (!log.get_acceptor().discard_unreadable_entries(first_lsn)) return false;
+    log.schedule_status();
+    context_.environment.request_poll();
+    return true;
   }
 
   std::optional<ReadRequest> make_catch_up_request(ShardId shard_id) const override {

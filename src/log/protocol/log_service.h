@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxConcurrentSegmentCopies = 2;
 struct LogServiceOptions {
   std::string node_name;
   MachineId machine_id = 0;
+  bool has_explicit_machine = false;  // The configuration sets `machine`.
   std::uint64_t run_id = 0;  // It is random, different in each run of the node, and never 0.
   Duration lease_duration = 300ms;
   // Followers receive new commits at most this often, for all logs at once.
@@ -56,8 +57,11 @@ class LogService : public ProtocolHandler {
   static Result<std::unique_ptr<LogService>> create(LogServiceOptions options, LogStorage& storage,
                                                     Environment& environment);
 
-  // Call after a snapshot was stored or the log was trimmed.
+  // Call after a snapshot was stored or found corrupt, or the log was trimmed.
   virtual void handle_snapshot_stored(ShardId shard_id) = 0;
+
+  // See Acceptor::discard_unreadable_entries().
+  virtual bool discard_unreadable_entries(ShardId shard_id, Lsn first_lsn) = 0;
 
   // Returns what the log has to read from a peer. Returns nothing if it is not behind, or if it
   // ends with entries that the leader may not have.

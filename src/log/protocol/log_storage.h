@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "base/space_level.h"
 #include "log/protocol/entry.h"
@@ -39,6 +40,8 @@ class StoredLog {
   // Returns the position of the newest verified snapshot on this node, or {0, 0}. It can be ahead
   // of get_end().
   virtual Position get_snapshot_position() const = 0;
+  // Returns false if there is no snapshot, or if a read has found it corrupt.
+  virtual bool has_intact_snapshot() const = 0;
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual std::string_view get_state() const = 0;
   virtual Lsn get_commit_hint() const = 0;
@@ -90,6 +93,10 @@ class LogStorage {
   // Returns the ID of the cluster that the logs belong to. It is empty until a data node has sent
   // it.
   virtual const std::string& get_cluster_id() const = 0;
+
+  // No lease that this or an earlier run of the node has granted, and that may still be in use, is
+  // longer than this.
+  virtual Duration get_max_lease_duration() const = 0;
 
   virtual std::vector<ShardId> list_logs() const = 0;
   // Returns nullptr if the log does not exist. The pointer is valid until delete_log.

@@ -78,6 +78,8 @@ struct LogStatus {
   SpaceLevel space_level = SpaceLevel::kAvailable;
   Epoch watcher_epoch = 0;  // This is the highest Watch::leader_epoch among its watchers.
   std::string cluster_id;   // See LogStorage::get_cluster_id().
+  bool is_snapshot_corrupt = false;
+  bool has_explicit_machine = false;  // The node's configuration sets `machine`.
 };
 
 // Asks for the status once.

@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kRequiredSiteCount = 2;
 // The limit applies to each member. The kernel's socket buffer covers the round trip.
 constexpr std::size_t kMaxQueuedBytes = 256 * kKiB;
+// The last member may lag by this much, which exceeds the socket buffers. The upload then runs at
+// the pace of the other two in between, and so measures how much the last one delays it.
+constexpr std::size_t kMaxStragglerQueuedBytes = 16 * kMiB;
 constexpr Duration kQuorumTimeout = 60s;
 
 // This is how long the upload waits for the last member once two sites are ready.
@@ -37,9 +40,26 @@ class SnapshotUpload::Implementation {
     broadcast_request(UploadSection{tag, compute_checksum(bytes), bytes});
     uploaded_bytes_ += bytes.size();
     loop_.flush_streams();
-    return wait_for_members(kQuorumTimeout, [](const Member& member) {
+    const auto is_drained = [](const Member& member) {
       return member.channel->get_queued_bytes() <= kMaxQueuedBytes;
-    });
+    };
+    const auto may_stay_behind = [](const Member& member) {
+      return member.has_connected && member.channel->get_queued_bytes() <= kMaxStragglerQueuedBytes;
+    };
+    if (!wait_for_quorum(kQuorumTimeout, is_drained)) return remove_members_unless(is_drained);
+    if (std::ranges::all_of(members_, [&](const Member& member) {
+          return !member.channel || is_drained(member) || may_stay_behind(member);
+        })) {
+      return require_continuation();
+    }
+    // Only a finished snapshot frees disk space, so a straggler may at most double its duration.
+    const MonotonicTime now = MonotonicClock::now();
+    const Duration productive_duration = now - start_time_ - straggler_duration_;
+    wait_for_stragglers(
+        std::min(kStragglerTimeout, kStragglerTimeout + productive_duration - straggler_duration_),
+        is_drained);
+    straggler_duration_ += MonotonicClock::now() - now;
+    return remove_members_unless(is_drained);
   }
 
   Status publish(const SnapshotDescription& description) {
@@ -108,37 +128,52 @@ class SnapshotUpload::Implementation {
                       kRequiredSiteCount, failures_);
   }
 
-  // Waits until two sites are ready, then briefly for the rest. Leaves out those that are not.
-  // The upload continues with a single site, because a forced recovery can adopt that snapshot.
-  // Beside a competitor it does not, because the members would then stay on different snapshots.
-  Status wait_for_members(Duration timeout, const Predicate& is_ready) {
+  // Returns whether two sites have become ready, or the only one that is left.
+  bool wait_for_quorum(Duration timeout, const Predicate& is_ready) {
     const auto has_enough_sites = [&] {
       return count_sites(is_ready) >= std::min(count_sites(), kRequiredSiteCount);
     };
+    loop_.run_until(has_enough_sites, MonotonicClock::now() + timeout);
+    return has_enough_sites();
+  }
+
+  void wait_for_stragglers(Duration timeout, const Predicate& is_ready) {
     const auto is_awaited = [&](const Member& member) {
       return member.channel && member.has_connected && !is_ready(member);
     };
-    loop_.run_until(has_enough_sites, MonotonicClock::now() + timeout);
-    if (has_enough_sites()) {
-      loop_.run_until([&] { return std::ranges::none_of(members_, is_awaited); },
-                      MonotonicClock::now() + kStragglerTimeout);
-    }
+    loop_.run_until([&] { return std::ranges::none_of(members_, is_awaited); },
+                    MonotonicClock::now() + timeout);
+  }
+
+  Status remove_members_unless(const Predicate& is_ready) {
     for (Member& member : members_) {
       if (member.channel && !is_ready(member)) {
         remove_member(member, {ErrorCode::kTimeout, "no progress"});
       }
     }
+    return require_continuation();
+  }
+
+  // The upload continues with a single site, because a forced recovery can adopt that snapshot.
+  // Beside a competitor it does not, because the members would then stay on different snapshots.
+  Status require_continuation() const {
     return require_sites(has_competitor_ ? kRequiredSiteCount : 1);
   }
 
   Status wait_for_responses(int count, Duration timeout) {
-    KEELKV_RETURN_IF_ERROR(wait_for_members(
-        timeout, [count](const Member& member) { return member.response_count >= count; }));
+    const auto has_responded = [count](const Member& member) {
+      return member.response_count >= count;
+    };
+    if (wait_for_quorum(timeout, has_responded))
+      wait_for_stragglers(kStragglerTimeout, has_responded);
+    KEELKV_RETURN_IF_ERROR(remove_members_unless(has_responded));
     return require_sites(kRequiredSiteCount);
   }
 
   ShardId shard_;
   std::uint64_t uploaded_bytes_ = 0;
+  const MonotonicTime start_time_ = MonotonicClock::now();
+  Duration straggler_duration_{};  // The sections have waited this long for the last member.
   bool has_competitor_ = false;  // A member has refused, because it is receiving another snapshot.
   std::string failures_;
   io::EventLoop loop_;

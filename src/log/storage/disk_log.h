@@ -53,7 +53,7 @@ class DiskLog final : public StoredLog {
 
   // A corrupt snapshot allows no trimming, here or on other nodes, until it is replaced.
   void mark_snapshot_corrupt(std::uint64_t file_id) { corrupt_snapshot_file_id_ = file_id; }
-  bool has_intact_snapshot() const;
+  bool has_intact_snapshot() const override;
 
   // Repair: seals the last segment, so that a replacement can be complete.
   void seal_last_segment() { contents_.seal_last_segment(); }

@@ -57,6 +57,8 @@ void DiskStorage::flush() {
 
 void DiskStorage::tick() {
   if (has_failed_) return;
+  if (run_duration_ > get_max_lease_duration()) state_->forget_earlier_leases();
+  run_duration_ += kTickInterval;
   for (const auto& [shard, log] : logs_) log->persist_idle_commit_hint();
   journal_.flush();
   writeback_.tick();

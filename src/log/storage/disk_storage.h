@@ -56,6 +56,8 @@ class DiskStorage final : public LogStorage {
   // call fails for another ID, and ignores an empty one.
   Status bind_to_cluster(const std::string& cluster_id);
 
+  Duration get_max_lease_duration() const override { return state_->get_max_lease_duration(); }
+
   std::vector<ShardId> list_logs() const override;
   DiskLog* find_log(ShardId shard_id) override;
   DiskLog& create_log(ShardId shard_id, std::string_view state) override;
@@ -122,6 +124,7 @@ class DiskStorage final : public LogStorage {
   std::unique_ptr<StorageState> state_;
   absl::btree_map<ShardId, std::unique_ptr<DiskLog>> logs_;
   std::uint64_t synced_sequence_;
+  Duration run_duration_{};  // This is a lower bound, from the number of ticks.
   bool has_failed_ = false;
 };
 

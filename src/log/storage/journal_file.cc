@@ -39,7 +39,9 @@ class RingReader {
   // `offset` never decreases between calls. The result is valid until the next call.
   Result<std::string_view> read(std::uint64_t offset, std::uint64_t size) {
     if (offset + size > buffer_offset_ + buffer_.get_size()) {
-      KEELKV_RETURN_IF_ERROR(fill_buffer(offset, size));
+      // An unreadable sector in the read-ahead must not hide the frames before it.
+      if (!fill_buffer(offset, std::max(size, kTransferBytes)))
+        KEELKV_RETURN_IF_ERROR(fill_buffer(offset, size));
     }
     return buffer_.get_view().substr(offset - buffer_offset_, size);
   }
@@ -47,7 +49,7 @@ class RingReader {
  private:
   Status fill_buffer(std::uint64_t offset, std::uint64_t min_size) {
     buffer_.resize(0);
-    buffer_.resize(std::min(std::max(round_up_to_block(min_size), kTransferBytes), ring_bytes_));
+    buffer_.resize(std::min(round_up_to_block(min_size), ring_bytes_));
     buffer_offset_ = offset;
     for (std::span<char> output = buffer_.get_span(); !output.empty();) {
       const std::uint64_t file_offset = offset % ring_bytes_;

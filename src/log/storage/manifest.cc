@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::string_view kMagic = "KEELMNFT";
 constexpr std::uint32_t kFirstProtobufVersion = 3;
-constexpr std::array kCopyNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr std::string_view kSnapshotPrefix = "snapshot-";
 
@@ -73,7 +72,7 @@ Epoch LogManifest::get_epoch_at(Lsn lsn) const {
 
 Result<Manifest> ManifestFiles::load() {
   Result<Manifest> newest = make_error(ErrorCode::kNotFound, "there is no manifest");
-  for (const char* name : kCopyNames) {
+  for (const char* name : kManifestNames) {
     KEELKV_ASSIGN_OR_RETURN(auto file, file_system_.open_file(name, {.create = true}));
     Result<Manifest> copy = load_copy(name, *file);
     const bool is_chosen = copy && (!newest || is_newer(*copy, *newest));
@@ -91,11 +90,13 @@ Result<Manifest> ManifestFiles::load() {
 }
 
 Status ManifestFiles::store(const Manifest& manifest) {
-  const std::string bytes = encode_copy(manifest);
+  std::string bytes = encode_copy(manifest);
+  // A write of part of a block would first read it, which fails if a sector is unreadable.
+  bytes.resize(round_up_to_block(bytes.size()));
   for (std::size_t count = 0; count < copies_.size(); ++count) {
     KEELKV_RETURN_IF_ERROR(copies_.front()->write(0, bytes));
     // The spare block lets a start on a full disk store a longer identity.
-    std::ignore = copies_.front()->allocate(round_up_to_block(bytes.size()) + kBlockBytes);
+    std::ignore = copies_.front()->allocate(bytes.size() + kBlockBytes);
     KEELKV_RETURN_IF_ERROR(make_fatal(copies_.front()->sync()));
     std::swap(copies_.front(), copies_.back());
     reach_injection_point("checkpoint_manifest_copy_written");

@@ -2,11 +2,13 @@
 // the later changes. See docs/contributors/formats/log-node.md.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/cluster_version.h"
 #include "base/types.h"
 #include "log/protocol/epoch_history.h"
@@ -81,8 +83,11 @@ struct Manifest {
   std::vector<LogManifest> logs;
   std::map<QuarantineId, LogManifest> quarantined_logs;
   ClusterVersion cluster_version = ClusterVersion::k1;
-  std::string cluster_id;  // See LogStorage::get_cluster_id().
+  std::string cluster_id;         // See LogStorage::get_cluster_id().
+  Duration max_lease_duration{};  // See LogStorage::get_max_lease_duration().
 };
+
+inline constexpr std::array kManifestNames = {"manifest-0", "manifest-1"};
 
 // Keeps two copies of the manifest and rewrites one after the other, so that one is always intact
 // and a bit flip in either loses nothing. All calls block.

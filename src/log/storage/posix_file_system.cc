@@ -36,16 +36,22 @@ Status check_call(int result, std::string_view operation, const std::filesystem:
 
 class PosixFile final : public File {
  public:
-  PosixFile(FileDescriptor descriptor, std::filesystem::path path, bool is_direct)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)), is_direct_(is_direct) {}
+  PosixFile(FileDescriptor descriptor, std::filesystem::path path, bool is_direct,
+            ErrorCode unreadable_code)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        is_direct_(is_direct),
+        unreadable_code_(unreadable_code) {}
 
   Result<std::size_t> read(std::uint64_t offset, std::span<char> output) override {
     std::size_t total = 0;
+    bool has_retried = false;
     while (total < output.size()) {
       const ssize_t count =
           pread(descriptor_.get(), output.data() + total, output.size() - total, offset + total);
       if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return make_path_error("read", path_);
+      if (count < 0 && errno == EIO && !std::exchange(has_retried, true)) continue;
+      if (count < 0) return make_read_error();
       total += count;
       // A direct read cannot continue from the unaligned end of a file.
       if (count == 0 || (is_direct_ && total % kBlockBytes != 0)) break;
@@ -84,6 +90,13 @@ class PosixFile final : public File {
   }
 
  private:
+  std::unexpected<Error> make_read_error() const {
+    const bool is_unreadable = errno == EIO;
+    std::unexpected<Error> failure = make_path_error("read", path_);
+    if (is_unreadable) failure.error().code = unreadable_code_;
+    return failure;
+  }
+
   Status write_with_flags(std::uint64_t offset, std::string_view bytes, int flags) {
     if (reach_injection_point("log_slow_disk")) {
       std::this_thread::sleep_for(Duration(1s) * bytes.size() / kSlowDiskBytesPerSecond);
@@ -104,12 +117,17 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
   std::filesystem::path path_;
   bool is_direct_;
+  ErrorCode unreadable_code_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(FileDescriptor descriptor, std::filesystem::path directory)
-      : descriptor_(std::move(descriptor)), directory_(std::move(directory)) {}
+  // A read that fails twice with EIO is reported as `unreadable_code`.
+  PosixFileSystem(FileDescriptor descriptor, std::filesystem::path directory,
+                  ErrorCode unreadable_code)
+      : descriptor_(std::move(descriptor)),
+        directory_(std::move(directory)),
+        unreadable_code_(unreadable_code) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
     const int flags = (options.read_only ? O_RDONLY : O_RDWR) | O_CLOEXEC |
@@ -118,7 +136,8 @@ class PosixFileSystem final : public FileSystem {
     if (file.get() < 0) {
       return make_path_error(options.direct ? "open with O_DIRECT" : "open", directory_ / name);
     }
-    return std::make_unique<PosixFile>(std::move(file), directory_ / name, options.direct);
+    return std::make_unique<PosixFile>(std::move(file), directory_ / name, options.direct,
+                                       unreadable_code_);
   }
 
   Status remove_file(const std::string& name) override {
@@ -153,6 +172,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   FileDescriptor descriptor_;
   std::filesystem::path directory_;
+  ErrorCode unreadable_code_;
 };
 
 Result<FileDescriptor> open_directory(const std::filesystem::path& directory) {
@@ -176,7 +196,7 @@ Status create_directory_durably(const std::filesystem::path& directory) {
 
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& directory) {
   KEELKV_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_directory(directory));
-  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory);
+  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory, ErrorCode::kIo);
 }
 
 Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory) {
@@ -187,7 +207,9 @@ Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::p
     return make_error(ErrorCode::kAlreadyExists, "directory {:?} is in use by another log node",
                       directory.native());
   }
-  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory);
+  // The other copy of the manifest, or the other sites, replace an unreadable sector.
+  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory,
+                                           ErrorCode::kCorruption);
 }
 
 }  // namespace keelkv::log

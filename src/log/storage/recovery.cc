@@ -129,11 +129,12 @@ class Recovery {
     if (!damage_ && !has_manifest_) return StartKind::kFirst;
     if (!damage_ && proof_.incarnation == get_identity().incarnation) return StartKind::kProven;
     if (!damage_) {
-      KEELKV_ASSIGN_OR_RETURN(const bool was_synced, result_.journal_file->find_sync_evidence(
-                                                         old_layout_, journal_offset_));
-      if (!was_synced) return StartKind::kUnproven;
+      Result<bool> was_synced =
+          result_.journal_file->find_sync_evidence(old_layout_, journal_offset_);
+      if (was_synced == false) return StartKind::kUnproven;
       damage_ = fmt::format("the journal is corrupt at offset {}",
                             journal_offset_ % old_layout_.size_bytes);
+      if (!was_synced) KEELKV_RETURN_IF_ERROR(note_damage(std::move(was_synced).error()));
     }
     log_warning("the disk has lost data and will be repaired from the other sites: {}", *damage_);
     return StartKind::kDamaged;
@@ -183,7 +184,8 @@ class Recovery {
                                           .logs = state.begin_checkpoint(),
                                           .quarantined_logs = state.copy_quarantined_manifests(),
                                           .cluster_version = state.get_cluster_version(),
-                                          .cluster_id = state.get_cluster_id()}};
+                                          .cluster_id = state.get_cluster_id(),
+                                          .max_lease_duration = state.get_max_lease_duration()}};
     result_.worker = std::make_shared<WritebackWorker>(file_system_, std::move(manifest_files_),
                                                        options_.journal_bytes,
                                                        options_.max_writeback_thread_count);
@@ -216,6 +218,7 @@ class Recovery {
     result_.checkpointed_sequence = old_manifest_.sequence;
     old_manifest_.identity = get_identity();
     old_manifest_.checkpoint_number = 0;
+    old_manifest_.max_lease_duration = result_.state->get_max_lease_duration();
     return result_.worker->store_manifest(old_manifest_);
   }
 

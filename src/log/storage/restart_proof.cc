@@ -12,18 +12,18 @@
 namespace keelkv::log {
 namespace {
 
+constexpr std::string_view kNamePrefix = "keelkv-restart-proof-v1-";
+constexpr std::string_view kObjectDirectory = "/dev/shm";
+
 std::string get_object_name(const RestartProofKey& key) {
   const std::filesystem::path path =
       (std::filesystem::absolute(key.directory) / "").lexically_normal();
   const std::string text = fmt::format("{}/{}:{}", key.cluster_name, key.node_name, path.native());
-  return fmt::format("/keelkv-restart-proof-v1-{:016x}", compute_checksum(text));
+  return fmt::format("/{}{:016x}", kNamePrefix, compute_checksum(text));
 }
 
-}  // namespace
-
-Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key) {
-  const std::string name = get_object_name(key);
-  const io::FileDescriptor object(shm_open(name.c_str(), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR));
+Result<std::shared_ptr<RestartProof>> map_object(const std::string& name, int open_flags) {
+  const io::FileDescriptor object(shm_open(name.c_str(), open_flags, S_IRUSR | S_IWUSR));
   if (!object.is_valid()) return make_system_error(errno, "shm_open " + name);
 
   struct stat status{};
@@ -41,6 +41,30 @@ Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& k
   if (address == MAP_FAILED) return make_system_error(errno, "mmap " + name);
   return std::shared_ptr<RestartProof>(static_cast<RestartProof*>(address),
                                        [](RestartProof* proof) { munmap(proof, sizeof(*proof)); });
+}
+
+}  // namespace
+
+Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key) {
+  return map_object(get_object_name(key), O_RDWR | O_CREAT);
+}
+
+void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
+                            std::string_view node_name) {
+  if (cluster_id.empty()) return;
+  const std::uint64_t node_key = compute_checksum(fmt::format("{}/{}", cluster_id, node_name)) | 1;
+  if (proof.node_key == node_key) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(kObjectDirectory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(kNamePrefix)) continue;
+    const auto other = map_object("/" + name, O_RDWR);
+    if (!other || (*other)->node_key != node_key) continue;
+    (*other)->incarnation = 0;
+    (*other)->node_key = 0;
+  }
+  proof.node_key = node_key;
 }
 
 void remove_restart_proof(const RestartProofKey& key) { shm_unlink(get_object_name(key).c_str()); }

@@ -18,6 +18,7 @@ struct RestartProof {
   std::atomic<std::uint64_t> incarnation = 0;
   std::atomic<std::uint64_t> run_number = 0;       // Counts the starts of the process.
   std::atomic<std::uint64_t> synced_sequence = 0;  // It is raised before each acknowledgement.
+  std::atomic<std::uint64_t> node_key = 0;         // See supersede_other_proofs().
 };
 
 // Selects a shared memory object. Containers that mount one /dev/shm can have equal paths.
@@ -30,6 +31,12 @@ struct RestartProofKey {
 // Maps the POSIX shared memory object of `key`, and creates it if needed. The caller must hold the
 // lock of `key.directory`.
 Result<std::shared_ptr<RestartProof>> map_restart_proof(const RestartProofKey& key);
+
+// Makes `proof` the only evidence for the node `node_name` of the cluster with `cluster_id`, so
+// that a start on a directory that it has used before is unproven. Does nothing if `cluster_id` is
+// empty.
+void supersede_other_proofs(RestartProof& proof, std::string_view cluster_id,
+                            std::string_view node_name);
 
 // Has the effect of a reboot on a stopped node: its next start is unproven.
 void remove_restart_proof(const RestartProofKey& key);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -15,6 +16,8 @@ struct StorageOptions {
 
   // Incarnations, salts and file names derive from the seed, so it must differ on every start.
   std::uint64_t seed = 0;
+
+  Duration lease_duration{};  // This run grants no longer lease.
 
   // This is a multiple of kBlockBytes. Also bounds the entries that are not in segment files yet.
   std::uint64_t journal_bytes = 256 * kMiB;

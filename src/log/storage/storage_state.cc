@@ -11,7 +11,8 @@ StorageState::StorageState(const StorageOptions& options, Manifest manifest)
     : context_{.options = options, .random = std::mt19937_64(options.seed)},
       identity_(std::move(manifest.identity)),
       cluster_version_(manifest.cluster_version),
-      cluster_id_(std::move(manifest.cluster_id)) {
+      cluster_id_(std::move(manifest.cluster_id)),
+      max_lease_duration_(std::max(manifest.max_lease_duration, options.lease_duration)) {
   for (LogManifest& log : manifest.logs) {
     const ShardId shard = log.shard;
     logs_[shard] = std::make_unique<LogContents>(context_, std::move(log));

@@ -30,6 +30,9 @@ class StorageState {
   }
   const std::string& get_cluster_id() const { return cluster_id_; }
   void set_cluster_id(std::string cluster_id) { cluster_id_ = std::move(cluster_id); }
+  Duration get_max_lease_duration() const { return max_lease_duration_; }
+  // Call once the leases of all earlier runs have expired.
+  void forget_earlier_leases() { max_lease_duration_ = get_options().lease_duration; }
   const LogMap& get_logs() const { return logs_; }
   const QuarantineMap& get_quarantined_logs() const { return quarantined_logs_; }
   // Returns the logs of both maps.
@@ -67,6 +70,7 @@ class StorageState {
   NodeIdentity identity_;
   ClusterVersion cluster_version_;
   std::string cluster_id_;
+  Duration max_lease_duration_;
   LogMap logs_;
   QuarantineMap quarantined_logs_;
 };

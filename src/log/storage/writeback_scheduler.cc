@@ -86,7 +86,8 @@ void WritebackScheduler::start_job(bool is_checkpoint) {
                             .logs = state_.begin_checkpoint(),
                             .quarantined_logs = state_.copy_quarantined_manifests(),
                             .cluster_version = state_.get_cluster_version(),
-                            .cluster_id = state_.get_cluster_id()};
+                            .cluster_id = state_.get_cluster_id(),
+                            .max_lease_duration = state_.get_max_lease_duration()};
     checkpointed_file_count_ = state_.get_obsolete_files().size();
     covered_large_entry_bytes_ = large_entries_.get_written_bytes();
   }

@@ -42,12 +42,10 @@ double compute_snapshot_urgency(const config::SnapshotSettings& settings,
                                 std::uint64_t data_bytes) {
   if (commit_lsn <= status.snapshot.lsn) return 0;
   const auto record_count = static_cast<double>(commit_lsn - status.snapshot.lsn);
-  // A member that has yet to install the newest snapshot still counts the records before it.
-  const Lsn trim_lsn = std::min(status.trim_lsn, status.snapshot.lsn);
-  const double log_bytes = status.log_bytes * record_count / (commit_lsn - trim_lsn);
   const double max_log_bytes =
       std::max<double>(settings.min_log_bytes, settings.log_ratio * data_bytes);
-  return std::max(log_bytes / max_log_bytes, record_count / settings.max_log_record_count);
+  return std::max(status.log_bytes_after_snapshot / max_log_bytes,
+                  record_count / settings.max_log_record_count);
 }
 
 bool is_snapshot_taker(const control::ShardRoute& route, std::string_view node_name) {
@@ -83,7 +81,8 @@ void SnapshotAgent::fill_status(control::CopyStatus& status) const {
   if (status.problem.empty() && newest_lsn <= problem_snapshot_lsn_) status.problem = problem_;
 }
 
-TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit permit) const {
+TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit permit,
+                                                     Lsn min_snapshot_lsn) const {
   TransferOptions options{.peer_context = context_.peer_context,
                           .shard_id = shard_.get_id(),
                           .permit = std::move(permit)};
@@ -92,6 +91,7 @@ TransferOptions SnapshotAgent::make_transfer_options(TransferLimiter::Permit per
     return member.health != log::MemberHealth::kUnreachable;
   });
   for (const log::MemberStatus& member : members) {
+    if (member.snapshot_lsn < min_snapshot_lsn) continue;
     const log::NodeAddress& node = member.node;
     options.members.push_back({node.name, node.site, {node.host, node.port}});
   }
@@ -142,7 +142,7 @@ void SnapshotAgent::consider_snapshot() {
       }
       is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
-          loop_, shard_, make_transfer_options(std::move(permit)),
+          loop_, shard_, make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/0),
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }
@@ -187,9 +187,9 @@ void SnapshotAgent::continue_load() {
     if (context_.disposals.is_in_use()) return;
     if (auto permit = context_.loads.try_acquire(kMaxLoadCount)) {
       load_start_time_ = MonotonicClock::now();
-      loader_ =
-          std::make_unique<SnapshotLoader>(make_transfer_options(std::move(permit)), load_min_lsn_,
-                                           compute_load_thread_count(context_.max_memory_bytes));
+      loader_ = std::make_unique<SnapshotLoader>(
+          make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/1), load_min_lsn_,
+          compute_load_thread_count(context_.max_memory_bytes));
     }
     return;
   }

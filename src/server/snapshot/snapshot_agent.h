@@ -58,7 +58,8 @@ class SnapshotAgent {
   void fill_status(control::CopyStatus& status) const;
 
  private:
-  TransferOptions make_transfer_options(TransferLimiter::Permit permit) const;
+  // Lists only the members with a usable snapshot at `min_snapshot_lsn` or later.
+  TransferOptions make_transfer_options(TransferLimiter::Permit permit, Lsn min_snapshot_lsn) const;
   void consider_snapshot();
   std::size_t get_upload_limit(MonotonicTime now);
   void handle_job_result(Result<std::uint64_t> size_bytes);

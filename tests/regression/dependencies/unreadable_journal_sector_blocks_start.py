@@ -12,8 +12,6 @@ from pathlib import Path
 from regression.dependencies.error_shim import get_pid, make_shim_environment, read_output_tail
 from regression.scenario import IS_CONTROL, Cluster, Router, poll_until, run_main
 
-KNOWN_ISSUE = "unreadable journal sector blocks start"
-
 
 def main():
     with Cluster(1, "--workers", 1) as cluster:

@@ -19,8 +19,6 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "lowered lease duration allows stale read"
-
 
 def main():
     with SmallCluster(1, "log.lease_duration=10s") as cluster:

@@ -11,16 +11,13 @@ import time
 from regression.documented.cluster_helpers import Clocks, SmallCluster, call_checked, get_site
 from regression.scenario import IS_CONTROL, Connection, Router, run_main
 
-KNOWN_ISSUE = "one clock ahead extends lifetimes"
-
 
 def main():
     with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster:
         cluster.run_local("kill", "a", "b", "c")
         for node_name in [f"{role}-{site}1" for role in ("log", "data") for site in "abc"]:
-            line = f'name = "{node_name}"'
             cluster.replace_in_configuration(
-                line, f'{line}\nmachine = "host-{get_site(node_name)}"'
+                f'machine = "{node_name}"', f'machine = "host-{get_site(node_name)}"'
             )
         cluster.run_local("start", "a", "b", "c")
         cluster.wait_until_healthy()

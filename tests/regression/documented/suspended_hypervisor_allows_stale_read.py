@@ -21,11 +21,13 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 
-KNOWN_ISSUE = "suspended hypervisor allows stale read"
-
 
 def main():
     with Clocks() as clocks, SmallCluster(1, "log.lease_duration=300ms") as cluster:
+        cluster.run_local("kill", "a", "b", "c")
+        cluster.replace_in_configuration("machine = ", "# machine = ")
+        cluster.run_local("start", "a", "b", "c")
+        cluster.wait_until_healthy()
         primary = cluster.get_primary()
         site, reader = get_site(primary["node"]), Connection(primary["address"])
         guest_names = [primary["node"], f"log-{site}1"]

@@ -24,7 +24,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "restarted copy serves empty state"
 
 ROUND_COUNT = 3
 READER_COUNT = 8

@@ -11,9 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, poll_until, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster, flip_byte
 
-KNOWN_ISSUE = "corrupt single site snapshot blocks rebuild"
-IS_RACE_DEPENDENT = True
-
 
 def main():
     with LogCluster() as cluster:

@@ -11,7 +11,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, SetupError, run_main
 from regression.log.log_faults import LogCluster, overwrite_marker
 
-KNOWN_ISSUE = "corrupt uncommitted tail blocks election"
 
 MARKER = b"never-acknowledged-value"
 

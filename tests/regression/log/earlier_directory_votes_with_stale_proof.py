@@ -15,8 +15,6 @@ from pathlib import Path
 from regression.scenario import IS_CONTROL, ErrorReply, SetupError, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster
 
-KNOWN_ISSUE = "earlier directory votes with stale proof"
-
 
 def main():
     with LogCluster() as cluster:

@@ -10,8 +10,6 @@
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 
-KNOWN_ISSUE = "election ignores running holder after revert"
-
 
 def main():
     with LogCluster() as cluster:

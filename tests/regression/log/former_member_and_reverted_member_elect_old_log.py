@@ -11,8 +11,6 @@
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 from regression.log.log_faults import DATA_NODES, MachineImage, SpareNodeCluster
 
-KNOWN_ISSUE = "former member and reverted member elect old log"
-
 
 def main():
     with SpareNodeCluster() as cluster:

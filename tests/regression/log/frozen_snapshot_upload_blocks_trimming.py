@@ -19,7 +19,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, SetupError, poll_until, run_main, wait_until
 from regression.log.log_faults import LogCluster, prefer_memory_file_system, write_random_values
 
-KNOWN_ISSUE = "frozen snapshot upload blocks trimming"
 
 KEY_COUNT = 3000
 BATCH_SIZE = 10

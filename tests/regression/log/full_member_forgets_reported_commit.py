@@ -13,8 +13,6 @@ from pathlib import Path
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main, wait_until
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage, write_random_values
 
-KNOWN_ISSUE = "full member forgets reported commit"
-
 
 def main():
     with LogCluster() as cluster:

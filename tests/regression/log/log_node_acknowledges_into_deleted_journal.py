@@ -13,8 +13,6 @@ import time
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "log node acknowledges into deleted journal"
-
 
 def main():
     with LogCluster() as cluster:

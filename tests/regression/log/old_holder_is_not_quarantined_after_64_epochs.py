@@ -12,8 +12,6 @@ import time
 from regression.scenario import IS_CONTROL, poll_until, run_main
 from regression.log.log_faults import LogCluster, MachineImage
 
-KNOWN_ISSUE = "old holder is not quarantined after 64 epochs"
-
 
 def main():
     with LogCluster() as cluster:

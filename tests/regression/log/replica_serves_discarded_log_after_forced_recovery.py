@@ -14,8 +14,6 @@ import time
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, SetupError, run_main, wait_until
 from regression.log.log_faults import DATA_NODES, LogCluster
 
-KNOWN_ISSUE = "replica serves discarded log after forced recovery"
-
 
 def record_values(connection, values, deadline):
     while time.monotonic() < deadline:

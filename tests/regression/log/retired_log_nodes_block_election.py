@@ -13,7 +13,6 @@ from pathlib import Path
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import LOG_NODES, LogCluster
 
-KNOWN_ISSUE = "retired log nodes block election"
 
 RETIRED_NODES = ("log-a2", "log-b2", "log-c2")
 

@@ -13,8 +13,6 @@ import time
 from regression.scenario import IS_CONTROL, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster, MachineImage
 
-KNOWN_ISSUE = "returning holder overrules writes after revert"
-
 
 def main():
     with LogCluster() as cluster:

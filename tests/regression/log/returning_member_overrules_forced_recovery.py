@@ -12,8 +12,6 @@ import time
 from regression.scenario import IS_CONTROL, SetupError, run_main
 from regression.log.log_faults import DATA_NODES, LogCluster
 
-KNOWN_ISSUE = "returning member overrules forced recovery"
-
 
 def main():
     with LogCluster() as cluster:

@@ -8,8 +8,6 @@
 from regression.scenario import IS_CONTROL, ErrorReply, run_main
 from regression.log.log_faults import LogCluster, MachineImage
 
-KNOWN_ISSUE = "reverted holder loses acknowledged writes"
-
 
 def main():
     with LogCluster() as cluster:

@@ -15,7 +15,6 @@ from regression.log.disk_shim import start_with_disk_fault
 from regression.scenario import IS_CONTROL, Connection, poll_until, run_main, wait_until
 from regression.log.log_faults import LogCluster, prefer_memory_file_system, write_random_values
 
-KNOWN_ISSUE = "stalled log disk postpones snapshots"
 
 KEY_COUNT = 100
 

@@ -10,8 +10,6 @@ from regression.log.disk_shim import start_with_disk_fault
 from regression.scenario import IS_CONTROL, poll_until, run_main
 from regression.log.log_faults import LogCluster
 
-KNOWN_ISSUE = "unreadable manifest blocks start"
-
 
 def main():
     with LogCluster() as cluster:

@@ -202,6 +202,16 @@ TEST_F(AcceptorTest, InstallsOnlySnapshotThatLeaderKnowsAsCommitted) {
   EXPECT_EQ(acceptor_->get_log()->get_start(), (Position{1, 9}));
 }
 
+TEST_F(AcceptorTest, StoresReportedCommitOnFullDisk) {
+  disk_.set_capacity(disk_.get_used_bytes());
+  storage_->tick();
+  executor_.run_until_idle();
+  ASSERT_FALSE(storage_->can_append(0));
+  acceptor_->record_reported_commit({1, 100});
+  restart(/*is_reboot=*/false);
+  EXPECT_EQ(acceptor_->get_status(now_).latest_commit, (Position{1, 100}));
+}
+
 TEST_F(AcceptorTest, IgnoresDeletionByEarlierLeader) {
   ASSERT_TRUE(accept_leader(4, kProposerX));
   acceptor_->delete_log({.leader_epoch = 3});

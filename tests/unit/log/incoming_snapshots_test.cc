@@ -34,6 +34,15 @@ TEST_F(TwoIncomingSnapshots, StalledOneBlocksNothing) {
   EXPECT_TRUE(snapshots_.is_outpaced(kOlderFileId, now));
 }
 
+TEST_F(TwoIncomingSnapshots, StalledOneIsSupersededOnlyByARunningOne) {
+  const MonotonicTime now = kStartTime + IncomingSnapshots::kStallTimeout;
+  EXPECT_FALSE(snapshots_.is_superseded(kOlderFileId, kStartTime));
+  EXPECT_FALSE(snapshots_.is_superseded(kOlderFileId, now));
+  snapshots_.record_progress(kNewerFileId, 1, now);
+  EXPECT_TRUE(snapshots_.is_superseded(kOlderFileId, now));
+  EXPECT_FALSE(snapshots_.is_superseded(kNewerFileId, now));
+}
+
 TEST_F(TwoIncomingSnapshots, VerificationIsNoStall) {
   snapshots_.mark_complete(kOlderFileId);
   EXPECT_TRUE(snapshots_.is_outpaced(kNewerFileId, kStartTime + 1min));

@@ -92,7 +92,7 @@ TEST_F(ShardClockTest, TwoMembersOnOneMachineHaveOneVote) {
 
 TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
   machine_ids_[1] = kLocalMachine;
-  for (const std::int64_t error_ms : {kHourMs, -kHourMs}) {
+  for (const std::int64_t error_ms : {900, -900}) {
     local_offset_ms_ = error_ms;
     sample_members({0, 1});
     advance_time(ShardClock::kThirdClockTimeout / 1ms);
@@ -100,6 +100,19 @@ TEST_F(ShardClockTest, TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater) {
     EXPECT_GE(get_time().now_ms, std::max(true_ms_, true_ms_ + error_ms));
     EXPECT_LE(get_time().confirmed_ms, std::min(true_ms_, true_ms_ + error_ms));
   }
+}
+
+TEST_F(ShardClockTest, TimeIsUnknownWhileTwoClocksDifferByOverASecond) {
+  machine_ids_[1] = kLocalMachine;
+  for (const std::int64_t error_ms : {kHourMs, -kHourMs, std::int64_t{1100}, std::int64_t{-1100}}) {
+    local_offset_ms_ = error_ms;
+    sample_members({0, 1});
+    advance_time(ShardClock::kThirdClockTimeout / 1ms);
+    EXPECT_FALSE(get_time().is_known);
+    EXPECT_LE(get_time().confirmed_ms, std::min(true_ms_, true_ms_ + error_ms));
+  }
+  sample_members();
+  expect_true_time();
 }
 
 TEST_F(ShardClockTest, TwoClocksWithoutAQuorumKeepWaitingForAThird) {

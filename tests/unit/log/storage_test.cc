@@ -66,6 +66,41 @@ TEST_F(StorageTest, ClusterIdIsFinalOnceTheDirectoryHasALog) {
   EXPECT_FALSE(storage->bind_to_cluster("later"));
 }
 
+TEST_F(StorageTest, LongerLeaseIsRememberedUntilItHasExpired) {
+  const auto restart = [this](Duration lease_duration) {
+    kill_process();
+    options.lease_duration = lease_duration;
+    start();
+    return storage->get_max_lease_duration();
+  };
+  EXPECT_EQ(restart(10s), 10s);
+  EXPECT_EQ(restart(1s), 10s);
+  tick(100);
+  EXPECT_EQ(storage->get_max_lease_duration(), 10s);
+  tick(2);
+  storage->create_log(kShard, "state");
+  storage->request_checkpoint();
+  tick();
+  EXPECT_EQ(restart(1s), 1s);
+}
+
+TEST(RestartProofTest, OnlyTheLatestDirectoryOfANodeKeepsItsProof) {
+  const std::string cluster_id = generate_random_hex(32);
+  const std::array<RestartProofKey, 3> keys{{{cluster_id, "log-a", "/first"},
+                                             {cluster_id, "log-b", "/first"},
+                                             {cluster_id, "log-a", "/second"}}};
+  std::vector<std::shared_ptr<RestartProof>> proofs;
+  for (const RestartProofKey& key : keys) {
+    RestartProof& proof = *proofs.emplace_back(map_restart_proof(key).value());
+    proof.incarnation = 1;
+    supersede_other_proofs(proof, cluster_id, key.node_name);
+  }
+  EXPECT_EQ(proofs[0]->incarnation, 0);
+  EXPECT_EQ(proofs[1]->incarnation, 1);
+  EXPECT_EQ(proofs[2]->incarnation, 1);
+  std::ranges::for_each(keys, remove_restart_proof);
+}
+
 TEST_F(StorageTest, OneSyncCoversAllLogs) {
   for (ShardId shard = 0; shard < 64; ++shard) storage->create_log(shard, "state");
   storage->flush();

@@ -10,18 +10,20 @@ double compute_urgency(const log::SessionStatus& status, Lsn commit_lsn, std::ui
 }
 
 TEST(SnapshotScheduleTest, LogMustExceedMinimumAndSizeOfData) {
-  EXPECT_LT(compute_urgency({.log_bytes = 63 * kMiB}, 1000, kMiB), 1);
-  EXPECT_GT(compute_urgency({.log_bytes = 65 * kMiB}, 1000, kMiB), 1);
-  EXPECT_LT(compute_urgency({.log_bytes = 9 * kGiB}, 1000, 10 * kGiB), 1);
-  EXPECT_GT(compute_urgency({.log_bytes = 11 * kGiB}, 1000, 10 * kGiB), 1);
+  EXPECT_LT(compute_urgency({.log_bytes_after_snapshot = 63 * kMiB}, 1000, kMiB), 1);
+  EXPECT_GT(compute_urgency({.log_bytes_after_snapshot = 65 * kMiB}, 1000, kMiB), 1);
+  EXPECT_LT(compute_urgency({.log_bytes_after_snapshot = 9 * kGiB}, 1000, 10 * kGiB), 1);
+  EXPECT_GT(compute_urgency({.log_bytes_after_snapshot = 11 * kGiB}, 1000, 10 * kGiB), 1);
 }
 
 TEST(SnapshotScheduleTest, ManySmallRecordsNeedSnapshot) {
-  EXPECT_GT(compute_urgency({.log_bytes = 2 * kGiB}, 101'000'000, 31 * kGiB), 1);
+  EXPECT_GT(compute_urgency({.log_bytes_after_snapshot = 2 * kGiB}, 101'000'000, 31 * kGiB), 1);
 }
 
 TEST(SnapshotScheduleTest, MemberThatHasNotTrimmedCausesNoFurtherSnapshot) {
-  const log::SessionStatus status{.snapshot = {.epoch = 1, .lsn = 1000}, .log_bytes = kGiB};
+  const log::SessionStatus status{.snapshot = {.epoch = 1, .lsn = 1000},
+                                  .log_bytes = kGiB,
+                                  .log_bytes_after_snapshot = 10 * kMiB};
   EXPECT_EQ(compute_urgency(status, 1000, kMiB), 0);
   EXPECT_LT(compute_urgency(status, 1010, kMiB), 1);
 }

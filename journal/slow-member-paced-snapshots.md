@@ -1,0 +1,24 @@
+# One slow log disk paced every snapshot
+
+Found by an independent model tester of the log and forced recovery.
+
+## Symptom
+
+With one disk at 6 MB/s and 18 MB/s of writes, the two healthy disks filled, and writes got `OOM` after 26 s.
+
+## Cause
+
+The upload waited up to 3 s for the slowest member after every section.
+
+## Fix
+
+The last member may lag by 16 MiB. The upload then waits until it has drained, and leaves it out once these waits exceed the rest of
+the upload's time by 3 s. A fixed budget would also drop the slowest of three equal members, which is always the one that the upload waits for.
+
+## Tests
+
+The script `slow_log_disk_stalls_snapshots_until_oom`.
+
+## Cost
+
+Up to 16 MiB of memory for each upload.

@@ -1,0 +1,25 @@
+# One clock that was ahead extended lifetimes
+
+Found by an independent model tester of the documented limits.
+
+## Symptom
+
+With one machine for each site, one site down and one clock an hour ahead, `SET lock 1 EX 2` lived for an hour.
+
+## Cause
+
+Of two clocks that disagreed, the later one set deadlines, however large the difference.
+
+## Fix
+
+Two clocks cannot tell which is right. If they differ by over 1 s, the time is unknown, and requests that need it are refused. Refusing at
+any difference would stop all such requests under ordinary skew whenever a site is down.
+
+## Tests
+
+`ShardClockTest.TimeIsUnknownWhileTwoClocksDifferByOverASecond` and the script `one_clock_ahead_extends_lifetimes`.
+`TwoClocksExpireByTheEarlierAndSetDeadlinesByTheLater` asserted the extension by an hour, and now uses 900 ms.
+
+## Cost
+
+In that state no write with a lifetime succeeds. Below it, a lifetime can still be up to 1 s too long.

@@ -1,0 +1,37 @@
+# A reverted member elected a log without acknowledged writes
+
+Found by an independent model tester of the log and forced recovery; it was a documented limit.
+
+## Symptom
+
+With site c down, sites a and b stored 100 keys and stopped. Log-b1 was reverted with its shared memory, and sites b and c started. They
+elected a primary without the keys.
+
+## Cause
+
+The restart proof was reverted with the disk, and the copies that knew a later sync mark had restarted too. The two members were in a state
+that a run without the revert also reaches.
+
+## Fix
+
+The two runs cannot be told apart, so both wait. A member that has restarted and has had no leader since counts as recovering, unless
+the candidate has observed it or the missing member. A connection that timed out ends an observation, because anything can happen
+behind a partition. One that the member's process closed does not. `cluster status` shows such members as recovering, and offers `force-recover`.
+
+## What remains
+
+A hypervisor can resume the log process from the image instead of restarting it. If the other holder is down, the third member has
+kept running without the writes, and every copy that knew them is gone, the election still succeeds. Every process that runs is then in the
+state that it would have after a suspension of that machine. Refusing it would stop a shard whenever its data nodes restart while a site
+is down, or two sites are cut off and one returns.
+
+## Tests
+
+`LostCommit.UnobservedRestartNeedsThirdMember`, `CopyThatWasCutOffHasNotObservedRestart`,
+`LogScenario.RunningCopyElectsWithMembersWhoseRestartItHasObserved` and the script `reverted_holder_loses_acknowledged_writes`.
+`test_lost_commits.py` asserted the loss, and now reaches it through `force-recover`. The simulator's tests of the other defenses
+turn this rule off, so that each is still tested alone.
+
+## Cost
+
+If the data nodes and a log node restart while a site is down, the shard waits for that site or for `force-recover`, as after a reboot.
