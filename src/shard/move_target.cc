@@ -23,6 +23,10 @@ void MoveTarget::tick(MonotonicTime now) {
   if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_) abandon_keyless_pause(now);
 }
 
+bool MoveTarget::is_keyless_pause_overdue(MonotonicTime now) const {
+  return keyless_pause_deadline_ && now >= *keyless_pause_deadline_ - kMaxKeylessPause / 2;
+}
+
 // The source has not used its permission, usually because a client has just read it. A command that
 // waits here may be that client's next read, which must run before the slots move.
 void MoveTarget::abandon_keyless_pause(MonotonicTime now) {
@@ -102,9 +106,7 @@ void MoveTarget::merge_code(const commands::scripting::ExportedCode& code, bool 
 // From here on, commands without keys wait on both shards, so that each sees the same owner.
 bool MoveTarget::grant_freeze(const FreezeRequest& request, MonotonicTime now) {
   tick(now);
-  if (keyless_pause_deadline_ && now >= *keyless_pause_deadline_ - kMaxKeylessPause / 2) {
-    abandon_keyless_pause(now);
-  }
+  if (is_keyless_pause_overdue(now)) abandon_keyless_pause(now);
   const bool is_newly_listed = context_.slots.get_owned_slots().none() &&
                                now - *first_import_time_ < kMinListedDuration &&
                                !reach_injection_point("bug_take_slots_before_listed");
@@ -193,6 +195,9 @@ void MoveTarget::handle_finish(const ImportFinish& finish, bool is_source_being_
              import_->chunk_count == finish.chunk_count &&
              context_.database->get_digest(make_slot_set(transfer.slots)) == finish.digest &&
              !is_flush_pending(finish.repeated_flushes)) {
+    // The source has used its permission late, and may no longer know of this client's read.
+    is_source_being_read |=
+        is_keyless_pause_overdue(now) && admission_.has_paused_keyless_command();
     send_reply(take_ownership(finish, is_source_being_read), transfer, owned_outcome);
   } else {
     reach_injection_point("move_target_refusing");

@@ -31,6 +31,7 @@ class MoveTarget {
   void merge_code(const commands::scripting::ExportedCode& code, bool is_final);
   bool grant_freeze(const FreezeRequest& request, MonotonicTime now);
   bool is_flush_pending(const FlushCounts& repeated_flushes);
+  bool is_keyless_pause_overdue(MonotonicTime now) const;
   void abandon_keyless_pause(MonotonicTime now);
   void resume_keyless_commands();
   // Deletes what an earlier attempt imported, and commits `transfer` as the latest one.

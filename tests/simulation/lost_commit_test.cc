@@ -78,6 +78,28 @@ TEST_P(LostCommit, ReturningMemberQuarantinesLostRecords) {
   require_quarantine();
 }
 
+TEST_P(LostCommit, DeletionOfRemovedLogQuarantinesLostRecords) {
+  start_with_bug("bug_delete_conflicting_log");
+  lose_commits_on_reverted_member();
+  application_->allow_data_loss();
+  for (const std::size_t index : {kSiteB, kSiteC}) get_log_node(index).start();
+  restart_data_nodes();
+  require(commits_within(3s), "the remaining members elect a leader");
+  std::string lineage;
+  for (const std::size_t index : {kSiteA, kSiteB, kSiteC}) {
+    lineage += get_session(index).encode_lineage();
+  }
+  // Only a follower reaches the returning member, so no leader tells it of the loss.
+  const std::size_t follower = get_session(kSiteA).is_leader() ? kSiteB : kSiteA;
+  cluster_->get_network().cut_path(get_leader_name(), "log-a1");
+  get_log_node(kSiteA).start();
+  get_data_node(follower).get_log_client().delete_log(kShardId, get_log_node(kSiteA).get_address(),
+                                                      lineage, [](const Status&) {});
+  run_for(2s);
+  require_quarantine();
+  cluster_->get_network().restore_path(get_leader_name(), "log-a1");
+}
+
 TEST_P(LostCommit, ForgottenEpochIsNotUsedAgain) {
   start_with_bug("bug_reuse_forgotten_epoch");
   hide_restarts();

@@ -1,4 +1,5 @@
 #include "base/injection.h"
+#include "commands/command_error.h"
 #include "commands/scripting/stored_code.h"
 #include "store/keyspace_reader.h"
 #include "store/record_limit.h"
@@ -116,6 +117,52 @@ TEST_F(SlotMoveTest, TargetThatLostChunksDoesNotTakeOwnership) {
   run_until_frozen();
   fail_over(target_);
   expect_move_to_finish();
+}
+
+// A client counts the source just after the target has permitted the freeze, and then waits there.
+class PausedReadTest : public SlotMoveTest {
+ protected:
+  // Returns the target's count, after a delay that begins `round_count` rounds after the reads.
+  std::string count_target_after_delay(int round_count) {
+    exchange_until([this] { return target_.shard.get_slot_ownership().is_keyless_paused(); });
+    EXPECT_EQ(count_keys(source_client_), fmt::format("{} ", kKeyCount + 1));
+    EXPECT_EQ(count_keys(target_client_), "");
+    for (int round = 0; round < round_count; ++round) exchange_messages();
+    source_.advance_time(300ms);
+    target_.advance_time(100ms);
+    std::string count;
+    exchange_until([&] {
+      if (count.empty()) count = count_keys(target_client_);
+      return !count.empty();
+    });
+    return count;
+  }
+};
+
+TEST_F(PausedReadTest, PrecedesAMoveThatTheSourceHasDelayed) {
+  EXPECT_EQ(count_target_after_delay(/*round_count=*/3), "0 ");
+}
+
+TEST_F(PausedReadTest, IsRefusedIfTheSourceGetsThePermissionLate) {
+  EXPECT_EQ(count_target_after_delay(/*round_count=*/1), fmt::format("{} ", kKeyCount));
+  target_client_.run({Access::kRead}, [](store::Transaction& transaction) {
+    EXPECT_THROW(commands::check_keyspace_read(transaction), commands::CommandError);
+    return "";
+  });
+}
+
+TEST_F(SlotMoveTest, CorrectionDropsAndGrantsSlotsUnlessItIsOutdated) {
+  const SlotSet other_slots = ~SlotSet().set(moved_slot_);
+  source_.shard.correct_slots(/*finished_move_id=*/5, make_slot_ranges(other_slots));
+  EXPECT_EQ(source_client_.get("{moved}0"), Admission::kExecute);
+  source_.shard.correct_slots(/*finished_move_id=*/0, make_slot_ranges(other_slots));
+  EXPECT_EQ(source_client_.get("{moved}0"), Admission::kWait);
+  source_.session->commit();
+  EXPECT_EQ(source_client_.get("{moved}0"), Admission::kSlotMoved);
+  source_.shard.correct_slots(/*finished_move_id=*/0, {{0, kSlotCount - 1}});
+  source_.session->commit();
+  EXPECT_EQ(source_client_.get("{moved}0"), Admission::kExecute);
+  EXPECT_EQ(count_keys(source_client_), "1 ");
 }
 
 class SaturatedMoveTest : public SlotMoveTest, public testing::WithParamInterface<std::size_t> {};
