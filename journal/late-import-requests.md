@@ -27,6 +27,8 @@ have cost 75 bytes for each key.
 The regression tests `late_restore_request_overwrites_writes` and `import_leaves_temporary_keys`, and
 `test_late_request_of_an_import_changes_nothing`.
 
+A later test found that `TOKENDEL` and `TOKENSET` lacked the fence: `late_token_deletion_repeats_payment`.
+
 ## Cost
 
 One SHA-256 and about 70 bytes of request for each key. No stored format changes, but `import` and `restore` refuse

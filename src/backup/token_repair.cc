@@ -265,6 +265,7 @@ Status TokenRepair::remove_token(const Token& token, bool invalidates) {
 
 Status TokenRepair::flush_requests(std::size_t min_count) {
   if (requests_.size() < min_count) return {};
+  for (client::Request& request : requests_) request.is_fenced = true;
   KEELKV_RETURN_IF_ERROR(client_.execute_idempotent(std::exchange(requests_, {})));
   return {};
 }

@@ -21,7 +21,17 @@ constexpr const char* kFenceSeconds = "86400";
 
 bool is_unavailable(const Error& error) { return error.code == ErrorCode::kUnavailable; }
 
+std::string make_fence_token(Slot slot, std::string_view fence_id) {
+  return fmt::format("{}{}", get_slot_tag(slot), fence_id);
+}
+
 }  // namespace
+
+// It uses the token of those writes for a deletion that deletes nothing.
+Request make_fence_request(Slot slot, std::string_view fence_id) {
+  const std::string token = make_fence_token(slot, fence_id);
+  return {slot, {"IDEMPOTENT", token, "EX", kFenceSeconds, "UNLINK", token}};
+}
 
 ClusterClient::ClusterClient(ClusterOptions options)
     : options_(std::move(options)),
@@ -148,18 +158,11 @@ Status ClusterClient::confirm_primaries(const SlotSet& slots) {
                     replies.error().message);
 }
 
-std::string ClusterClient::make_fence_token(Slot slot) const {
-  return get_slot_tag(slot) + fence_id_;
-}
-
-// Uses the tokens of the abandoned writes for a deletion that deletes nothing.
 Status ClusterClient::raise_fences() {
   if (unfenced_slots_.none()) return {};
   std::vector<Request> fences;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (!unfenced_slots_[slot]) continue;
-    const std::string token = make_fence_token(slot);
-    fences.push_back({slot, {"IDEMPOTENT", token, "EX", kFenceSeconds, "UNLINK", token}});
+    if (unfenced_slots_[slot]) fences.push_back(make_fence_request(slot, fence_id_));
   }
   const std::vector<Result<resp::Reply>> replies = send_requests(fences);
   Status status;
@@ -177,7 +180,7 @@ std::vector<Result<resp::Reply>> ClusterClient::send_requests(std::span<const Re
     const Request& request = requests[index];
     Command fenced_command;
     if (request.is_fenced) {
-      fenced_command = {"IDEMPOTENT", make_fence_token(request.slot), "NOSTORE"};
+      fenced_command = {"IDEMPOTENT", make_fence_token(request.slot, fence_id_), "NOSTORE"};
       fenced_command.insert(fenced_command.end(), request.command.begin(), request.command.end());
     }
     get_connection(primaries_[request.slot])

@@ -37,6 +37,9 @@ struct Request {
   bool is_fenced = false;
 };
 
+// Returns the request after which no fenced write with `fence_id` executes in `slot`.
+Request make_fence_request(Slot slot, std::string_view fence_id);
+
 // Errors have the same meaning as those of a Connection.
 class ClusterClient {
  public:
@@ -78,6 +81,10 @@ class ClusterClient {
   // Executes one idempotent command, whose first argument is its key.
   Result<resp::Reply> execute_on_key(Command command);
 
+  // Stops the fenced writes that got no definite reply. If there were any, the fence ID changes.
+  Status raise_fences();
+  const std::string& get_fence_id() const { return fence_id_; }
+
   // Calls `attempt`, after refreshing the topology, until it does not return kUnavailable or
   // ClusterOptions::timeout has passed since its first failure.
   Status retry_while_unavailable(const std::function<Status()>& attempt);
@@ -86,8 +93,6 @@ class ClusterClient {
   Connection& get_connection(const io::Endpoint& endpoint);
   void wait_for_replies(Duration timeout);
   std::vector<Result<resp::Reply>> send_requests(std::span<const Request> requests);
-  std::string make_fence_token(Slot slot) const;
-  Status raise_fences();
   Result<std::vector<resp::Reply>> broadcast_commands(std::span<const Command> commands,
                                                       bool is_fenced);
   Status fetch_topology(const io::Endpoint& endpoint);

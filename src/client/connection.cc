@@ -12,7 +12,10 @@ constexpr std::string_view kTransientCodes[] = {"ASK",        "BUSY",     "CLUST
 Result<resp::Reply> convert_error_reply(resp::Reply reply, const io::Endpoint& endpoint) {
   if (!reply.is_error()) return reply;
   const std::string_view code = std::string_view(reply.text).substr(0, reply.text.find(' '));
-  const bool is_transient = std::ranges::count(kTransientCodes, code) > 0;
+  // A slot move interrupts a scan or a count of all shards with the code ERR.
+  const bool is_transient = std::ranges::count(kTransientCodes, code) > 0 ||
+                            reply.text.starts_with("ERR slots have moved") ||
+                            reply.text.starts_with("ERR invalid cursor: ");
   return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{}: {}",
                     io::format_endpoint(endpoint), reply.text);
 }

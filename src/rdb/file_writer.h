@@ -21,6 +21,8 @@ class FileWriter {
   static Result<std::unique_ptr<FileWriter>> create(const std::filesystem::path& path,
                                                     Dialect dialect);
 
+  Dialect get_dialect() const { return dialect_; }
+
   void add_function_library(std::string_view source);
   // `payload` is the reply of DUMP.
   Status add_key(std::string_view name, std::string_view payload,

@@ -37,11 +37,9 @@ Result<std::vector<std::string>> read_libraries(client::ClusterClient& client) {
   return sources;
 }
 
-Status scan_shard(client::ClusterClient& client, Slot slot,
-                  const std::function<Status(std::span<const resp::Reply>)>& visit_names,
-                  std::string_view pattern) {
-  const SlotSet slots = client.get_shard_slots(slot);
-  KEELKV_RETURN_IF_ERROR(client.confirm_primaries(slots));
+Status scan_primary(client::ClusterClient& client, Slot slot,
+                    const std::function<Status(std::span<const resp::Reply>)>& visit_names,
+                    std::string_view pattern) {
   client::Request scan{slot, {"SCAN", "0", "COUNT", std::string(kScanCount)}};
   if (pattern != "*") scan.command.insert(scan.command.end(), {"MATCH", std::string(pattern)});
   do {
@@ -52,6 +50,15 @@ Status scan_shard(client::ClusterClient& client, Slot slot,
     KEELKV_RETURN_IF_ERROR(visit_names(page.elements[1].elements));
     scan.command[1] = page.elements[0].text;
   } while (scan.command[1] != "0");
+  return {};
+}
+
+Status scan_shard(client::ClusterClient& client, Slot slot,
+                  const std::function<Status(std::span<const resp::Reply>)>& visit_names,
+                  std::string_view pattern) {
+  const SlotSet slots = client.get_shard_slots(slot);
+  KEELKV_RETURN_IF_ERROR(client.confirm_primaries(slots));
+  KEELKV_RETURN_IF_ERROR(scan_primary(client, slot, visit_names, pattern));
   return client.confirm_primaries(slots);
 }
 

@@ -16,4 +16,9 @@ Status scan_shard(client::ClusterClient& client, Slot slot,
                   const std::function<Status(std::span<const resp::Reply>)>& visit_names,
                   std::string_view pattern = "*");
 
+// Works like scan_shard(), but can miss keys if the topology of `client` is stale.
+Status scan_primary(client::ClusterClient& client, Slot slot,
+                    const std::function<Status(std::span<const resp::Reply>)>& visit_names,
+                    std::string_view pattern);
+
 }  // namespace keelkv::transfer

@@ -7,6 +7,7 @@
 
 #include "rdb/paged_key_writer.h"
 #include "transfer/cluster_contents.h"
+#include "transfer/library_check.h"
 
 namespace keelkv::transfer {
 namespace {
@@ -99,7 +100,10 @@ Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, cons
   client::ClusterClient client(options);
   KEELKV_RETURN_IF_ERROR(client.refresh_topology());
   KEELKV_ASSIGN_OR_RETURN(const std::vector<std::string> libraries, read_libraries(client));
-  for (const std::string& source : libraries) writer.add_function_library(source);
+  for (const std::string& source : libraries) {
+    KEELKV_RETURN_IF_ERROR(check_library_loads(source, writer.get_dialect()));
+    writer.add_function_library(source);
+  }
 
   const std::vector<io::Endpoint>& primaries = client.get_primaries();
   std::uint64_t key_count = 0;
@@ -110,7 +114,9 @@ Result<std::uint64_t> export_cluster(const client::ClusterOptions& options, cons
         scan_shard(client, slot, [&](std::span<const resp::Reply> page) -> Status {
           std::vector<resp::Reply> names;
           std::ranges::copy_if(page, std::back_inserter(names), [&](const resp::Reply& name) {
-            return slots[get_key_slot(name.text)];
+            // A slot that has moved here from a scanned shard is in the file already.
+            const Slot key_slot = get_key_slot(name.text);
+            return slots[key_slot] && primaries[key_slot] == primaries[slot];
           });
           KEELKV_ASSIGN_OR_RETURN(const std::size_t count, export_keys(client, writer, names));
           report_progress(key_count += count);

@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "base/checksum.h"
 #include "base/overloaded.h"
-#include "base/random.h"
 #include "base/slot_tags.h"
 #include "base/types.h"
 #include "rdb/dump_payload.h"
@@ -41,8 +41,9 @@ std::optional<UnixMilliseconds> find_final_deadline(const rdb::ValueView& value,
   return field_deadline && (!deadline || *field_deadline < *deadline) ? field_deadline : deadline;
 }
 
-std::string make_temporary_name(Slot slot) {
-  return fmt::format("{}keelkv-import:{}", get_slot_tag(slot), generate_random_hex(16));
+std::string make_temporary_prefix(std::string_view name) {
+  return fmt::format("{}{}{:016x}:", get_slot_tag(get_key_slot(name)), kTemporaryKeyMarker,
+                     compute_checksum(name));
 }
 
 std::string format_id(store::StreamId id) {
@@ -284,13 +285,14 @@ Status ClusterImporter::add_payload(std::string_view name, std::string payload,
                                                                                   : Status();
 }
 
-// Each attempt uses its own temporary key, so that a late command of an earlier one is harmless.
+// After a command of unknown outcome, the next attempt uses another temporary key.
 Status ClusterImporter::add_key_by_rename(std::string_view name, const rdb::ValueView& value,
                                           std::optional<UnixMilliseconds> deadline) {
   const Slot slot = get_key_slot(name);
   const bool may_expire = find_final_deadline(value, deadline).has_value();
   return target_->retry_while_unavailable([&]() -> Status {
-    const std::string temporary_name = make_temporary_name(slot);
+    KEELKV_ASSIGN_OR_RETURN(const std::string temporary_name,
+                            target_->claim_temporary_name(slot, make_temporary_prefix(name)));
     PieceWriter writer(*target_, slot, temporary_name);
     if (get_memory_bytes(value) > kMaxRestoredMemoryBytes) {
       std::visit([&](const auto& contents) { writer.write_value(contents); }, value);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "transfer/import_target.h"
 
 namespace keelkv::transfer {
@@ -33,8 +36,12 @@ class ClusterTarget : public ImportTarget {
     return client_.retry_while_unavailable(attempt);
   }
 
+  Result<std::string> claim_temporary_name(Slot slot, const std::string& prefix) override;
+
  private:
   client::ClusterClient client_;
+  // These are the temporary keys that each slot had when it was first used.
+  std::map<Slot, std::set<std::string>> temporary_names_;
 };
 
 }  // namespace keelkv::transfer

@@ -4,6 +4,9 @@
 
 namespace keelkv::transfer {
 
+// This follows the hash tag in the name of a key that is being built.
+inline constexpr std::string_view kTemporaryKeyMarker = "keelkv-import:";
+
 // Executes a ClusterImporter's commands. ClusterClient documents the methods of the same names.
 class ImportTarget {
  public:
@@ -21,6 +24,9 @@ class ImportTarget {
     return {};
   }
   virtual Status retry_while_unavailable(const std::function<Status()>& attempt) = 0;
+  // Returns an unused key name of `slot` that starts with `prefix`. It may first delete the keys
+  // with that prefix that an interrupted import has left.
+  virtual Result<std::string> claim_temporary_name(Slot slot, const std::string& prefix);
 };
 
 std::unique_ptr<ImportTarget> make_cluster_target(client::ClusterOptions options);

@@ -339,3 +339,60 @@ def test_late_request_of_an_import_changes_nothing(cluster, tmp_path, command_na
                 late_connection.socket.sendall(proxy.withheld_bytes)
                 assert "token was already used" in str(late_connection.read_reply())
             assert primary.execute_pipeline(checks) == [2, 3, 3, 43]
+
+
+class KillingProxy(RecordingProxy):
+    """Kills `process` when it sends a RENAME, and does not forward that."""
+
+    process: "subprocess.Popen[bytes] | None" = None
+
+    def inspect_recording(self, recording: bytearray) -> None:
+        if b"RENAME" in recording[-200:]:
+            wait_until(lambda: self.process, "the import has started").kill()
+            raise ConnectionError
+
+
+def test_repeated_import_deletes_the_temporary_key_of_a_killed_one(cluster, tmp_path):
+    path = tmp_path / "input.rdb"
+    path.write_bytes(encode_file(b"\0\5large\x80" + (2 << 20).to_bytes(4, "big") + bytes(2 << 20)))
+    with KillingProxy(cluster.wait_for_primary()["address"]) as proxy:
+        proxy.process = subprocess.Popen(
+            [KEELKV, "import", "--address", proxy.seed_addresses[0], path]
+        )
+        assert proxy.process.wait() == -9
+    with cluster.connect_to_primary() as primary:
+        [temporary_name] = primary.execute("KEYS", "*keelkv-import:*")
+        run_keelkv("import", "--address", cluster.address, "--replace", path)
+        assert primary.execute_pipeline([("KEYS", "*"), ("STRLEN", "large")]) == [
+            ["large"],
+            2 << 20,
+        ]
+        # The first import could not have continued with a part of its value.
+        token = temporary_name.split("keelkv")[0] + temporary_name.split(":")[-1]
+        [refusal] = primary.execute_pipeline(
+            [("IDEMPOTENT", token, "NOSTORE", "APPEND", temporary_name, "x")]
+        )
+        assert "token was already used" in str(refusal)
+
+
+def test_export_refuses_exactly_the_libraries_that_valkey_refuses(cluster, tmp_path):
+    expressions = ["math.floor", "redis.call", "tostring(1)", "redis.LOG_NOTICE", "('x'):upper()"]
+    expressions += ["function() return math.floor(1) end"]
+
+    def is_exported(expression, path, *options):
+        source = LIBRARY.replace("\n", f"\nlocal value = {expression}\n")
+        with cluster.connect_to_primary() as primary:
+            primary.execute("FUNCTION", "LOAD", "REPLACE", source)
+        result = run_keelkv("export", "--address", cluster.address, *options, path, check=False)
+        assert path.exists() == (result.returncode == 0) == ('library "game"' not in result.stderr)
+        return path.exists(), source
+
+    with start_server(REFERENCE_SERVER, tmp_path / "server") as server:
+        for index, expression in enumerate(expressions):
+            has_file, source = is_exported(expression, tmp_path / f"{index}.rdb")
+            [reply] = server.execute_pipeline([("FUNCTION", "LOAD", "REPLACE", source)])
+            assert has_file == (reply in ("game", b"game")), expression
+    # Valkey 9.1 would abort.
+    assert not is_exported("redis.log(redis.LOG_DEBUG, 'text')", tmp_path / "log.rdb")[0]
+    assert is_exported("server.log", tmp_path / "valkey.rdb")[0]
+    assert not is_exported("server.log", tmp_path / "redis.rdb", "--format", "redis")[0]

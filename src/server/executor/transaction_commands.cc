@@ -176,8 +176,8 @@ constexpr std::array kCommands{
     make_row("watch", -2, kControl | kFast | kNoMulti, kAllKeys, execute_watch, "key [key ...]"),
     make_session_row<execute_unwatch>("unwatch", 1, kControl | kFast, kCategory),
     RowFactory{kKeyspaceCategory | kDangerousCategory}(
-        "tokenset", -5, kWrite | kDenyOom | kNoScript | kNoMulti | kNoFork, kOneKey,
-        execute_tokenset, "key name value unix-time-milliseconds [NX]"),
+        "tokenset", -5, kWrite | kDenyOom | kNoScript | kNoFork, kOneKey, execute_tokenset,
+        "key name value unix-time-milliseconds [NX]"),
     make_session_row<execute_idempotent>(
         "idempotent", -2, kWrite | kNoScript | kHasToken, kCategory,
         "token [EX seconds | NOSTORE] [command [arg ...]]", kOneKey),

@@ -21,7 +21,6 @@ from regression.scenario import (
     run_main,
 )
 
-KNOWN_ISSUE = "exported library stops valkey"
 
 ALIAS = "local floor = math.floor"
 SOURCE = (
