@@ -15,6 +15,9 @@ The upload waited up to 3 s for the slowest member after every section.
 The last member may lag by 16 MiB. The upload then waits until it has drained, and leaves it out once these waits exceed the rest of
 the upload's time by 3 s. A fixed budget would also drop the slowest of three equal members, which is always the one that the upload waits for.
 
+That alone still failed on a busy machine. The member that was the last to connect was left out at the first section, so the slow one was
+one of the two that remained. It may now lag like any other.
+
 ## Tests
 
 The script `slow_log_disk_stalls_snapshots_until_oom`.

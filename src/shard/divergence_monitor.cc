@@ -12,7 +12,9 @@ std::string encode_digest_record(std::uint64_t digest) {
 }
 
 bool DivergenceMonitor::try_schedule_digest(Lsn last_lsn, MonotonicTime now) {
-  if (last_lsn == last_digest_lsn_ || now < next_digest_time_) return false;
+  if (last_lsn == last_digest_lsn_ || now < next_digest_time_ ||
+      reach_injection_point("bug_omit_digest"))
+    return false;
   last_digest_lsn_ = last_lsn + 1;
   next_digest_time_ = now + kDigestInterval;
   return true;

@@ -1,5 +1,7 @@
 """Snapshots on real processes: taking, scheduling, trimming and rebuilding from them."""
 
+import json
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -110,3 +112,23 @@ def test_crash_during_rebuild_loses_nothing(start_cluster: StartCluster, point: 
     cluster.start_nodes("data-b1")
 
     assert read_every_type(cluster) == expected
+
+
+def test_replica_publishes_no_snapshot_that_the_primary_has_not_confirmed(
+    start_cluster: StartCluster,
+) -> None:
+    environment = {"KEELKV_ENABLE": "bug_omit_digest"}
+    cluster = start_cluster(executable=KEELKV_INSTRUMENTED, environment=environment)
+    with cluster.connect_to_primary() as connection:
+        connection.execute("SET", "key", "value")
+        cluster.wait_until_replicated()
+        uploader = json.loads(connection.execute("KEELKV", "SNAPSHOT", 0))["node"]
+    assert uploader != cluster.get_shard()["primary"]["node"]
+    wait_until(lambda: cluster.get_shard()["is_taking_snapshot"], "the snapshot starts")
+    time.sleep(4)
+    assert cluster.get_shard()["snapshot_lsn"] == 0
+
+    # Without a primary, the replica gives up and says why.
+    cluster.kill_nodes("log-a1", "log-b1")
+    wait_until(lambda: "no digest of the primary" in str(cluster.get_status()), "the job fails")
+    assert cluster.get_shard()["snapshot_lsn"] == 0

@@ -43,12 +43,13 @@ class SnapshotUpload::Implementation {
     const auto is_drained = [](const Member& member) {
       return member.channel->get_queued_bytes() <= kMaxQueuedBytes;
     };
+    // A member that is the last to connect may still be one of the two fastest.
     const auto may_stay_behind = [](const Member& member) {
-      return member.has_connected && member.channel->get_queued_bytes() <= kMaxStragglerQueuedBytes;
+      return member.channel->get_queued_bytes() <= kMaxStragglerQueuedBytes;
     };
     if (!wait_for_quorum(kQuorumTimeout, is_drained)) return remove_members_unless(is_drained);
     if (std::ranges::all_of(members_, [&](const Member& member) {
-          return !member.channel || is_drained(member) || may_stay_behind(member);
+          return !member.channel || may_stay_behind(member);
         })) {
       return require_continuation();
     }

@@ -122,6 +122,8 @@ std::size_t SnapshotAgent::get_upload_limit(MonotonicTime now) {
     problem_.clear();
     return 0;
   }
+  // Without a primary, no digest would confirm the snapshot.
+  if (!status.has_live_leader && status.space_level < SpaceLevel::kCritical) return 0;
   if (!due_since_ || due_since_->second != status.snapshot.lsn)
     due_since_ = {now, status.snapshot.lsn};
   const Duration takeover_delay = kTakeoverDelay + 1s * (data_bytes / kTakeoverBytesPerSecond);
@@ -143,6 +145,7 @@ void SnapshotAgent::consider_snapshot() {
       is_requested_ = false;
       job_ = std::make_unique<SnapshotJob>(
           loop_, shard_, make_transfer_options(std::move(permit), /*min_snapshot_lsn=*/0),
+          newest_snapshot_.lsn,
           [this](Result<std::uint64_t> size_bytes) { handle_job_result(std::move(size_bytes)); });
     }
   }

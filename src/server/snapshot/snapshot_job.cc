@@ -15,9 +15,10 @@ constexpr std::size_t kPauseQueuedBytes = 1 * kMiB;
 constexpr std::size_t kMaxQueuedBytes = 1 * kGiB;
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kOffloadPollInterval = 250us;
-// A primary logs its digest every second, unless the log is stalled. A full disk stalls it, and
-// only a snapshot frees that disk, so the job must not wait longer.
+// A primary logs its digest every second, unless the log is stalled.
 constexpr Duration kDigestTimeout = 2500ms;
+// An overload can delay the digest of a running primary, and the replica's feed.
+constexpr Duration kMaxDigestDelay = 60s;
 
 // A step of the scan then takes about one quantum of the background scheduler.
 constexpr std::size_t kStepCostBytes = 24 * kKiB;
@@ -26,14 +27,25 @@ log::Position select_cut(log::LogSession& session) {
   return session.is_leader() ? session.seal_entry() : session.get_commit_position();
 }
 
+// Returns true if no digest can arrive until the snapshot at `position` has been published: it has
+// to free the full disks that stall the log, or it saves records that the members have lost.
+bool is_needed_to_resume_log(const log::SessionStatus& status, log::Position position) {
+  const auto lacks_records = [position](const log::MemberStatus& member) {
+    return member.end < position;
+  };
+  return status.space_level >= SpaceLevel::kCritical ||
+         (!status.has_live_leader && std::ranges::all_of(status.members, lacks_records));
+}
+
 }  // namespace
 
 SnapshotJob::SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options,
-                         Callback callback)
+                         Lsn confirmed_lsn, Callback callback)
     : shard_(shard),
       callback_(std::move(callback)),
       position_(select_cut(shard.get_log_session())),
       epoch_at_cut_(shard.get_epoch()),
+      is_cut_confirmed_(confirmed_lsn == position_.lsn),
       is_cut_committed_(shard.get_commit_lsn() == position_.lsn),
       writer_(shard.get_database(), {.partition_count = shard::kSnapshotPartitionCount,
                                      .step_cost_bytes = kStepCostBytes,
@@ -57,7 +69,8 @@ void SnapshotJob::resume() {
     last_step_time_ = MonotonicClock::now();
   }
   while (auto section = writer_.take_section()) uploader_.add_section(*std::move(section));
-  publish_when_confirmed();
+  if (Status status = publish_when_confirmed(); !status)
+    return finish(std::unexpected(status.error()));
 
   if (may_scan) {
     step_job_.schedule(io::BackgroundGroup::kScan);
@@ -85,18 +98,26 @@ Status SnapshotJob::check_cut() {
   return {};
 }
 
-void SnapshotJob::publish_when_confirmed() {
-  if (is_publishing_ || !writer_.is_complete() || !is_cut_committed_) return;
+Status SnapshotJob::publish_when_confirmed() {
+  if (is_publishing_ || !writer_.is_complete() || !is_cut_committed_) return {};
   const bool is_state_confirmed =
-      shard_.get_role() == shard::Role::kPrimary ||
+      is_cut_confirmed_ || shard_.get_role() == shard::Role::kPrimary ||
       shard_.get_divergence_monitor().get_checked_lsn() >= position_.lsn;
   if (!is_state_confirmed) {
-    if (MonotonicClock::now() < last_step_time_ + kDigestTimeout) return;
+    const Duration wait_duration = MonotonicClock::now() - last_step_time_;
+    if (wait_duration < kDigestTimeout) return {};
+    const log::SessionStatus& status = shard_.get_log_session().get_status();
+    if (!is_needed_to_resume_log(status, position_)) {
+      if (status.has_live_leader && wait_duration < kMaxDigestDelay) return {};
+      return make_error(ErrorCode::kTimeout, "no digest of the primary has confirmed LSN {}",
+                        position_.lsn);
+    }
     log_info("shard {}: publishing the snapshot at LSN {} without a later digest of the primary",
              shard_.get_id(), position_.lsn);
   }
   is_publishing_ = true;
   uploader_.publish(position_, timestamp_, writer_.get_digest());
+  return {};
 }
 
 void SnapshotJob::finish(Result<std::uint64_t> size_bytes) {

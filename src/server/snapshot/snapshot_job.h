@@ -18,7 +18,9 @@ class SnapshotJob {
   // Receives the stored size in bytes. May destroy the job.
   using Callback = std::function<void(Result<std::uint64_t> size_bytes)>;
 
-  SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options, Callback callback);
+  // `confirmed_lsn` is that of the last snapshot that the copy has loaded or published.
+  SnapshotJob(io::EventLoop& loop, shard::Shard& shard, TransferOptions options, Lsn confirmed_lsn,
+              Callback callback);
 
   log::Position get_position() const { return position_; }
   UnixMilliseconds get_timestamp() const { return timestamp_; }
@@ -27,7 +29,7 @@ class SnapshotJob {
  private:
   void resume();
   Status check_cut();
-  void publish_when_confirmed();
+  Status publish_when_confirmed();
   void finish(Result<std::uint64_t> size_bytes);
 
   shard::Shard& shard_;
@@ -36,6 +38,7 @@ class SnapshotJob {
   const UnixMilliseconds timestamp_ = shard_.read_unix_time();
   const log::Position position_;
   const Epoch epoch_at_cut_;
+  const bool is_cut_confirmed_;
   bool is_cut_committed_;
   bool is_publishing_ = false;
   MonotonicTime last_step_time_ = start_time_;

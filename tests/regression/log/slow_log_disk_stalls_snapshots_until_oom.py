@@ -14,8 +14,6 @@ from regression.log.disk_shim import start_with_disk_fault
 from regression.scenario import IS_CONTROL, Connection, run_main, wait_until
 from regression.log.log_faults import LogCluster, prefer_memory_file_system, write_random_values
 
-KNOWN_ISSUE = "slow log disk stalls snapshots until oom"
-IS_RACE_DEPENDENT = True
 
 KEY_COUNT = 3000
 BATCH_SIZE = 20
