@@ -56,4 +56,3 @@ data, so they met neither the gateway's buffers nor expansion. Each test of a fa
 
 - While a site's copies lag during a resharding, its two gateways can redirect `SSUBSCRIBE` to each other until they catch up. A lag of 30 ms gave 61 redirections.
 - A reply or a publication of 200 MB inside a transaction or script stalls a gateway's worker for 0.3 to 0.5 s.
-- `PING` after `SUBSCRIBE` in one transaction has another reply on a site address than on a direct one.

@@ -16,9 +16,9 @@ using scripting::CompiledScript;
 using scripting::FunctionLibrary;
 using scripting::Sandbox;
 
-// Beyond either limit the interpreter is replaced, and code is compiled again when it is used.
+// Beyond this or `max_source_bytes_`, the interpreter is replaced, and code is compiled again when
+// it is used.
 constexpr std::size_t kMaxCompilationCount = 10'000;
-constexpr std::size_t kMaxCompiledSourceBytes = std::size_t{64} << 20;
 
 constexpr std::chrono::milliseconds kCompilationTimeout{500};
 // Lua collects once its heap has doubled, so a larger heap could make a later script, which only
@@ -203,7 +203,7 @@ std::size_t ScriptEngine::get_heap_bytes() const {
 
 void ScriptEngine::prepare_for_source(Environment& environment, std::string_view source) {
   if (compilation_count_ >= kMaxCompilationCount ||
-      compiled_source_bytes_ + source.size() > kMaxCompiledSourceBytes) {
+      compiled_source_bytes_ + source.size() > max_source_bytes_.load(std::memory_order_relaxed)) {
     clear_cache(environment);
   }
   if (!sandbox_) sandbox_ = std::make_unique<Sandbox>();

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <memory>
 #include <string>
@@ -60,7 +62,14 @@ class ScriptEngine {
   std::size_t get_heap_bytes() const;
   std::size_t get_script_count() const { return scripts_by_sha_.size(); }
 
+  // Bounds the sources in the cache from the next compilation on. Any thread may call it.
+  void set_max_source_bytes(std::size_t byte_count) {
+    max_source_bytes_.store(std::min(byte_count, kMaxSourceBytes), std::memory_order_relaxed);
+  }
+
  private:
+  static constexpr std::size_t kMaxSourceBytes = std::size_t{64} << 20;
+
   void reset_interpreter();
   // Starts a new interpreter if there is none, or if the cache has no room for `source`.
   void prepare_for_source(Environment& environment, std::string_view source);
@@ -79,6 +88,7 @@ class ScriptEngine {
   // Includes failed compilations, which can leave references behind.
   std::size_t compilation_count_ = 0;
   std::size_t compiled_source_bytes_ = 0;
+  std::atomic<std::size_t> max_source_bytes_ = kMaxSourceBytes;
   std::string command_reply_buffer_;
 };
 

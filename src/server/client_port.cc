@@ -9,6 +9,10 @@ namespace keelkv::server {
 namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
+// A compiled script takes a few times the size of its source, so the caches of all ports stay
+// within a few percent of max_memory.
+constexpr std::size_t kMemoryBytesPerScriptByte = 64;
+constexpr std::size_t kMinScriptSourceBytes = kMiB;
 
 ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thread) {
   NodeContext& node = worker.get_node();
@@ -23,6 +27,12 @@ ExecutorContext make_executor_context(Worker& worker, OffloadThread& offload_thr
           .offers_early_replies = node.configuration.server.early_replies,
           .offload_thread = &offload_thread,
           .memory_budget = &node.memory_budget};
+}
+
+bool has_revoked_monitor(const Session& session) {
+  return session.is_monitor() &&
+         (session.get_user() == nullptr ||
+          !session.get_user()->may_run(*session.get_command_table().find_command("monitor")));
 }
 
 control::CopyAddress make_copy_address(const NodeContext& node, std::uint16_t port_index) {
@@ -119,12 +129,16 @@ void ClientPort::apply_state(const SharedState& previous) {
   if (get_context().state.users != previous.users) apply_users();
   if (get_context().state.settings != previous.settings) apply_settings();
   update_listeners();
+  const std::size_t copy_count = std::max<std::size_t>(get_topology().local_copies.size(), 1);
+  get_script_engine().set_max_source_bytes(
+      std::max(kMinScriptSourceBytes,
+               get_settings().max_memory_bytes / kMemoryBytesPerScriptByte / copy_count));
 }
 
 void ClientPort::apply_users() {
   get_primary_streams().apply_users();
   for (const auto& [id, session] : sessions_) {
-    if (!session->apply_users()) session->close_after_replies();
+    if (!session->apply_users() || has_revoked_monitor(*session)) session->close_after_replies();
   }
   schedule_retry_of_blocked_commands();
 }
@@ -146,7 +160,7 @@ void ClientPort::deliver_message(const Message& message) {
 
 void ClientPort::close_subscribers() const {
   for (const auto& [id, session] : sessions_) {
-    if (session->has_subscriptions()) session->close_after_replies();
+    if (session->has_subscriptions() || session->is_monitor()) session->close_after_replies();
   }
 }
 

@@ -277,6 +277,13 @@ void Session::close_or_abort() {
 
 void Session::receive_message(const Message& message, const std::string* pattern) {
   if (message.scope == MessageScope::kSitePorts && find_gateway_client() == nullptr) return;
+  // The copies for all subscribers exist before the first is sent, or its session is destroyed.
+  const std::size_t buffer_bytes = 2 * (message.channel.size() + message.payload.size());
+  if (buffer_bytes > kUnreservedBufferBytes && !is_closing_ &&
+      std::cmp_greater(buffer_bytes,
+                       port_.get_node().memory_budget.get_available_bytes(MemoryUse::kOutput))) {
+    return abort_at_memory_limit();
+  }
   push_output([&] { write_message(get_reply(), message, pattern); });
 }
 

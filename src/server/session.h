@@ -119,6 +119,8 @@ class Session final : public ClientExecutor, private io::StreamHandler {
 
   ClientPort& get_port() const { return port_; }
 
+  bool is_monitor() const { return get_port_executor().get_recorder().has_monitor(get_id()); }
+
   // Returns one line of CLIENT LIST, without its line ending.
   std::string describe(MonotonicTime now) const;
 

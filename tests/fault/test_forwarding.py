@@ -133,6 +133,15 @@ def test_transaction_with_connection_commands_replies_as_on_a_direct_address(con
     assert (error.code, value) == ("EXECABORT", "4")
 
 
+def test_commands_of_a_transaction_follow_its_auth_and_subscribe(connect, direct, key):
+    direct.execute("ACL", "SETUSER", "no_set", "on", "nopass", "+@all", "-set", "~*", "&*")
+    commands = [("AUTH", "no_set", ""), ("SET", key, 1), ("SUBSCRIBE", "channel"), ("PING",)]
+    for client in (connect(), connect(direct.address)):
+        replies = client.execute_pipeline([("MULTI",), *commands, ("EXEC",)])[-1]
+        assert (replies[1].code, replies[3]) == ("NOPERM", ["pong", ""])
+    assert direct.execute("GET", key) is None
+
+
 def test_transaction_behind_a_blocked_command_follows_revocation_and_disconnection(
     connect, direct, key
 ):
@@ -277,7 +286,7 @@ def test_unsent_blocking_pop_of_a_closed_client_is_not_sent(start_cluster):
 
 @pytest.mark.parametrize("uses_gateway", [False, True])
 def test_paused_blocking_pop_of_a_closed_client_is_not_executed(connect, direct, key, uses_gateway):
-    consumer = connect() if uses_gateway else connect("%s:%d" % direct.socket.getpeername())
+    consumer = connect() if uses_gateway else connect(direct.address)
     direct.execute("RPUSH", key, "job")
     direct.execute("CLIENT", "PAUSE", 5000, "WRITE")
     try:

@@ -70,6 +70,7 @@ class CallRecorder {
     monitors_[client_id] = std::move(send_line);
   }
   void remove_monitor(std::uint64_t client_id) { monitors_.erase(client_id); }
+  bool has_monitor(std::uint64_t client_id) const { return monitors_.contains(client_id); }
   bool has_monitors() const { return !monitors_.empty(); }
   void report_to_monitors(const commands::CommandSpec& spec, commands::Arguments arguments,
                           const ClientInfo& client) const;

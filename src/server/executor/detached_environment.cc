@@ -73,10 +73,13 @@ void DetachedEnvironment::execute_nested_command(const CommandSpec& spec, Argume
       reply_.set_protocol(client.get_reply().get_protocol());
       if (spec.has_flag(commands::kNoAuth) && client.get_user() != nullptr) {
         user_.emplace(*client.get_user());
+        has_authenticated_ = true;
       }
     });
     return check_limits();
   }
+  if (const auto error = has_authenticated_ ? check_permissions(spec, arguments) : std::nullopt)
+    return reply_.write_error(*error);
   notify_client([](RequestRunner& client) { client.begin_command_messages(); });
   const std::size_t reply_begin = reply_.get_position();
   is_in_nested_command_ = true;

@@ -126,6 +126,8 @@ class DetachedEnvironment final : public RequestEnvironment, public store::KeyOb
   std::string reply_buffer_;
   resp::ReplyWriter reply_;
   std::vector<Notification> notifications_;
+  // EXEC has checked the block's commands for the user from before its AUTH or HELLO.
+  bool has_authenticated_ = false;
   bool has_time_limit_ = false;
   std::optional<MonotonicTime> deadline_;  // The first check of the limits sets this.
   bool is_in_client_call_ = false;

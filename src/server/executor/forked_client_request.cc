@@ -101,6 +101,8 @@ ForkedClientRequest::ForkedClientRequest(RequestRunner& client, const shard::Req
       port_(client.get_port_executor()),
       client_id_(client.get_id()),
       is_forwarded_(client.find_forwarded_client() != nullptr),
+      stream_lifetime_(is_forwarded_ ? client.find_forwarded_client()->get_stream().get_lifetime()
+                                     : std::weak_ptr<const void>()),
       shard_request_{.access = shard_request.access, .slot = shard_request.slot},
       limits_(port_.get_write_limiter().sample_limits(port_)),
       request_(request),
@@ -169,9 +171,10 @@ void ForkedClientRequest::extend_commit(store::Transaction& transaction) {
   transaction.set_deadline(key, transaction.get_now_ms() + (1000 * token->lifetime_seconds));
 }
 
-// A gateway resends a request that is not in the log before its next fence.
+// A gateway resends a request that is not in the log before its next fence. A client that has
+// only closed its connection cancels nothing.
 bool ForkedClientRequest::is_cancelled() const {
-  return is_forwarded_ && port_.find_client(client_id_) == nullptr &&
+  return is_forwarded_ && stream_lifetime_.expired() &&
          !reach_injection_point("bug_commit_fork_after_fence");
 }
 

@@ -75,6 +75,7 @@ class ForkedClientRequest final : public shard::ForkedRequest,
   PortExecutor& port_;
   const std::uint64_t client_id_;
   const bool is_forwarded_;
+  const std::weak_ptr<const void> stream_lifetime_;
   const shard::Request shard_request_;
   const WriteLimits limits_;
   const OwnedRequest request_;

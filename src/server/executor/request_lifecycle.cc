@@ -11,7 +11,11 @@ void RequestLifecycle::wait_or_refuse(shard::Admission admission, std::optional<
     gateway_client_->forbid_local_read();
     state_.enter_state(kWaiting);
     wake();
-  } else if (admission == shard::Admission::kOverloaded) {
+  } else if (admission == shard::Admission::kOverloaded ||
+             (wait_limit_.has_backlog_wait_expired() &&
+              get_output().get_gate().is_waiting_for_backlog())) {
+    wait_limit_.expire_backlog_wait();
+    get_output().get_gate().end_backlog_wait();
     get_reply().write_error(
         "CLUSTERDOWN The shard gets more writes than its log can commit; nothing was executed");
   } else if (admission != shard::Admission::kWait) {

@@ -72,6 +72,10 @@ class WaitLimit {
     if (!has_expired_) start_time_.reset();
   }
 
+  // So does the expiry of the shorter wait for backlog space.
+  void expire_backlog_wait() { has_backlog_wait_expired_ = true; }
+  bool has_backlog_wait_expired() const { return has_backlog_wait_expired_; }
+
   // LoadShedder calls these two. The first returns the number of its calls since reset().
   int count_queued_tick() { return ++queued_tick_count_; }
   void mark_overdue() { is_overdue_ = true; }
@@ -81,7 +85,7 @@ class WaitLimit {
   void reset() {
     start_time_.reset();
     queued_tick_count_ = 0;
-    has_expired_ = is_overdue_ = false;
+    has_expired_ = is_overdue_ = has_backlog_wait_expired_ = false;
   }
 
  private:
@@ -89,6 +93,7 @@ class WaitLimit {
   int queued_tick_count_ = 0;
   bool has_expired_ = false;
   bool is_overdue_ = false;
+  bool has_backlog_wait_expired_ = false;
 };
 
 }  // namespace keelkv::server

@@ -42,6 +42,7 @@ class ForwardedClient final : public shard::ReceiptSource, private shard::ReplyG
 
   // Once this is true, nothing more of this client may enter the log.
   bool is_cancelled() const;
+  PrimaryStream& get_stream() const { return stream_; }
   // See ClientExecutor::is_leaving().
   bool is_leaving() const { return has_input_ended_ || is_cancelled(); }
   bool can_execute() const;

@@ -38,6 +38,8 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
 
   PortExecutor& get_port() const { return port_; }
   Lsn get_fence_lsn() const { return fence_.lsn; }
+  // The result expires with this object, which precedes the gateway's next fence.
+  std::weak_ptr<const void> get_lifetime() const { return lifetime_; }
   // Once this is false, no request of the stream may execute.
   bool is_serving() const { return link_ != nullptr && is_in_term(); }
   // Ends the stream and returns true if this primary is about to be replaced. The gateway then
@@ -77,6 +79,7 @@ class PrimaryStream final : private Link::Receiver, private shard::CommitTracker
   const StreamNumber number_;
   const StreamRequest request_;
   const bool may_offer_;
+  const std::shared_ptr<const void> lifetime_ = std::make_shared<char>();
   shard::Dependency fence_;
   bool is_open_ = false;
   Lsn reported_commit_lsn_ = 0;

@@ -22,8 +22,10 @@ void SplitBlock::execute_connection_commands(ClientExecutor& client) const {
     const commands::CommandSpec& spec = *command.spec;
     const std::size_t reply_bytes =
         executes_on_primary(spec) ? resp::ReplyFramer().find_reply_end(replies).byte_count : 0;
-    is_connection_command(spec) ? session_block.execute_command(command)
-                                : output.write_raw(replies.substr(0, reply_bytes));
+    // The reply of PING depends on the connection's subscriptions.
+    is_connection_command(spec) || spec.name == "ping"
+        ? session_block.execute_command(command)
+        : output.write_raw(replies.substr(0, reply_bytes));
     replies.remove_prefix(reply_bytes);
   }
 }

@@ -69,6 +69,16 @@ def test_monitor_shows_requests_but_no_passwords(connect, client, tag):
     assert monitor.execute("ECHO", "last") == "last"
 
 
+def test_monitor_is_closed_when_its_permission_is_revoked(connect, client):
+    client.execute("ACL", "SETUSER", "observer", "on", "nopass", "+monitor")
+    monitor = connect()
+    assert monitor.execute_pipeline([("AUTH", "observer", ""), ("MONITOR",)]) == ["OK", "OK"]
+    client.execute("ACL", "SETUSER", "observer", "-monitor")
+    client.execute("ECHO", "secret")
+    with pytest.raises(ConnectionError):
+        monitor.read_reply()
+
+
 def test_client_list_filters(connect, client):
     other = connect()
     other.execute_pipeline(

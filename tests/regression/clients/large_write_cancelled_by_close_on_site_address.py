@@ -18,7 +18,6 @@ from regression.clients.client_helpers import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, poll_until, run_main
 
-KNOWN_ISSUE = "large write cancelled by close on site address"
 
 BATCH_COUNT, BATCH_SIZE = 30, 20_000
 

@@ -15,8 +15,6 @@ import time
 from regression.guards.guard_support import encode_request, send_pipeline
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "overloaded pipeline waits without bound"
-IS_RACE_DEPENDENT = True
 
 LOAD_REQUEST = encode_request("SET", "load", os.urandom(64 * 1024))
 

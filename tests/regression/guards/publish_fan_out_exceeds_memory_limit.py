@@ -16,8 +16,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "publish fan out exceeds memory limit"
-
 
 def main():
     raise_open_file_limit()

@@ -19,7 +19,6 @@ from regression.guards.guard_support import (
 )
 from regression.scenario import IS_CONTROL, Cluster, Connection, run_main
 
-KNOWN_ISSUE = "read caches make writes fail"
 
 HASH_TAGS = ["b", "c", "d", "a"]  # The tag at index i belongs to shard i of 4.
 
