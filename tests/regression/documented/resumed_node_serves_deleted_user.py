@@ -19,6 +19,9 @@ from regression.documented.cluster_helpers import (
 )
 from regression.scenario import IS_CONTROL, Connection, ErrorReply, run_main
 
+KNOWN_ISSUE = "resumed node serves deleted user"
+IS_RACE_DEPENDENT = True
+
 
 def main():
     with Clocks() as clocks, SmallCluster(1, "log.lease_duration=1s") as cluster:
