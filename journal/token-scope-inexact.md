@@ -20,7 +20,13 @@ pattern's match with a token of format 3 only invalidates it. `--key` always sel
 the names of the keys that the archived log changes after `--time`.
 
 Storing the names would also cover a key that was created and deleted outside the archive, but a token would take 90
-bytes or more instead of 75. That case of `--match` remains, and so does a key in another slot than its token.
+bytes or more instead of 75. That case of `--match` remains:
+`pattern_repair_keeps_token_of_unarchived_key` shows it. Invalidating every token of an unknown key would refuse the resends of
+other players' deletions.
+
+A script can also write keys of other slots, whose repair does not read the token's slot. Each such slot now gets a reference
+to the token, through which the repair invalidates it. `repair_keeps_token_of_another_slot` and
+`test_token_of_a_script_follows_its_key_in_another_slot` test that.
 
 ## Tests
 

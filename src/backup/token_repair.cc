@@ -24,6 +24,12 @@ client::Request make_scan_request(Slot slot, std::string cursor) {
   return {slot, {"TOKENSCAN", get_slot_tag(slot), std::move(cursor), "DETAILS"}};
 }
 
+// In format 1, the name is the token itself.
+std::optional<server::TokenReference> find_reference(std::string_view name, std::uint8_t version) {
+  return version >= TokenValue::kWideScopeVersion ? server::TokenReference::decode(name)
+                                                  : std::nullopt;
+}
+
 // Returns whether the page has tokens, or is not the last.
 bool has_tokens(const resp::Reply& page) {
   return page.elements.size() != 2 || page.elements[0].text != "0" ||
@@ -164,10 +170,17 @@ Status TokenRepair::examine_slot(Slot slot, RebuiltShard& shard) {
   return restore_archived_tokens(slot, shard);
 }
 
+void TokenRepair::mark_examined(const Token& token) {
+  if (!selector_) return;
+  examined_tokens_.emplace(token.name, token.deadline);
+  if (const auto reference = find_reference(token.name, token.version))
+    examined_tokens_.emplace(reference->name, token.deadline);
+}
+
 void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
   const Coverage coverage = compute_coverage(token);
   if (coverage == Coverage::kNone) return;
-  if (selector_) examined_tokens_.emplace(token.name, token.deadline);
+  mark_examined(token);
   const bool is_archived = shard.read_database([&](store::Transaction& transaction) {
     const store::Key key = transaction.open_token(token.slot, token.name);
     return key.exists() && key.get_deadline() == token.deadline;
@@ -195,7 +208,7 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard) {
                       decode_scope(value.scope, value.version)};
     const Coverage coverage = selector_ ? compute_coverage(token) : Coverage::kAll;
     if (coverage < Coverage::kSome) continue;
-    if (selector_) examined_tokens_.emplace(token.name, token.deadline);
+    mark_examined(token);
     const bool invalidates =
         coverage == Coverage::kSome || value.reply.size() > kMaxRestoredReplyBytes;
     if (invalidates) value = {.version = value.version, .scope = value.scope};
@@ -203,6 +216,12 @@ Status TokenRepair::restore_archived_tokens(Slot slot, RebuiltShard& shard) {
                          {"TOKENSET", get_slot_tag(slot), token.name, value.encode(),
                           std::to_string(token.deadline)}});
     if (invalidates) requests_.back().command.emplace_back("NX");
+    // The token's own slot may not be selected. If it is, it overwrites this invalidated token.
+    if (const auto reference = find_reference(token.name, token.version); reference && selector_) {
+      requests_.push_back({reference->slot,
+                           {"TOKENSET", get_slot_tag(reference->slot), reference->name,
+                            value.encode(), std::to_string(token.deadline), "NX"}});
+    }
   }
   // A cluster serves during a repair, so there the tokens precede their keys.
   return flush_requests(selector_ ? 0 : kRequestsPerBatch);
@@ -223,9 +242,11 @@ Status TokenRepair::finish() {
   if (selector_) KEELKV_RETURN_IF_ERROR(invalidate_concurrent_tokens());
   for (const Token& token : later_tokens_) {
     const Coverage coverage = compute_coverage(token);
-    if (coverage == Coverage::kSome) ++counts_.invalidated_count;
+    if (coverage == Coverage::kNone) continue;
+    const bool is_deleted =
+        coverage == Coverage::kAll && !find_reference(token.name, token.version);
+    ++(is_deleted ? counts_.deleted_count : counts_.invalidated_count);
     if (coverage != Coverage::kAll) continue;
-    ++counts_.deleted_count;
     KEELKV_RETURN_IF_ERROR(remove_token(token, /*invalidates=*/false));
   }
   return flush_requests();
@@ -256,6 +277,11 @@ Status TokenRepair::invalidate_concurrent_tokens() {
 
 // The condition makes a repeated or late request leave a new use of the token alone.
 Status TokenRepair::remove_token(const Token& token, bool invalidates) {
+  // A reference names only some keys of its token, so it cannot justify a deletion.
+  if (const auto reference = find_reference(token.name, token.version); reference && invalidates) {
+    KEELKV_RETURN_IF_ERROR(remove_token(
+        {reference->slot, reference->name, token.version, token.deadline}, invalidates));
+  }
   client::Command command{"TOKENDEL", get_slot_tag(token.slot), token.name};
   if (invalidates) command.emplace_back("INVALIDATE");
   command.insert(command.end(), {"IFDEADLINE", std::to_string(token.deadline)});

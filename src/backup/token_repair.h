@@ -80,6 +80,7 @@ class TokenRepair {
   Status visit_tokens(Slot slot, const std::function<void(Token)>& visit);
   bool is_key_of_later_token(std::string_view name) const;
   Coverage compute_coverage(const Token& token) const;
+  void mark_examined(const Token& token);
   void examine_token(Token token, RebuiltShard& shard);
   Status restore_archived_tokens(Slot slot, RebuiltShard& shard);
   Status invalidate_concurrent_tokens();

@@ -311,6 +311,29 @@ def test_token_of_a_key_that_was_created_and_deleted_is_removed(cluster, archive
         ]
 
 
+def test_token_of_a_script_follows_its_key_in_another_slot(start_cluster, archive):
+    cluster, new_cluster = start_cluster(), start_cluster()
+    payment = ("IDEMPOTENT", "{p}a", "EVAL", "return redis.call('INCRBY', '{q}:gold', 100)", 0)
+
+    def resend_after_repair(target, time_text, *selection):
+        repair_keys(archive, target, time_text, *selection)
+        with target.connect_to_primary() as primary:
+            reply, gold = primary.execute_pipeline([payment, ("GET", "{q}:gold")])
+        return "refused" if "a repair has undone" in str(reply) else reply, gold
+
+    execute_all(cluster, ("SET", "{q}:gold", 1000))
+    early_time = record_time()
+    execute_all(cluster, payment)
+    late_time = record_time()
+    run_backup_once(cluster, archive)
+    for selection in [("--hash-tag", "q"), ("--match", "*")]:
+        assert resend_after_repair(cluster, late_time, *selection) == (1100, "1100")
+    assert resend_after_repair(cluster, early_time, "--hash-tag", "q") == ("refused", "1000")
+    assert resend_after_repair(new_cluster, late_time, "--key", "{q}:gold") == ("refused", "1100")
+    assert resend_after_repair(new_cluster, late_time) == (1100, "1100")
+    assert resend_after_repair(new_cluster, early_time) == (1100, "1100")
+
+
 def test_tokens_of_release_0_3_are_deleted_only_if_their_match_is_certain(cluster, archive):
     """Each token is rewritten in format 3, with the 32-bit scope that plain TOKENSCAN returns."""
     payments = [make_payment(f"{{{tag}}}a", f"{{{tag}}}:gold") for tag in "pqr"]

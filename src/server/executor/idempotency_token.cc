@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 
 #include <array>
+#include <map>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -57,15 +58,13 @@ std::uint64_t compute_fingerprint(const AtomicRequest& request, std::uint8_t ver
 }
 
 // A script can write keys that it does not declare, and any command can leave a declared key alone.
-TokenScope compute_written_scope(std::string_view effects) {
-  TokenScope scope;
+void visit_written_keys(std::string_view effects, auto visit) {
   store::EffectReader reader(effects);
   for (store::KeyedEffect next; reader.read_next(next);) {
-    if (next.form == store::KeyForm::kClient) scope.add_key(next.name);
+    if (next.form == store::KeyForm::kClient) visit(next.name);
     if (const auto* rename = std::get_if<store::effect::RenameFrom>(&next.effect))
-      scope.add_key(rename->source);
+      visit(rename->source);
   }
-  return scope;
 }
 
 // The reply of a request that has changed nothing still depends on the keys that it would write.
@@ -116,6 +115,20 @@ store::KeyName make_token_key(std::string_view token) {
           std::string(hash.begin(), hash.begin() + kTokenHashBytes)};
 }
 
+std::optional<TokenReference> TokenReference::decode(std::string_view name) {
+  if (name.size() != kNameBytes) return std::nullopt;
+  ByteReader reader(name);
+  TokenReference reference{std::string(reader.read_bytes(kTokenHashBytes)),
+                           reader.read_fixed<Slot>()};
+  return reference.slot < kSlotCount ? std::optional(std::move(reference)) : std::nullopt;
+}
+
+std::string TokenReference::encode() const {
+  std::string bytes = name;
+  ByteWriter(bytes).write_fixed(slot);
+  return bytes;
+}
+
 IdempotencyToken::IdempotencyToken(store::Transaction& transaction, const AtomicRequest& request,
                                    resp::Protocol protocol)
     : transaction_(transaction),
@@ -153,11 +166,26 @@ void IdempotencyToken::store_reply(std::string_view reply, UnixMilliseconds dead
   if (!request_.token->stores_reply || reach_injection_point("bug_forget_token")) return;
   store::Key key = open_key(key_.name);
   const std::uint8_t version = get_token_version(request_.token->cluster_version);
-  TokenScope keys = compute_written_scope(transaction_.get_effects());
+  const Slot slot = key_.table - store::kFirstTokenTable;
+  TokenScope keys;
+  std::map<Slot, TokenScope> keys_of_other_slots;
+  visit_written_keys(transaction_.get_effects(), [&](std::string_view name) {
+    keys.add_key(name);
+    if (const Slot key_slot = get_key_slot(name); key_slot != slot)
+      keys_of_other_slots[key_slot].add_key(name);
+  });
   if (keys.key_hashes.empty()) keys = compute_declared_scope(request_);
   const std::string scope = keys.encode(version);
   const TokenValue value{version, protocol_, compute_fingerprint(request_, version), scope, reply};
   transaction_.set_string(key, value.encode(), deadline);
+  if (version < TokenValue::kWideScopeVersion || keys_of_other_slots.empty()) return;
+  const std::string reference_name = TokenReference{key_.name, slot}.encode();
+  for (const auto& [other_slot, other_keys] : keys_of_other_slots) {
+    store::Key reference = transaction_.open_token(other_slot, reference_name);
+    transaction_.set_string(
+        reference, TokenValue{.version = version, .scope = other_keys.encode(version)}.encode(),
+        deadline);
+  }
 }
 
 store::Key IdempotencyToken::open_key(std::string_view name) const {

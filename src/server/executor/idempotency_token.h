@@ -38,6 +38,20 @@ std::uint8_t get_token_version(ClusterVersion cluster_version);
 // Returns the key of a token, whose name is a hash of `token`. Version 1 used `token` itself.
 store::KeyName make_token_key(std::string_view token);
 
+// A script can write keys of other slots than its token's. Each such slot gets a reference to the
+// token, so that a repair of that slot finds it. Its name is that of the token and the token's
+// slot.
+struct TokenReference {
+  static constexpr std::size_t kNameBytes = kTokenHashBytes + sizeof(Slot);
+
+  // Returns nothing if `name` is not that of a reference.
+  static std::optional<TokenReference> decode(std::string_view name);
+  std::string encode() const;
+
+  std::string name;
+  Slot slot = 0;
+};
+
 // Represents the token of `request` within one transaction.
 class IdempotencyToken {
  public:

@@ -152,8 +152,8 @@ void execute_tokenset(CommandContext& context) {
     max_version = get_token_version(get_cluster_version(static_cast<ClientExecutor&>(session)));
   });
   const TokenValue value = TokenValue::decode(bytes);
-  if (name.size() != kTokenHashBytes || value.version < TokenValue::kUnscopedVersion ||
-      value.version > max_version ||
+  if ((name.size() != kTokenHashBytes && !TokenReference::decode(name)) ||
+      value.version < TokenValue::kUnscopedVersion || value.version > max_version ||
       value.scope.size() % TokenScope::get_hash_bytes(value.version) != 0) {
     throw_error("ERR expected a name of {} bytes and a token of format {} to {}", kTokenHashBytes,
                 TokenValue::kUnscopedVersion, max_version);

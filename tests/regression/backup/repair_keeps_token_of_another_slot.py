@@ -9,7 +9,6 @@ The control gives the token the hash tag of player q.
 from regression.backup.backup_helpers import Archive, call_checked, create_router, mark_time
 from regression.scenario import IS_CONTROL, Cluster, ErrorReply, run_main
 
-KNOWN_ISSUE = "a repair misses the token of a script that wrote a key of another slot"
 
 TOKEN = "{q}:match-1" if IS_CONTROL else "{p}:match-1"
 PAYMENT = ("IDEMPOTENT", TOKEN, "EVAL", "return redis.call('INCRBY', '{q}:gold', 100)", 0)
