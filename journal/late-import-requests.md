@@ -28,6 +28,7 @@ The regression tests `late_restore_request_overwrites_writes` and `import_leaves
 `test_late_request_of_an_import_changes_nothing`.
 
 A later test found that `TOKENDEL` and `TOKENSET` lacked the fence: `late_token_deletion_repeats_payment`.
+A later restore must not delete a fence: `test_restore_keeps_the_fences_of_an_earlier_one`.
 
 ## Cost
 

@@ -178,6 +178,11 @@ void TokenRepair::mark_examined(const Token& token) {
 }
 
 void TokenRepair::examine_token(Token token, RebuiltShard& shard) {
+  // The request that an earlier import or restore has fenced may still arrive.
+  if (token.scope && std::ranges::equal(token.scope->key_hashes,
+                                        std::array{TokenScope::compute_hash(
+                                            client::make_fence_key(token.slot), token.version)}))
+    return;
   const Coverage coverage = compute_coverage(token);
   if (coverage == Coverage::kNone) return;
   mark_examined(token);

@@ -27,10 +27,12 @@ std::string make_fence_token(Slot slot, std::string_view fence_id) {
 
 }  // namespace
 
+std::string make_fence_key(Slot slot) { return get_slot_tag(slot) + "keelkv-fence"; }
+
 // It uses the token of those writes for a deletion that deletes nothing.
 Request make_fence_request(Slot slot, std::string_view fence_id) {
   const std::string token = make_fence_token(slot, fence_id);
-  return {slot, {"IDEMPOTENT", token, "EX", kFenceSeconds, "UNLINK", token}};
+  return {slot, {"IDEMPOTENT", token, "EX", kFenceSeconds, "UNLINK", make_fence_key(slot)}};
 }
 
 ClusterClient::ClusterClient(ClusterOptions options)

@@ -37,6 +37,8 @@ struct Request {
   bool is_fenced = false;
 };
 
+// Returns the key, which never exists, that the scope of a fence's token names.
+std::string make_fence_key(Slot slot);
 // Returns the request after which no fenced write with `fence_id` executes in `slot`.
 Request make_fence_request(Slot slot, std::string_view fence_id);
 

@@ -12,7 +12,13 @@ from harness.client_sites import get_site_addresses
 from harness.large_values import fill_sorted_set
 from harness.processes import read_resident_bytes
 from harness.recording_proxy import RecordingProxy
-from test_import_export import DEADLINE_MS, LIBRARY, assert_same_data, read_cluster
+from test_import_export import (
+    DEADLINE_MS,
+    LIBRARY,
+    WithholdingProxy,
+    assert_same_data,
+    read_cluster,
+)
 
 
 @pytest.fixture
@@ -332,6 +338,21 @@ def test_token_of_a_script_follows_its_key_in_another_slot(start_cluster, archiv
     assert resend_after_repair(new_cluster, late_time, "--key", "{q}:gold") == ("refused", "1100")
     assert resend_after_repair(new_cluster, late_time) == (1100, "1100")
     assert resend_after_repair(new_cluster, early_time) == (1100, "1100")
+
+
+def test_restore_keeps_the_fences_of_an_earlier_one(cluster, archive):
+    execute_all(cluster, ("SET", "gold", "archived"))
+    restore_time = record_time()
+    run_backup_once(cluster, archive)
+    address = cluster.wait_for_primary()["address"]
+    with WithholdingProxy(address, b"RESTORE") as proxy:
+        repair_keys(archive, proxy, restore_time)
+    repair_keys(archive, cluster, restore_time)
+    with Connection(address) as primary:
+        primary.execute("SET", "gold", "live")
+        primary.socket.sendall(proxy.withheld_bytes)
+        assert "token was already used" in str(primary.read_reply())
+        assert primary.execute("GET", "gold") == "live"
 
 
 def test_tokens_of_release_0_3_are_deleted_only_if_their_match_is_certain(cluster, archive):
